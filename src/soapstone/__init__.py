@@ -1,0 +1,1 @@
+"""Soapstone trains transformers on CPU clusters with searched plans and durable steps."""

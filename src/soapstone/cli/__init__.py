@@ -1,0 +1,1 @@
+"""The soapstone command."""

@@ -1,0 +1,1 @@
+"""The controller: membership, queue, metadata stores and HTTP API."""

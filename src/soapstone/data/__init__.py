@@ -1,0 +1,1 @@
+"""Token files, samples, epoch order and tokenization."""

@@ -1,0 +1,1 @@
+"""Operator graphs: dimensions, regions, operators and their passes."""

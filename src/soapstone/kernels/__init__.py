@@ -1,0 +1,1 @@
+"""Numba kernels whose results depend only on their arguments."""

@@ -1,0 +1,1 @@
+"""Hugging Face configs as graphs, and safetensors import and export."""

@@ -1,0 +1,1 @@
+"""The node agent, its profiler and the local launcher."""

@@ -1,0 +1,1 @@
+"""Cost model, simulator and search."""

@@ -1,0 +1,1 @@
+"""Messages, and commit, recovery and placement as state machines without I/O."""

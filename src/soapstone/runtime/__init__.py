@@ -1,0 +1,1 @@
+"""The worker: arena, executor, parameter exchange and optimizer step."""

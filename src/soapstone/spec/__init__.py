@@ -1,0 +1,1 @@
+"""Job, cluster and plan schemas, with validation."""

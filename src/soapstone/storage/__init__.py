@@ -1,0 +1,1 @@
+"""The durable chunk store of one node."""
