@@ -1,0 +1,71 @@
+"""The tokens of one micro-batch, and the context in which passes run on them."""
+
+from bisect import bisect_left
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+Indices = NDArray[np.int64]
+
+
+class MicroBatch:
+    """Whole samples, one after the other, with one row per input token.
+
+    Regions address rows of the plan's token budget. `get_row` maps those to actual rows, which
+    are always token-block boundaries.
+    """
+
+    def __init__(
+        self, samples: Sequence[tuple[int, int, NDArray[np.integer]]], token_block: int
+    ) -> None:
+        """Build from (epoch, sample index, tokens) triples; n + 1 tokens give n rows."""
+        lengths = [len(tokens) - 1 for _, _, tokens in samples]
+        self.inputs: Indices = np.concatenate([s[2][:-1] for s in samples]).astype(np.int64)
+        self.targets: Indices = np.concatenate([s[2][1:] for s in samples]).astype(np.int64)
+        self.positions: Indices = np.concatenate([np.arange(length) for length in lengths])
+        self.epochs: Indices = np.repeat([epoch for epoch, _, _ in samples], lengths)
+        self.sample_indices: Indices = np.repeat([index for _, index, _ in samples], lengths)
+        self.sample_boundaries: Indices = np.cumsum([0, *lengths])
+        self.row_count = len(self.inputs)
+        block_starts = np.flatnonzero(self.positions % token_block == 0)
+        self.block_boundaries: Indices = np.append(block_starts, self.row_count)
+        self._boundary_list: list[int] = self.block_boundaries.tolist()
+
+    def get_row(self, budget_row: int) -> int:
+        """Return the first token-block boundary at or after `budget_row`, or `row_count`."""
+        return self._boundary_list[self._get_block(budget_row)]
+
+    def get_rows(self, tokens: range) -> slice:
+        """Return the actual rows of the budget rows `tokens`."""
+        return slice(self.get_row(tokens.start), self.get_row(tokens.stop))
+
+    def get_block_boundaries(self, tokens: range) -> Indices:
+        """Return the block boundaries within `get_rows(tokens)`, relative to its first row."""
+        first, last = self._get_block(tokens.start), self._get_block(tokens.stop)
+        return self.block_boundaries[first : last + 1] - self._boundary_list[first]
+
+    def _get_block(self, budget_row: int) -> int:
+        return bisect_left(self._boundary_list, min(budget_row, self.row_count))
+
+
+@dataclass
+class PassContext:
+    """What a pass needs besides its arrays, and the scalars that it reports.
+
+    `block_limit` bounds the magnitude of one token block's fixed-point value. Passes add their
+    blocks' fixed-point losses to `loss_sum`, and set `overflow` when a value exceeds the limit.
+    """
+
+    batch: MicroBatch
+    seed: int
+    training: bool
+    block_limit: float
+    loss_sum: int = 0
+    overflow: bool = False
+
+
+def get_block_limit(block_count: int) -> float:
+    """Return the limit that keeps a step's sum in int64, for up to two uses of a parameter."""
+    return float(1 << (62 - block_count.bit_length()))

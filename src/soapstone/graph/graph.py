@@ -1,0 +1,73 @@
+"""A model as operators in execution order, with its parameters cut into chunks."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator, Sequence
+from functools import cached_property
+from itertools import pairwise
+from typing import NamedTuple
+
+from soapstone.graph.dimension import Subtree, TreePath
+from soapstone.graph.operator import Operator
+from soapstone.graph.tensor import Parameter, Region, Tensor
+
+
+class Chunk(NamedTuple):
+    """A band of whole rows of a parameter: the unit of ownership, hashing and storage."""
+
+    number: int
+    parameter: Parameter
+    region: Region
+
+
+class Graph:
+    """Operators in topological order, which is also the order in which fan-out gradients add."""
+
+    def __init__(self, operators: Sequence[Operator]) -> None:
+        self.operators = tuple(operators)
+        self.use_counts = Counter(p for operator in operators for p in operator.parameters)
+        self.parameters = tuple(self.use_counts)
+        self.parameter_count = sum(p.region.element_count for p in self.parameters)
+        self._consumers: dict[Tensor, list[Operator]] = defaultdict(list)
+        for operator in operators:
+            for tensor in operator.inputs:
+                self._consumers[tensor.gradient].append(operator)
+
+    def get_term_path(self, operator: Operator, tensor: Tensor) -> TreePath:
+        """Return the path of `operator`'s term in `tensor`, which is () except at a fan-out.
+
+        The terms of a gradient form the tree ((first + second) + third) + ...
+        """
+        consumers = self._consumers.get(tensor, [operator])
+        index = consumers.index(operator)
+        return (0,) * (len(consumers) - 1 - index) + ((1,) if index else ())
+
+    @cached_property
+    def chunks(self) -> tuple[Chunk, ...]:
+        """All chunks, in parameter order. They depend only on the model and `feature_block`."""
+        total = self.parameter_count
+        max_elements = max(total // 4096, min(total // 32, 1 << 18))
+        chunks: list[Chunk] = []
+        for parameter in self.parameters:
+            column_count = parameter.region.column_count
+            max_rows = max(1, max_elements // column_count)
+            for start, stop in _cut_rows(parameter.rows.root, max_rows):
+                chunks.append(Chunk(len(chunks), parameter, Region(start, stop, 0, column_count)))
+        return tuple(chunks)
+
+    @cached_property
+    def chunks_by_parameter(self) -> dict[Parameter, list[Chunk]]:
+        """The chunks of each parameter, in row order."""
+        chunks: dict[Parameter, list[Chunk]] = {parameter: [] for parameter in self.parameters}
+        for chunk in self.chunks:
+            chunks[chunk.parameter].append(chunk)
+        return chunks
+
+
+def _cut_rows(rows: Subtree, max_rows: int) -> Iterator[tuple[int, int]]:
+    """Yield the largest subtrees of at most `max_rows`, and equal parts of larger leaves."""
+    if rows.size > max_rows and rows.children:
+        for child in rows.children:
+            yield from _cut_rows(child, max_rows)
+    else:
+        count = -(-rows.size // max_rows)
+        yield from pairwise(rows.start + rows.size * index // count for index in range(count + 1))

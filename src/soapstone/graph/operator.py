@@ -1,0 +1,105 @@
+"""What an operator declares: its dimensions, and the passes of any shard of it."""
+
+from abc import ABC, abstractmethod
+from collections.abc import Callable
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.graph.dimension import Dimension, Subtree, TreePath
+from soapstone.graph.tensor import Parameter, Region, Tensor
+from soapstone.spec.plan import Phase
+
+Matrix = NDArray[np.float32]
+Accumulator = NDArray[np.int64]
+
+
+class Shard(NamedTuple):
+    """The rows `tokens` of a budget of `batch_tokens`, and one subtree for each dimension."""
+
+    tokens: range
+    batch_tokens: int
+    features: tuple[Subtree, ...]
+
+
+class Access(NamedTuple):
+    """A region that a pass reads or writes.
+
+    A read sees complete values. A write with a `path` is the partial value of that subtree, which
+    is combined with the other shards' partial values before anything reads it.
+    """
+
+    tensor: Tensor
+    region: Region
+    path: TreePath = ()
+
+
+class ParameterShard(NamedTuple):
+    """A region of a parameter."""
+
+    parameter: Parameter
+    region: Region
+
+
+class Cost(NamedTuple):
+    """The work of a pass on a full micro-batch. Kernels of one `kind` run at similar rates."""
+
+    kind: Literal["matmul", "accumulate", "attention", "rowwise"]
+    flops: float
+    memory_bytes: float
+
+
+@dataclass(frozen=True, eq=False)
+class Pass:
+    """One kernel call: `run(context, *reads, *weights, *writes, *accumulators)`.
+
+    Arrays are 2-D, with unit column stride and the actual rows of their regions. A pass overwrites
+    all of each write and adds to its accumulators. It is skipped if its shard has no actual rows.
+    It may modify a read only if no other shard or operator reads that tensor.
+
+    `phase` is when the pass runs. Passes with `is_gradient` are left out of validation; all passes
+    outside the forward phase have it.
+    """
+
+    phase: Phase
+    run: Callable[..., None]
+    cost: Cost
+    reads: tuple[Access, ...] = ()
+    weights: tuple[ParameterShard, ...] = ()
+    writes: tuple[Access, ...] = ()
+    accumulators: tuple[ParameterShard, ...] = ()
+    is_gradient: bool = False
+
+
+def build_access(tensor: Tensor, tokens: range, features: Subtree | None = None) -> Access:
+    """Return the access to rows `tokens` and columns `features` (default: all) of `tensor`."""
+    columns = features or tensor.features.root
+    return Access(tensor, Region(tokens.start, tokens.stop, columns.start, columns.stop))
+
+
+class Operator(ABC):
+    """A node of the graph. Plans may cut its tokens and each of its `dimensions`.
+
+    Forward passes write `output`, if there is one. Gradient passes read `output.gradient` and
+    write the gradient of each input, as if this operator were the input's only consumer. Passes
+    may also exchange tensors that are private to the operator. With `tile_tokens`, a shard runs as
+    consecutive shards of about that many tokens, which bounds the size of private tensors.
+    """
+
+    name: str
+    inputs: tuple[Tensor, ...]
+    output: Tensor | None
+    parameters: tuple[Parameter, ...] = ()
+    dimensions: tuple[Dimension, ...] = ()
+    tile_tokens: int | None = None
+
+    @abstractmethod
+    def list_passes(self, shard: Shard) -> list[Pass]:
+        """Return the passes of `shard` in execution order: the same sequence for every shard."""
+
+    def get_whole_shard(self, batch_tokens: int) -> Shard:
+        """Return the shard that covers the whole operator."""
+        features = tuple(dimension.root for dimension in self.dimensions)
+        return Shard(range(batch_tokens), batch_tokens, features)

@@ -1,0 +1,96 @@
+"""The product of an activation and a weight matrix."""
+
+from soapstone.graph.batch import PassContext
+from soapstone.graph.dimension import Subtree
+from soapstone.graph.operator import (
+    Accumulator,
+    Cost,
+    Matrix,
+    Operator,
+    ParameterShard,
+    Pass,
+    Shard,
+    build_access,
+)
+from soapstone.graph.tensor import Parameter, Region, Tensor
+from soapstone.spec.plan import Phase
+
+
+class Linear(Operator):
+    """Project `source` through `weight`, either of whose dimensions is `source.features`.
+
+    The dimensions are (output features, input features). With `bfloat16`, the operands of all
+    three products are rounded to bfloat16.
+    """
+
+    output: Tensor
+
+    def __init__(self, name: str, source: Tensor, weight: Parameter, bfloat16: bool) -> None:
+        if weight.columns is None or source.features not in (weight.rows, weight.columns):
+            raise ValueError(f"{weight.name} is not a matrix over {source.features.name!r}")
+        self._rows_are_outputs = weight.columns is source.features
+        output_features = weight.rows if self._rows_are_outputs else weight.columns
+        self.name, self.inputs, self.parameters = name, (source,), (weight,)
+        self.output = Tensor(name, output_features)
+        self.dimensions = (output_features, source.features)
+        self._bfloat16 = bfloat16
+
+    def list_passes(self, shard: Shard) -> list[Pass]:
+        """Return the forward, input-gradient and weight-gradient products."""
+        (source,), (outputs, inputs), tokens = self.inputs, shard.features, shard.tokens
+        rows, columns = (outputs, inputs) if self._rows_are_outputs else (inputs, outputs)
+        region = Region(rows.start, rows.stop, columns.start, columns.stop)
+        weight = (ParameterShard(self.parameters[0], region),)
+        activation = build_access(source, tokens, inputs)
+        gradient = build_access(self.output.gradient, tokens, outputs)
+        flops = 2.0 * len(tokens) * region.element_count
+        activation_bytes = 4.0 * len(tokens) * (inputs.size + outputs.size)
+
+        def build_product(phase: Phase, left: Tensor, result: Tensor, summed: Subtree) -> Pass:
+            kept = outputs if summed is inputs else inputs
+
+            def run(_: PassContext, operand: Matrix, weights: Matrix, product: Matrix) -> None:
+                from soapstone.kernels.matmul import multiply
+
+                multiply(
+                    product,
+                    operand,
+                    weights,
+                    summed.boundaries,
+                    summed.merge_counts,
+                    transpose_right=summed is columns,
+                    bfloat16=self._bfloat16,
+                )
+
+            return Pass(
+                phase,
+                run,
+                Cost("matmul", flops, activation_bytes + 4.0 * region.element_count),
+                reads=(build_access(left, tokens, summed),),
+                weights=weight,
+                writes=(build_access(result, tokens, kept)._replace(path=summed.path),),
+                is_gradient=phase != Phase.FORWARD,
+            )
+
+        def accumulate(
+            context: PassContext, left: Matrix, right: Matrix, sums: Accumulator
+        ) -> None:
+            from soapstone.kernels.matmul import accumulate_product
+
+            blocks = context.batch.get_block_boundaries(tokens)
+            context.overflow |= accumulate_product(
+                sums, left, right, blocks, context.block_limit, bfloat16=self._bfloat16
+            )
+
+        return [
+            build_product(Phase.FORWARD, source, self.output, inputs),
+            build_product(Phase.INPUT_GRADIENT, self.output.gradient, source.gradient, outputs),
+            Pass(
+                Phase.WEIGHT_GRADIENT,
+                accumulate,
+                Cost("accumulate", flops, activation_bytes + 16.0 * region.element_count),
+                reads=(gradient, activation) if self._rows_are_outputs else (activation, gradient),
+                accumulators=weight,
+                is_gradient=True,
+            ),
+        ]

@@ -1,0 +1,84 @@
+"""Activations, parameters and rectangular regions of them."""
+
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Literal, NamedTuple
+
+from soapstone.graph.dimension import Dimension
+
+Reduction = Literal["sum", "max"]
+
+
+class Region(NamedTuple):
+    """A rectangle. The rows of an activation are tokens of a micro-batch."""
+
+    row_start: int
+    row_stop: int
+    column_start: int
+    column_stop: int
+
+    @property
+    def row_count(self) -> int:
+        """The number of rows."""
+        return self.row_stop - self.row_start
+
+    @property
+    def column_count(self) -> int:
+        """The number of columns."""
+        return self.column_stop - self.column_start
+
+    @property
+    def element_count(self) -> int:
+        """The number of elements."""
+        return self.row_count * self.column_count
+
+    def intersect(self, other: "Region") -> "Region | None":
+        """Return the common rectangle, or None if there is none."""
+        top, bottom = max(self[0], other[0]), min(self[1], other[1])
+        left, right = max(self[2], other[2]), min(self[3], other[3])
+        return Region(top, bottom, left, right) if top < bottom and left < right else None
+
+    def contains(self, other: "Region") -> bool:
+        """Return whether `other` lies inside this rectangle."""
+        rows_inside = self[0] <= other[0] and other[1] <= self[1]
+        return rows_inside and self[2] <= other[2] and other[3] <= self[3]
+
+    def get_slices(self, outer: "Region") -> tuple[slice, slice]:
+        """Return the index of this rectangle in an array that holds `outer`."""
+        rows = slice(self[0] - outer[0], self[1] - outer[0])
+        return rows, slice(self[2] - outer[2], self[3] - outer[2])
+
+
+@dataclass(frozen=True, eq=False)
+class Tensor:
+    """A float32 activation of shape (tokens, features). `reduction` combines partial values."""
+
+    name: str
+    features: Dimension
+    reduction: Reduction = "sum"
+
+    @cached_property
+    def gradient(self) -> "Tensor":
+        """The gradient of the summed loss with respect to this tensor."""
+        return Tensor(f"{self.name}.gradient", self.features)
+
+
+@dataclass(frozen=True, eq=False)
+class Parameter:
+    """A float32 matrix, or a vector stored as one column if `columns` is None.
+
+    `rows` is the dimension that plans usually cut (heads, intermediate features, vocabulary), so
+    that chunks, which are bands of rows, lie inside one shard. Initial values are normal with
+    `initial_mean` and `initial_deviation`, which may be 0.
+    """
+
+    name: str
+    rows: Dimension
+    columns: Dimension | None
+    initial_mean: float
+    initial_deviation: float
+
+    @cached_property
+    def region(self) -> Region:
+        """The whole parameter."""
+        return Region(0, self.rows.size, 0, 1 if self.columns is None else self.columns.size)

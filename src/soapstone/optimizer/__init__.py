@@ -1,0 +1,1 @@
+"""The training state of one chunk, its AdamW update and its hash."""

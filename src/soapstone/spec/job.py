@@ -1,0 +1,115 @@
+"""A resolved job: every default filled in and every input file frozen."""
+
+from typing import Any, Literal
+
+import msgspec
+
+
+class InputFile(msgspec.Struct, frozen=True):
+    """An absolute path or URL, with the size and fingerprint that it had at submission."""
+
+    url: str
+    size_bytes: int
+    fingerprint: str
+
+
+class TokenFile(msgspec.Struct, frozen=True):
+    """`token_count` tokens of `dtype` from `header_bytes` on, with an optional document index."""
+
+    file: InputFile
+    dtype: str
+    header_bytes: int
+    token_count: int
+    index: InputFile | None = None
+
+
+class Dataset(msgspec.Struct, frozen=True):
+    """Token files and their division into samples of at most `max_sample_tokens` inputs."""
+
+    files: tuple[TokenFile, ...]
+    sequence_length: int
+    packing: Literal["concatenate", "document"]
+    eos_token_id: int | None
+    vocabulary_size: int
+    sample_count: int
+    max_sample_tokens: int
+    mean_sample_tokens: float
+
+
+class Model(msgspec.Struct, frozen=True):
+    """A Hugging Face config, and the safetensors files to start from (none: random weights)."""
+
+    config: dict[str, Any]
+    weights: tuple[InputFile, ...] = ()
+    tokenizer: str | None = None
+
+
+class Optimizer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """AdamW with gradient clipping and a learning-rate schedule."""
+
+    learning_rate: float = 3e-4
+    betas: tuple[float, float] = (0.9, 0.95)
+    epsilon: float = 1e-8
+    weight_decay: float = 0.1
+    max_gradient_norm: float = 1.0
+    warmup_steps: int = 0
+    schedule: Literal["cosine", "linear", "constant", "wsd"] = "cosine"
+    min_learning_rate: float = 0.0
+    decay_steps: int | None = None
+
+
+class Checkpoint(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Which committed steps are kept and backed up. None selects the default."""
+
+    keep_every: int | None = None
+    keep_latest: int | None = None
+    backup_url: str | None = None
+    backup_every: int | None = None
+
+
+class Resources(msgspec.Struct, frozen=True):
+    """What the job asks of the queue."""
+
+    min_nodes: int | None = None
+    max_nodes: int | None = None
+    priority: int = 0
+    time_limit_seconds: float | None = None
+
+
+class Job(msgspec.Struct, frozen=True, kw_only=True):
+    """Everything that determines the result of training, and how the cluster should run it.
+
+    The job trains steps `start_step + 1` to `last_step`. Step N takes `global_batch_size`
+    positions of the sample order from `start_position + (N - start_step - 1) * global_batch_size`,
+    and none from `stop_position` on.
+    """
+
+    name: str
+    seed: int
+    last_step: int
+    model: Model
+    data: Dataset
+    global_batch_size: int
+    token_block: int
+    feature_block: int
+    arithmetic_version: int
+    precision: Literal["fp32", "bf16"] = "fp32"
+    optimizer: Optimizer = Optimizer()
+    start_step: int = 0
+    start_position: int = 0
+    stop_position: int | None = None
+    validation: Dataset | None = None
+    validate_every: int | None = None
+    checkpoint: Checkpoint = Checkpoint()
+    resources: Resources = Resources()
+
+    def get_positions(self, step: int) -> range:
+        """Return the positions in the sample order that `step` trains on."""
+        start = self.start_position + (step - self.start_step - 1) * self.global_batch_size
+        stop = start + self.global_batch_size
+        return range(start, stop if self.stop_position is None else min(stop, self.stop_position))
+
+    def is_validation_step(self, step: int) -> bool:
+        """Return whether the validation loss is computed after the update of `step`."""
+        periodic = self.validate_every is not None and step % self.validate_every == 0
+        return self.validation is not None and (periodic or step == self.last_step)

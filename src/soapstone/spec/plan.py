@@ -1,0 +1,112 @@
+"""Strategies, and plans: a strategy with its task order, chunk owners and predictions."""
+
+from enum import IntEnum
+from typing import Literal
+
+import msgspec
+
+StrategyName = Literal["search", "data", "fsdp", "pipeline", "tensor", "3d", "random"]
+
+
+class Phase(IntEnum):
+    """The three parts of one micro-batch's work in a stage, in execution order."""
+
+    FORWARD = 0
+    INPUT_GRADIENT = 1
+    WEIGHT_GRADIENT = 2
+
+
+class Split(msgspec.Struct, frozen=True, omit_defaults=True):
+    """How one operator is divided among the nodes of a replica.
+
+    `token_degree` cuts the micro-batch at token-block boundaries, between or inside samples.
+    `feature_degrees` has one degree for each of the operator's `dimensions`, or is empty for no
+    cut. Shards are numbered in row-major order over (tokens, *dimensions), and shard i runs on
+    rank `ranks[i]` of the replica. With `recompute`, the backward pass recomputes the output.
+    """
+
+    token_degree: int = 1
+    feature_degrees: tuple[int, ...] = ()
+    ranks: tuple[int, ...] = (0,)
+    recompute: bool = False
+
+
+class Stage(msgspec.Struct, frozen=True, omit_defaults=True):
+    """Consecutive operators, one for each of `splits`, on replicas of equal width.
+
+    `replicas[r][rank]` is a node index. A node is in at most one replica of a stage, and in any
+    number of stages. Weights and accumulators that are not resident are gathered or flushed at
+    each use. With `defer_weight_gradients`, weight gradients are tasks of their own; otherwise
+    they run in the input-gradient tasks.
+    """
+
+    splits: tuple[Split, ...]
+    replicas: tuple[tuple[int, ...], ...]
+    resident_weights: bool = True
+    resident_accumulators: bool = True
+    defer_weight_gradients: bool = False
+
+    @property
+    def width(self) -> int:
+        """The number of nodes in one replica."""
+        return len(self.replicas[0])
+
+
+class Strategy(msgspec.Struct, frozen=True):
+    """Stages that cover the graph's operators in order, and the token budget of a micro-batch."""
+
+    stages: tuple[Stage, ...]
+    micro_batch_tokens: int
+
+
+class Task(msgspec.Struct, frozen=True, array_like=True):
+    """One phase of one micro-batch in one stage. All ranks of its replica run it together."""
+
+    stage: int
+    micro_batch: int
+    phase: Phase
+
+
+class Schedule(msgspec.Struct, frozen=True):
+    """The replica `routes[stage][micro_batch]` of every micro-batch, and the order of all tasks.
+
+    `order` is a topological order: forward tasks follow those of earlier stages, input-gradient
+    tasks follow those of later stages. Each node runs its own tasks in this order. A step whose
+    samples need more micro-batches than the schedule has runs it several times.
+    """
+
+    routes: tuple[tuple[int, ...], ...]
+    order: tuple[Task, ...]
+
+    @property
+    def micro_batch_count(self) -> int:
+        """The number of micro-batches in one run of the schedule."""
+        return len(self.routes[0])
+
+
+class Prediction(msgspec.Struct, frozen=True):
+    """Simulated figures. `peak_memory_bytes` is that of the largest node."""
+
+    step_seconds: float
+    peak_memory_bytes: int
+    job_seconds: float
+
+
+class Plan(msgspec.Struct, frozen=True, kw_only=True):
+    """Everything that a worker needs besides the job.
+
+    Node indices refer to `nodes`, each of which runs a worker; `node_count` of them compute.
+    `owners` gives each chunk's owner as (chunk count, node index) runs in chunk order.
+    """
+
+    nodes: tuple[str, ...]
+    node_count: int
+    strategy: Strategy
+    schedule: Schedule
+    owners: tuple[tuple[int, int], ...]
+    predicted: Prediction
+    search_seconds: float
+
+    def list_owners(self) -> list[int]:
+        """Return the owner's node index for each chunk."""
+        return [node for chunk_count, node in self.owners for _ in range(chunk_count)]
