@@ -1,0 +1,47 @@
+"""The elementwise sum of two activations."""
+
+from soapstone.graph.batch import PassContext
+from soapstone.graph.operator import Matrix, Operator, Pass, Shard
+from soapstone.graph.operators.rowwise import build_rowwise_pass, check_operands
+from soapstone.graph.tensor import Tensor
+from soapstone.spec.plan import Phase
+
+
+class Add(Operator):
+    """Add two different tensors. The dimensions are (features,)."""
+
+    output: Tensor
+
+    def __init__(self, name: str, left: Tensor, right: Tensor) -> None:
+        check_operands(left, right)
+        self.name, self.inputs, self.dimensions = name, (left, right), (left.features,)
+        self.output = Tensor(name, left.features)
+
+    def list_passes(self, shard: Shard) -> list[Pass]:
+        """Return the sum, and the copy of the output's gradient to both inputs."""
+        tokens, (features,) = shard.tokens, shard.features
+        return [
+            build_rowwise_pass(
+                Phase.FORWARD, _add, tokens, features, reads=self.inputs, writes=[self.output]
+            ),
+            build_rowwise_pass(
+                Phase.INPUT_GRADIENT,
+                _copy_gradient,
+                tokens,
+                features,
+                reads=[self.output.gradient],
+                writes=[tensor.gradient for tensor in self.inputs],
+            ),
+        ]
+
+
+def _add(_: PassContext, left: Matrix, right: Matrix, output: Matrix) -> None:
+    from soapstone.kernels.elementwise import add_matrices
+
+    add_matrices(output, left, right)
+
+
+def _copy_gradient(_: PassContext, gradient: Matrix, left: Matrix, right: Matrix) -> None:
+    from soapstone.kernels.elementwise import copy_matrix
+
+    copy_matrix(gradient, left, right)

@@ -1,0 +1,60 @@
+"""A vector parameter added to each token."""
+
+from soapstone.graph.batch import PassContext
+from soapstone.graph.operator import Accumulator, Matrix, Operator, Pass, Shard
+from soapstone.graph.operators.rowwise import build_rowwise_pass, check_operands
+from soapstone.graph.tensor import Parameter, Tensor
+from soapstone.spec.plan import Phase
+
+
+class Bias(Operator):
+    """Add the vector `bias` to each row of `source`. The dimensions are (features,)."""
+
+    output: Tensor
+
+    def __init__(self, name: str, source: Tensor, bias: Parameter) -> None:
+        check_operands(source, bias)
+        self.name, self.inputs, self.parameters = name, (source,), (bias,)
+        self.dimensions = (source.features,)
+        self.output = Tensor(name, source.features)
+
+    def list_passes(self, shard: Shard) -> list[Pass]:
+        """Return the sum, and one pass for both gradients."""
+        tokens, (features,) = shard.tokens, shard.features
+
+        def run_backward(
+            context: PassContext, gradient: Matrix, source_gradient: Matrix, sums: Accumulator
+        ) -> None:
+            from soapstone.kernels.bias import compute_bias_gradients
+
+            blocks = context.batch.get_block_boundaries(tokens)
+            context.overflow |= compute_bias_gradients(
+                source_gradient, sums, gradient, blocks, context.block_limit
+            )
+
+        return [
+            build_rowwise_pass(
+                Phase.FORWARD,
+                _run_forward,
+                tokens,
+                features,
+                reads=self.inputs,
+                weights=self.parameters,
+                writes=[self.output],
+            ),
+            build_rowwise_pass(
+                Phase.INPUT_GRADIENT,
+                run_backward,
+                tokens,
+                features,
+                reads=[self.output.gradient],
+                writes=[self.inputs[0].gradient],
+                accumulators=self.parameters,
+            ),
+        ]
+
+
+def _run_forward(_: PassContext, source: Matrix, bias: Matrix, output: Matrix) -> None:
+    from soapstone.kernels.bias import add_bias
+
+    add_bias(output, source, bias)

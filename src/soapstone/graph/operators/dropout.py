@@ -1,0 +1,51 @@
+"""Dropout with a mask that depends only on the identity of each element."""
+
+from soapstone.graph.batch import PassContext
+from soapstone.graph.operator import Matrix, Operator, Pass, Shard
+from soapstone.graph.operators.rowwise import build_rowwise_pass
+from soapstone.graph.tensor import Tensor
+from soapstone.spec.plan import Phase
+
+
+class Dropout(Operator):
+    """Zero each element with `probability` and scale the others, in training only.
+
+    The mask is keyed by seed, `name`, epoch, sample, position and feature. The dimensions are
+    (features,).
+    """
+
+    output: Tensor
+
+    def __init__(self, name: str, source: Tensor, probability: float) -> None:
+        if not 0.0 <= probability < 1.0:
+            raise ValueError(f"probability={probability} of {name} is not in [0, 1)")
+        self.name, self.inputs, self.dimensions = name, (source,), (source.features,)
+        self.output = Tensor(name, source.features)
+        self._probability = probability
+
+    def list_passes(self, shard: Shard) -> list[Pass]:
+        """Return the same masking of the input and of the output's gradient."""
+        (source,), (features,), tokens = self.inputs, shard.features, shard.tokens
+
+        def run(context: PassContext, values: Matrix, output: Matrix) -> None:
+            from soapstone.kernels.dropout import apply_dropout
+            from soapstone.kernels.elementwise import copy_matrix
+            from soapstone.kernels.random import derive_stream_key
+
+            if not context.training:
+                copy_matrix(values, output)
+                return
+            batch, rows = context.batch, context.batch.get_rows(tokens)
+            identities = (batch.epochs[rows], batch.sample_indices[rows], batch.positions[rows])
+            key = derive_stream_key(context.seed, self.name)
+            apply_dropout(output, values, self._probability, key, identities, features.start)
+
+        return [
+            build_rowwise_pass(
+                phase, run, tokens, features, reads=[read], writes=[write], flops_per_element=20.0
+            )
+            for phase, read, write in (
+                (Phase.FORWARD, source, self.output),
+                (Phase.INPUT_GRADIENT, self.output.gradient, source.gradient),
+            )
+        ]

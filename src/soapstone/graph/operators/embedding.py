@@ -1,0 +1,87 @@
+"""The look-up of one weight row for each token."""
+
+from typing import Literal
+
+from soapstone.graph.batch import Indices, PassContext
+from soapstone.graph.operator import (
+    Accumulator,
+    Cost,
+    Matrix,
+    Operator,
+    ParameterShard,
+    Pass,
+    Shard,
+    build_access,
+)
+from soapstone.graph.tensor import Parameter, Region, Tensor
+from soapstone.spec.plan import Phase
+
+
+class Embedding(Operator):
+    """Look up the row of `weight` that each token's id or position selects.
+
+    The dimensions are (rows of the weight, its columns). A shard's partial value is +0 for tokens
+    whose row it does not hold. The row `padding_index` gets no gradient from this operator.
+    """
+
+    output: Tensor
+
+    def __init__(
+        self,
+        name: str,
+        weight: Parameter,
+        *,
+        lookup: Literal["inputs", "positions"],
+        token_block: int,
+        padding_index: int | None = None,
+    ) -> None:
+        if weight.columns is None:
+            raise ValueError(f"{weight.name} is a vector, expected a matrix")
+        self.name, self.inputs, self.parameters = name, (), (weight,)
+        self.dimensions = (weight.rows, weight.columns)
+        self.output = Tensor(name, weight.columns)
+        self._lookup, self._token_block, self._padding_index = lookup, token_block, padding_index
+
+    def list_passes(self, shard: Shard) -> list[Pass]:
+        """Return the look-up, and the accumulation of each token's gradient into its row."""
+        (rows, columns), tokens = shard.features, shard.tokens
+        region = Region(rows.start, rows.stop, columns.start, columns.stop)
+        weight = (ParameterShard(self.parameters[0], region),)
+        element_count = len(tokens) * columns.size
+        row_fraction = rows.size / self.dimensions[0].size
+
+        def get_indices(context: PassContext) -> Indices:
+            batch = context.batch
+            indices = batch.inputs if self._lookup == "inputs" else batch.positions
+            return indices[batch.get_rows(tokens)]
+
+        def run_forward(context: PassContext, table: Matrix, output: Matrix) -> None:
+            from soapstone.kernels.embedding import gather_rows
+
+            gather_rows(output, table, get_indices(context), rows.start)
+
+        def run_backward(context: PassContext, gradient: Matrix, sums: Accumulator) -> None:
+            from soapstone.kernels.embedding import accumulate_rows
+
+            token_limit = context.block_limit / self._token_block
+            context.overflow |= accumulate_rows(
+                sums, gradient, get_indices(context), rows.start, token_limit, self._padding_index
+            )
+
+        return [
+            Pass(
+                Phase.FORWARD,
+                run_forward,
+                Cost("rowwise", element_count, 4.0 * element_count * (1.0 + row_fraction)),
+                weights=weight,
+                writes=(build_access(self.output, tokens, columns)._replace(path=rows.path),),
+            ),
+            Pass(
+                Phase.INPUT_GRADIENT,
+                run_backward,
+                Cost("rowwise", element_count, 20.0 * element_count * row_fraction),
+                reads=(build_access(self.output.gradient, tokens, columns),),
+                accumulators=weight,
+                is_gradient=True,
+            ),
+        ]

@@ -1,0 +1,97 @@
+"""Normalization of each token over its features."""
+
+from soapstone.graph.batch import PassContext
+from soapstone.graph.operator import Accumulator, Matrix, Operator, Pass, Shard
+from soapstone.graph.operators.rowwise import build_rowwise_pass, check_operands
+from soapstone.graph.tensor import Parameter, Tensor
+from soapstone.spec.plan import Phase
+
+
+class _Norm(Operator):
+    """A norm with parameters (weight,), or with (weight, bias) if it also subtracts the mean.
+
+    Plans cut only its tokens.
+    """
+
+    output: Tensor
+
+    def __init__(
+        self, name: str, source: Tensor, parameters: tuple[Parameter, ...], epsilon: float
+    ) -> None:
+        check_operands(source, *parameters)
+        self.name, self.inputs, self.parameters = name, (source,), parameters
+        self.output = Tensor(name, source.features)
+        self._epsilon = epsilon
+
+    def list_passes(self, shard: Shard) -> list[Pass]:
+        """Return the norm, and one pass for all gradients that recomputes the row statistics."""
+        (source,), tokens, features = self.inputs, shard.tokens, self.output.features.root
+        tree = (features.boundaries, features.merge_counts)
+
+        def run_forward(_: PassContext, values: Matrix, *arrays: Matrix) -> None:
+            from soapstone.kernels.norm import normalize_rows
+
+            normalize_rows(arrays[-1], values, arrays[:-1], tree, self._epsilon)
+
+        def run_backward(
+            context: PassContext,
+            gradient: Matrix,
+            values: Matrix,
+            weight: Matrix,
+            source_gradient: Matrix,
+            *sums: Accumulator,
+        ) -> None:
+            from soapstone.kernels.norm import compute_norm_gradients
+
+            blocks = context.batch.get_block_boundaries(tokens)
+            context.overflow |= compute_norm_gradients(
+                source_gradient,
+                sums,
+                gradient,
+                values,
+                weight,
+                tree,
+                self._epsilon,
+                blocks,
+                context.block_limit,
+            )
+
+        return [
+            build_rowwise_pass(
+                Phase.FORWARD,
+                run_forward,
+                tokens,
+                features,
+                reads=[source],
+                weights=self.parameters,
+                writes=[self.output],
+                flops_per_element=6.0,
+            ),
+            build_rowwise_pass(
+                Phase.INPUT_GRADIENT,
+                run_backward,
+                tokens,
+                features,
+                reads=[self.output.gradient, source],
+                weights=self.parameters[:1],
+                writes=[source.gradient],
+                accumulators=self.parameters,
+                flops_per_element=16.0,
+            ),
+        ]
+
+
+class RmsNorm(_Norm):
+    """Compute `source / sqrt(mean(source ** 2) + epsilon) * weight` for each token."""
+
+    def __init__(self, name: str, source: Tensor, weight: Parameter, epsilon: float) -> None:
+        super().__init__(name, source, (weight,), epsilon)
+
+
+class LayerNorm(_Norm):
+    """Compute `(source - mean) / sqrt(variance + epsilon) * weight + bias` for each token."""
+
+    def __init__(
+        self, name: str, source: Tensor, weight: Parameter, bias: Parameter, epsilon: float
+    ) -> None:
+        super().__init__(name, source, (weight, bias), epsilon)

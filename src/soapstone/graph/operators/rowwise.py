@@ -1,0 +1,48 @@
+"""What the operators that treat each token by itself have in common."""
+
+from collections.abc import Callable, Sequence
+
+from soapstone.graph.dimension import Subtree
+from soapstone.graph.operator import Cost, ParameterShard, Pass, build_access
+from soapstone.graph.tensor import Parameter, Region, Tensor
+from soapstone.spec.plan import Phase
+
+
+def build_rowwise_pass(
+    phase: Phase,
+    run: Callable[..., None],
+    tokens: range,
+    features: Subtree,
+    *,
+    reads: Sequence[Tensor],
+    writes: Sequence[Tensor],
+    weights: Sequence[Parameter] = (),
+    accumulators: Sequence[Parameter] = (),
+    flops_per_element: float = 1.0,
+) -> Pass:
+    """Return a pass on the same `tokens` and `features` of each tensor and vector parameter."""
+    region = Region(features.start, features.stop, 0, 1)
+    element_count = len(tokens) * features.size
+    memory_bytes = 4.0 * element_count * (len(reads) + len(writes))
+    return Pass(
+        phase,
+        run,
+        Cost("rowwise", flops_per_element * element_count, memory_bytes),
+        reads=tuple(build_access(tensor, tokens, features) for tensor in reads),
+        weights=tuple(ParameterShard(parameter, region) for parameter in weights),
+        writes=tuple(build_access(tensor, tokens, features) for tensor in writes),
+        accumulators=tuple(ParameterShard(parameter, region) for parameter in accumulators),
+        is_gradient=phase != Phase.FORWARD,
+    )
+
+
+def check_operands(source: Tensor, *operands: Tensor | Parameter) -> None:
+    """Raise ValueError unless each tensor or vector parameter has the features of `source`."""
+    for operand in operands:
+        if isinstance(operand, Parameter) and operand.columns is not None:
+            raise ValueError(f"{operand.name} is a matrix, expected a vector")
+        size = operand.rows.size if isinstance(operand, Parameter) else operand.features.size
+        if size != source.features.size:
+            raise ValueError(
+                f"{operand.name} has {size} features, {source.name} has {source.features.size}"
+            )
