@@ -1,0 +1,175 @@
+"""Causal self-attention within each sample of a micro-batch."""
+
+from typing import TYPE_CHECKING
+
+from soapstone.graph.batch import PassContext
+from soapstone.graph.dimension import Subtree, TreePath, build_head_dimension
+from soapstone.graph.operator import Access, Cost, Matrix, Operator, Pass, Shard, build_access
+from soapstone.graph.tensor import Region, Tensor
+from soapstone.spec.plan import Phase
+
+if TYPE_CHECKING:
+    from soapstone.kernels.attention import AttentionProblem
+
+_TILE_PADDING_KEYS = 32
+"""The mean number of masked keys per query that a tile on the edge of the mask still computes."""
+
+
+class Attention(Operator):
+    """Compute softmax(`scale` * query * key^T) * value for each query head.
+
+    The one dimension is the query head dimension. With `sliding_window`, a token attends to that
+    many keys, its own included. `mean_sample_tokens` affects only the declared costs.
+    """
+
+    output: Tensor
+
+    def __init__(
+        self,
+        name: str,
+        query: Tensor,
+        key: Tensor,
+        value: Tensor,
+        *,
+        head_size: int,
+        sliding_window: int | None,
+        dropout: float,
+        scale: float,
+        mean_sample_tokens: float,
+    ) -> None:
+        self.name, self.inputs, self.dimensions = name, (query, key, value), (query.features,)
+        self.output = Tensor(name, query.features)
+        self._head_size, self._sliding_window = head_size, sliding_window
+        self._dropout, self._scale, self._mean_sample_tokens = dropout, scale, mean_sample_tokens
+        group_count = key.features.size // head_size
+        self._group_size = query.features.size // group_count
+        heads = build_head_dimension(f"{name}.heads", group_count, self._group_size // head_size, 1)
+        self._log_sums = Tensor(f"{name}.log_sum_exp", heads)
+        self._deltas = Tensor(f"{name}.delta", heads)
+
+    def list_passes(self, shard: Shard) -> list[Pass]:
+        """Return the forward pass, the row sums of output * gradient, and the backward pass."""
+        return [
+            self._build_forward_pass(shard),
+            self._build_delta_pass(shard),
+            self._build_backward_pass(shard),
+        ]
+
+    def _build_forward_pass(self, shard: Shard) -> Pass:
+        (query, key, value), (heads,), tokens = self.inputs, shard.features, shard.tokens
+
+        def run(context: PassContext, *arrays: Matrix) -> None:
+            from soapstone.kernels.attention import compute_attention
+
+            compute_attention(self._build_problem(context, shard), *arrays)
+
+        return Pass(
+            Phase.FORWARD,
+            run,
+            Cost("attention", 2 * self._get_product_flops(shard), 16.0 * len(tokens) * heads.size),
+            reads=(
+                build_access(query, tokens, heads),
+                self._build_group_access(key, range(tokens.stop), heads),
+                self._build_group_access(value, range(tokens.stop), heads),
+            ),
+            writes=(
+                build_access(self.output, tokens, heads),
+                self._build_statistic_access(self._log_sums, tokens, heads),
+            ),
+        )
+
+    def _build_delta_pass(self, shard: Shard) -> Pass:
+        (heads,), tokens = shard.features, shard.tokens
+
+        def run(_: PassContext, output: Matrix, gradient: Matrix, deltas: Matrix) -> None:
+            from soapstone.kernels.attention import compute_deltas
+
+            compute_deltas(output, gradient, deltas)
+
+        element_count = len(tokens) * heads.size
+        return Pass(
+            Phase.INPUT_GRADIENT,
+            run,
+            Cost("rowwise", 2.0 * element_count, 8.0 * element_count),
+            reads=(
+                build_access(self.output, tokens, heads),
+                build_access(self.output.gradient, tokens, heads),
+            ),
+            writes=(self._build_statistic_access(self._deltas, tokens, heads),),
+            is_gradient=True,
+        )
+
+    def _build_backward_pass(self, shard: Shard) -> Pass:
+        (query, key, value), (heads,), tokens = self.inputs, shard.features, shard.tokens
+        earlier, later = range(tokens.stop), range(tokens.start, shard.batch_tokens)
+        path = self._get_path_in_group(heads)
+
+        def run(context: PassContext, *arrays: Matrix) -> None:
+            from soapstone.kernels.attention import compute_attention_gradients
+
+            problem = self._build_problem(context, shard)
+            head_count = min(heads.size, self._group_size) // self._head_size
+            group = next(part for part in heads.walk() if part.size == head_count * self._head_size)
+            compute_attention_gradients(problem, group.merge_counts, *arrays)
+
+        # A query and a key in different shards cost 3 products on one shard and 4 on the other.
+        is_cut = len(tokens) < shard.batch_tokens
+        cut_fraction = max(0.0, 1 - len(tokens) / self._mean_sample_tokens) if is_cut else 0.0
+        flops = (5 + 2 * cut_fraction) * self._get_product_flops(shard)
+        return Pass(
+            Phase.INPUT_GRADIENT,
+            run,
+            Cost("attention", flops, 28.0 * len(tokens) * heads.size),
+            reads=(
+                build_access(query, later, heads),
+                self._build_group_access(key, earlier, heads),
+                self._build_group_access(value, earlier, heads),
+                build_access(self.output.gradient, later, heads),
+                self._build_statistic_access(self._log_sums, later, heads),
+                self._build_statistic_access(self._deltas, later, heads),
+            ),
+            writes=(
+                build_access(query.gradient, tokens, heads),
+                self._build_group_access(key.gradient, tokens, heads)._replace(path=path),
+                self._build_group_access(value.gradient, tokens, heads)._replace(path=path),
+            ),
+            is_gradient=True,
+        )
+
+    def _build_problem(self, context: PassContext, shard: Shard) -> "AttentionProblem":
+        from soapstone.kernels.attention import AttentionProblem
+
+        rows = context.batch.get_rows(shard.tokens)
+        return AttentionProblem(
+            context.batch.sample_boundaries,
+            range(rows.start, rows.stop),
+            self._head_size,
+            self._scale,
+            self._sliding_window,
+        )
+
+    def _build_group_access(self, tensor: Tensor, tokens: range, heads: Subtree) -> Access:
+        """Return the access to the key-value groups that the query features `heads` use."""
+        first, stop = heads.start // self._group_size, -(-heads.stop // self._group_size)
+        size = self._head_size
+        return Access(tensor, Region(tokens.start, tokens.stop, first * size, stop * size))
+
+    def _build_statistic_access(self, tensor: Tensor, tokens: range, heads: Subtree) -> Access:
+        """Return the access to a tensor with one column for each query head."""
+        size = self._head_size
+        region = Region(tokens.start, tokens.stop, heads.start // size, heads.stop // size)
+        return Access(tensor, region)
+
+    def _get_path_in_group(self, heads: Subtree) -> TreePath:
+        """Return the path from a group's subtree to `heads`, which is () for whole groups."""
+        subtree, path = self.dimensions[0].root, heads.path
+        while path and subtree.children and subtree.size > self._group_size:
+            subtree, path = subtree.children[path[0]], path[1:]
+        return path
+
+    def _get_product_flops(self, shard: Shard) -> float:
+        """Return the FLOPs of one tile product over the shard, with samples of the mean length."""
+        length = self._mean_sample_tokens
+        window = min(self._sliding_window or length, length)
+        mean_key_count = window - window * window / (2 * length) + _TILE_PADDING_KEYS
+        return 2.0 * len(shard.tokens) * shard.features[0].size * mean_key_count

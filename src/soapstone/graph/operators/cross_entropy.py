@@ -1,0 +1,101 @@
+"""The language-model head and its loss, computed for one tile of tokens at a time."""
+
+from dataclasses import replace
+
+from soapstone.graph.batch import Indices, PassContext
+from soapstone.graph.dimension import build_uncut_dimension
+from soapstone.graph.operator import Cost, Matrix, Operator, Pass, Shard, build_access
+from soapstone.graph.operators.linear import Linear
+from soapstone.graph.tensor import Parameter, Tensor
+from soapstone.spec.plan import Phase
+
+_MIN_TILE_TOKENS = 512
+
+
+class LinearCrossEntropy(Operator):
+    """Project `source` to logits through `weight`, and add their cross-entropy to the loss.
+
+    The one dimension is the vocabulary, which is `weight.rows`. The gradients of the summed loss
+    are computed in the forward phase, so only one tile of logits exists at a time.
+    """
+
+    def __init__(
+        self, name: str, source: Tensor, weight: Parameter, *, token_block: int, bfloat16: bool
+    ) -> None:
+        self.name, self.inputs, self.output = name, (source,), None
+        self.parameters, self.dimensions = (weight,), (weight.rows,)
+        self.tile_tokens = -(-_MIN_TILE_TOKENS // token_block) * token_block
+        self._projection = Linear(f"{name}.logits", source, weight, bfloat16)
+        self._logits = self._projection.output
+        self._maxima = Tensor(f"{name}.maximum", build_uncut_dimension("maximum", 1), "max")
+        # Column 0 is the sum of exp(logit - maximum), and column 1 is the target's logit.
+        self._sums = Tensor(f"{name}.sums", build_uncut_dimension("softmax_sums", 2))
+
+    def list_passes(self, shard: Shard) -> list[Pass]:
+        """Return the logits, the softmax passes, and the two gradient products."""
+        features = (*shard.features, self.inputs[0].features.root)
+        logits, *gradients = self._projection.list_passes(shard._replace(features=features))
+        return [
+            logits,
+            *self._list_softmax_passes(shard),
+            *(self._move_to_forward_phase(product) for product in gradients),
+        ]
+
+    def _move_to_forward_phase(self, product: Pass) -> Pass:
+        """Return a gradient product that reads the logit gradient from the logits' own buffer."""
+        reads = tuple(
+            read._replace(tensor=self._logits) if read.tensor is self._logits.gradient else read
+            for read in product.reads
+        )
+        return replace(product, phase=Phase.FORWARD, reads=reads)
+
+    def _list_softmax_passes(self, shard: Shard) -> list[Pass]:
+        (vocabulary,), tokens = shard.features, shard.tokens
+
+        def get_targets(context: PassContext) -> Indices:
+            return context.batch.targets[context.batch.get_rows(tokens)] - vocabulary.start
+
+        def run_maxima(_: PassContext, logits: Matrix, maxima: Matrix) -> None:
+            from soapstone.kernels.cross_entropy import compute_row_maxima
+
+            compute_row_maxima(maxima, logits)
+
+        def run_sums(context: PassContext, logits: Matrix, maxima: Matrix, sums: Matrix) -> None:
+            from soapstone.kernels.cross_entropy import sum_exponentials
+
+            tree = vocabulary.boundaries, vocabulary.merge_counts
+            sum_exponentials(sums, logits, maxima, get_targets(context), *tree)
+
+        def run_loss(context: PassContext, maxima: Matrix, sums: Matrix) -> None:
+            from soapstone.kernels.cross_entropy import sum_losses
+
+            if vocabulary.start == 0:
+                blocks = context.batch.get_block_boundaries(tokens)
+                loss_sum, overflow = sum_losses(maxima, sums, blocks, context.block_limit)
+                context.loss_sum += loss_sum
+                context.overflow |= overflow
+
+        def run_gradient(
+            context: PassContext, logits: Matrix, maxima: Matrix, sums: Matrix
+        ) -> None:
+            from soapstone.kernels.cross_entropy import convert_logits_to_gradient
+
+            convert_logits_to_gradient(logits, maxima, sums, get_targets(context))
+
+        def build_cost(flops_per_logit: float, bytes_per_logit: float) -> Cost:
+            logit_count = len(tokens) * vocabulary.size
+            return Cost("rowwise", flops_per_logit * logit_count, bytes_per_logit * logit_count)
+
+        logits = build_access(self._logits, tokens, vocabulary)
+        maxima, sums = build_access(self._maxima, tokens), build_access(self._sums, tokens)
+        partial_maxima, partial_sums = (a._replace(path=vocabulary.path) for a in (maxima, sums))
+        loss_cost = Cost("rowwise", 40.0 * len(tokens), 12.0 * len(tokens))
+        forward = Phase.FORWARD
+        return [
+            Pass(forward, run_maxima, build_cost(1, 4), (logits,), writes=(partial_maxima,)),
+            Pass(forward, run_sums, build_cost(20, 4), (logits, maxima), writes=(partial_sums,)),
+            Pass(forward, run_loss, loss_cost, (maxima, sums)),
+            Pass(
+                forward, run_gradient, build_cost(20, 8), (logits, maxima, sums), is_gradient=True
+            ),
+        ]
