@@ -1,0 +1,114 @@
+"""Checks that a strategy and a schedule can run."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from math import prod
+
+from soapstone.graph.graph import Graph
+from soapstone.graph.operator import Operator
+from soapstone.program.instructions import Instruction, Receive, Send, Wait
+from soapstone.program.node_program import NodeProgram, Program
+from soapstone.program.shards import TokenBudget
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Job
+from soapstone.spec.plan import Phase, Schedule, Split, Strategy, Task
+
+
+def check_strategy(job: Job, graph: Graph, strategy: Strategy, node_count: int) -> None:
+    """Raise InputError unless `strategy` can be lowered for `job` on `node_count` nodes."""
+    tokens, longest = strategy.micro_batch_tokens, job.data.max_sample_tokens
+    if tokens < longest or (job.data.packing == "concatenate" and tokens % longest):
+        raise InputError(f"micro_batch_tokens={tokens} does not fit samples of {longest} tokens")
+    split_count = sum(len(stage.splits) for stage in strategy.stages)
+    if split_count != len(graph.operators):
+        raise InputError(f"the plan has {split_count} splits for {len(graph.operators)} operators")
+    budget, operators = TokenBudget(job, tokens), iter(graph.operators)
+    for index, stage in enumerate(strategy.stages):
+        nodes = [node for replica in stage.replicas for node in replica]
+        if not nodes or any(len(replica) != stage.width for replica in stage.replicas):
+            raise InputError(
+                f"stages[{index}].replicas={stage.replicas} differ in width or are empty"
+            )
+        if len(set(nodes)) < len(nodes) or not all(0 <= node < node_count for node in nodes):
+            raise InputError(
+                f"stages[{index}].replicas={stage.replicas} are not distinct nodes below {node_count}"
+            )
+        for split, operator in zip(stage.splits, operators, strict=False):
+            if not _is_valid_split(split, operator, budget, stage.width):
+                raise InputError(f"{split} is not valid for {operator.name} on {stage.width} ranks")
+
+
+def _is_valid_split(split: Split, operator: Operator, budget: TokenBudget, width: int) -> bool:
+    degrees = (split.token_degree, *split.feature_degrees)
+    limits = (budget.max_degree, *(dimension.max_degree for dimension in operator.dimensions))
+    return (
+        len(degrees) in (1, len(limits))
+        and all(1 <= degree <= limit for degree, limit in zip(degrees, limits, strict=False))
+        and len(split.ranks) == prod(degrees)
+        and all(0 <= rank < width for rank in split.ranks)
+        and not (split.recompute and operator.output is None)
+    )
+
+
+def check_schedule(strategy: Strategy, schedule: Schedule) -> None:
+    """Raise InputError unless `schedule` has each task once, after the tasks that it needs."""
+    stages, routes = strategy.stages, schedule.routes
+    if len(routes) != len(stages) or not all(
+        0 < len(route) == len(routes[0]) and all(0 <= r < len(stage.replicas) for r in route)
+        for stage, route in zip(stages, routes, strict=True)
+    ):
+        raise InputError("schedule.routes does not give each stage a replica for each micro-batch")
+    indices = {task: index for index, task in enumerate(schedule.order)}
+    dependencies = [
+        (Task(stage, batch, phase), _get_predecessor(Task(stage, batch, phase), len(stages)))
+        for stage, options in enumerate(stages)
+        for phase in list(Phase)[: 2 + options.defer_weight_gradients]
+        for batch in range(schedule.micro_batch_count)
+    ]
+    if len(schedule.order) != len(dependencies) or any(t not in indices for t, _ in dependencies):
+        raise InputError(f"schedule.order does not list each of the {len(dependencies)} tasks once")
+    for task, predecessor in dependencies:
+        if predecessor and indices[predecessor] > indices[task]:
+            raise InputError(f"schedule.order has {task} before {predecessor}")
+
+
+def _get_predecessor(task: Task, stage_count: int) -> Task | None:
+    stage, batch = task.stage, task.micro_batch
+    if task.phase == Phase.FORWARD:
+        return Task(stage - 1, batch, Phase.FORWARD) if stage else None
+    if task.phase == Phase.WEIGHT_GRADIENT:
+        return Task(stage, batch, Phase.INPUT_GRADIENT)
+    if stage == stage_count - 1:
+        return Task(stage, batch, Phase.FORWARD)
+    return Task(stage + 1, batch, Phase.INPUT_GRADIENT)
+
+
+def find_blocked_nodes(program: Program, node_count: int) -> list[int]:
+    """Run all nodes' transfers without data, and return the nodes that are in a wait cycle.
+
+    A transfer completes when both of its ends are posted. Posting is monotonic, so the result is
+    the same for every timing. Owners serve weights and gradients from threads that never wait for
+    a program, so those transfers cannot be part of a cycle.
+    """
+    streams = [_list_instructions(program.expand_node(node)) for node in range(node_count)]
+    posted_ends: dict[tuple[int, int], int] = defaultdict(int)
+    waiting: dict[tuple[int, int], int] = {}
+    runnable = list(range(node_count))
+    while runnable:
+        node = runnable.pop()
+        for micro_batch, instruction in streams[node]:
+            if isinstance(instruction, Send | Receive):
+                key = (micro_batch, instruction.channel)
+                posted_ends[key] += 1
+                runnable += [waiting.pop(key)] if key in waiting else []
+            elif isinstance(instruction, Wait):
+                key = (micro_batch, instruction.transfer.channel)
+                if posted_ends[key] < 2:
+                    waiting[key] = node
+                    break
+    return sorted(waiting.values())
+
+
+def _list_instructions(node_program: NodeProgram) -> Iterator[tuple[int, Instruction]]:
+    for action in node_program.actions:
+        yield from ((action.task.micro_batch, item) for item in action.list_instructions())

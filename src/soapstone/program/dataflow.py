@@ -1,0 +1,183 @@
+"""Transfers and reductions, derived by intersecting written regions with read regions."""
+
+from collections import defaultdict
+from dataclasses import dataclass, field
+from itertools import count, pairwise, product
+from typing import NamedTuple
+
+import numpy as np
+
+from soapstone.graph.dimension import TreePath, count_merges
+from soapstone.graph.operator import Access
+from soapstone.graph.tensor import Region, Tensor
+from soapstone.program.instructions import (
+    INBOXES,
+    OUTBOXES,
+    Buffer,
+    Combine,
+    Instruction,
+    Location,
+    Pool,
+    Receive,
+    Send,
+    Template,
+    View,
+    Wait,
+)
+from soapstone.program.shards import TokenBudget
+from soapstone.spec.plan import Phase
+
+_COPY_TREE = np.zeros(1, np.int64)
+
+
+class _Piece(NamedTuple):
+    """The value of the subtree `path` for a region, and where it is."""
+
+    path: TreePath
+    location: Location
+    view: View
+
+
+@dataclass
+class PendingInstructions:
+    """What a rank runs before and after a pass, once all ranks have posted their transfers."""
+
+    before: list[Instruction] = field(default_factory=list)
+    after: list[Instruction] = field(default_factory=list)
+
+
+class Dataflow:
+    """Tracks where each tensor's pieces are, and appends the instructions that move them."""
+
+    def __init__(self, templates: list[list[Template]], budget: TokenBudget) -> None:
+        self._templates, self._budget = templates, budget
+        self._pieces: dict[Tensor, list[_Piece]] = defaultdict(list)
+        self._complete: dict[Tensor, dict[Location, list[View]]] = defaultdict(dict)
+        self._channels = count()
+
+    def allocate_view(self, region: Region, pool: Pool = Pool.SCRATCH) -> View:
+        """Return a new activation buffer for `region`."""
+        row_count = self._budget.get_capacity(region.row_start, region.row_stop)
+        return View(Buffer(region, 4 * row_count * region.column_count, pool), region)
+
+    def discard_tensor(self, tensor: Tensor) -> None:
+        """Forget the pieces of `tensor`, which will be computed again."""
+        self._pieces.pop(tensor, None)
+        self._complete.pop(tensor, None)
+
+    def record_write(
+        self, tensor: Tensor, path: TreePath, view: View, location: Location, phase: Phase
+    ) -> None:
+        """Record a written piece. Sibling pieces on one rank combine at once, to send less."""
+        pieces = self._pieces[tensor]
+        while path:
+            key = ((*path[:-1], 1 - path[-1]), location, view.region)
+            sibling = next((p for p in pieces if (p.path, p.location, p.view.region) == key), None)
+            if sibling is None:
+                break
+            pieces.remove(sibling)
+            sources = [(path[-1:], view), (sibling.path[-1:], sibling.view)]
+            path, view = path[:-1], self.allocate_view(view.region)
+            self._get_template(location).phases[phase] += _build_combines(tensor, view, sources)
+        pieces.append(_Piece(path, location, view))
+
+    def resolve_read(
+        self,
+        access: Access,
+        location: Location,
+        phase: Phase,
+        pending: dict[int, PendingInstructions],
+    ) -> View:
+        """Return a local view of complete values. Transfers are posted; waits go to `pending`."""
+        tensor, region = access.tensor, access.region
+        complete = self._complete[tensor].setdefault(location, [])
+        for view in complete:
+            if view.region.contains(region):
+                return View(view.buffer, region)
+        pieces = [
+            piece._replace(view=View(piece.view.buffer, common))
+            for piece in self._pieces[tensor]
+            if (common := piece.view.region.intersect(region))
+        ]
+        if len(pieces) == 1 and pieces[0].view.region == region and not pieces[0].path:
+            result = self._fetch_piece(pieces[0], None, location, phase, pending)
+        else:
+            result, sources = self.allocate_view(region), []
+            _check_coverage(access, pieces)
+            for piece in pieces:
+                target = View(result.buffer, piece.view.region)
+                direct = target if target.is_contiguous and not piece.path else None
+                source = self._fetch_piece(piece, direct, location, phase, pending)
+                if source.buffer is not result.buffer:
+                    sources.append((piece.path, source))
+            pending[location.rank].before += _build_combines(tensor, result, sources)
+        complete.append(result)
+        return result
+
+    def _fetch_piece(
+        self,
+        piece: _Piece,
+        target: View | None,
+        location: Location,
+        phase: Phase,
+        pending: dict[int, PendingInstructions],
+    ) -> View:
+        """Return a view of `piece` on `location`, received into `target` where that is possible."""
+        if piece.location == location:
+            return piece.view
+        sender, receiver = self._get_template(piece.location), self._get_template(location)
+        channel, source = next(self._channels), piece.view
+        if piece.location.stage == location.stage:
+            if not source.is_contiguous:
+                source = self._copy_view(source, Pool.SCRATCH, sender.phases[phase])
+            send = Send(channel, source, location)
+            receive = Receive(channel, target or self.allocate_view(source.region), piece.location)
+            receiver.phases[phase].append(receive)
+            pending[piece.location.rank].after.append(Wait(send))
+        else:
+            is_forward = piece.location.stage < location.stage
+            phase = Phase.FORWARD if is_forward else Phase.INPUT_GRADIENT
+            source = self._copy_view(source, OUTBOXES[phase], sender.phases[phase])
+            send = Send(channel, source, location)
+            inbox_view = self.allocate_view(source.region, INBOXES[phase])
+            receive = Receive(channel, inbox_view, piece.location)
+            receiver.inbox[phase].append(receive)
+            sender.outbox[phase].append(send)
+        sender.phases[phase].append(send)
+        pending[location.rank].before.append(Wait(receive))
+        return receive.view
+
+    def _copy_view(self, source: View, pool: Pool, instructions: list[Instruction]) -> View:
+        copy = self.allocate_view(source.region, pool)
+        instructions.append(Combine(copy, (source,), _COPY_TREE, "sum"))
+        return copy
+
+    def _get_template(self, location: Location) -> Template:
+        return self._templates[location.stage][location.rank]
+
+
+def _check_coverage(access: Access, pieces: list[_Piece]) -> None:
+    """Raise unless the pieces add up to exactly one whole sum tree for each element."""
+    depth = max((len(piece.path) for piece in pieces), default=0)
+    covered = sum(piece.view.region.element_count << (depth - len(piece.path)) for piece in pieces)
+    if covered != access.region.element_count << depth:
+        raise ValueError(f"writes do not cover {access.region} of {access.tensor.name} once")
+
+
+def _build_combines(
+    tensor: Tensor, output: View, sources: list[tuple[TreePath, View]]
+) -> list[Instruction]:
+    """Return one Combine for each rectangle of `output` that the same sources cover."""
+    sources = sorted(sources, key=lambda source: source[0])
+    rows = sorted({edge for _, view in sources for edge in view.region[:2]})
+    columns = sorted({edge for _, view in sources for edge in view.region[2:]})
+    combines: list[Instruction] = []
+    for row_range, column_range in product(pairwise(rows), pairwise(columns)):
+        cell = Region(*row_range, *column_range)
+        if terms := [(path, view) for path, view in sources if view.region.contains(cell)]:
+            views = tuple(View(view.buffer, cell) for _, view in terms)
+            merge_counts = np.array([count_merges(path) for path, _ in terms], np.int64)
+            combines.append(
+                Combine(View(output.buffer, cell), views, merge_counts, tensor.reduction)
+            )
+    return combines

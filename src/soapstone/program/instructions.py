@@ -1,0 +1,176 @@
+"""The instructions that one rank of a stage runs for one micro-batch."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from enum import IntEnum
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.graph.operator import ParameterShard, Pass
+from soapstone.graph.tensor import Reduction, Region
+from soapstone.spec.plan import Phase
+
+
+class Pool(IntEnum):
+    """A block of memory whose buffers are reserved and released together."""
+
+    SCRATCH = 0  # Buffers that live within one task.
+    FRAME = 1  # Buffers that live from one phase of a micro-batch to a later one.
+    FORWARD_INBOX = 2
+    GRADIENT_INBOX = 3
+    FORWARD_OUTBOX = 4
+    GRADIENT_OUTBOX = 5
+
+
+INBOXES = {Phase.FORWARD: Pool.FORWARD_INBOX, Phase.INPUT_GRADIENT: Pool.GRADIENT_INBOX}
+OUTBOXES = {Phase.FORWARD: Pool.FORWARD_OUTBOX, Phase.INPUT_GRADIENT: Pool.GRADIENT_OUTBOX}
+
+
+@dataclass(eq=False, slots=True)
+class Buffer:
+    """Contiguous memory for `region`, at `offset` bytes in its pool."""
+
+    region: Region
+    size_bytes: int
+    pool: Pool = Pool.SCRATCH
+    offset: int = 0
+
+
+class View(NamedTuple):
+    """A region inside an activation buffer."""
+
+    buffer: Buffer
+    region: Region
+
+    @property
+    def is_contiguous(self) -> bool:
+        """Whether the view has all columns of its buffer."""
+        return self.region.column_count == self.buffer.region.column_count
+
+
+class Location(NamedTuple):
+    """A rank of a stage, in the replica that a micro-batch is routed to."""
+
+    stage: int
+    rank: int
+
+
+class ParameterUse(NamedTuple):
+    """Weights or accumulators of `shard`: in `buffer`, or resident on the node if that is None."""
+
+    shard: ParameterShard
+    buffer: Buffer | None
+
+
+@dataclass(frozen=True, slots=True)
+class Compute:
+    """Run a pass of operator number `operator` on the budget rows `tokens`."""
+
+    operator: int
+    work: Pass
+    tokens: range
+    reads: tuple[View, ...]
+    weights: tuple[ParameterUse, ...]
+    writes: tuple[View, ...]
+    accumulators: tuple[ParameterUse, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class Combine:
+    """Reduce `sources` into `output` over the tree `merge_counts`. One source is a copy."""
+
+    output: View
+    sources: tuple[View, ...]
+    merge_counts: NDArray[np.int64]
+    reduction: Reduction
+
+
+@dataclass(frozen=True, slots=True)
+class Send:
+    """Start sending a contiguous view. Data moves once the peer has posted the Receive."""
+
+    channel: int
+    view: View
+    peer: Location
+
+
+@dataclass(frozen=True, slots=True)
+class Receive:
+    """Reserve a contiguous view for the peer's Send on `channel`."""
+
+    channel: int
+    view: View
+    peer: Location
+
+
+@dataclass(frozen=True, slots=True)
+class Wait:
+    """Block until a transfer of this rank is complete."""
+
+    transfer: Send | Receive
+
+
+@dataclass(frozen=True, slots=True)
+class Gather:
+    """Start fetching weights from their owners. The first Compute that uses them waits."""
+
+    use: ParameterUse
+
+
+@dataclass(frozen=True, slots=True)
+class Clear:
+    """Zero an accumulator that is not resident."""
+
+    use: ParameterUse
+
+
+@dataclass(frozen=True, slots=True)
+class Flush:
+    """Start sending an accumulator to its owners: if it is resident, only the step's last time."""
+
+    use: ParameterUse
+
+
+@dataclass(frozen=True, slots=True)
+class WaitFlush:
+    """Block until an accumulator that is not resident has been sent."""
+
+    use: ParameterUse
+
+
+Instruction = Compute | Combine | Send | Receive | Wait | Gather | Clear | Flush | WaitFlush
+
+
+def list_buffers(instruction: Instruction) -> Iterator[Buffer]:
+    """Yield the buffers that must be reserved while `instruction` runs."""
+    match instruction:
+        case Compute():
+            yield from (view.buffer for view in instruction.reads + instruction.writes)
+            uses = instruction.weights + instruction.accumulators
+            yield from (use.buffer for use in uses if use.buffer)
+        case Combine():
+            yield from (view.buffer for view in (instruction.output, *instruction.sources))
+        case Send() | Receive():
+            yield instruction.view.buffer
+        case Wait():
+            yield instruction.transfer.view.buffer
+        case _ if instruction.use.buffer:
+            yield instruction.use.buffer
+
+
+@dataclass(eq=False)
+class Template:
+    """The work of one rank of one stage, the same for every replica and micro-batch.
+
+    Transfers between stages are posted and completed outside the tasks, so that they overlap other
+    tasks: `inbox` is posted before a phase starts, and `outbox` is awaited after it has ended.
+    """
+
+    phases: dict[Phase, list[Instruction]] = field(default_factory=lambda: {p: [] for p in Phase})
+    inbox: dict[Phase, list[Receive]] = field(default_factory=lambda: {p: [] for p in Phase})
+    outbox: dict[Phase, list[Send]] = field(default_factory=lambda: {p: [] for p in Phase})
+    pool_bytes: dict[Pool, int] = field(default_factory=dict)
+    resident_weights: dict[ParameterShard, None] = field(default_factory=dict)
+    resident_accumulators: dict[ParameterShard, None] = field(default_factory=dict)

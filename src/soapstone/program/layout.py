@@ -1,0 +1,84 @@
+"""Static offsets for buffers, from their lifetimes."""
+
+from bisect import bisect_left
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from soapstone.program.instructions import Buffer, Pool, Template, list_buffers
+from soapstone.spec.plan import Phase
+
+ALIGNMENT_BYTES = 64
+
+
+def align_size(size_bytes: int) -> int:
+    """Round `size_bytes` up to a whole number of cache lines."""
+    return -(-size_bytes // ALIGNMENT_BYTES) * ALIGNMENT_BYTES
+
+
+class Lifetime(NamedTuple):
+    """A block that is in use from position `first` to position `last`, inclusive."""
+
+    first: int
+    last: int
+    size_bytes: int
+
+
+def assign_offsets(lifetimes: Sequence[Lifetime]) -> tuple[list[int], int]:
+    """Return best-fit offsets at which no two live blocks overlap, and the total size."""
+    events = [(block.first, False, index) for index, block in enumerate(lifetimes)]
+    events += [(block.last, True, index) for index, block in enumerate(lifetimes)]
+    offsets, total_bytes = [0] * len(lifetimes), 0
+    gaps: list[tuple[int, int]] = []  # Disjoint (start, stop) ranges, sorted.
+    for _, is_release, index in sorted(events):
+        size = align_size(lifetimes[index].size_bytes)
+        if is_release:
+            _add_gap(gaps, offsets[index], offsets[index] + size)
+            continue
+        fitting = [
+            (stop - start, i) for i, (start, stop) in enumerate(gaps) if stop - start >= size
+        ]
+        if fitting:
+            start, stop = gaps.pop(min(fitting)[1])
+            _add_gap(gaps, start + size, stop)
+        else:
+            start = gaps.pop()[0] if gaps and gaps[-1][1] == total_bytes else total_bytes
+            total_bytes = start + size
+        offsets[index] = start
+    return offsets, total_bytes
+
+
+def _add_gap(gaps: list[tuple[int, int]], start: int, stop: int) -> None:
+    if start == stop:
+        return
+    index = bisect_left(gaps, (start, stop))
+    if index < len(gaps) and gaps[index][0] == stop:
+        stop = gaps.pop(index)[1]
+    if index and gaps[index - 1][1] == start:
+        index -= 1
+        start = gaps.pop(index)[0]
+    gaps.insert(index, (start, stop))
+
+
+def lay_out_template(template: Template) -> None:
+    """Give each buffer of `template` its pool and offset, and record the size of each pool."""
+    first_uses: dict[Buffer, tuple[Phase, int]] = {}
+    last_uses: dict[Buffer, tuple[Phase, int]] = {}
+    position = 0
+    for phase, instructions in template.phases.items():
+        for instruction in instructions:
+            position += 1
+            for buffer in list_buffers(instruction):
+                last_uses[buffer] = (phase, position)
+                first_uses.setdefault(buffer, (phase, position))
+    pools: dict[Pool, dict[Buffer, Lifetime]] = {pool: {} for pool in Pool}
+    for buffer, (first_phase, first) in first_uses.items():
+        last_phase, last = last_uses[buffer]
+        if buffer.pool != Pool.SCRATCH:
+            first, last = 0, position
+        elif first_phase != last_phase:
+            buffer.pool = Pool.FRAME
+        pools[buffer.pool][buffer] = Lifetime(first, last, buffer.size_bytes)
+    for pool, lifetimes in pools.items():
+        offsets, template.pool_bytes[pool] = assign_offsets(list(lifetimes.values()))
+        for buffer, offset in zip(lifetimes, offsets, strict=True):
+            buffer.offset = offset

@@ -1,0 +1,213 @@
+"""Lowering of a graph and a strategy to one template for each rank of each stage."""
+
+from collections import defaultdict
+from collections.abc import Iterable
+from dataclasses import dataclass
+from itertools import accumulate
+
+from soapstone.graph.graph import Graph
+from soapstone.graph.operator import ParameterShard, Pass
+from soapstone.graph.tensor import Tensor
+from soapstone.program.dataflow import Dataflow, PendingInstructions
+from soapstone.program.instructions import (
+    Buffer,
+    Clear,
+    Compute,
+    Flush,
+    Gather,
+    Instruction,
+    Location,
+    ParameterUse,
+    Template,
+    WaitFlush,
+)
+from soapstone.program.layout import lay_out_template
+from soapstone.program.shards import PlacedShard, TokenBudget, list_tiles
+from soapstone.spec.job import Job
+from soapstone.spec.plan import Phase, Strategy
+
+_Round = list[tuple[PlacedShard, Pass]]
+"""The same pass of each shard of an operator."""
+
+
+@dataclass(frozen=True)
+class Lowering:
+    """`templates[stage][rank]` for a strategy. It depends on neither replicas nor schedule."""
+
+    strategy: Strategy
+    training: bool
+    templates: list[list[Template]]
+
+
+def lower_strategy(job: Job, graph: Graph, strategy: Strategy, training: bool = True) -> Lowering:
+    """Return the templates of `strategy`. Without `training` they compute only the loss."""
+    templates = [[Template() for _ in range(stage.width)] for stage in strategy.stages]
+    _Lowerer(graph, strategy, TokenBudget(job, strategy.micro_batch_tokens), templates).run(
+        training
+    )
+    for stage_templates in templates:
+        for template in stage_templates:
+            for phase, instructions in template.phases.items():
+                template.phases[phase] = _delay_flush_waits(_advance_gathers(instructions))
+            lay_out_template(template)
+    return Lowering(strategy, training, templates)
+
+
+class _Lowerer:
+    """Emits each pass for all of its shards together, so all ranks agree on the transfer order."""
+
+    def __init__(
+        self, graph: Graph, strategy: Strategy, budget: TokenBudget, templates: list[list[Template]]
+    ) -> None:
+        self._graph, self._stages, self._templates = graph, strategy.stages, templates
+        self._dataflow = Dataflow(templates, budget)
+        self._splits = [split for stage in strategy.stages for split in stage.splits]
+        stops = accumulate(len(stage.splits) for stage in strategy.stages)
+        self._operators = [
+            range(stop - len(stage.splits), stop)
+            for stage, stop in zip(strategy.stages, stops, strict=True)
+        ]
+        self._rounds: list[list[_Round]] = []
+        for operator, split in zip(graph.operators, self._splits, strict=True):
+            self._rounds.append([])
+            for tile in list_tiles(operator, split, budget):
+                passes = zip(*(operator.list_passes(placed.shard) for placed in tile), strict=True)
+                self._rounds[-1] += [list(zip(tile, same, strict=True)) for same in passes]
+        self._recomputed_by: dict[Tensor, int] = {}
+
+    def run(self, training: bool) -> None:
+        for stage, operators in enumerate(self._operators):
+            for operator in operators:
+                rounds = self._select_rounds(operator, [Phase.FORWARD])
+                rounds = [r for r in rounds if training or not r[0][1].is_gradient]
+                self._emit_operator(stage, operator, rounds, Phase.FORWARD)
+        for stage in reversed(range(len(self._stages))) if training else ():
+            self._emit_backward(stage)
+
+    def _emit_backward(self, stage: int) -> None:
+        self._recomputed_by = {
+            tensor: operator
+            for operator in self._operators[stage]
+            if self._splits[operator].recompute
+            for tensor in self._list_forward_writes(operator)
+        }
+        groups = [[Phase.INPUT_GRADIENT, Phase.WEIGHT_GRADIENT]]
+        if self._stages[stage].defer_weight_gradients:
+            groups = [[Phase.INPUT_GRADIENT], [Phase.WEIGHT_GRADIENT]]
+        for phases in groups:
+            for operator in reversed(self._operators[stage]):
+                self._emit_operator(
+                    stage, operator, self._select_rounds(operator, phases), phases[0]
+                )
+
+    def _select_rounds(self, operator: int, phases: list[Phase]) -> list[_Round]:
+        return [shards for shards in self._rounds[operator] if shards[0][1].phase in phases]
+
+    def _list_forward_writes(self, operator: int) -> set[Tensor]:
+        rounds = self._select_rounds(operator, [Phase.FORWARD])
+        return {access.tensor for shards in rounds for access in shards[0][1].writes}
+
+    def _emit_recomputation(self, stage: int, rounds: list[_Round], phase: Phase) -> None:
+        """Repeat the forward passes of the unsaved tensors that `rounds` read."""
+        for access in (access for shards in rounds for access in shards[0][1].reads):
+            if (producer := self._recomputed_by.get(access.tensor)) is not None:
+                for tensor in self._list_forward_writes(producer):
+                    del self._recomputed_by[tensor]
+                    self._dataflow.discard_tensor(tensor)
+                forward = self._select_rounds(producer, [Phase.FORWARD])
+                self._emit_operator(stage, producer, forward, phase)
+
+    def _emit_operator(self, stage: int, operator: int, rounds: list[_Round], phase: Phase) -> None:
+        self._emit_recomputation(stage, rounds, phase)
+        templates, options = self._templates[stage], self._stages[stage]
+        work = [(placed.rank, work) for shards in rounds for placed, work in shards]
+        weights = _build_uses(
+            ((rank, shard) for rank, w in work for shard in w.weights), options.resident_weights, 4
+        )
+        accumulators = _build_uses(
+            ((rank, shard) for rank, w in work for shard in w.accumulators),
+            options.resident_accumulators,
+            8,
+        )
+        for (rank, shard), use in weights.items():
+            if use.buffer:
+                templates[rank].phases[phase].append(Gather(use))
+            else:
+                templates[rank].resident_weights[shard] = None
+        for (rank, shard), use in accumulators.items():
+            if use.buffer:
+                templates[rank].phases[phase].append(Clear(use))
+            else:
+                templates[rank].resident_accumulators[shard] = None
+        for shards in rounds:
+            self._emit_round(stage, operator, shards, phase, weights, accumulators)
+        for (rank, _), use in accumulators.items():
+            templates[rank].phases[phase].append(Flush(use))
+
+    def _emit_round(
+        self,
+        stage: int,
+        operator: int,
+        shards: _Round,
+        phase: Phase,
+        weights: dict[tuple[int, ParameterShard], ParameterUse],
+        accumulators: dict[tuple[int, ParameterShard], ParameterUse],
+    ) -> None:
+        dataflow, pending = (
+            self._dataflow,
+            defaultdict[int, PendingInstructions](PendingInstructions),
+        )
+        computes = []
+        for (shard, rank), work in shards:
+            location = Location(stage, rank)
+            compute = Compute(
+                operator,
+                work,
+                shard.tokens,
+                tuple(dataflow.resolve_read(read, location, phase, pending) for read in work.reads),
+                tuple(weights[rank, weight] for weight in work.weights),
+                tuple(dataflow.allocate_view(write.region) for write in work.writes),
+                tuple(accumulators[rank, accumulator] for accumulator in work.accumulators),
+            )
+            pending[rank].before.append(compute)
+            computes.append((location, compute))
+        for rank, instructions in pending.items():
+            self._templates[stage][rank].phases[phase] += instructions.before + instructions.after
+        for location, compute in computes:
+            for write, view in zip(compute.work.writes, compute.writes, strict=True):
+                term_path = self._graph.get_term_path(self._graph.operators[operator], write.tensor)
+                dataflow.record_write(write.tensor, term_path + write.path, view, location, phase)
+
+
+def _build_uses(
+    keys: Iterable[tuple[int, ParameterShard]], resident: bool, element_bytes: int
+) -> dict[tuple[int, ParameterShard], ParameterUse]:
+    return {
+        (rank, shard): ParameterUse(
+            shard,
+            None if resident else Buffer(shard.region, element_bytes * shard.region.element_count),
+        )
+        for rank, shard in keys
+    }
+
+
+def _advance_gathers(instructions: list[Instruction]) -> list[Instruction]:
+    """Move each Gather up to where the previous one was, so that it overlaps that operator."""
+    gathers = (instruction for instruction in instructions if isinstance(instruction, Gather))
+    result: list[Instruction] = [gather for _, gather in zip(range(1), gathers, strict=False)]
+    for instruction in instructions:
+        if advanced := next(gathers, None) if isinstance(instruction, Gather) else instruction:
+            result.append(advanced)
+    return result
+
+
+def _delay_flush_waits(instructions: list[Instruction]) -> list[Instruction]:
+    """Await each temporary accumulator after the next one's Flush, so that sending overlaps."""
+    result: list[Instruction] = []
+    waits: list[Instruction] = []
+    for instruction in instructions:
+        result.append(instruction)
+        if isinstance(instruction, Flush) and instruction.use.buffer:
+            result += waits
+            waits = [WaitFlush(instruction.use)]
+    return result + waits

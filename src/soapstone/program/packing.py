@@ -1,0 +1,36 @@
+"""The division of a step's samples into micro-batches."""
+
+import heapq
+from collections.abc import Sequence
+
+
+def pack_samples(
+    lengths: Sequence[int], token_budget: int, micro_batch_count: int, attention_tokens: float
+) -> list[list[int]]:
+    """Return the sample positions of each micro-batch, balanced by cost within `token_budget`.
+
+    The count is the smallest multiple of `micro_batch_count` that was found to fit, and some
+    micro-batches may be empty. A sample of n tokens costs n * (1 + n / attention_tokens).
+    """
+    if max(lengths, default=0) > token_budget:
+        raise ValueError(f"a sample of {max(lengths)} tokens exceeds token_budget={token_budget}")
+    longest_first = sorted(range(len(lengths)), key=lambda position: -lengths[position])
+    round_count = max(1, -(-sum(lengths) // (token_budget * micro_batch_count)))
+    while True:
+        batches: list[list[int]] = [[] for _ in range(round_count * micro_batch_count)]
+        loads = [(0.0, index, 0) for index in range(len(batches))]
+        for position in longest_first:
+            length, full = lengths[position], []
+            while loads and loads[0][2] + length > token_budget:
+                full.append(heapq.heappop(loads))
+            if not loads:
+                break
+            cost, index, tokens = loads[0]
+            cost += length * (1 + length / attention_tokens)
+            heapq.heapreplace(loads, (cost, index, tokens + length))
+            batches[index].append(position)
+            for load in full:
+                heapq.heappush(loads, load)
+        else:
+            return batches
+        round_count += 1
