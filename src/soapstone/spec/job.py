@@ -1,8 +1,18 @@
 """A resolved job: every default filled in and every input file frozen."""
 
-from typing import Any, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
+
+from soapstone.spec.settings import (
+    NonNegativeFloat,
+    NonNegativeInt,
+    PositiveFloat,
+    PositiveInt,
+    Text,
+)
+
+Beta = Annotated[float, msgspec.Meta(ge=0, lt=1)]
 
 
 class InputFile(msgspec.Struct, frozen=True):
@@ -47,24 +57,24 @@ class Model(msgspec.Struct, frozen=True):
 class Optimizer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """AdamW with gradient clipping and a learning-rate schedule."""
 
-    learning_rate: float = 3e-4
-    betas: tuple[float, float] = (0.9, 0.95)
-    epsilon: float = 1e-8
-    weight_decay: float = 0.1
-    max_gradient_norm: float = 1.0
-    warmup_steps: int = 0
+    learning_rate: NonNegativeFloat = 3e-4
+    betas: tuple[Beta, Beta] = (0.9, 0.95)
+    epsilon: PositiveFloat = 1e-8
+    weight_decay: NonNegativeFloat = 0.1
+    max_gradient_norm: PositiveFloat = 1.0
+    warmup_steps: NonNegativeInt = 0
     schedule: Literal["cosine", "linear", "constant", "wsd"] = "cosine"
-    min_learning_rate: float = 0.0
-    decay_steps: int | None = None
+    min_learning_rate: NonNegativeFloat = 0.0
+    decay_steps: PositiveInt | None = None
 
 
 class Checkpoint(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Which committed steps are kept and backed up. None selects the default."""
 
-    keep_every: int | None = None
-    keep_latest: int | None = None
-    backup_url: str | None = None
-    backup_every: int | None = None
+    keep_every: PositiveInt | None = None
+    keep_latest: NonNegativeInt | None = None
+    backup_url: Text | None = None
+    backup_every: PositiveInt | None = None
 
 
 class Resources(msgspec.Struct, frozen=True):

@@ -1,0 +1,74 @@
+"""The cluster file, which describes hardware for planning without access to it."""
+
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+
+from soapstone.spec.cluster import Cluster, Node
+from soapstone.spec.errors import InputError
+from soapstone.spec.settings import (
+    NonNegativeFloat,
+    PositiveFloat,
+    PositiveInt,
+    Size,
+    read_settings,
+)
+
+
+class NodeGroup(msgspec.Struct, frozen=True, kw_only=True):
+    """One `[[nodes]]` table: `count` like nodes, whose hosts and racks no other group shares."""
+
+    count: Annotated[int, msgspec.Meta(ge=1, le=100_000)]
+    cores: PositiveInt
+    memory: Size
+    gflops_per_core: PositiveFloat
+    network_gbit_s: PositiveFloat
+    disk_write_mb_s: PositiveFloat
+    disk: Size
+    nodes_per_rack: PositiveInt | None = None
+    nodes_per_host: PositiveInt = 1
+
+
+class NetworkTable(msgspec.Struct, frozen=True):
+    """The `[network]` table."""
+
+    rack_uplink_gbit_s: PositiveFloat | None = None
+    round_trip_ms: NonNegativeFloat = 0.1
+
+
+class ClusterFile(msgspec.Struct, frozen=True):
+    """A whole cluster file."""
+
+    nodes: list[NodeGroup]
+    network: NetworkTable = NetworkTable()
+
+
+def read_cluster(path: Path) -> Cluster:
+    """Read the cluster file `path`. Its nodes are named node0, node1, ... in file order."""
+    file = read_settings(path, ClusterFile)
+    nodes: list[Node] = []
+    for group_index, group in enumerate(file.nodes):
+        if group.nodes_per_rack is not None and group.nodes_per_rack % group.nodes_per_host:
+            raise InputError(
+                f"{path}: nodes[{group_index}].nodes_per_rack = {group.nodes_per_rack}: "
+                f"expected a multiple of nodes_per_host = {group.nodes_per_host}"
+            )
+        nodes += [_build_node(group, len(nodes), offset) for offset in range(group.count)]
+    return Cluster(tuple(nodes), file.network.rack_uplink_gbit_s, file.network.round_trip_ms)
+
+
+def _build_node(group: NodeGroup, first_index: int, offset: int) -> Node:
+    """Hosts and racks take the index of their first node."""
+    index = first_index + offset
+    return Node(
+        name=f"node{index}",
+        host=f"host{index - offset % group.nodes_per_host}",
+        rack=f"rack{index - offset % group.nodes_per_rack}" if group.nodes_per_rack else None,
+        cores=group.cores,
+        memory_bytes=int(group.memory),
+        gflops_per_core=group.gflops_per_core,
+        network_gbit_s=group.network_gbit_s,
+        disk_write_mb_s=group.disk_write_mb_s,
+        disk_bytes=int(group.disk),
+    )

@@ -1,0 +1,112 @@
+"""The job file as users write it, with the checks that need no other file."""
+
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Checkpoint, Optimizer
+from soapstone.spec.settings import (
+    Duration,
+    NonNegativeInt,
+    PositiveInt,
+    Text,
+    format_setting,
+    read_settings,
+)
+
+
+class ModelTable(msgspec.Struct, frozen=True):
+    """The `[model]` table."""
+
+    config: Text | None = None
+    init_from: Text | None = None
+    tokenizer: Text | None = None
+
+
+class DataTable(msgspec.Struct, frozen=True):
+    """The `[data]` table."""
+
+    paths: list[Text]
+    sequence_length: PositiveInt
+    dtype: Text | None = None
+    packing: Literal["concatenate", "document"] = "concatenate"
+    eos_token_id: NonNegativeInt | None = None
+    validation_paths: list[Text] = []
+
+
+class TrainingTable(msgspec.Struct, frozen=True):
+    """The `[training]` table."""
+
+    global_batch_size: Annotated[int, msgspec.Meta(ge=1, le=2**20)]
+    precision: Literal["fp32", "bf16"] = "fp32"
+    token_block: PositiveInt | None = None
+    feature_block: PositiveInt | None = None
+    validate_every: PositiveInt | None = None
+
+
+class ResourcesTable(msgspec.Struct, frozen=True):
+    """The `[resources]` table."""
+
+    min_nodes: PositiveInt | None = None
+    max_nodes: PositiveInt | None = None
+    priority: Annotated[int, msgspec.Meta(ge=-1000, le=1000)] = 0
+    time_limit: Duration | None = None
+
+
+class JobFile(msgspec.Struct, frozen=True, kw_only=True):
+    """A whole job file. `name` defaults to the file's name without its extension."""
+
+    name: Annotated[str, msgspec.Meta(min_length=1, max_length=200)] | None = None
+    seed: NonNegativeInt = 0
+    steps: PositiveInt | None = None
+    tokens: PositiveInt | None = None
+    epochs: PositiveInt | None = None
+    model: ModelTable
+    data: DataTable
+    training: TrainingTable
+    optimizer: Optimizer = Optimizer()
+    checkpoint: Checkpoint = Checkpoint()
+    resources: ResourcesTable = ResourcesTable()
+
+
+def read_job_file(path: Path, overrides: Sequence[str] = ()) -> JobFile:
+    """Read and check `path`. An override of steps, tokens or epochs replaces the file's length."""
+    length_keys = ("steps", "tokens", "epochs")
+    if any(override.partition("=")[0].strip() in length_keys for override in overrides):
+        overrides = [*(f"{key}=" for key in length_keys), *overrides]
+    file = read_settings(path, JobFile, overrides)
+    _require_one(path, {key: getattr(file, key) for key in length_keys})
+    _require_one(path, {"model.config": file.model.config, "model.init_from": file.model.init_from})
+    _check_related_keys(path, file)
+    return file
+
+
+def _require_one(path: Path, values: dict[str, object]) -> None:
+    given = [format_setting(key, value) for key, value in values.items() if value is not None]
+    if len(given) != 1:
+        found = " and ".join(given) or "none"
+        raise InputError(f"{path}: expected exactly one of {', '.join(values)}; found {found}")
+
+
+def _check_related_keys(path: Path, file: JobFile) -> None:
+    def reject(key: str, value: object, reason: str) -> InputError:
+        return InputError(f"{path}: {format_setting(key, value)}: {reason}")
+
+    optimizer, checkpoint, resources = file.optimizer, file.checkpoint, file.resources
+    if not file.data.paths:
+        raise reject("data.paths", [], "expected at least one path")
+    if file.training.validate_every is not None and not file.data.validation_paths:
+        reason = "requires data.validation_paths"
+        raise reject("training.validate_every", file.training.validate_every, reason)
+    if optimizer.min_learning_rate > optimizer.learning_rate:
+        reason = f"exceeds optimizer.learning_rate = {optimizer.learning_rate}"
+        raise reject("optimizer.min_learning_rate", optimizer.min_learning_rate, reason)
+    if checkpoint.backup_every is not None and checkpoint.backup_url is None:
+        reason = "requires checkpoint.backup_url"
+        raise reject("checkpoint.backup_every", checkpoint.backup_every, reason)
+    if resources.min_nodes and resources.max_nodes and resources.min_nodes > resources.max_nodes:
+        reason = f"exceeds resources.max_nodes = {resources.max_nodes}"
+        raise reject("resources.min_nodes", resources.min_nodes, reason)

@@ -1,0 +1,154 @@
+"""Reads TOML files into typed structs. Every error names the file, the key and the value."""
+
+import difflib
+import json
+import math
+import tomllib
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from types import UnionType
+from typing import Annotated, Any, Literal, TypeVar, Union, get_args, get_origin
+
+import msgspec
+
+from soapstone.spec.errors import InputError
+from soapstone.spec.units import parse_bytes, parse_seconds
+
+PositiveInt = Annotated[int, msgspec.Meta(ge=1, le=2**62)]
+NonNegativeInt = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
+PositiveFloat = Annotated[float, msgspec.Meta(gt=0)]
+NonNegativeFloat = Annotated[float, msgspec.Meta(ge=0)]
+Text = Annotated[str, msgspec.Meta(min_length=1)]
+
+Schema = TypeVar("Schema", bound=msgspec.Struct)
+
+
+class Size(int):
+    """A number of bytes, written with a unit."""
+
+
+class Duration(float):
+    """A number of seconds, written with a unit."""
+
+
+def read_settings(path: Path, schema: type[Schema], overrides: Sequence[str] = ()) -> Schema:
+    """Read the TOML file `path` as `schema`, after applying the `key=value` `overrides`."""
+    try:
+        table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+    except OSError as error:
+        raise InputError(f"{path}: cannot read the file: {error.strerror}") from None
+    except UnicodeDecodeError as error:
+        raise InputError(f"{path}: not UTF-8 text (byte {error.start}); save it as UTF-8") from None
+    except tomllib.TOMLDecodeError as error:
+        raise InputError(f"{path}: invalid TOML: {error}") from None
+    overridden_keys = {_apply_override(table, override) for override in overrides}
+    return _Converter(path, schema, overridden_keys).convert_table(table, schema, "")
+
+
+def format_setting(key: str, value: object) -> str:
+    """Return `key = value` as it would appear in a file."""
+    return f"{key} = {json.dumps(value, ensure_ascii=False, default=str)}"
+
+
+def _apply_override(table: dict[str, Any], override: str) -> str:
+    """Store `override` in `table` and return its key. An empty value removes the key."""
+    key, separator, text = (part.strip() for part in override.partition("="))
+    if not key or not separator:
+        raise InputError(f"--set {override}: expected key=value, such as optimizer.epsilon=1e-6")
+    *table_names, name = key.split(".")
+    for table_name in table_names:
+        table = table.setdefault(table_name, {})
+        if not isinstance(table, dict):
+            raise InputError(f"--set {override}: {table_name} is not a table")
+    if not text:
+        table[name] = None
+        return key
+    try:
+        table[name] = tomllib.loads(f"value = {text}")["value"]
+    except tomllib.TOMLDecodeError:
+        table[name] = text  # The shell has removed the quotes of a string.
+    return key
+
+
+class _Converter:
+    """Converts the tables of one file, key by key, so that an error can show the value."""
+
+    def __init__(self, path: Path, schema: type, overridden_keys: set[str]) -> None:
+        self._path = path
+        self._schema = schema
+        self._overridden_keys = overridden_keys
+
+    def convert_table(self, table: object, schema: type[Schema], prefix: str) -> Schema:
+        if not isinstance(table, dict):
+            raise self._build_error(prefix[:-1], table, "expected a table")
+        fields = {field.name: field for field in msgspec.structs.fields(schema)}
+        for name, value in table.items():
+            if name not in fields:
+                nearest = self._find_nearest_key(name, prefix, list(fields))
+                reason = f"unknown key; the nearest valid key is {nearest}"
+                raise self._build_error(prefix + name, value, reason)
+        values = {}
+        for name, field in fields.items():
+            if table.get(name) is not None:
+                values[name] = self._convert_value(table[name], field.type, prefix + name)
+            elif field.required:
+                raise InputError(f"{self._path}: the required key {prefix}{name} is missing")
+        return schema(**values)
+
+    def _convert_value(self, value: object, annotation: Any, key: str) -> object:
+        if get_origin(annotation) in (Union, UnionType):
+            annotation = get_args(annotation)[0]  # Schemas have no union but `X | None`.
+        schema = _get_table_schema(annotation)
+        if schema is not None and schema is annotation:
+            return self.convert_table(value, schema, f"{key}.")
+        if schema is not None:
+            if not isinstance(value, list) or not value:
+                raise self._build_error(key, value, f"expected one or more [[{key}]] tables")
+            return [self.convert_table(row, schema, f"{key}[{i}].") for i, row in enumerate(value)]
+        try:
+            return _convert_leaf(value, annotation)
+        except (ValueError, msgspec.ValidationError) as error:
+            reason = str(error).replace("`", "").replace(" - at $", " at index ")
+            raise self._build_error(key, value, reason[0].lower() + reason[1:]) from None
+
+    def _find_nearest_key(self, name: str, prefix: str, names: list[str]) -> str:
+        """Prefer a key of the same table, unless another table has a much closer one."""
+
+        def get_similarity(candidate: str) -> float:
+            matcher = difflib.SequenceMatcher(None, name.lower(), candidate.rpartition(".")[2])
+            return matcher.ratio() + (0.15 if candidate in siblings else 0)
+
+        siblings = [prefix + sibling for sibling in names]
+        return max([*siblings, *_list_keys(self._schema, "")], key=get_similarity)
+
+    def _build_error(self, key: str, value: object, reason: str) -> InputError:
+        origin = " (from --set)" if key in self._overridden_keys else ""
+        return InputError(f"{self._path}: {format_setting(key, value)}{origin}: {reason}")
+
+
+def _convert_leaf(value: object, annotation: Any) -> object:
+    if annotation is Size:
+        return Size(parse_bytes(str(value)))
+    if annotation is Duration:
+        return Duration(parse_seconds(str(value)))
+    if get_origin(annotation) is Literal and value not in get_args(annotation):
+        raise ValueError(f"expected one of {', '.join(get_args(annotation))}")
+    if annotation == list[Text] and isinstance(value, str):
+        value = [value]
+    result = msgspec.convert(value, annotation, strict=False)
+    if isinstance(result, float) and not math.isfinite(result):
+        raise ValueError("expected a finite number")
+    return result
+
+
+def _get_table_schema(annotation: Any) -> type[msgspec.Struct] | None:
+    """Return the struct of a table or of an array of tables, or None for any other type."""
+    element = get_args(annotation)[0] if get_origin(annotation) is list else annotation
+    return element if isinstance(element, type) and issubclass(element, msgspec.Struct) else None
+
+
+def _list_keys(schema: type, prefix: str) -> Iterator[str]:
+    for field in msgspec.structs.fields(schema):
+        yield prefix + field.name
+        if table_schema := _get_table_schema(field.type):
+            yield from _list_keys(table_schema, f"{prefix}{field.name}.")
