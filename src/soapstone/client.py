@@ -1,0 +1,239 @@
+"""A typed, blocking client of the controllers' HTTP API."""
+
+import http.client
+import ssl
+import time
+import uuid
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TypeVar
+from urllib.parse import SplitResult, quote, urlsplit
+
+import msgspec
+
+from soapstone.protocol import api
+from soapstone.protocol.checkpoint import Address, HistoryRow
+from soapstone.protocol.record import Origin
+from soapstone.spec.cluster import Cluster
+from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.spec.job import Job
+from soapstone.spec.plan import Plan, StrategyName
+
+T = TypeVar("T")
+
+CONNECTION_ERRORS = (OSError, http.client.HTTPException)
+RETRY_SECONDS = 0.1
+ATTEMPT_TIMEOUT_SECONDS = 3.0
+
+
+class ClusterUnavailableError(SoapstoneError):
+    """No active controller answered within the timeout. A change may or may not have applied."""
+
+
+def parse_address(address: str) -> SplitResult:
+    """Parse the URL of one controller. `host:port` means `http://host:port`."""
+    try:
+        url = urlsplit(address if "://" in address else f"http://{address}")
+        if url.scheme in ("http", "https") and url.hostname and url.port:
+            return url
+    except ValueError:
+        pass
+    raise InputError(f"address {address!r} is not of the form [http[s]://]host:port")
+
+
+def send_request(
+    url: SplitResult,
+    method: str,
+    path: str,
+    context: ssl.SSLContext | None,
+    timeout_seconds: float,
+    body: bytes | None = None,
+    token: str | None = None,
+) -> tuple[int, bytes]:
+    """Send one request to one controller, and return the response's status and body."""
+    connection = (
+        http.client.HTTPSConnection(url.netloc, timeout=timeout_seconds, context=context)
+        if url.scheme == "https"
+        else http.client.HTTPConnection(url.netloc, timeout=timeout_seconds)
+    )
+    headers = {"Content-Type": "application/json"}
+    if token is not None:
+        headers["Authorization"] = f"Bearer {token}"
+    try:
+        connection.request(method, api.API_PREFIX + path, body, headers)
+        response = connection.getresponse()
+        return response.status, response.read()
+    finally:
+        connection.close()
+
+
+def find_channel_address(
+    addresses: Sequence[str], ca_file: Path | None = None, timeout_seconds: float = 1.0
+) -> Address | None:
+    """Ask each controller once, and return the active one's address for nodes, or None."""
+    context = ssl.create_default_context(cafile=ca_file) if ca_file else None
+    for url in map(parse_address, addresses):
+        try:
+            _, body = send_request(url, "GET", "/controller", context, timeout_seconds)
+            controller = msgspec.json.decode(body, type=api.ControllerStatus)
+        except (*CONNECTION_ERRORS, msgspec.DecodeError):
+            continue
+        if controller.is_active:
+            return str(url.hostname), controller.channel_port
+    return None
+
+
+class Client:
+    """Calls the active one of the controllers in the comma-separated list `address`.
+
+    Every call is idempotent and is retried for `timeout_seconds`, after which it raises
+    `ClusterUnavailableError`. An invalid request, token or job id raises `InputError`.
+    """
+
+    def __init__(
+        self, address: str, token: str, timeout_seconds: float = 30.0, ca_file: Path | None = None
+    ) -> None:
+        self._urls = [parse_address(part.strip()) for part in address.split(",")]
+        self._token = token
+        self._timeout_seconds = timeout_seconds
+        self._context = ssl.create_default_context(cafile=ca_file) if ca_file else None
+        self._active_index = 0
+
+    def submit_job(
+        self,
+        job: Job,
+        *,
+        idempotency_key: str | None = None,
+        strategy: StrategyName = "search",
+        search_seed: int = 0,
+        plan: Plan | None = None,
+        origin: Origin | None = None,
+    ) -> str:
+        """Create a job and return its id, which is that of any earlier job with the same key.
+
+        With `origin`, the job starts from that job's kept step, which must be `job.start_step`.
+        """
+        specification = api.Specification(job, api.Planning(strategy, search_seed, plan))
+        submission = api.Submission(specification, idempotency_key or uuid.uuid4().hex, origin)
+        return self._call("POST", "/jobs", api.JobStatus, submission).job_id
+
+    def list_jobs(self) -> list[api.JobStatus]:
+        """Return the status of every job, in order of submission."""
+        return self._call("GET", "/jobs", list[api.JobStatus])
+
+    def get_status(self, job_id: str) -> api.JobStatus:
+        """Return the job's status."""
+        return self._call("GET", _get_job_path(job_id), api.JobStatus)
+
+    def get_specification(self, job_id: str) -> api.Specification:
+        """Return the job and its planning options."""
+        return self._call("GET", _get_job_path(job_id, "specification"), api.Specification)
+
+    def get_job(self, job_id: str) -> Job:
+        """Return the resolved job."""
+        return self.get_specification(job_id).job
+
+    def update_job(self, job_id: str, specification: api.Specification) -> api.JobStatus:
+        """Change the job's name, resources, checkpoint settings or planning options."""
+        return self._call(
+            "PUT", _get_job_path(job_id, "specification"), api.JobStatus, specification
+        )
+
+    def get_plan(self, job_id: str) -> Plan | None:
+        """Return the job's current plan, or None before it has one."""
+        return self._call("GET", _get_job_path(job_id, "plan"), Plan | None)  # type: ignore[arg-type]
+
+    def get_history(self, job_id: str, after_step: int = 0) -> list[HistoryRow]:
+        """Return the rows of all committed steps after `after_step`, in order."""
+        rows: list[HistoryRow] = []
+        while True:
+            path = _get_job_path(job_id, "history") + f"?after_step={after_step}"
+            page = self._call("GET", path, list[HistoryRow])
+            rows += page
+            if len(page) < api.MAX_HISTORY_ROWS:
+                return rows
+            after_step = page[-1].metrics.step
+
+    def list_checkpoints(self, job_id: str) -> list[api.CheckpointStatus]:
+        """Return the steps whose state is stored, in order."""
+        return self._call("GET", _get_job_path(job_id, "checkpoints"), list[api.CheckpointStatus])
+
+    def pin_step(
+        self, job_id: str, name: str, step: int | None = None, lifetime_seconds: float | None = 600
+    ) -> api.PinnedState:
+        """Keep `step` (None: the latest) stored under the pin `name`, and return its location.
+
+        Repeating the call renews the pin, keeps its step and returns the current holders.
+        """
+        request = api.PinRequest(step, lifetime_seconds)
+        return self._call("PUT", _get_job_path(job_id, "pins", name), api.PinnedState, request)
+
+    def unpin_step(self, job_id: str, name: str) -> None:
+        """Remove the pin `name`, if it exists."""
+        self._call("DELETE", _get_job_path(job_id, "pins", name), api.JobStatus)
+
+    def pause_job(self, job_id: str) -> api.JobStatus:
+        """Stop the job at its last committed step until `resume_job`."""
+        return self._call("POST", _get_job_path(job_id, "pause"), api.JobStatus)
+
+    def resume_job(self, job_id: str) -> api.JobStatus:
+        """Continue a paused, failed or cancelled job. Other jobs are not changed."""
+        return self._call("POST", _get_job_path(job_id, "resume"), api.JobStatus)
+
+    def cancel_job(self, job_id: str) -> api.JobStatus:
+        """End the job at its last committed step, which stays stored."""
+        return self._call("POST", _get_job_path(job_id, "cancel"), api.JobStatus)
+
+    def delete_job(self, job_id: str) -> None:
+        """Remove a finished, failed or cancelled job with its history and stored state."""
+        self._call("DELETE", _get_job_path(job_id), type(None))
+
+    def list_nodes(self) -> list[api.NodeStatus]:
+        """Return every node that has ever joined, by name."""
+        return self._call("GET", "/nodes", list[api.NodeStatus])
+
+    def get_cluster(self) -> Cluster:
+        """Return the nodes that can run jobs now, as the planner sees them."""
+        return self._call("GET", "/cluster", Cluster)
+
+    def _call(self, method: str, path: str, response_type: type[T], request: object = None) -> T:
+        body = None if request is None else msgspec.json.encode(request)
+        status, response = self._send_to_active(method, path, body)
+        if status == 200:
+            return msgspec.json.decode(response, type=response_type)
+        raise (InputError if status < 500 else SoapstoneError)(_decode_error(status, response))
+
+    def _send_to_active(self, method: str, path: str, body: bytes | None) -> tuple[int, bytes]:
+        deadline = time.monotonic() + self._timeout_seconds
+        timeout_seconds = min(ATTEMPT_TIMEOUT_SECONDS, self._timeout_seconds)
+        while True:
+            failures = []
+            first_index = self._active_index
+            for offset in range(len(self._urls)):
+                index = (first_index + offset) % len(self._urls)
+                url = self._urls[index]
+                try:
+                    status, response = send_request(
+                        url, method, path, self._context, timeout_seconds, body, self._token
+                    )
+                except CONNECTION_ERRORS as error:
+                    failures.append(f"{url.netloc}: {error}")
+                    continue
+                if status != 503:
+                    self._active_index = index
+                    return status, response
+                failures.append(f"{url.netloc}: {_decode_error(status, response)}")
+            if time.monotonic() >= deadline:
+                raise ClusterUnavailableError(f"no controller answered ({'; '.join(failures)})")
+            time.sleep(RETRY_SECONDS)
+
+
+def _get_job_path(job_id: str, *segments: str) -> str:
+    return "/".join(["/jobs", *(quote(segment, safe="") for segment in (job_id, *segments))])
+
+
+def _decode_error(status: int, body: bytes) -> str:
+    try:
+        return msgspec.json.decode(body, type=api.ErrorResponse).error
+    except msgspec.DecodeError:
+        return f"HTTP status {status}: {body[:200].decode(errors='replace')}"

@@ -1,0 +1,122 @@
+"""The bodies of the HTTP API's requests and responses."""
+
+import msgspec
+
+from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, StateLocation
+from soapstone.protocol.record import FINAL_STATES, JobState, Origin
+from soapstone.protocol.versions import Versions
+from soapstone.spec.cluster import Node
+from soapstone.spec.job import Job
+from soapstone.spec.plan import Plan, StrategyName
+
+API_PREFIX = "/api/v1"
+MAX_REQUEST_BYTES = 64 * 2**20
+MAX_HISTORY_ROWS = 1000
+
+
+class Planning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """How a job is planned. A given `plan` is used for as long as enough nodes are available."""
+
+    strategy: StrategyName = "search"
+    search_seed: int = 0
+    plan: Plan | None = None
+
+
+class Specification(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """What a user asked for."""
+
+    job: Job
+    planning: Planning = Planning()
+
+
+class Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A new job. Submissions with the same `idempotency_key` create one job."""
+
+    specification: Specification
+    idempotency_key: str
+    origin: Origin | None = None
+
+
+class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """A job as of a linearizable read. `step` is committed and never decreases.
+
+    `reason` explains any state but "running" and "finished". `is_input_error` is true if the job
+    failed on bad input. `latest` is the history row of `step`. `step_fraction` is the computed
+    part of the next step. `plan_id` changes with the plan. `peak_memory_bytes` is measured, on
+    the largest node. `copy_count` is the least number of hosts that are known to hold a chunk of
+    `step`, or None while that is unknown.
+    """
+
+    job_id: str
+    name: str
+    state: JobState
+    reason: str | None
+    is_input_error: bool
+    submitted_at: float
+    generation: int
+    start_step: int
+    step: int
+    last_step: int
+    step_fraction: float
+    latest: HistoryRow | None
+    loss: float | None
+    tokens_per_second: float | None
+    plan_id: str | None
+    nodes: tuple[str, ...]
+    recovery_count: int
+    peak_memory_bytes: int
+    copy_count: int | None
+
+    @property
+    def is_final(self) -> bool:
+        """Whether the job has finished, failed or been cancelled."""
+        return self.state in FINAL_STATES
+
+
+class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
+    """A node that has joined. `problem` says why a connected node gets no work."""
+
+    node: Node
+    is_connected: bool
+    is_draining: bool
+    problem: str | None = None
+    job_id: str | None = None
+    memory_bytes: int = 0
+    free_disk_bytes: int = 0
+
+
+class CheckpointStatus(msgspec.Struct, frozen=True):
+    """A step that can be exported, and the names of the pins that keep it."""
+
+    row: HistoryRow
+    pins: tuple[str, ...]
+
+
+class PinRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Pin `step` (None: the latest) for `lifetime_seconds` (None: until it is unpinned)."""
+
+    step: int | None = None
+    lifetime_seconds: float | None = None
+
+
+class PinnedState(msgspec.Struct, frozen=True):
+    """A pinned checkpoint, its connected holders, and the secret that their stores accept."""
+
+    checkpoint: Checkpoint
+    location: StateLocation
+    store_secret: str
+
+
+class ControllerStatus(msgspec.Struct, frozen=True):
+    """One controller. Nodes join the active one at `channel_port` of the same host."""
+
+    name: str
+    is_active: bool
+    channel_port: int
+    versions: Versions
+
+
+class ErrorResponse(msgspec.Struct, frozen=True):
+    """The body of every response with a status of 400 or more."""
+
+    error: str

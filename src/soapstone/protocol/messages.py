@@ -1,0 +1,300 @@
+"""The messages between the controller, node agents and workers.
+
+Session. An agent finds the active controller with `client.find_channel_address`, opens an
+authenticated channel and sends `Join`. After `Welcome` it sends a `Heartbeat` every
+`heartbeat_seconds` and the controller answers each with `Ping`. Either side closes the channel
+after `timeout_seconds` without a message. When the channel closes, the agent kills its worker,
+cancels its copies and joins again. No message is carried over to another session.
+
+Recovery, which is also how a job starts::
+
+    Fence        ->                       stores refuse older generations from here on
+                 <- Inventory
+    StartWorker  ->                       a fresh process for each (job, generation)
+                 <- WorkerListening       as early as possible
+    ConnectMesh  ->
+                 <- WorkerLoaded          the partial digests must sum to the committed digest
+    RunSteps     ->
+
+Step N on a worker, for N up to `Job.last_step`::
+
+    compute_gradients(N)                  overlaps the storing of N - 1
+    wait for StepCommitted(N - 1)         not for the first step of the generation
+    apply_update(N), then store N in the background; validation, if N is a validation step
+                 <- StepStored(N)         after both holders' fsync, and after validation
+    StepCommitted(N) ->                   to the worker
+    Retain           ->                   to the store
+
+Stores. A store keeps one fsynced generation per job. It refuses to write, acknowledge or delete
+for any other generation than that one, and accepts reads from every generation. Messages name
+states (`StateKey`), never files, so a store is free to choose how it represents a state.
+
+An agent applies `Fence`, `Retain` and `DeleteJob` for one job in order of arrival, and a slow
+disk must not delay its heartbeats or the messages of its worker. It passes `ToWorker` messages to
+its worker if job and generation match, and otherwise drops them. Every message is idempotent.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from soapstone.protocol.checkpoint import Address, Checkpoint, StateKey, StateLocation
+from soapstone.protocol.ranges import ChunkRanges
+from soapstone.protocol.versions import Versions
+from soapstone.spec.cluster import Node
+from soapstone.spec.metrics import StepMetrics
+
+
+class Message(msgspec.Struct, frozen=True, kw_only=True, tag=True):
+    """The base of all messages, which are tagged with their class name."""
+
+
+class JobMessage(Message, frozen=True, kw_only=True):
+    """A message about one generation of one job. A job id matches `[a-z0-9-]+`."""
+
+    job_id: str
+    generation: int
+
+
+class Join(Message, frozen=True, kw_only=True):
+    """The first message of an agent.
+
+    `disk_id` is random and is created with the node's directory. `job_ids` are the jobs that its
+    store has a generation for. A `draining` node serves reads, but gets no worker and no chunks.
+    """
+
+    versions: Versions
+    node: Node
+    disk_id: str
+    store_address: Address
+    job_ids: tuple[str, ...] = ()
+    draining: bool = False
+
+
+class Welcome(Message, frozen=True, kw_only=True):
+    """Accepts a `Join`."""
+
+    heartbeat_seconds: float
+    timeout_seconds: float
+
+
+class Refusal(Message, frozen=True, kw_only=True):
+    """Rejects a `Join`. The agent exits with `reason` if `is_permanent`, and otherwise retries."""
+
+    reason: str
+    is_permanent: bool
+
+
+class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True):
+    """The last report of a worker to its agent, received `silent_seconds` ago.
+
+    A worker reports from a thread of its own, so `silent_seconds` grows only if it is frozen.
+    `progress_count` rises with any work: loading, instructions, messages and stored bytes.
+    `step_fraction` of `step` is computed. `is_waiting` is true while the worker is blocked on
+    another worker or on the controller.
+    """
+
+    job_id: str
+    generation: int
+    progress_count: int = 0
+    step: int = 0
+    step_fraction: float = 0.0
+    is_waiting: bool = False
+    silent_seconds: float = 0.0
+
+
+class Heartbeat(Message, frozen=True, kw_only=True):
+    """An agent's periodic report.
+
+    `memory_bytes` is the resident memory of all of the node's processes, and
+    `peak_memory_bytes` its maximum since the worker started. `store_progress_count` rises with
+    the bytes that the store reads or writes for others. `store_error` is set for as long as the
+    disk is full, failing or stuck; the node is then used for reads only.
+    """
+
+    worker: WorkerProgress | None = None
+    memory_bytes: int = 0
+    peak_memory_bytes: int = 0
+    free_disk_bytes: int = 0
+    store_progress_count: int = 0
+    store_error: str | None = None
+
+
+class Ping(Message, frozen=True, kw_only=True):
+    """The controller's answer to a `Heartbeat`."""
+
+
+class Fence(JobMessage, frozen=True, kw_only=True):
+    """Kill the job's worker of any older generation, fsync `generation`, and send `Inventory`.
+
+    A store that has a newer generation keeps it, and still answers.
+    """
+
+
+class Holding(msgspec.Struct, frozen=True, array_like=True):
+    """The chunks of the state `key` that are fsynced in a store and not known to be corrupt."""
+
+    key: StateKey
+    chunks: ChunkRanges
+
+
+class Inventory(JobMessage, frozen=True, kw_only=True):
+    """Answers the `Fence` of `generation`.
+
+    `store_generation` is the generation that the store has fsynced: a higher one if the fence
+    is stale, a lower one (or 0) if the disk failed. `confirmed` is the checkpoint with the
+    highest key of all `Retain` messages. `holdings` may have several entries for a key.
+    """
+
+    store_generation: int
+    confirmed: Checkpoint | None = None
+    holdings: tuple[Holding, ...] = ()
+
+
+class Retain(JobMessage, frozen=True, kw_only=True):
+    """`confirmed` is committed. Store it durably, then delete each state that `is_obsolete`.
+
+    A store ignores this message unless `generation` is its own and `confirmed.key` is at least
+    that of its confirmed checkpoint. There is no answer.
+    """
+
+    confirmed: Checkpoint
+    pinned: tuple[StateKey, ...] = ()
+
+    def is_obsolete(self, key: StateKey) -> bool:
+        """Return whether the state `key` is neither confirmed, pinned nor still to be committed."""
+        if key == self.confirmed.key or key in self.pinned:
+            return False
+        return key.generation < self.generation or key < self.confirmed.key
+
+
+class CopyChunks(JobMessage, frozen=True, kw_only=True):
+    """Read the chunks of `source`, verify them, fsync them under `source.key`, and answer."""
+
+    copy_id: int
+    source: StateLocation
+
+
+class CopyFinished(JobMessage, frozen=True, kw_only=True):
+    """Answers `CopyChunks`. Without an `error`, all of its chunks are fsynced."""
+
+    copy_id: int
+    error: str | None = None
+
+
+class ChunksLost(Message, frozen=True, kw_only=True):
+    """A read or a scrub found corrupt chunks, which the store no longer lists or serves."""
+
+    job_id: str
+    holding: Holding
+
+
+class DeleteJob(Message, frozen=True, kw_only=True):
+    """The job is deleted for good: kill its worker and remove everything that is stored for it."""
+
+    job_id: str
+
+
+class StartWorker(JobMessage, frozen=True, kw_only=True):
+    """Kill the node's worker, whatever its job, and start one as node `node_index` of the plan.
+
+    `job` and `plan` are a `Job` and a `Plan`, for `encoding.decompress_value`. The worker begins
+    with the state of `step`. It reads its own chunks from `source`, whose job may be another one,
+    or initializes them if `source` is None. It writes each later step N under
+    `StateKey(N, generation)` to the two stores in `holders`, of which the first is its own node's.
+    `holders` is empty if the worker owns no chunk.
+    """
+
+    job: bytes
+    plan: bytes
+    node_index: int
+    step: int
+    source: StateLocation | None
+    holders: dict[str, Address]
+
+
+class WorkerListening(JobMessage, frozen=True, kw_only=True):
+    """The worker accepts mesh connections at `address`."""
+
+    address: Address
+
+
+class ConnectMesh(JobMessage, frozen=True, kw_only=True):
+    """The mesh address of every worker, by node index."""
+
+    addresses: tuple[Address, ...]
+
+
+class WorkerLoaded(JobMessage, frozen=True, kw_only=True):
+    """The worker has its chunks and serves its peers.
+
+    `partial_digest` is `format_digest` of the sum of `hash_chunk` over its chunks in memory.
+    """
+
+    partial_digest: str
+
+
+class RunSteps(JobMessage, frozen=True, kw_only=True):
+    """Train from `StartWorker.step + 1` to the last step, then serve peers until killed."""
+
+
+class StepStored(JobMessage, frozen=True, kw_only=True):
+    """The worker's chunks of `metrics.step` are fsynced in the stores of the nodes `holders`.
+
+    Every worker sends it, also one without chunks. `holders` are the names in the stores'
+    acknowledgements. `busy_seconds` is the worker's compute time in this step.
+    """
+
+    metrics: StepMetrics
+    partial_digest: str
+    holders: tuple[str, ...]
+    busy_seconds: float = 0.0
+
+
+class StepCommitted(JobMessage, frozen=True, kw_only=True):
+    """The worker may apply the update of `step + 1`."""
+
+    step: int
+
+
+class StopWorker(JobMessage, frozen=True, kw_only=True):
+    """Kill the job's worker if it is of `generation` or an older one. There is no answer."""
+
+
+FailureKind = Literal[
+    "overflow",  # GradientOverflowError
+    "data_unavailable",  # DataUnavailableError
+    "data_changed",  # DataChangedError
+    "input",  # InputError
+    "memory",  # the node exceeded its memory limit
+    "load",  # no holder served a valid copy of a chunk
+    "store",  # the store of node `peer` refused a write, failed or was unreachable
+    "peer",  # the mesh connection to node `peer` failed
+    "crash",  # the process ended without a report, and not because the agent killed it
+    "internal",  # any other exception
+]
+
+
+class WorkerFailed(JobMessage, frozen=True, kw_only=True):
+    """The worker cannot continue. `reason` is for the user; `peer` is a node name, if known."""
+
+    kind: FailureKind
+    reason: str
+    peer: str | None = None
+
+
+ToWorker = ConnectMesh | RunSteps | StepCommitted
+FromWorker = WorkerListening | WorkerLoaded | StepStored | WorkerFailed
+ToAgent = (
+    Welcome
+    | Refusal
+    | Ping
+    | Fence
+    | Retain
+    | CopyChunks
+    | DeleteJob
+    | StartWorker
+    | StopWorker
+    | ToWorker
+)
+ToController = Join | Heartbeat | Inventory | CopyFinished | ChunksLost | FromWorker

@@ -1,0 +1,71 @@
+"""The job record: the one value per job that the controller changes by compare-and-swap."""
+
+from typing import Literal
+
+import msgspec
+
+from soapstone.protocol.checkpoint import Checkpoint
+
+JobState = Literal["queued", "starting", "running", "paused", "finished", "failed", "cancelled"]
+FINAL_STATES: tuple[JobState, ...] = ("finished", "failed", "cancelled")
+
+
+class StoredCheckpoint(msgspec.Struct, frozen=True):
+    """A checkpoint, and the id of the blob with its `Placement`."""
+
+    checkpoint: Checkpoint
+    placement_id: str
+
+    @property
+    def step(self) -> int:
+        """The step whose state the checkpoint holds."""
+        return self.checkpoint.key.step
+
+
+class Pin(msgspec.Struct, frozen=True):
+    """Keeps a checkpoint stored until it is removed, or until `expires_at` in Unix seconds."""
+
+    name: str
+    stored: StoredCheckpoint
+    expires_at: float | None = None
+
+
+class Origin(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A kept step of another job, from whose full state a new job starts."""
+
+    job_id: str
+    step: int
+
+
+class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
+    """The durable state of a job. Fields that end in `_id` name immutable blobs.
+
+    `sequence` rises with every write, so no two writes have equal values. `latest` is the last
+    committed step; the data cursor is a function of it (`Job.get_positions`). `is_held` is true
+    from a user's pause to the resume. `is_input_error` marks a failure caused by bad input.
+    """
+
+    job_id: str
+    name: str
+    submitted_at: float
+    start_step: int
+    last_step: int
+    specification_id: str
+    origin: Origin | None = None
+    sequence: int = 0
+    generation: int = 0
+    controller: str = ""
+    state: JobState = "queued"
+    reason: str | None = None
+    is_held: bool = False
+    is_input_error: bool = False
+    latest: StoredCheckpoint | None = None
+    pins: tuple[Pin, ...] = ()
+    plan_id: str | None = None
+    recovery_count: int = 0
+    peak_memory_bytes: int = 0
+
+    @property
+    def step(self) -> int:
+        """The last committed step, or `start_step` before the first commit."""
+        return self.start_step if self.latest is None else self.latest.step
