@@ -1,0 +1,122 @@
+"""Authenticated asyncio connections that carry typed msgspec messages.
+
+Every failure is an OSError: ConnectionError (with AuthenticationError and FrameError) or
+TimeoutError.
+"""
+
+import asyncio
+import logging
+import socket
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager
+from typing import Any
+
+import msgspec
+
+from soapstone.transport import frames, handshake
+from soapstone.transport.address import parse_address
+
+logger = logging.getLogger(__name__)
+
+
+class Channel:
+    """One connection. Incoming messages are decoded as `message_type`, usually a tagged union."""
+
+    def __init__(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, message_type: Any
+    ) -> None:
+        self._reader, self._writer = reader, writer
+        self._decoder = msgspec.msgpack.Decoder(message_type)
+
+    @property
+    def local_host(self) -> str:
+        """The IP address of this end, which is one that the peer's network can reach."""
+        return self._writer.get_extra_info("sockname")[0]
+
+    @property
+    def peer_host(self) -> str:
+        """The IP address of the other end."""
+        return self._writer.get_extra_info("peername")[0]
+
+    def send(self, message: object) -> None:
+        """Queue `message` without blocking. A closed channel drops it, and `receive` raises."""
+        self.send_frame(frames.encode_frame(message))
+
+    def send_frame(self, frame: bytes) -> None:
+        """Queue the result of `encode_frame`, so that a broadcast is encoded only once."""
+        if not self._writer.is_closing():
+            self._writer.write(frame)
+
+    async def receive(self) -> Any:
+        """Return the next message. After a cancellation or timeout, close the channel."""
+        length = frames.decode_length(await self._read_exactly(frames.LENGTH_BYTES))
+        return frames.decode_body(self._decoder, await self._read_exactly(length))
+
+    def close(self) -> None:
+        """Close at once, dropping what the operating system has not accepted yet."""
+        self._writer.transport.abort()
+
+    async def _read_exactly(self, byte_count: int) -> bytes:
+        try:
+            return await self._reader.readexactly(byte_count)
+        except asyncio.IncompleteReadError:
+            raise ConnectionResetError("the peer closed the connection") from None
+
+    @asynccontextmanager
+    async def _guard_handshake(self) -> AsyncIterator[None]:
+        try:
+            async with asyncio.timeout(handshake.HANDSHAKE_TIMEOUT_SECONDS):
+                yield
+        except BaseException:
+            self.close()
+            raise
+
+    async def authenticate_as_client(self, secret: str, label: str) -> None:
+        """Run the client's side of the handshake, and close the channel if it fails."""
+        async with self._guard_handshake():
+            client = handshake.ClientHandshake(secret, label)
+            self._writer.write(client.hello)
+            challenge = await self._read_exactly(handshake.CHALLENGE_BYTES)
+            self._writer.write(client.answer_challenge(challenge))
+
+    async def authenticate_as_server(self, secret: str, label: str) -> None:
+        """Run the server's side of the handshake, and close the channel if it fails."""
+        async with self._guard_handshake():
+            hello = await self._read_exactly(handshake.HELLO_BYTES)
+            server = handshake.ServerHandshake(secret, label, hello)
+            self._writer.write(server.challenge)
+            server.verify_proof(await self._read_exactly(handshake.PROOF_BYTES))
+
+
+async def open_channel(address: str, secret: str, label: str, message_type: Any) -> Channel:
+    """Connect to `address` and authenticate. `message_type` is that of incoming messages."""
+    reader, writer = await asyncio.open_connection(*parse_address(address))
+    channel = Channel(reader, writer, message_type)
+    await channel.authenticate_as_client(secret, label)
+    return channel
+
+
+async def serve_channels(
+    listener: socket.socket,
+    secret: str,
+    label: str,
+    message_type: Any,
+    handle_channel: Callable[[Channel], Awaitable[None]],
+) -> asyncio.Server:
+    """Run `handle_channel` for every authenticated connection to `listener`.
+
+    The channel is closed when `handle_channel` returns or raises. An OSError is only logged.
+    """
+
+    async def accept_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        channel = Channel(reader, writer, message_type)
+        try:
+            writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            await channel.authenticate_as_server(secret, label)
+            await handle_channel(channel)
+        except OSError as error:
+            logger.debug("connection from %s ended: %r", writer.get_extra_info("peername"), error)
+        finally:
+            channel.close()
+
+    return await asyncio.start_server(accept_connection, sock=listener, backlog=socket.SOMAXCONN)

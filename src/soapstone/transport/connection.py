@@ -1,0 +1,89 @@
+"""Authenticated blocking connections: typed messages, and raw bytes without copies."""
+
+import socket
+from collections.abc import Iterable
+from contextlib import suppress
+from functools import cache
+from typing import Any
+
+import msgspec
+
+from soapstone.transport import frames, handshake
+from soapstone.transport.address import parse_address
+
+
+class Connection:
+    """A stream socket. Its timeout applies to each system call, so it bounds lack of progress."""
+
+    def __init__(self, stream: socket.socket) -> None:
+        self.socket = stream
+
+    def send(self, message: object) -> None:
+        """Send one message."""
+        self.send_buffers([frames.encode_frame(message)])
+
+    def send_buffers(self, buffers: Iterable[Any]) -> None:
+        """Send the bytes of the contiguous `buffers`, without framing."""
+        views = frames.cast_to_bytes(buffers)
+        while views:
+            frames.advance_buffers(views, self.socket.sendmsg(views[: frames.MAX_IO_VECTORS]))
+
+    def receive(self, message_type: Any) -> Any:
+        """Return the next message, decoded as `message_type`."""
+        length = frames.decode_length(self._read_exactly(frames.LENGTH_BYTES))
+        return frames.decode_body(_get_decoder(message_type), self._read_exactly(length))
+
+    def receive_into(self, buffer: Any) -> None:
+        """Fill the contiguous `buffer` with the next bytes."""
+        for view in frames.cast_to_bytes([buffer]):
+            while view:
+                byte_count = self.socket.recv_into(view)
+                if not byte_count:
+                    raise ConnectionResetError("the peer closed the connection")
+                view = view[byte_count:]
+
+    def interrupt(self) -> None:
+        """Make every call on this connection fail, also one that blocks in another thread."""
+        with suppress(OSError):
+            self.socket.shutdown(socket.SHUT_RDWR)
+
+    def close(self) -> None:
+        """Release the socket."""
+        self.socket.close()
+
+    def authenticate_as_client(self, secret: str, label: str) -> None:
+        """Run the client's side of the handshake."""
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        client = handshake.ClientHandshake(secret, label)
+        self.socket.sendall(client.hello)
+        challenge = bytes(self._read_exactly(handshake.CHALLENGE_BYTES))
+        self.socket.sendall(client.answer_challenge(challenge))
+
+    def authenticate_as_server(self, secret: str, label: str) -> None:
+        """Run the server's side of the handshake."""
+        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        hello = bytes(self._read_exactly(handshake.HELLO_BYTES))
+        server = handshake.ServerHandshake(secret, label, hello)
+        self.socket.sendall(server.challenge)
+        server.verify_proof(bytes(self._read_exactly(handshake.PROOF_BYTES)))
+
+    def _read_exactly(self, byte_count: int) -> bytearray:
+        data = bytearray(byte_count)
+        self.receive_into(data)
+        return data
+
+
+def open_connection(address: str, secret: str, label: str, timeout_seconds: float) -> Connection:
+    """Connect to `address` and authenticate."""
+    connection = Connection(socket.create_connection(parse_address(address), timeout_seconds))
+    try:
+        connection.authenticate_as_client(secret, label)
+    except BaseException:
+        connection.close()
+        raise
+    return connection
+
+
+@cache
+def _get_decoder(message_type: Any) -> msgspec.msgpack.Decoder:
+    return msgspec.msgpack.Decoder(message_type)

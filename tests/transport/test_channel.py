@@ -1,0 +1,108 @@
+"""Channels, the handshake and the frame parser."""
+
+import asyncio
+import random
+import struct
+
+import msgspec
+import pytest
+
+from soapstone.transport import frames, handshake
+from soapstone.transport.address import get_listener_address, open_listener, parse_address
+from soapstone.transport.channel import open_channel, serve_channels
+
+
+class Ping(msgspec.Struct, tag=True):
+    text: str
+    numbers: list[int]
+
+
+def run_against_echo_server(run_client):
+    async def echo_messages(channel):
+        while True:
+            channel.send(await channel.receive())
+
+    async def run():
+        listener = open_listener("127.0.0.1")
+        async with await serve_channels(listener, "secret", "label", Ping, echo_messages):
+            await run_client(get_listener_address(listener))
+
+    asyncio.run(run())
+
+
+def test_messages_arrive_typed_and_in_order():
+    async def run_client(address):
+        channel = await open_channel(address, "secret", "label", Ping)
+        messages = [Ping("x" * size, [size]) for size in (0, 3_000_000, 5)]
+        for message in messages:
+            channel.send(message)
+        assert [await channel.receive() for _ in messages] == messages
+        channel.close()
+
+    run_against_echo_server(run_client)
+
+
+@pytest.mark.parametrize(("secret", "label"), [("other", "label"), ("secret", "other")])
+def test_other_secret_or_label_is_rejected(secret, label):
+    async def run_client(address):
+        with pytest.raises(handshake.AuthenticationError, match="different cluster secret"):
+            await open_channel(address, secret, label, Ping)
+
+    run_against_echo_server(run_client)
+
+
+@pytest.mark.parametrize(
+    "frame", [struct.pack("<I", frames.MAX_MESSAGE_BYTES + 1), frames.encode_frame([1])]
+)
+def test_invalid_frame_closes_the_connection(frame):
+    async def run_client(address):
+        channel = await open_channel(address, "secret", "label", Ping)
+        channel.send_frame(frame)
+        with pytest.raises(ConnectionError):
+            await channel.receive()
+        channel.close()
+
+    run_against_echo_server(run_client)
+
+
+def test_replayed_and_reflected_proofs_are_rejected():
+    client = handshake.ClientHandshake("secret", "label", identity=7)
+    server = handshake.ServerHandshake("secret", "label", client.hello)
+    proof = client.answer_challenge(server.challenge)
+    assert server.verify_proof(proof) == 7
+    second_server = handshake.ServerHandshake("secret", "label", client.hello)
+    for invalid_proof in (proof, second_server.challenge[-handshake.PROOF_BYTES :]):
+        with pytest.raises(handshake.AuthenticationError):
+            second_server.verify_proof(invalid_proof)
+
+
+def test_version_mismatch_names_both_versions(monkeypatch):
+    client = handshake.ClientHandshake("secret", "label")
+    with monkeypatch.context() as patch:
+        patch.setattr(handshake, "TRANSPORT_VERSION", 99)
+        server = handshake.ServerHandshake("secret", "label", client.hello)
+    with pytest.raises(handshake.AuthenticationError, match="version 99, expected 1"):
+        client.answer_challenge(server.challenge)
+
+
+def test_mutated_bodies_decode_or_raise_frame_error():
+    decoder, generator = msgspec.msgpack.Decoder(Ping), random.Random(0)
+    valid_body = msgspec.msgpack.encode(Ping("text", [1, 1 << 40, -3]))
+    error_count = 0
+    for _ in range(20_000):
+        body = bytearray(valid_body)
+        for _ in range(generator.randint(1, 3)):
+            body[generator.randrange(len(body))] = generator.randrange(256)
+        try:
+            assert isinstance(frames.decode_body(decoder, body), Ping)
+        except frames.FrameError:
+            error_count += 1
+    assert 10_000 < error_count < 20_000
+
+
+def test_parse_address():
+    assert parse_address("node7:80") == ("node7", 80)
+    assert parse_address("[::1]:9") == ("::1", 9)
+    for address in ("node7", ":80", "node7:http", "node7:65536"):
+        with pytest.raises(ValueError, match="host:port"):
+            parse_address(address)

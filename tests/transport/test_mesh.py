@@ -1,0 +1,162 @@
+"""Mesh delivery, ordering, authentication and failure reports."""
+
+import queue
+import random
+import socket
+import struct
+import threading
+from contextlib import closing
+
+import numpy as np
+import pytest
+
+from soapstone.transport.address import get_listener_address, open_listener, parse_address
+from soapstone.transport.connection import open_connection
+from soapstone.transport.frames import FrameError
+from soapstone.transport.handshake import AuthenticationError
+from soapstone.transport.mesh import Mesh
+from soapstone.transport.streams import MAX_HEADER_BYTES
+from tests.support.mesh import create_mesh_factories
+
+TIMEOUT = 60
+
+
+class RecordingHandler:
+    """Receives each payload into three buffers, and queues (peer, header, payload)."""
+
+    def __init__(self):
+        self.messages, self.errors, self.payloads = queue.Queue(), queue.Queue(), {}
+
+    def get_buffers(self, peer, header, payload_bytes):
+        view = self.payloads[peer, header] = memoryview(bytearray(payload_bytes))
+        return [view[: payload_bytes // 3], view[:0], view[payload_bytes // 3 :]]
+
+    def handle_message(self, peer, header):
+        self.messages.put((peer, header, bytes(self.payloads.pop((peer, header), b""))))
+
+    def handle_error(self, peer, error):
+        self.errors.put((peer, error))
+
+
+@pytest.fixture
+def start_mesh():
+    meshes = []
+
+    def start(factory, handler=None):
+        handler = handler or RecordingHandler()
+        meshes.append(factory(handler))
+        return meshes[-1], handler
+
+    yield start
+    for mesh in meshes:
+        mesh.close()
+
+
+def start_single_mesh(start_mesh):
+    listener = open_listener("127.0.0.1")
+    address = get_listener_address(listener)
+    _, handler = start_mesh(lambda handler: Mesh(listener, ["", address], 1, "s", "job", handler))
+    return address, handler
+
+
+def test_concurrent_senders_keep_each_lane_in_order(start_mesh):
+    nodes = [start_mesh(factory) for factory in create_mesh_factories(3)]
+    expected = {}
+
+    def send_messages(source, target, lane):
+        generator = random.Random(f"{source} {target} {lane}")
+        messages = expected[source, target, lane] = []
+        for index in range(150):
+            header = struct.pack("<BI", lane, index) + bytes(generator.choice([0, 9, 40_000]))
+            payload = generator.randbytes(generator.choice([0, 0, 1, 5000, 700_000]))
+            messages.append((header, payload))
+            parts = [memoryview(payload)[:7], memoryview(payload)[7:]] if payload else []
+            nodes[source][0].send(target, lane, header, parts)
+
+    routes = [(s, t, lane) for s in range(3) for t in range(3) for lane in (0, 1) if s != t]
+    threads = [threading.Thread(target=send_messages, args=route) for route in routes]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    received = {route: [] for route in routes}
+    for target, (_, handler) in enumerate(nodes):
+        for _ in range(4 * 150):
+            source, header, payload = handler.messages.get(timeout=TIMEOUT)
+            received[source, target, header[0]].append((header, payload))
+    assert received == expected
+
+
+def test_on_sent_releases_a_payload_of_many_typed_buffers(start_mesh):
+    (sender, _), (_, handler) = map(start_mesh, create_mesh_factories(2))
+    values = np.arange(3000 * 1024, dtype=np.float32).reshape(3000, 1024)
+    expected, is_sent = values.tobytes(), threading.Event()
+    sender.send(1, 1, bytes(MAX_HEADER_BYTES), [memoryview(row) for row in values], is_sent.set)
+    assert is_sent.wait(TIMEOUT)
+    values[:] = 0
+    assert handler.messages.get(timeout=TIMEOUT) == (0, bytes(MAX_HEADER_BYTES), expected)
+
+
+def test_peer_may_create_its_mesh_after_the_send(start_mesh):
+    first, second = create_mesh_factories(2)
+    start_mesh(first)[0].send(1, 0, b"early")
+    assert start_mesh(second)[1].messages.get(timeout=TIMEOUT) == (0, b"early", b"")
+
+
+def test_handler_can_send(start_mesh):
+    class EchoHandler(RecordingHandler):
+        def handle_message(self, peer, header):
+            echo.send(peer, 1, header, [memoryview(header * 2)])
+
+    first, second = create_mesh_factories(2)
+    (mesh, handler), (echo, _) = start_mesh(first), start_mesh(second, EchoHandler())
+    for header in (b"a", b"b", b"c"):
+        mesh.send(1, 0, header)
+        assert handler.messages.get(timeout=TIMEOUT) == (1, header, header * 2)
+
+
+def test_closed_peer_is_reported(start_mesh):
+    (mesh, handler), (peer_mesh, peer_handler) = map(start_mesh, create_mesh_factories(2))
+    mesh.send(1, 0, b"x")
+    peer_handler.messages.get(timeout=TIMEOUT)
+    peer_mesh.close()
+    peer, error = handler.errors.get(timeout=TIMEOUT)
+    assert peer == 1 and isinstance(error, ConnectionError)
+    mesh.send(1, 0, b"dropped")
+
+
+@pytest.mark.parametrize(("secret", "label"), [("other", "job"), ("s", "older generation")])
+def test_other_secret_or_label_is_rejected(start_mesh, secret, label):
+    address, target_handler = start_single_mesh(start_mesh)
+    listener = open_listener("127.0.0.1")
+    mesh, handler = start_mesh(lambda h: Mesh(listener, ["", address], 0, secret, label, h))
+    mesh.send(1, 0, b"stale")
+    assert isinstance(handler.errors.get(timeout=TIMEOUT)[1], AuthenticationError)
+    assert target_handler.messages.empty() and target_handler.errors.empty()
+
+
+def test_oversized_header_is_refused_from_its_prefix(start_mesh):
+    address, handler = start_single_mesh(start_mesh)
+    with closing(open_connection(address, "s", "job to 1", TIMEOUT)) as connection:
+        connection.send_buffers([struct.pack("<IQ", MAX_HEADER_BYTES + 1, 0)])
+        assert isinstance(handler.errors.get(timeout=TIMEOUT)[1], FrameError)
+
+
+def test_unauthenticated_bytes_reach_no_handler(start_mesh):
+    address, handler = start_single_mesh(start_mesh)
+    generator = random.Random(1)
+    for prefix in (b"", b"SOAP") * 20:
+        with socket.create_connection(parse_address(address), TIMEOUT) as stream:
+            stream.sendall(prefix + generator.randbytes(generator.randrange(200)))
+    with closing(open_connection(address, "s", "job to 1", TIMEOUT)) as connection:
+        for byte in struct.pack("<IQ", 2, 3) + b"okabc":
+            connection.send_buffers([bytes([byte])])
+        assert handler.messages.get(timeout=TIMEOUT) == (0, b"ok", b"abc")
+        assert handler.errors.empty()
+
+
+def test_invalid_arguments_raise(start_mesh):
+    mesh, _ = start_mesh(create_mesh_factories(2)[0])
+    for arguments in [(0, 0, b""), (2, 0, b""), (1, 2, b""), (1, 0, bytes(MAX_HEADER_BYTES + 1))]:
+        with pytest.raises(ValueError):
+            mesh.send(*arguments)
