@@ -1,0 +1,13 @@
+"""Constants of the kernels that other parts need without loading Numba."""
+
+ARITHMETIC_VERSION = 1
+"""Incremented by every change that alters a bit of any kernel's result."""
+
+FIXED_POINT_BITS = 28
+"""Sums over tokens are int64 sums of values scaled by 2 ** FIXED_POINT_BITS."""
+
+LANE_COUNT = 16
+"""Logical lanes of a vector, whatever the register width of the CPU."""
+
+SCRATCH_BYTES_PER_THREAD = 4 * 2**20
+"""Scratch memory of each thread that runs kernels. Kernels allocate nothing else."""

@@ -1,0 +1,127 @@
+"""The native side of the thread pool: how work items are published, claimed and completed.
+
+The threads share a control block. A thread claims an item by decrementing `_UNCLAIMED` and reads
+the job's description only afterwards: the job cannot end before that item does. So the caller never
+waits for a thread that holds no item.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from soapstone.kernels.compiler import inline_function, native_function
+from soapstone.kernels.simd import load_scalar, store, system
+
+# Byte offsets in the control block. Words that different threads write have their own cache line.
+_UNCLAIMED = 0
+_ADAPTER, _BODY, _ARGUMENTS, _ITEM_COUNT = 128, 136, 144, 152
+_UNFINISHED, _STATUS, _IS_CALLER_ASLEEP = 256, 264, 272
+_WAKE_COUNT, _SLEEPER_COUNT, _IS_STOPPING = 384, 392, 400
+CONTROL_BYTES = 512
+
+# A waiting thread spins for about 10 us, yields its core for about 200 us and then sleeps.
+_PAUSE_ROUNDS = 500
+_SPIN_ROUNDS = 1300
+
+
+@inline_function
+def _spin_once(round_index: int) -> None:
+    if round_index < _PAUSE_ROUNDS:
+        system.pause_cpu()
+    else:
+        system.yield_cpu()
+
+
+@native_function
+def _run_claimed_items(control: int, scratch: int) -> None:
+    finished_count = status = 0
+    unclaimed = system.atomic_add(control + _UNCLAIMED, -1)
+    while unclaimed > 0:
+        status |= system.call_adapter(
+            load_scalar(np.int64, control + _ADAPTER),
+            load_scalar(np.int64, control + _BODY),
+            load_scalar(np.int64, control + _ARGUMENTS),
+            load_scalar(np.int64, control + _ITEM_COUNT) - unclaimed,
+            scratch,
+        )
+        finished_count += 1
+        unclaimed = system.atomic_add(control + _UNCLAIMED, -1)
+    if finished_count == 0:
+        return
+    if status:
+        system.atomic_or(control + _STATUS, status)
+    is_last = system.atomic_add(control + _UNFINISHED, -finished_count) == finished_count
+    if is_last and system.atomic_load(control + _IS_CALLER_ASLEEP):
+        system.wake_futex(control + _UNFINISHED, 1)
+
+
+@native_function
+def _wake_workers(control: int, thread_count: int) -> None:
+    if system.atomic_load(control + _SLEEPER_COUNT):
+        system.atomic_add(control + _WAKE_COUNT, 1)
+        system.wake_futex(control + _WAKE_COUNT, thread_count)
+
+
+def serve_jobs(control: int, scratch: int) -> None:
+    """Run work items on a pool thread until `request_stop`."""
+    system.exchange_float_mode(system.KERNEL_FLOAT_MODE)
+    round_index = 0
+    while not system.atomic_load(control + _IS_STOPPING):
+        if system.atomic_load(control + _UNCLAIMED) > 0:
+            _run_claimed_items(control, scratch)
+            round_index = 0
+        elif round_index < _SPIN_ROUNDS:
+            _spin_once(round_index)
+            round_index += 1
+        else:
+            system.atomic_add(control + _SLEEPER_COUNT, 1)
+            wake_count = system.atomic_load(control + _WAKE_COUNT)
+            has_work = system.atomic_load(control + _UNCLAIMED) > 0
+            if not (has_work or system.atomic_load(control + _IS_STOPPING)):
+                system.wait_on_futex(control + _WAKE_COUNT, wake_count)
+            system.atomic_add(control + _SLEEPER_COUNT, -1)
+            round_index = 0
+
+
+def request_stop(control: int) -> None:
+    """Make every thread in `serve_jobs` return."""
+    system.atomic_exchange(control + _IS_STOPPING, 1)
+    _wake_workers(control, 2**31 - 1)
+
+
+def run_job(
+    control: int, scratch: int, adapter: int, body: int, arguments: int, item_count: int
+) -> int:
+    """Publish a job, take part in it, wait for its end and return the OR of its items' statuses."""
+    previous_mode = system.exchange_float_mode(system.KERNEL_FLOAT_MODE)
+    store(control + _ADAPTER, adapter)
+    store(control + _BODY, body)
+    store(control + _ARGUMENTS, arguments)
+    store(control + _ITEM_COUNT, item_count)
+    store(control + _UNFINISHED, item_count)
+    system.atomic_exchange(control + _UNCLAIMED, item_count)
+    _wake_workers(control, item_count - 1)
+    _run_claimed_items(control, scratch)
+    round_index = 0
+    unfinished = system.atomic_load(control + _UNFINISHED)
+    while unfinished:
+        if round_index < _SPIN_ROUNDS:
+            _spin_once(round_index)
+            round_index += 1
+        else:
+            system.atomic_exchange(control + _IS_CALLER_ASLEEP, 1)
+            system.wait_on_futex(control + _UNFINISHED, unfinished)
+            system.atomic_exchange(control + _IS_CALLER_ASLEEP, 0)
+        unfinished = system.atomic_load(control + _UNFINISHED)
+    system.exchange_float_mode(previous_mode)
+    return system.atomic_exchange(control + _STATUS, 0)
+
+
+def launch_job(
+    runner: int, body: int, control: int, scratch: int, item_count: int, arguments: Any
+) -> int:
+    """Call `run_job` at the address `runner`. This is the only code compiled per argument list."""
+    adapter = system.get_adapter_address(arguments)
+    arguments_address = system.store_on_stack(arguments)
+    job = (control, scratch, adapter, body, arguments_address, item_count)
+    return system.call_function(runner, job)

@@ -1,0 +1,221 @@
+"""The process-wide thread pool, and the `kernel` decorator that runs a function on it.
+
+    @kernel
+    def _scale_row(row: int, scratch: int, matrix: Float32Matrix, factor: np.float32) -> None:
+        address, column_count = simd.get_row_address(matrix, row), matrix.shape[1]
+        for column in range(0, column_count, simd.LANE_COUNT):
+            values = simd.load_masked(np.float32, address + 4 * column, column_count - column)
+            simd.store_masked(address + 4 * column, values * factor, column_count - column)
+
+    def scale_matrix(matrix: Float32Matrix, factor: float) -> None:
+        _scale_row.run(len(matrix), matrix, factor)
+
+A kernel's first two parameters are the index of its work item and the address of the running
+thread's `SCRATCH_BYTES_PER_THREAD` bytes of page-aligned scratch memory, with arbitrary content.
+The others are annotated `int`, `float` (float64), `bool`, a NumPy scalar type or an array type of
+`compiler`. It returns None or a bool, runs with flush-to-zero and denormals-are-zero, and cannot
+allocate. Claiming an item costs about 0.1 us with contention, so an item should take 5 us or more.
+"""
+
+import atexit
+import contextlib
+import functools
+import mmap
+import os
+import threading
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+from numba import types
+from numba.np.numpy_support import as_dtype
+
+from soapstone.kernels import dispatch
+from soapstone.kernels.compiler import compile_function, get_function_address, get_parameter_types
+from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
+from soapstone.kernels.simd.system import EXCEPTION_STATUS
+
+_HUGE_PAGE_BYTES = 2 * 2**20
+
+
+def allocate_huge_pages(byte_count: int) -> np.ndarray:
+    """Return zeroed uint8 memory that is aligned to huge pages and uses them if Linux can."""
+    mapping = mmap.mmap(-1, byte_count + _HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE)
+    with contextlib.suppress(OSError):  # Linux may be built without transparent huge pages.
+        mapping.madvise(mmap.MADV_HUGEPAGE)
+    memory = np.frombuffer(mapping, np.uint8)
+    start = -memory.ctypes.data % _HUGE_PAGE_BYTES
+    return memory[start : start + byte_count]
+
+
+@functools.cache
+def _compile_native(function: Callable[..., Any]) -> Any:
+    return compile_function(function, get_parameter_types(function), is_python_callable=True)
+
+
+@functools.cache
+def _compile_launcher(argument_types: tuple[Any, ...]) -> Any:
+    parameter_types = (*[types.int64] * 5, types.Tuple(argument_types))
+    return compile_function(dispatch.launch_job, parameter_types, is_python_callable=True)
+
+
+def load_pool() -> None:
+    """Compile the pool's native code, or load it from the disk cache."""
+    for function in (dispatch.serve_jobs, dispatch.request_stop, dispatch.run_job):
+        _compile_native(function)
+
+
+class _Pool:
+    """A control block, scratch memory and `thread_count - 1` threads that assist the caller."""
+
+    def __init__(self, thread_count: int, cores: Sequence[int] | None = None) -> None:
+        self.thread_count = thread_count
+        self._scratch_memory = allocate_huge_pages(thread_count * SCRATCH_BYTES_PER_THREAD)
+        self._control_memory = np.frombuffer(
+            mmap.mmap(-1, dispatch.CONTROL_BYTES, flags=mmap.MAP_PRIVATE), np.uint8
+        )
+        self.scratch = self._scratch_memory.ctypes.data
+        self.control = self._control_memory.ctypes.data
+        self._threads = [self._start_thread(index) for index in range(1, thread_count)]
+        try:
+            for index, thread in enumerate(self._threads if cores else [], start=1):
+                assert cores and thread.native_id
+                os.sched_setaffinity(thread.native_id, {cores[index % len(cores)]})
+        except OSError:
+            self.stop_threads()
+            raise
+
+    def _start_thread(self, index: int) -> threading.Thread:
+        thread = threading.Thread(
+            target=_compile_native(dispatch.serve_jobs).entry_point,
+            args=(self.control, self.scratch + index * SCRATCH_BYTES_PER_THREAD),
+            name=f"kernel-{index}",
+            daemon=True,
+        )
+        thread.start()
+        return thread
+
+    def stop_threads(self) -> None:
+        if self._threads:
+            _compile_native(dispatch.request_stop).entry_point(self.control)
+        for thread in self._threads:
+            thread.join()
+
+
+class _State:
+    """The process's pool, the lock that admits one job to it, and each thread's serial pool."""
+
+    def __init__(self) -> None:
+        self.pool: _Pool | None = None
+        self.lock = threading.Lock()
+        self.local = threading.local()
+
+    def get_serial_pool(self) -> _Pool:
+        if not hasattr(self.local, "pool"):
+            self.local.pool = _Pool(1)
+        return self.local.pool
+
+
+_state = _State()
+os.register_at_fork(after_in_child=functools.partial(_State.__init__, _state))
+
+
+def start_threads(thread_count: int, cores: Sequence[int] | None = None) -> None:
+    """Run kernels on `thread_count` threads, the caller included. Call again to resize.
+
+    With `cores`, pool thread i is pinned to `cores[i % len(cores)]`, for i from 1; the calling
+    thread is not pinned. A forked child starts without a pool.
+    """
+    if thread_count < 1:
+        raise ValueError(f"thread_count must be at least 1, got {thread_count}")
+    pool = _Pool(thread_count, cores) if thread_count > 1 else None
+    with _state.lock:
+        previous, _state.pool = _state.pool, pool
+    if previous:
+        previous.stop_threads()
+
+
+atexit.register(start_threads, 1)
+
+
+def get_thread_count() -> int:
+    """Return the number of threads that run a kernel, the caller included."""
+    pool = _state.pool
+    return pool.thread_count if pool else 1
+
+
+class Kernel:
+    """A function of one work item. It is compiled, or loaded from the disk cache, on first use."""
+
+    def __init__(self, function: Callable[..., Any]) -> None:
+        self.function = function
+        self.name = f"{function.__module__}.{function.__qualname__}"
+        self.parameter_types = get_parameter_types(function)
+        self._array_parameters = [
+            (index, as_dtype(parameter.dtype), parameter.ndim)
+            for index, parameter in enumerate(self.parameter_types[2:])
+            if isinstance(parameter, types.Array)
+        ]
+        self._launch: Callable[..., int] | None = None
+
+    def load(self) -> Callable[..., int]:
+        """Compile the kernel or load it from the disk cache, and return its launch function."""
+        if self._launch is None:
+            body = compile_function(self.function, self.parameter_types, is_python_callable=False)
+            if body.signature.return_type not in (types.none, types.boolean):
+                raise TypeError(f"{self.name} returns {body.signature.return_type}, not a bool")
+            self.compile_result = body
+            self._launch = functools.partial(
+                _compile_launcher(self.parameter_types[2:]).entry_point,
+                get_function_address(_compile_native(dispatch.run_job)),
+                get_function_address(body),
+            )
+        return self._launch
+
+    def run(self, item_count: int, *arguments: Any) -> bool:
+        """Run items 0 to `item_count` - 1 on the pool; return whether any of them returned True."""
+        if item_count > 1:
+            with _state.lock:
+                if _state.pool:
+                    return self._run_on(_state.pool, item_count, arguments)
+        return self.run_serial(item_count, *arguments)
+
+    def run_serial(self, item_count: int, *arguments: Any) -> bool:
+        """Like `run`, in order on the calling thread. Safe on any thread while the pool is busy."""
+        return self._run_on(_state.get_serial_pool(), item_count, arguments)
+
+    def _run_on(self, pool: _Pool, item_count: int, arguments: tuple[Any, ...]) -> bool:
+        self._check_arrays(arguments)
+        if item_count <= 0:
+            return False
+        status = self.load()(pool.control, pool.scratch, item_count, arguments)
+        if status & EXCEPTION_STATUS:
+            raise RuntimeError(f"a work item of {self.name} raised an exception")
+        return bool(status)
+
+    def _check_arrays(self, arguments: tuple[Any, ...]) -> None:
+        for index, dtype, dimension_count in self._array_parameters:
+            array = arguments[index]
+            if (
+                array.dtype != dtype
+                or array.ndim != dimension_count
+                or (array.strides[-1] != dtype.itemsize and array.shape[-1] > 1 and array.size)
+            ):
+                raise TypeError(
+                    f"{self.name}: {self.function.__code__.co_varnames[index + 2]} must be a "
+                    f"{dimension_count}-D {dtype} array with unit last stride, got {array.dtype} "
+                    f"with shape {array.shape} and strides {array.strides}"
+                )
+
+
+registered_kernels: dict[str, Kernel] = {}
+"""The kernels of the imported modules of this package, by name."""
+
+
+def kernel(function: Callable[..., Any]) -> Kernel:
+    """Decorate the function of one work item. Within a module, `__qualname__` must be unique."""
+    result = Kernel(function)
+    is_cached = result.name.startswith(f"{__package__}.")
+    if is_cached and registered_kernels.setdefault(result.name, result) is not result:
+        raise ValueError(f"two kernels have the name {result.name}, which keys the disk cache")
+    return result

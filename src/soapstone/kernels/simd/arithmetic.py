@@ -1,0 +1,161 @@
+"""Vector construction, lane-wise arithmetic and conversions."""
+
+from collections.abc import Callable
+from typing import Any
+
+from llvmlite import ir
+from numba import types
+from numba.extending import intrinsic
+
+from soapstone.kernels.constants import FIXED_POINT_BITS, LANE_COUNT
+from soapstone.kernels.simd.codegen import (
+    FLOAT32_VECTOR,
+    INT32,
+    INT64,
+    Vector,
+    emit_any,
+    emit_broadcast,
+    emit_call,
+    emit_conversion,
+    emit_extremum,
+    emit_lane_mask,
+    emit_load,
+    emit_math,
+    emit_operands,
+    emit_store,
+    get_common_type,
+    get_element,
+    replace_element,
+)
+
+
+@intrinsic
+def broadcast(typing: Any, dtype: Any, scalar: Any) -> Any:
+    """Return a vector with `scalar`, cast to `dtype`, in every lane."""
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        return emit_broadcast(builder, values[1])
+
+    return Vector(dtype.instance_type)(dtype, dtype.instance_type), lower
+
+
+@intrinsic
+def get_lane_indices(typing: Any, dtype: Any) -> Any:
+    """Return the vector 0, 1, ..., 15 of `dtype`."""
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        return context.get_value_type(signature.return_type)(list(range(LANE_COUNT)))
+
+    return Vector(dtype.instance_type)(dtype), lower
+
+
+def _define_elementwise(emit: Callable[..., Any], *operands: Any) -> Any:
+    common = get_common_type(*operands)
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        return emit(builder, *emit_operands(context, builder, signature.args, values))
+
+    return common(*operands), lower
+
+
+@intrinsic
+def fma(typing: Any, left: Any, right: Any, addend: Any) -> Any:
+    """Return `left * right + addend` with one rounding."""
+    return _define_elementwise(lambda b, *x: emit_math(b, "fma", *x), left, right, addend)
+
+
+@intrinsic
+def sqrt(typing: Any, value: Any) -> Any:
+    """Return the correctly rounded square root."""
+    return _define_elementwise(lambda builder, x: emit_math(builder, "sqrt", x), value)
+
+
+@intrinsic
+def round_even(typing: Any, value: Any) -> Any:
+    """Return the nearest integral floating-point value, ties to even."""
+    return _define_elementwise(lambda builder, x: emit_math(builder, "roundeven", x), value)
+
+
+@intrinsic
+def maximum(typing: Any, left: Any, right: Any) -> Any:
+    """Return `left if left > right else right`: `right` if either is NaN or both are zeros."""
+    element = get_element(get_common_type(left, right))
+    return _define_elementwise(lambda b, *x: emit_extremum(b, element, ">", *x), left, right)
+
+
+@intrinsic
+def minimum(typing: Any, left: Any, right: Any) -> Any:
+    """Return `left if left < right else right`: `right` if either is NaN or both are zeros."""
+    element = get_element(get_common_type(left, right))
+    return _define_elementwise(lambda b, *x: emit_extremum(b, element, "<", *x), left, right)
+
+
+@intrinsic
+def select(typing: Any, mask: Any, if_true: Any, if_false: Any) -> Any:
+    """Choose lane by lane. With a vector `mask`, at least one alternative must be a vector."""
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        alternatives = emit_operands(context, builder, signature.args[1:], values[1:])
+        return builder.select(values[0], *alternatives)
+
+    return get_common_type(if_true, if_false)(mask, if_true, if_false), lower
+
+
+@intrinsic
+def convert(typing: Any, dtype: Any, value: Any) -> Any:
+    """Convert to `dtype`, rounding to nearest even. Integers are extended or truncated.
+
+    A floating-point value converts to int32 or int64 only and must be in range: clamp it first.
+    """
+    target = replace_element(value, dtype.instance_type)
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        return emit_conversion(context, builder, values[1], value, target)
+
+    return target(dtype, value), lower
+
+
+@intrinsic
+def bitcast(typing: Any, dtype: Any, value: Any) -> Any:
+    """Reinterpret the bits as `dtype`, which has the same width."""
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        return builder.bitcast(values[1], context.get_value_type(signature.return_type))
+
+    return replace_element(value, dtype.instance_type)(dtype, value), lower
+
+
+def emit_fixed_point(builder: Any, vector: Any, limit: Any) -> tuple[Any, Any]:
+    """Emit the int64 fixed-point value of a float32 vector and the mask of its flagged lanes."""
+    limit = builder.select(
+        builder.fcmp_ordered("<", limit, limit.type(2.0**63)), limit, limit.type(2.0**63)
+    )
+    # Round the float64 limit up to float32, so that the float32 comparison is exact.
+    nearest = builder.fptrunc(limit, ir.FloatType())
+    is_below = builder.fcmp_ordered("<", builder.fpext(nearest, limit.type), limit)
+    bits = builder.add(builder.bitcast(nearest, INT32), builder.zext(is_below, INT32))
+    bound = emit_broadcast(builder, builder.bitcast(bits, ir.FloatType()))
+    scaled = builder.fmul(vector, vector.type([2.0**FIXED_POINT_BITS] * LANE_COUNT))
+    is_flagged = builder.fcmp_unordered(">=", emit_math(builder, "fabs", scaled), bound)
+    scaled = builder.select(is_flagged, vector.type(None), scaled)
+    result_type = ir.VectorType(INT64, LANE_COUNT)
+    return emit_call(builder, "llvm.llrint.v16i64.v16f32", result_type, [scaled]), is_flagged
+
+
+@intrinsic
+def accumulate_fixed_point(typing: Any, address: Any, vector: Any, limit: Any, count: Any) -> Any:
+    """Add round_half_even(vector * 2 ** 28) to the int64 values at `address`, lanes below `count`.
+
+    Return True if any of these scaled lanes is not finite or has a magnitude of at least `limit`
+    (float64, positive). Such a lane adds zero.
+    """
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        address, vector, limit, count = values
+        mask = emit_lane_mask(builder, count)
+        integers, is_flagged = emit_fixed_point(builder, vector, limit)
+        total = builder.add(emit_load(builder, integers.type, address, mask), integers)
+        emit_store(builder, address, total, mask)
+        return emit_any(builder, builder.and_(is_flagged, mask))
+
+    return types.boolean(types.int64, FLOAT32_VECTOR, types.float64, types.int64), lower

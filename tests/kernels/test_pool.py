@@ -1,0 +1,93 @@
+"""The thread pool: each item runs once, on any thread count, with the kernel's float mode."""
+
+import os
+import threading
+import time
+
+import numpy as np
+import pytest
+
+from soapstone.kernels import pool
+from soapstone.kernels.compiler import Float32Array, Int64Matrix
+from soapstone.kernels.pool import kernel
+
+
+@pytest.fixture(autouse=True)
+def stop_threads():
+    yield
+    pool.start_threads(1)
+
+
+@kernel
+def count_visits(item: int, scratch: int, visits: Int64Matrix, flagged_item: int):
+    visits[item, 0] += 1
+    return item == flagged_item
+
+
+@kernel
+def halve_values(item: int, scratch: int, values: Float32Array, divisor: np.float32):
+    if divisor == 0:
+        raise ValueError("divisor is zero")
+    values[item] /= divisor
+
+
+@pytest.mark.parametrize("thread_count", [1, 2, 7])
+def test_each_item_runs_once(thread_count):
+    pool.start_threads(thread_count, sorted(os.sched_getaffinity(0)))
+    assert pool.get_thread_count() == thread_count
+    visits = np.zeros((50, 1), np.int64)
+    for index in range(5000):
+        if index % 500 == 0:
+            time.sleep(0.005)
+        assert count_visits.run(index % 50, visits, 30) == (index % 50 > 30)
+    assert visits[:, 0].tolist() == [100 * (49 - item) for item in range(50)]
+
+
+def test_concurrent_callers_do_not_interfere():
+    pool.start_threads(3)
+    visits = np.zeros((4, 20, 1), np.int64)
+
+    def run_jobs(index):
+        run = count_visits.run_serial if index % 2 else count_visits.run
+        for _ in range(2000):
+            run(20, visits[index], 0)
+
+    threads = [threading.Thread(target=run_jobs, args=(index,)) for index in range(4)]
+    for thread in threads:
+        thread.start()
+    for thread in threads:
+        thread.join()
+    assert (visits == 2000).all()
+
+
+@pytest.mark.parametrize("thread_count", [1, 3])
+def test_denormals_are_flushed_only_inside_kernels(thread_count):
+    pool.start_threads(thread_count)
+    values = np.full(100_000, 2.0**-126, np.float32)
+    halve_values.run(len(values), values, 2)
+    assert not values.view(np.int32).any()
+    assert (np.float32(2.0**-126) / np.float32(2)).view(np.int32) == 2**22
+
+
+def test_exception_in_an_item_is_reported():
+    pool.start_threads(2)
+    with pytest.raises(RuntimeError, match="halve_values"):
+        halve_values.run(8, np.ones(8, np.float32), 0)
+
+
+@pytest.mark.parametrize("values", [np.ones(4), np.ones(8, np.float32)[::2], np.ones((2, 2), "f")])
+def test_wrong_arrays_are_rejected(values):
+    with pytest.raises(TypeError, match="values must be a 1-D float32 array"):
+        halve_values.run(1, values, 2)
+
+
+def test_forked_child_starts_its_own_pool():
+    pool.start_threads(3)
+    visits = np.zeros((9, 1), np.int64)
+    count_visits.run(9, visits, 0)
+    if (process_id := os.fork()) == 0:
+        had_pool = pool.get_thread_count() > 1
+        pool.start_threads(2)
+        count_visits.run(9, visits, 0)
+        os._exit(int(had_pool or (visits != 2).any()))
+    assert os.waitpid(process_id, 0)[1] == 0
