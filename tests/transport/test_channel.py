@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from soapstone.transport import frames, handshake
-from soapstone.transport.address import get_listener_address, open_listener, parse_address
+from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.channel import open_channel, serve_channels
 
 
@@ -98,11 +98,3 @@ def test_mutated_bodies_decode_or_raise_frame_error():
         except frames.FrameError:
             error_count += 1
     assert 10_000 < error_count < 20_000
-
-
-def test_parse_address():
-    assert parse_address("node7:80") == ("node7", 80)
-    assert parse_address("[::1]:9") == ("::1", 9)
-    for address in ("node7", ":80", "node7:http", "node7:65536"):
-        with pytest.raises(ValueError, match="host:port"):
-            parse_address(address)

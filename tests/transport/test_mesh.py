@@ -10,7 +10,7 @@ from contextlib import closing
 import numpy as np
 import pytest
 
-from soapstone.transport.address import get_listener_address, open_listener, parse_address
+from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.connection import open_connection
 from soapstone.transport.frames import FrameError
 from soapstone.transport.handshake import AuthenticationError
@@ -55,7 +55,7 @@ def start_mesh():
 def start_single_mesh(start_mesh):
     listener = open_listener("127.0.0.1")
     address = get_listener_address(listener)
-    _, handler = start_mesh(lambda handler: Mesh(listener, ["", address], 1, "s", "job", handler))
+    _, handler = start_mesh(lambda handler: Mesh(listener, [None, address], 1, "s", "job", handler))
     return address, handler
 
 
@@ -129,7 +129,7 @@ def test_closed_peer_is_reported(start_mesh):
 def test_other_secret_or_label_is_rejected(start_mesh, secret, label):
     address, target_handler = start_single_mesh(start_mesh)
     listener = open_listener("127.0.0.1")
-    mesh, handler = start_mesh(lambda h: Mesh(listener, ["", address], 0, secret, label, h))
+    mesh, handler = start_mesh(lambda h: Mesh(listener, [None, address], 0, secret, label, h))
     mesh.send(1, 0, b"stale")
     assert isinstance(handler.errors.get(timeout=TIMEOUT)[1], AuthenticationError)
     assert target_handler.messages.empty() and target_handler.errors.empty()
@@ -146,7 +146,7 @@ def test_unauthenticated_bytes_reach_no_handler(start_mesh):
     address, handler = start_single_mesh(start_mesh)
     generator = random.Random(1)
     for prefix in (b"", b"SOAP") * 20:
-        with socket.create_connection(parse_address(address), TIMEOUT) as stream:
+        with socket.create_connection(address, TIMEOUT) as stream:
             stream.sendall(prefix + generator.randbytes(generator.randrange(200)))
     with closing(open_connection(address, "s", "job to 1", TIMEOUT)) as connection:
         for byte in struct.pack("<IQ", 2, 3) + b"okabc":

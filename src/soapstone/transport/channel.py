@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 
 from soapstone.transport import frames, handshake
-from soapstone.transport.address import parse_address
+from soapstone.transport.address import Address
 
 logger = logging.getLogger(__name__)
 
@@ -88,9 +88,9 @@ class Channel:
             server.verify_proof(await self._read_exactly(handshake.PROOF_BYTES))
 
 
-async def open_channel(address: str, secret: str, label: str, message_type: Any) -> Channel:
+async def open_channel(address: Address, secret: str, label: str, message_type: Any) -> Channel:
     """Connect to `address` and authenticate. `message_type` is that of incoming messages."""
-    reader, writer = await asyncio.open_connection(*parse_address(address))
+    reader, writer = await asyncio.open_connection(*address)
     channel = Channel(reader, writer, message_type)
     await channel.authenticate_as_client(secret, label)
     return channel

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from soapstone.transport import frames, handshake
-from soapstone.transport.address import parse_address
+from soapstone.transport.address import Address
 
 
 class Connection:
@@ -73,9 +73,11 @@ class Connection:
         return data
 
 
-def open_connection(address: str, secret: str, label: str, timeout_seconds: float) -> Connection:
+def open_connection(
+    address: Address, secret: str, label: str, timeout_seconds: float
+) -> Connection:
     """Connect to `address` and authenticate."""
-    connection = Connection(socket.create_connection(parse_address(address), timeout_seconds))
+    connection = Connection(socket.create_connection(address, timeout_seconds))
     try:
         connection.authenticate_as_client(secret, label)
     except BaseException:

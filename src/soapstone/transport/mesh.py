@@ -10,7 +10,7 @@ from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 
-from soapstone.transport.address import parse_address
+from soapstone.transport.address import Address
 from soapstone.transport.handshake import ClientHandshake
 from soapstone.transport.streams import (
     LANE_COUNT,
@@ -38,7 +38,7 @@ class Mesh:
     def __init__(
         self,
         listener: socket.socket,
-        addresses: Sequence[str],
+        addresses: Sequence[Address],
         node_index: int,
         secret: str,
         label: str,
@@ -180,7 +180,7 @@ class Mesh:
             self._poller.modify(stream.socket, select.EPOLLIN | write_mask)
 
     def _start_connect(self, stream: OutboundStream) -> None:
-        host, port = parse_address(self._addresses[stream.peer])
+        host, port = self._addresses[stream.peer]
         family, kind, _, _, endpoint = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
         stream.socket = socket.socket(family, kind)
         self._register_stream(stream, stream.socket)
