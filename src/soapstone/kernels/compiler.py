@@ -42,6 +42,13 @@ def native_function(function: Callable[..., Any]) -> Any:
     return numba.njit(function, no_cpython_wrapper=True, **_OPTIONS)
 
 
+def shared_function(function: Callable[..., Any]) -> Any:
+    """Decorate a scalar function of this package that both Python and compiled code call."""
+    dispatcher = numba.njit(function, **_OPTIONS)
+    dispatcher._cache = FunctionCache(function)
+    return dispatcher
+
+
 def get_parameter_types(function: Callable[..., Any]) -> tuple[Any, ...]:
     """Return the Numba types of the parameter annotations of `function`."""
     parameters = inspect.signature(function, eval_str=True).parameters.values()
