@@ -35,7 +35,7 @@ class MicroBatch:
 
     def get_row(self, budget_row: int) -> int:
         """Return the first token-block boundary at or after `budget_row`, or `row_count`."""
-        return self._boundary_list[self._get_block(budget_row)]
+        return self._boundary_list[self.get_block(budget_row)]
 
     def get_rows(self, tokens: range) -> slice:
         """Return the actual rows of the budget rows `tokens`."""
@@ -43,10 +43,11 @@ class MicroBatch:
 
     def get_block_boundaries(self, tokens: range) -> Indices:
         """Return the block boundaries within `get_rows(tokens)`, relative to its first row."""
-        first, last = self._get_block(tokens.start), self._get_block(tokens.stop)
+        first, last = self.get_block(tokens.start), self.get_block(tokens.stop)
         return self.block_boundaries[first : last + 1] - self._boundary_list[first]
 
-    def _get_block(self, budget_row: int) -> int:
+    def get_block(self, budget_row: int) -> int:
+        """Return the index of `get_row(budget_row)` in `block_boundaries`."""
         return bisect_left(self._boundary_list, min(budget_row, self.row_count))
 
 

@@ -31,7 +31,7 @@ def check_strategy(job: Job, graph: Graph, strategy: Strategy, node_count: int) 
             )
         if len(set(nodes)) < len(nodes) or not all(0 <= node < node_count for node in nodes):
             raise InputError(
-                f"stages[{index}].replicas={stage.replicas} are not distinct nodes below {node_count}"
+                f"stages[{index}].replicas={stage.replicas} repeat a node or exceed {node_count=}"
             )
         for split, operator in zip(stage.splits, operators, strict=False):
             if not _is_valid_split(split, operator, budget, stage.width):

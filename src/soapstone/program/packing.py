@@ -3,6 +3,19 @@
 import heapq
 from collections.abc import Sequence
 
+from soapstone.graph.graph import Graph
+from soapstone.spec.job import Job
+
+
+def get_attention_tokens(job: Job, graph: Graph) -> float:
+    """Return the sample length at which attention has as many FLOPs as all other operators."""
+    tokens = job.data.max_sample_tokens
+    passes = (p for op in graph.operators for p in op.list_passes(op.get_whole_shard(tokens)))
+    flops = {True: 1.0, False: 1.0}
+    for work in passes:
+        flops[work.cost.kind == "attention"] += work.cost.flops
+    return job.data.mean_sample_tokens * flops[False] / flops[True]
+
 
 def pack_samples(
     lengths: Sequence[int], token_budget: int, micro_batch_count: int, attention_tokens: float

@@ -58,11 +58,12 @@ def list_tiles(operator: Operator, split: Split, budget: TokenBudget) -> list[li
     degrees = split.feature_degrees or (1,) * len(operator.dimensions)
     cuts = [d.cut(degree) for d, degree in zip(operator.dimensions, degrees, strict=True)]
     token_ranges = budget.cut(range(budget.tokens), split.token_degree)
+    shards = product(token_ranges, product(*cuts))
     tiles: list[list[PlacedShard]] = []
-    for (tokens, *features), rank in zip(product(token_ranges, *cuts), split.ranks, strict=True):
+    for (tokens, features), rank in zip(shards, split.ranks, strict=True):
         tile_count = -(-len(tokens) // (operator.tile_tokens or len(tokens)))
         for index, rows in enumerate(budget.cut(tokens, tile_count)):
             if index == len(tiles):
                 tiles.append([])
-            tiles[index].append(PlacedShard(Shard(rows, budget.tokens, tuple(features)), rank))
+            tiles[index].append(PlacedShard(Shard(rows, budget.tokens, features), rank))
     return tiles

@@ -1,0 +1,44 @@
+"""Exact sums of a few integers over all workers, which are also the step's barrier."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+
+from soapstone.runtime.monitor import Monitor
+from soapstone.runtime.peers import PartialSums, Peers, TotalSums
+
+FAN_OUT = 16
+
+
+class AllReduce:
+    """Sums over a tree of nodes, so that no node's work grows with `node_count`."""
+
+    def __init__(self, peers: Peers, monitor: Monitor, node_count: int) -> None:
+        self._peers, self._monitor, self._sequence = peers, monitor, 0
+        first_child = FAN_OUT * peers.node + 1
+        self._children = range(first_child, min(first_child + FAN_OUT, node_count))
+        self._received: dict[tuple[type, int], list[list[int]]] = defaultdict(list)
+        peers.register(PartialSums, self._handle_sums)
+        peers.register(TotalSums, self._handle_sums)
+
+    def sum_integers(self, values: Sequence[int]) -> list[int]:
+        """Return the elementwise sum of all nodes' `values`."""
+        self._sequence += 1
+        rows = [values, *self._receive_sums(PartialSums, len(self._children))]
+        totals = [sum(column) for column in zip(*rows, strict=True)]
+        if self._peers.node:
+            parent = (self._peers.node - 1) // FAN_OUT
+            self._peers.send(parent, PartialSums(self._sequence, [hex(total) for total in totals]))
+            (totals,) = self._receive_sums(TotalSums, 1)
+        for child in self._children:
+            self._peers.send(child, TotalSums(self._sequence, [hex(total) for total in totals]))
+        return totals
+
+    def _receive_sums(self, message_type: type, count: int) -> list[list[int]]:
+        key = (message_type, self._sequence)
+        self._monitor.wait_until(lambda: len(self._received[key]) == count)
+        return self._received.pop(key)
+
+    def _handle_sums(self, _: int, message: PartialSums | TotalSums) -> None:
+        values = [int(value, 16) for value in message.values]
+        self._received[type(message), message.sequence].append(values)
+        self._monitor.notify()

@@ -1,0 +1,123 @@
+"""The owner's side of the gradient exchange: adds contributions until each chunk is complete."""
+
+import threading
+from collections import deque
+from functools import partial
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.graph.operator import Accumulator, ParameterShard
+from soapstone.kernels.integers import add_integers, add_packed_integers
+from soapstone.runtime.coverage import Coverage
+from soapstone.runtime.monitor import BackgroundQueue, Monitor
+from soapstone.runtime.ownership import Ownership
+from soapstone.runtime.peers import GradientCredit, GradientData, GradientOffer, Peers
+
+
+class OwnedAccumulator(NamedTuple):
+    """The sum for one owned chunk, whose parameter has `use_count` uses.
+
+    If the sum is stored inside a resident accumulator, passes add to it under `lock`.
+    """
+
+    matrix: Accumulator
+    use_count: int
+    lock: threading.Lock
+
+
+class GradientCollector:
+    """Grants its few receive buffers to senders in turn, which bounds fan-in and memory.
+
+    It needs no list of senders: a chunk is complete when each element includes each of the step's
+    token blocks once for each use of the parameter.
+    """
+
+    def __init__(
+        self,
+        peers: Peers,
+        monitor: Monitor,
+        ownership: Ownership,
+        owned: dict[int, OwnedAccumulator],
+        buffers: list[NDArray[np.uint8]],
+    ) -> None:
+        self._peers, self._monitor, self._ownership, self._owned = peers, monitor, ownership, owned
+        self._buffers, self._free_slots = buffers, list(range(len(buffers)))
+        self._offers: deque[tuple[int, GradientOffer, int]] = deque()
+        self._granted: dict[int, tuple[GradientOffer, int]] = {}
+        self._received_bytes: dict[int, int] = {}
+        self._coverage: dict[tuple[int, int], Coverage] = {}
+        self._adder = BackgroundQueue("gradient-adder", monitor)
+        peers.register(GradientOffer, self._handle_offer)
+        peers.register(GradientData, self._handle_data, self._get_buffers)
+
+    def add_local_piece(
+        self, step: int, chunk: int, shard: ParameterShard, piece: Accumulator, coverage: Coverage
+    ) -> None:
+        """Move this node's own `piece` of `shard` into the sum of `chunk`, leaving zeros."""
+        owned = self._owned[chunk]
+        if not np.may_share_memory(piece, owned.matrix):
+            with owned.lock:
+                add_integers(self._get_piece(chunk, shard.region), piece)
+            piece.fill(0)
+        self._record_coverage(step, chunk, coverage, piece.size)
+
+    def wait_for_chunk(self, step: int, chunk: int, step_coverage: Coverage) -> Accumulator:
+        """Return the complete sum of `chunk`, which the caller must zero before the next step."""
+        owned, key = self._owned[chunk], (step, chunk)
+        expected = Coverage().add(step_coverage, owned.matrix.size * owned.use_count)
+        self._monitor.wait_until(
+            lambda: self._coverage.get(key, Coverage()).block_count >= expected.block_count
+        )
+        if (coverage := self._coverage.pop(key)) != expected:
+            raise RuntimeError(f"chunk {chunk} of step {step} has {coverage}, expected {expected}")
+        return owned.matrix
+
+    def check_step_end(self) -> None:
+        """Raise if anything arrived besides the sums that were taken."""
+        if self._coverage:
+            raise RuntimeError(
+                f"surplus gradients arrived for (step, chunk) {list(self._coverage)}"
+            )
+
+    def close(self) -> None:
+        """End the adding thread."""
+        self._adder.close()
+
+    def _get_piece(self, chunk: int, shard_region: tuple[int, ...]) -> Accumulator:
+        return self._owned[chunk].matrix[self._ownership.get_chunk_index(chunk, shard_region)]
+
+    def _record_coverage(self, step: int, chunk: int, coverage: Coverage, size: int) -> None:
+        with self._monitor.lock:
+            previous = self._coverage.get((step, chunk), Coverage())
+            self._coverage[step, chunk] = previous.add(coverage, size)
+            self._monitor.notify()
+
+    def _handle_offer(self, peer: int, offer: GradientOffer) -> None:
+        self._offers += [(peer, offer, chunk) for chunk in offer.chunks]
+        self._grant_slots()
+
+    def _grant_slots(self) -> None:
+        while self._offers and self._free_slots:
+            (peer, offer, chunk), slot = self._offers.popleft(), self._free_slots.pop()
+            self._granted[slot] = (offer, chunk)
+            self._peers.send(peer, GradientCredit(offer.offer, chunk, slot))
+
+    def _get_buffers(self, message: GradientData, payload_bytes: int) -> list[memoryview]:
+        self._received_bytes[message.slot] = payload_bytes
+        return [self._buffers[message.slot][:payload_bytes].data]
+
+    def _handle_data(self, _: int, message: GradientData) -> None:
+        self._adder.submit(partial(self._add_slot, message.slot))
+
+    def _add_slot(self, slot: int) -> None:
+        offer, chunk = self._granted.pop(slot)
+        piece = self._get_piece(chunk, offer.region)
+        with self._owned[chunk].lock:
+            add_packed_integers(piece, self._buffers[slot][: self._received_bytes.pop(slot)])
+        coverage = Coverage(offer.block_count, offer.block_hash)
+        with self._monitor.lock:
+            self._free_slots.append(slot)
+            self._grant_slots()
+            self._record_coverage(offer.step, chunk, coverage, piece.size)

@@ -1,0 +1,43 @@
+"""Which nodes own the chunks of a parameter shard."""
+
+from collections import defaultdict
+from typing import NamedTuple
+
+from soapstone.graph.graph import Graph
+from soapstone.graph.operator import ParameterShard
+from soapstone.graph.tensor import Region
+
+
+class Piece(NamedTuple):
+    """The part of chunk number `chunk` inside a shard, and its index in the shard's matrix."""
+
+    chunk: int
+    region: Region
+    shard_index: tuple[slice, slice]
+
+
+class Ownership:
+    """Cuts shards into pieces by owner."""
+
+    def __init__(self, graph: Graph, owners: list[int]) -> None:
+        self._graph, self._owners = graph, owners
+        self._pieces: dict[ParameterShard, dict[int, list[Piece]]] = {}
+
+    def get_pieces(self, shard: ParameterShard) -> dict[int, list[Piece]]:
+        """Return the pieces of `shard` for each owner, in chunk order."""
+        if shard not in self._pieces:
+            pieces = defaultdict(list)
+            for chunk in self._graph.chunks_by_parameter[shard.parameter]:
+                if region := chunk.region.intersect(shard.region):
+                    piece = Piece(chunk.number, region, region.get_slices(shard.region))
+                    pieces[self._owners[chunk.number]].append(piece)
+            self._pieces[shard] = dict(pieces)
+        return self._pieces[shard]
+
+    def get_chunk_index(self, chunk: int, shard_region: tuple[int, ...]) -> tuple[slice, slice]:
+        """Return the index, in a chunk's matrix, of the part of it inside `shard_region`."""
+        chunk_region = self._graph.chunks[chunk].region
+        region = chunk_region.intersect(Region(*shard_region))
+        if region is None:
+            raise ValueError(f"chunk {chunk} does not intersect shard_region={shard_region}")
+        return region.get_slices(chunk_region)

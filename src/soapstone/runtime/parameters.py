@@ -1,0 +1,122 @@
+"""A worker's owned chunks and the weights and accumulators that its passes use."""
+
+import threading
+from collections import Counter, defaultdict
+
+import numpy as np
+
+from soapstone.graph.graph import Graph
+from soapstone.graph.operator import Accumulator, Matrix, ParameterShard
+from soapstone.optimizer.state import ChunkState
+from soapstone.program.arena_layout import ArenaLayout
+from soapstone.program.instructions import ParameterUse
+from soapstone.runtime.arena import Arena
+from soapstone.runtime.coverage import Coverage
+from soapstone.runtime.gradient_collector import GradientCollector, OwnedAccumulator
+from soapstone.runtime.gradient_sender import GradientSender
+from soapstone.runtime.monitor import Monitor
+from soapstone.runtime.ownership import Ownership
+from soapstone.runtime.peers import Peers
+from soapstone.runtime.weight_exchange import Fetch, WeightExchange
+
+
+class Parameters:
+    """Binds parameter uses to arena memory and to the exchanges with the owners.
+
+    Resident weights are fetched once for each step, and resident accumulators are flushed once.
+    Others live in the task's scratch memory, which starts at offset 0.
+    """
+
+    def __init__(
+        self,
+        graph: Graph,
+        owners: list[int],
+        arena: Arena,
+        layout: ArenaLayout,
+        peers: Peers,
+        monitor: Monitor,
+    ) -> None:
+        self._arena, self._layout, self._step = arena, layout, 0
+        self.locks: dict[ParameterShard | None, threading.Lock] = defaultdict(threading.Lock)
+        self.locks.update({shard: threading.Lock() for shard in layout.accumulators})
+        self.states: dict[int, ChunkState] = {}
+        self.gradients: dict[int, Matrix] = {}
+        weights, sums = {}, {}
+        for number, offsets in layout.chunks.items():
+            _, parameter, region = graph.chunks[number]
+            *state, self.gradients[number] = (
+                arena.get_array(offset, (region.element_count,), np.float32)
+                for offset in offsets[:4]
+            )
+            self.states[number] = ChunkState(*state)
+            weights[number] = arena.get_matrix(offsets.weights, region, np.float32)
+            matrix = arena.get_matrix(offsets.accumulator, region, np.int64)
+            lock = self.locks[offsets.accumulator_shard]
+            sums[number] = OwnedAccumulator(matrix, graph.use_counts[parameter], lock)
+        send_buffers, receive_buffers = (
+            [arena.get_array(offset, (layout.message_bytes,), np.uint8) for offset in offsets]
+            for offsets in (layout.send_buffers, layout.receive_buffers)
+        )
+        ownership = Ownership(graph, owners)
+        self.exchange = WeightExchange(peers, monitor, ownership, weights)
+        self.collector = GradientCollector(peers, monitor, ownership, sums, receive_buffers)
+        self.sender = GradientSender(peers, monitor, ownership, self.collector, send_buffers)
+        self._fetches: dict[ParameterUse, Fetch] = {}
+        self._flushes: dict[ParameterUse, int] = {}
+        self._coverage: dict[ParameterUse, Coverage] = defaultdict(Coverage)
+        self._remaining_flushes: Counter[ParameterUse] = Counter()
+
+    def fetch_resident_weights(self, step: int) -> None:
+        """Switch to the weights of `step`, and start fetching the resident ones in order of use."""
+        self._step = step
+        for shard in self._layout.weights:
+            self.gather_weights(ParameterUse(shard, None))
+
+    def gather_weights(self, use: ParameterUse) -> None:
+        """Start fetching the weights of `use`."""
+        offset = use.buffer.offset if use.buffer else self._layout.weights[use.shard]
+        matrix = self._arena.get_matrix(offset, use.shard.region, np.float32)
+        self._fetches[use] = self.exchange.start_fetch(self._step, use.shard, matrix)
+
+    def get_weights(self, use: ParameterUse) -> Matrix:
+        """Return the weights of `use`, once they have arrived."""
+        return self.exchange.finish_fetch(self._fetches[use])
+
+    def get_accumulator(self, use: ParameterUse) -> Accumulator:
+        """Return the accumulator of `use`. Hold `locks[use.shard]` while adding to it."""
+        offset = use.buffer.offset if use.buffer else self._layout.accumulators[use.shard]
+        return self._arena.get_matrix(offset, use.shard.region, np.int64)
+
+    def add_coverage(self, use: ParameterUse, coverage: Coverage) -> None:
+        """Record that the token blocks `coverage` were added to the accumulator of `use`."""
+        self._coverage[use] = self._coverage[use].add(coverage)
+
+    def expect_flushes(self, counts: Counter[ParameterUse]) -> None:
+        """Set how often the step will call `flush_accumulator` for each resident use."""
+        self._remaining_flushes = counts
+
+    def flush_accumulator(self, use: ParameterUse) -> None:
+        """Start sending the accumulator of `use`, unless it is resident and will be used again."""
+        if use.buffer is None:
+            self._remaining_flushes[use] -= 1
+        if not self._remaining_flushes[use] and use in self._coverage:
+            matrix, coverage = self.get_accumulator(use), self._coverage.pop(use)
+            self._flushes[use] = self.sender.start_flush(
+                self._step + 1, use.shard, matrix, coverage
+            )
+
+    def wait_for_flush(self, use: ParameterUse) -> None:
+        """Block until the memory of `use` can be reused."""
+        if use in self._flushes:
+            self.sender.wait_for_flush(self._flushes.pop(use))
+
+    def wait_for_transfers(self) -> None:
+        """Block until all fetches and flushes are complete, also those that no pass needed."""
+        for fetch in self._fetches.values():
+            self.exchange.finish_fetch(fetch)
+        self.sender.wait_for_all_flushes()
+
+    def close(self) -> None:
+        """End the gradient threads."""
+        self.collector.close()
+        self.sender.close()

@@ -1,0 +1,168 @@
+"""Typed messages between the workers of one job, dispatched by type."""
+
+from collections.abc import Callable, Sequence
+from typing import Any, ClassVar, TypeVar
+
+import msgspec
+from numpy.typing import NDArray
+
+from soapstone.runtime.monitor import Monitor
+from soapstone.transport.mesh import Mesh, MeshHandler
+
+ChannelKey = tuple[int, int, int]
+"""The run of the schedule, the micro-batch and the channel of an activation transfer."""
+
+
+class _Message(msgspec.Struct, array_like=True, tag=True, gc=False):
+    lane: ClassVar[int] = 0
+
+
+class ActivationCredit(_Message):
+    """The receiver has reserved the buffer for `key`."""
+
+    key: ChannelKey
+
+
+class ActivationData(_Message):
+    """The payload of `key`."""
+
+    key: ChannelKey
+
+
+class WeightRequest(_Message):
+    """Asks for the part of `chunks` inside `region`, as of the update of `step`."""
+
+    request: int
+    step: int
+    chunks: list[int]
+    region: tuple[int, int, int, int]
+
+
+class WeightData(_Message):
+    """The payload that `request` asked for."""
+
+    lane = 1
+    request: int
+
+
+class GradientOffer(_Message):
+    """The sender has a sum over `block_count` token blocks for the part of `chunks` in `region`."""
+
+    offer: int
+    step: int
+    chunks: list[int]
+    region: tuple[int, int, int, int]
+    block_count: int
+    block_hash: int
+
+
+class GradientCredit(_Message):
+    """The owner has reserved its receive buffer `slot` for one chunk of `offer`."""
+
+    offer: int
+    chunk: int
+    slot: int
+
+
+class GradientData(_Message):
+    """The packed integers for `slot`."""
+
+    lane = 1
+    slot: int
+
+
+class PartialSums(_Message):
+    """Integer sums over the sender's subtree of nodes, in hexadecimal."""
+
+    sequence: int
+    values: list[str]
+
+
+class TotalSums(_Message):
+    """Integer sums over all nodes, in hexadecimal."""
+
+    sequence: int
+    values: list[str]
+
+
+Message = (
+    ActivationCredit
+    | ActivationData
+    | WeightRequest
+    | WeightData
+    | GradientOffer
+    | GradientCredit
+    | GradientData
+    | PartialSums
+    | TotalSums
+)
+_M = TypeVar("_M", bound=Message)
+_DECODER = msgspec.msgpack.Decoder(Message)
+
+
+def get_byte_views(matrix: NDArray[Any]) -> list[memoryview]:
+    """Return the bytes of a non-empty `matrix` in row-major order, without copying them."""
+    parts = [matrix] if matrix.flags.c_contiguous else list(matrix)
+    return [part.data.cast("B") for part in parts]
+
+
+class Peers:
+    """The mesh of one worker. Register all handlers, then call `connect`."""
+
+    def __init__(self, node: int, monitor: Monitor) -> None:
+        self.node = node
+        self._monitor = monitor
+        self._handlers: dict[type, Callable[[int, Any], None]] = {}
+        self._buffer_getters: dict[type, Callable[[Any, int], Sequence[memoryview]]] = {}
+
+    def register(
+        self,
+        message_type: type[_M],
+        handle: Callable[[int, _M], None],
+        get_buffers: Callable[[_M, int], Sequence[memoryview]] | None = None,
+    ) -> None:
+        """Call `handle(peer, message)` under the monitor's lock for each message of a type.
+
+        A payload is first received into `get_buffers(message, payload_bytes)`.
+        """
+        self._handlers[message_type] = handle
+        if get_buffers:
+            self._buffer_getters[message_type] = get_buffers
+
+    def connect(self, create_mesh: Callable[[MeshHandler], Mesh]) -> None:
+        """Start receiving. No handler runs before the mesh can send."""
+        with self._monitor.lock:
+            self._mesh = create_mesh(self)
+
+    def send(
+        self,
+        peer: int,
+        message: Message,
+        payload: Sequence[memoryview] = (),
+        on_sent: Callable[[], None] | None = None,
+    ) -> None:
+        """Queue `message` for another node. `payload` must not change until `on_sent`."""
+        self._mesh.send(peer, message.lane, msgspec.msgpack.encode(message), payload, on_sent)
+
+    def close(self) -> None:
+        """Close all connections."""
+        self._mesh.close()
+
+    def get_buffers(self, peer: int, header: bytes, payload_bytes: int) -> Sequence[memoryview]:
+        """Return the reserved destination of a payload."""
+        message = _DECODER.decode(header)
+        return self._buffer_getters[type(message)](message, payload_bytes)
+
+    def handle_message(self, peer: int, header: bytes) -> None:
+        """Dispatch a message that has arrived."""
+        message = _DECODER.decode(header)
+        with self._monitor.lock:
+            self._monitor.progress_count += 1
+            try:
+                self._handlers[type(message)](peer, message)
+            except Exception as error:
+                self._monitor.fail(error)
+
+    def handle_error(self, peer: int, error: BaseException) -> None:
+        """Fail the worker's current and later waits."""
+        self._monitor.fail(ConnectionError(f"the connection to worker {peer} failed: {error}"))
