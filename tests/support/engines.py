@@ -1,0 +1,76 @@
+"""Runs the engines of a plan on threads of this process, over real sockets and without disks."""
+
+from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
+
+import msgspec
+
+from soapstone.models.weights import load_initial_weights
+from soapstone.optimizer.state import format_digest, hash_chunk
+from soapstone.reference import ReferenceTrainer
+from soapstone.runtime.engine import Engine
+from soapstone.spec.cluster import Cluster, Node
+from tests.support.mesh import create_mesh_factories
+
+
+def build_cluster(node_count):
+    """Return `node_count` like nodes on separate hosts, with ample memory and disk."""
+    return Cluster(
+        tuple(
+            Node(
+                name=f"n{index}",
+                host=f"h{index}",
+                rack=f"r{index // 3}",
+                cores=1,
+                memory_bytes=8 << 30,
+                gflops_per_core=100.0,
+                network_gbit_s=10.0,
+                disk_write_mb_s=1000.0,
+                disk_bytes=100 << 30,
+            )
+            for index in range(node_count)
+        )
+    )
+
+
+def run_reference(job):
+    """Return the reference's (metrics, digest) for each step."""
+    trainer = ReferenceTrainer(job, 1)
+    return [trainer.run_step(step) for step in range(1, job.last_step + 1)]
+
+
+def run_engines(job, plan, prepare_engine=lambda index, engine: None, timeout_seconds=300):
+    """Return (metrics, digest) for each step of `plan`, on which all nodes must agree."""
+    factories = create_mesh_factories(len(plan.nodes))
+    engines = [Engine(job, plan, index, factory) for index, factory in enumerate(factories)]
+    with ThreadPoolExecutor(len(engines)) as threads:
+        try:
+            for index, engine in enumerate(engines):
+                prepare_engine(index, engine)
+            futures = [threads.submit(_train, job, engine) for engine in engines]
+            finished, unfinished = wait(futures, timeout_seconds, FIRST_EXCEPTION)
+            for future in finished:
+                future.result()
+            assert not unfinished, f"{len(unfinished)} engines are blocked"
+        finally:
+            for engine in engines:
+                engine.close()
+    steps = []
+    for reports in zip(*(future.result() for future in futures), strict=True):
+        assert len({metrics for metrics, _ in reports}) == 1
+        steps.append((reports[0][0], format_digest(sum(hash_sum for _, hash_sum in reports))))
+    return steps
+
+
+def _train(job, engine):
+    states = engine.states
+    load_initial_weights(job, engine.graph, {n: state.weights for n, state in states.items()})
+    engine.start(0)
+    reports = []
+    for step in range(1, job.last_step + 1):
+        metrics = engine.compute_gradients(step)
+        engine.apply_update(metrics)
+        if job.is_validation_step(step):
+            loss = engine.compute_validation_loss(step)
+            metrics = msgspec.structs.replace(metrics, validation_loss=loss)
+        reports.append((metrics, sum(hash_chunk(n, step, state) for n, state in states.items())))
+    return reports
