@@ -23,14 +23,29 @@ class InputFile(msgspec.Struct, frozen=True):
     fingerprint: str
 
 
+class Segment(msgspec.Struct, frozen=True, array_like=True):
+    """Consecutive documents of a token file, which give `sample_count` samples.
+
+    They end before `stop`: a document number if the file has an index, otherwise a token offset.
+    """
+
+    stop: int
+    sample_count: int
+
+
 class TokenFile(msgspec.Struct, frozen=True):
-    """`token_count` tokens of `dtype` from `header_bytes` on, with an optional document index."""
+    """`token_count` tokens of `dtype` from `header_bytes` on, with an optional document index.
+
+    With document packing, `segments` cover the file, so that a reader finds a sample without
+    holding all document boundaries.
+    """
 
     file: InputFile
     dtype: str
     header_bytes: int
     token_count: int
     index: InputFile | None = None
+    segments: tuple[Segment, ...] = ()
 
 
 class Dataset(msgspec.Struct, frozen=True):

@@ -1,0 +1,146 @@
+"""Freeze a job's token files at submission: list, validate and fingerprint them."""
+
+from collections.abc import Callable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Literal, TypeVar
+
+import msgspec
+import numpy as np
+
+from soapstone.data.documents import summarize_documents
+from soapstone.data.files import expand_pattern, get_size, is_url, refuse_unreadable_files
+from soapstone.data.formats import TOKEN_DTYPES, freeze_token_file
+from soapstone.data.token_source import TokenSource
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Dataset, TokenFile
+
+FULL_SCAN_BYTES = 1 << 28
+"""A corpus up to this size has every byte fingerprinted, and every id checked, at submission."""
+
+MAX_EOS_SCAN_BYTES = 1 << 35
+"""Above this size, document packing needs indexes: finding one sample would read over 4 MiB."""
+
+_PROBE_TOKENS = 1024
+_MIN_SEGMENT_TOKENS = 1 << 18
+_MAX_SEGMENT_COUNT = 1 << 13
+_REMOTE_THREAD_COUNT = 32
+_METADATA_SUFFIXES = (".idx", ".ds.index", ".ds.metadata")
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+
+def freeze_dataset(
+    patterns: Sequence[str],
+    dtype: str | None,
+    sequence_length: int,
+    packing: Literal["concatenate", "document"],
+    eos_token_id: int | None,
+    vocabulary_size: int,
+) -> Dataset:
+    """Return the dataset of the files that `patterns` (paths, URLs or globs) name, in order."""
+    if dtype is not None and dtype not in TOKEN_DTYPES:
+        raise InputError(f"data.dtype = {dtype!r} is not one of {', '.join(TOKEN_DTYPES)}")
+    if eos_token_id is not None and not 0 <= eos_token_id < vocabulary_size:
+        raise InputError(
+            f"data.eos_token_id = {eos_token_id} is outside vocab_size = {vocabulary_size}"
+        )
+    urls = [url for pattern in patterns for url in _list_token_urls(pattern)]
+    with refuse_unreadable_files():
+        is_full = sum(_map_files(get_size, urls, urls)) <= FULL_SCAN_BYTES
+        sources = _map_files(
+            lambda url: _open_checked_source(url, dtype, vocabulary_size, is_full), urls, urls
+        )
+        token_count = sum(source.token_file.token_count for source in sources)
+        dataset = Dataset(
+            files=tuple(source.token_file for source in sources),
+            sequence_length=sequence_length,
+            packing=packing,
+            eos_token_id=eos_token_id,
+            vocabulary_size=vocabulary_size,
+            sample_count=max(token_count - 1, 0) // sequence_length,
+            max_sample_tokens=sequence_length,
+            mean_sample_tokens=float(sequence_length),
+        )
+        if packing == "document":
+            dataset = _divide_documents(dataset, sources, token_count)
+    if not dataset.sample_count:
+        raise InputError(
+            f"the {token_count} tokens of {list(patterns)} give no sample with "
+            f"sequence_length = {sequence_length} and packing = {packing!r}"
+        )
+    return dataset
+
+
+def _list_token_urls(pattern: str) -> list[str]:
+    urls = [url for url in expand_pattern(pattern) if not url.endswith(_METADATA_SUFFIXES)]
+    if not urls:
+        raise InputError(f"{pattern!r} names only index files; name the .bin or .ds files")
+    return urls
+
+
+def _map_files(
+    function: Callable[[Item], Result], items: Sequence[Item], urls: Sequence[str]
+) -> list[Result]:
+    """Apply `function` to one item per file, with concurrent requests if any file is remote."""
+    if not any(map(is_url, urls)):
+        return list(map(function, items))
+    with ThreadPoolExecutor(_REMOTE_THREAD_COUNT) as executor:
+        return list(executor.map(function, items))
+
+
+def _open_checked_source(
+    url: str, dtype: str | None, vocabulary_size: int, is_full: bool
+) -> TokenSource:
+    """Freeze one file, and check all its ids (`is_full`) or the first ones."""
+    token_file = freeze_token_file(url, dtype, is_full)
+    _check_dtype(token_file, vocabulary_size)
+    source = TokenSource(token_file, vocabulary_size)
+    stop = token_file.token_count if is_full else min(token_file.token_count, _PROBE_TOKENS)
+    for _ in source.scan_tokens(0, stop):
+        pass
+    return source
+
+
+def _check_dtype(token_file: TokenFile, vocabulary_size: int) -> None:
+    if np.iinfo(token_file.dtype).max < vocabulary_size - 1:
+        raise InputError(
+            f"{token_file.file.url}: dtype = {token_file.dtype!r} is too small for "
+            f"vocab_size = {vocabulary_size}; the file was written for another tokenizer, or "
+            "data.dtype is wrong"
+        )
+
+
+def _divide_documents(dataset: Dataset, sources: list[TokenSource], token_count: int) -> Dataset:
+    """Return `dataset` with the samples of document packing."""
+    unindexed = [file.file for file in dataset.files if file.index is None]
+    if unindexed and dataset.eos_token_id is None:
+        raise InputError(
+            f'{unindexed[0].url} has no document index, so data.packing = "document" needs '
+            "data.eos_token_id"
+        )
+    if (scan_bytes := sum(file.size_bytes for file in unindexed)) > MAX_EOS_SCAN_BYTES:
+        raise InputError(
+            f'data.packing = "document" finds documents by eos_token_id in at most '
+            f"{MAX_EOS_SCAN_BYTES} bytes, but {scan_bytes} bytes have no index, as "
+            f"{unindexed[0].url}; use Megatron or datatrove files"
+        )
+    segment_tokens = max(_MIN_SEGMENT_TOKENS, token_count // _MAX_SEGMENT_COUNT)
+    summaries = _map_files(
+        lambda source: summarize_documents(
+            source, dataset.sequence_length, dataset.eos_token_id, segment_tokens
+        ),
+        sources,
+        [file.file.url for file in dataset.files],
+    )
+    sample_count = sum(s.sample_count for summary in summaries for s in summary.segments)
+    return msgspec.structs.replace(
+        dataset,
+        files=tuple(
+            msgspec.structs.replace(file, segments=summary.segments)
+            for file, summary in zip(dataset.files, summaries, strict=True)
+        ),
+        sample_count=sample_count,
+        max_sample_tokens=max((summary.max_sample_tokens for summary in summaries), default=0),
+        mean_sample_tokens=sum(s.input_count for s in summaries) / max(sample_count, 1),
+    )

@@ -1,0 +1,78 @@
+"""Divide the documents of a token file into samples, and group them into segments."""
+
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from soapstone.data.indexes import Offsets
+from soapstone.data.token_source import TokenSource
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Segment
+
+
+class DocumentSummary(NamedTuple):
+    """The segments of a file, the inputs of all its samples, and those of its longest sample."""
+
+    segments: tuple[Segment, ...]
+    input_count: int
+    max_sample_tokens: int
+
+
+def count_inputs(boundaries: Offsets) -> Offsets:
+    """Return the number of inputs of each document: all its tokens but the last."""
+    return np.maximum(np.diff(boundaries) - 1, 0)
+
+
+def count_samples(boundaries: Offsets, sequence_length: int) -> Offsets:
+    """Return the number of samples of each document."""
+    return -(-count_inputs(boundaries) // sequence_length)
+
+
+def summarize_documents(
+    source: TokenSource, sequence_length: int, eos_token_id: int | None, segment_tokens: int
+) -> DocumentSummary:
+    """Scan the index or the tokens of `source`, in segments of about `segment_tokens`."""
+    segments: list[Segment] = []
+    input_count = max_inputs = 0
+    if source.index is None:
+        scan = _scan_eos_segments(source, eos_token_id, segment_tokens)
+    else:
+        scan = _scan_index_segments(source, segment_tokens)
+    for stop, boundaries in scan:
+        segments.append(Segment(stop, int(count_samples(boundaries, sequence_length).sum())))
+        inputs = count_inputs(boundaries)
+        input_count += int(inputs.sum())
+        max_inputs = max(max_inputs, int(inputs.max()))
+    return DocumentSummary(tuple(segments), input_count, min(max_inputs, sequence_length))
+
+
+def _scan_index_segments(source: TokenSource, segment_tokens: int) -> Iterator[tuple[int, Offsets]]:
+    index, token_file = source.index, source.token_file
+    assert index is not None and token_file.index is not None
+    segment_documents = max(1, index.document_count * segment_tokens // max(index.token_count, 1))
+    covered_tokens = 0
+    for start in range(0, index.document_count, segment_documents):
+        stop = min(start + segment_documents, index.document_count)
+        boundaries = index.read_boundaries(start, stop)
+        covered_tokens += int(boundaries[-1] - boundaries[0])
+        yield stop, boundaries
+    if covered_tokens != index.token_count:
+        raise InputError(
+            f"{token_file.index.url}: its documents cover {covered_tokens} of the "
+            f"{index.token_count} tokens of {token_file.file.url}"
+        )
+
+
+def _scan_eos_segments(
+    source: TokenSource, eos_token_id: int | None, segment_tokens: int
+) -> Iterator[tuple[int, Offsets]]:
+    token_count, segment_start = source.token_file.token_count, 0
+    for start in range(0, token_count, segment_tokens):
+        stop = min(start + segment_tokens, token_count)
+        # The window starts one token early, to find a document that ends exactly at `start`.
+        ends = source.read_boundaries(max(start - 1, 0), stop, eos_token_id)[1:]
+        ends = ends if stop == token_count else ends[:-1]
+        if len(ends):
+            yield int(ends[-1]), np.append(segment_start, ends)
+            segment_start = int(ends[-1])

@@ -1,0 +1,87 @@
+"""Recognize the format of a token file, and find its dtype, header and token count."""
+
+import io
+import math
+import struct
+import tokenize
+
+import numpy as np
+
+from soapstone.data.files import FrozenFile, exists, freeze_file, read_range
+from soapstone.data.indexes import DatatroveIndex, MegatronIndex
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import InputFile, TokenFile
+
+TOKEN_DTYPES = ("uint8", "int8", "uint16", "int16", "uint32", "int32", "uint64", "int64")
+
+_LLMC_HEADER_BYTES = 1024
+_LLMC_DTYPES = {20240520: "uint16", 20240801: "uint32"}
+_MAX_HEADER_BYTES = 4096
+
+
+def freeze_token_file(url: str, dtype: str | None, is_full: bool) -> TokenFile:
+    """Describe the token file at `url`. `dtype` applies if its format does not state one.
+
+    With `is_full`, the fingerprints cover every byte.
+    """
+    file = freeze_file(url, is_full)
+    megatron_url, datatrove_url = url.removesuffix(".bin") + ".idx", url + ".index"
+    if url.endswith(".bin") and exists(megatron_url):
+        index_file = freeze_file(megatron_url, is_full)
+        index = MegatronIndex(FrozenFile(index_file))
+        token_file = TokenFile(file, index.dtype, 0, index.token_count, index_file)
+    elif url.endswith(".ds") and exists(datatrove_url):
+        token_file = _describe_datatrove(file, freeze_file(datatrove_url, is_full), dtype)
+    else:
+        token_file = _describe_unindexed(file, dtype)
+    token_bytes = np.dtype(token_file.dtype).itemsize
+    expected_bytes = token_file.header_bytes + token_file.token_count * token_bytes
+    if file.size_bytes != expected_bytes:
+        origin = "its header" if token_file.index is None else token_file.index.url
+        problem = "is truncated" if file.size_bytes < expected_bytes else "is too long"
+        raise InputError(
+            f"{url} {problem}: it has {file.size_bytes} bytes, but {origin} describes "
+            f"{token_file.token_count} {token_file.dtype} tokens, or {expected_bytes} bytes"
+        )
+    return token_file
+
+
+def _describe_datatrove(file: InputFile, index_file: InputFile, dtype: str | None) -> TokenFile:
+    token_count = DatatroveIndex(FrozenFile(index_file)).token_count
+    dtype = dtype or ("uint32" if file.size_bytes > 2 * token_count else "uint16")
+    return TokenFile(file, dtype, 0, token_count, index_file)
+
+
+def _describe_unindexed(file: InputFile, dtype: str | None) -> TokenFile:
+    header = read_range(file.url, 0, min(file.size_bytes, _MAX_HEADER_BYTES))
+    if header.startswith(np.lib.format.MAGIC_PREFIX):
+        return _describe_numpy(file, header)
+    magic, _, token_count = struct.unpack_from("<III", header.ljust(12, b"\0"))
+    if magic in _LLMC_DTYPES:
+        return TokenFile(file, _LLMC_DTYPES[magic], _LLMC_HEADER_BYTES, token_count)
+    if dtype is None:
+        raise InputError(f'{file.url} has no header or index: set data.dtype, such as "uint16"')
+    token_count, extra_bytes = divmod(file.size_bytes, np.dtype(dtype).itemsize)
+    if extra_bytes:
+        raise InputError(
+            f"{file.url} is truncated: its {file.size_bytes} bytes are not a whole number of "
+            f"tokens of data.dtype = {dtype!r}"
+        )
+    return TokenFile(file, dtype, 0, token_count)
+
+
+def _describe_numpy(file: InputFile, header: bytes) -> TokenFile:
+    stream = io.BytesIO(header)
+    try:
+        if np.lib.format.read_magic(stream) == (1, 0):
+            shape, is_fortran, dtype = np.lib.format.read_array_header_1_0(stream)
+        else:
+            shape, is_fortran, dtype = np.lib.format.read_array_header_2_0(stream)
+    except (ValueError, TypeError, SyntaxError, tokenize.TokenError) as error:
+        raise InputError(f"{file.url} has a truncated or invalid NumPy header: {error}") from error
+    if dtype.name not in TOKEN_DTYPES or dtype.byteorder == ">" or is_fortran:
+        raise InputError(
+            f"{file.url} must hold little-endian integers in C order, but has "
+            f"descr = {dtype.str!r} and fortran_order = {is_fortran}"
+        )
+    return TokenFile(file, dtype.name, stream.tell(), math.prod(shape))

@@ -1,0 +1,101 @@
+"""Document indexes of token files: Megatron's `.idx` and datatrove's `.index`."""
+
+import struct
+from typing import NoReturn
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.data.files import FrozenFile
+from soapstone.spec.errors import InputError
+
+Offsets = NDArray[np.int64]
+
+MEGATRON_MAGIC = b"MMIDIDX\0\0"
+MEGATRON_HEADER = struct.Struct("<9sQBQQ")
+MEGATRON_DTYPES = {1: "uint8", 2: "int8", 3: "int16", 4: "int32", 5: "int64", 8: "uint16"}
+
+
+def _refuse_index(file: FrozenFile, reason: str) -> NoReturn:
+    raise InputError(f"{file.url} is truncated or not a valid index: {reason}")
+
+
+def _read_offsets(file: FrozenFile, array_start: int, start: int, stop: int) -> Offsets:
+    return np.frombuffer(file.read(array_start + 8 * start, array_start + 8 * stop), "<i8")
+
+
+def _check_ascending(file: FrozenFile, values: Offsets, limit: int, description: str) -> None:
+    if values[0] < 0 or values[-1] > limit or (values[1:] < values[:-1]).any():
+        _refuse_index(file, f"its {description} must ascend from 0 to {limit}")
+
+
+class MegatronIndex:
+    """Sequence lengths, byte offsets, and document boundaries counted in sequences."""
+
+    def __init__(self, file: FrozenFile) -> None:
+        self._file = file
+        if file.size_bytes < MEGATRON_HEADER.size:
+            _refuse_index(file, f"its {file.size_bytes} bytes are less than a header")
+        header = MEGATRON_HEADER.unpack(file.read(0, MEGATRON_HEADER.size))
+        magic, version, dtype_code, self._sequence_count, boundary_count = header
+        if magic != MEGATRON_MAGIC or version != 1:
+            _refuse_index(file, f"magic {magic!r} and version {version} are not Megatron's")
+        if dtype_code not in MEGATRON_DTYPES:
+            _refuse_index(file, f"dtype code {dtype_code} is not an integer type")
+        self.dtype = MEGATRON_DTYPES[dtype_code]
+        self._token_bytes = np.dtype(self.dtype).itemsize
+        self._offsets_start = MEGATRON_HEADER.size + 4 * self._sequence_count
+        self._boundaries_start = self._offsets_start + 8 * self._sequence_count
+        expected_bytes = self._boundaries_start + 8 * boundary_count
+        if file.size_bytes != expected_bytes or not boundary_count:
+            _refuse_index(file, f"it has {file.size_bytes} bytes, expected {expected_bytes}")
+        self.document_count: int = boundary_count - 1
+        self.token_count = self._read_token_count()
+
+    def _read_token_count(self) -> int:
+        if not self._sequence_count:
+            return 0
+        length_bytes = self._file.read(self._offsets_start - 4, self._offsets_start)
+        offset_bytes = self._file.read(self._boundaries_start - 8, self._boundaries_start)
+        last_offset = int.from_bytes(offset_bytes, "little")
+        return last_offset // self._token_bytes + int.from_bytes(length_bytes, "little")
+
+    def read_boundaries(self, start: int, stop: int) -> Offsets:
+        """Return the token offsets that delimit the documents from `start` to `stop`."""
+        sequences = _read_offsets(self._file, self._boundaries_start, start, stop + 1)
+        _check_ascending(self._file, sequences, self._sequence_count, "document boundaries")
+        first, last = int(sequences[0]), int(sequences[-1])
+        stored_stop = min(last + 1, self._sequence_count)
+        offsets = _read_offsets(self._file, self._offsets_start, first, stored_stop)
+        end_offset = self.token_count * self._token_bytes
+        offsets = np.append(offsets, end_offset) if last == self._sequence_count else offsets
+        _check_ascending(self._file, offsets, end_offset, "byte offsets")
+        content = self._file.read(MEGATRON_HEADER.size + 4 * first, MEGATRON_HEADER.size + 4 * last)
+        lengths = np.frombuffer(content, "<i4").astype(np.int64)
+        if (np.diff(offsets) != lengths * self._token_bytes).any():
+            _refuse_index(self._file, "its sequence lengths do not match its byte offsets")
+        return offsets[sequences - first] // self._token_bytes
+
+
+class DatatroveIndex:
+    """The end of each document, in tokens."""
+
+    def __init__(self, file: FrozenFile) -> None:
+        self._file = file
+        if file.size_bytes % 8:
+            _refuse_index(file, f"its {file.size_bytes} bytes are not a multiple of 8")
+        self.document_count = file.size_bytes // 8
+        last_entry = file.read(max(file.size_bytes - 8, 0), file.size_bytes)
+        self.token_count = int.from_bytes(last_entry, "little")
+
+    def read_boundaries(self, start: int, stop: int) -> Offsets:
+        """Return the token offsets that delimit the documents from `start` to `stop`."""
+        ends = _read_offsets(self._file, 0, max(start - 1, 0), stop)
+        boundaries = ends if start else np.append(0, ends)
+        _check_ascending(self._file, boundaries, self.token_count, "document ends")
+        return boundaries
+
+
+def open_index(file: FrozenFile) -> MegatronIndex | DatatroveIndex:
+    """Parse the header of an index, in the format that its extension names."""
+    return MegatronIndex(file) if file.url.endswith(".idx") else DatatroveIndex(file)

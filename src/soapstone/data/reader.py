@@ -1,0 +1,98 @@
+"""Read any sample of a frozen dataset, by range."""
+
+from bisect import bisect_right
+from collections import OrderedDict
+from collections.abc import Iterable
+from itertools import accumulate
+from threading import Lock
+
+import numpy as np
+
+from soapstone.data.documents import count_samples
+from soapstone.data.indexes import Offsets
+from soapstone.data.token_source import Tokens, TokenSource
+from soapstone.spec.errors import DataChangedError
+from soapstone.spec.job import Dataset, Segment
+
+MAX_CACHE_BYTES = 1 << 24
+"""The memory that a reader keeps for the document boundaries of recently used segments."""
+
+
+class SampleReader:
+    """Maps sample indices to tokens. Files are opened and verified when first needed.
+
+    Methods raise DataUnavailableError or DataChangedError for a missing or changed file, and
+    InputError for an id outside the vocabulary. They may be called from several threads.
+    """
+
+    def __init__(self, dataset: Dataset) -> None:
+        self._dataset = dataset
+        self._sources = [TokenSource(file, dataset.vocabulary_size) for file in dataset.files]
+        self._file_starts = list(accumulate((f.token_count for f in dataset.files), initial=0))
+        self._segments: list[tuple[TokenSource, int, Segment]] = []
+        for source in self._sources:
+            start = 0
+            for segment in source.token_file.segments:
+                self._segments.append((source, start, segment))
+                start = segment.stop
+        sample_counts = (segment.sample_count for _, _, segment in self._segments)
+        self._segment_starts = list(accumulate(sample_counts, initial=0))
+        self._cache: OrderedDict[int, Offsets] = OrderedDict()
+        self._cache_bytes = 0
+        self._cache_lock = Lock()
+
+    def get_input_counts(self, indices: Iterable[int]) -> list[int]:
+        """Return the number of inputs of each sample, which is also its number of targets."""
+        if self._dataset.packing == "concatenate":
+            return [self._dataset.sequence_length for _ in indices]
+        return [stop - start - 1 for _, start, stop in map(self._locate_document_sample, indices)]
+
+    def read_tokens(self, index: int) -> Tokens:
+        """Return the inputs of sample `index`, followed by its last target."""
+        if not 0 <= index < self._dataset.sample_count:
+            raise IndexError(f"index={index} is not in range({self._dataset.sample_count})")
+        if self._dataset.packing == "document":
+            source, start, stop = self._locate_document_sample(index)
+            return source.read_tokens(start, stop).astype(np.int64)
+        start = index * self._dataset.sequence_length
+        stop = start + self._dataset.sequence_length + 1
+        parts = []
+        while start < stop:
+            number = bisect_right(self._file_starts, start) - 1
+            file_start = self._file_starts[number]
+            part_stop = min(stop, self._file_starts[number + 1])
+            part = self._sources[number].read_tokens(start - file_start, part_stop - file_start)
+            parts.append(part.astype(np.int64))
+            start = part_stop
+        return np.concatenate(parts)
+
+    def _locate_document_sample(self, index: int) -> tuple[TokenSource, int, int]:
+        """Return the file of a sample, and the offsets of its tokens in that file."""
+        number = bisect_right(self._segment_starts, index) - 1
+        boundaries, first_samples = self._get_segment_table(number)
+        sample, length = index - self._segment_starts[number], self._dataset.sequence_length
+        document = np.searchsorted(first_samples, sample, side="right") - 1
+        start = int(boundaries[document] + (sample - first_samples[document]) * length)
+        stop = min(start + length + 1, int(boundaries[document + 1]))
+        return self._segments[number][0], start, stop
+
+    def _get_segment_table(self, number: int) -> Offsets:
+        with self._cache_lock:
+            if number not in self._cache:
+                self._cache[number] = self._read_segment_table(number)
+                self._cache_bytes += self._cache[number].nbytes
+            self._cache.move_to_end(number)
+            while self._cache_bytes > MAX_CACHE_BYTES and len(self._cache) > 1:
+                self._cache_bytes -= self._cache.popitem(last=False)[1].nbytes
+            return self._cache[number]
+
+    def _read_segment_table(self, number: int) -> Offsets:
+        """Return two rows: the first token and the first sample of each document of a segment."""
+        source, start, segment = self._segments[number]
+        boundaries = source.read_boundaries(start, segment.stop, self._dataset.eos_token_id)
+        sample_counts = count_samples(boundaries, self._dataset.sequence_length)
+        if sample_counts.sum() != segment.sample_count:
+            raise DataChangedError(
+                f"the documents of {source.token_file.file.url} have changed since submission"
+            )
+        return np.stack([boundaries, np.append(0, np.cumsum(sample_counts))])

@@ -1,0 +1,66 @@
+"""Read tokens and document boundaries from one frozen token file."""
+
+from collections.abc import Iterator
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.data.files import BLOCK_BYTES, FrozenFile
+from soapstone.data.indexes import DatatroveIndex, MegatronIndex, Offsets, open_index
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import TokenFile
+
+Tokens = NDArray[np.integer]
+
+
+class TokenSource:
+    """A token file whose ids are checked against `vocabulary_size` as they are read."""
+
+    def __init__(self, token_file: TokenFile, vocabulary_size: int) -> None:
+        self.token_file = token_file
+        self._vocabulary_size = vocabulary_size
+        self._file = FrozenFile(token_file.file)
+        self._dtype = np.dtype(token_file.dtype)
+
+    @cached_property
+    def index(self) -> MegatronIndex | DatatroveIndex | None:
+        """The document index, if the file has one."""
+        index_file = self.token_file.index
+        return None if index_file is None else open_index(FrozenFile(index_file))
+
+    def read_tokens(self, start: int, stop: int) -> Tokens:
+        """Return the tokens at the offsets from `start` to `stop`."""
+        header_bytes, token_bytes = self.token_file.header_bytes, self._dtype.itemsize
+        content = self._file.read(
+            header_bytes + start * token_bytes, header_bytes + stop * token_bytes
+        )
+        tokens = np.frombuffer(content, self._dtype)
+        if len(tokens) and not 0 <= int(tokens.min()) <= int(tokens.max()) < self._vocabulary_size:
+            offset = int(np.argmax((tokens < 0) | (tokens >= self._vocabulary_size)))
+            raise InputError(
+                f"{self._file.url}: token id {tokens[offset]} at token offset {start + offset} is "
+                f"outside the vocabulary (vocab_size = {self._vocabulary_size}, "
+                f"dtype = {self._dtype.name})"
+            )
+        return tokens
+
+    def scan_tokens(self, start: int, stop: int) -> Iterator[tuple[int, Tokens]]:
+        """Yield the tokens from `start` to `stop` in bounded blocks, each with its offset."""
+        block_tokens = BLOCK_BYTES // self._dtype.itemsize
+        for offset in range(start, stop, block_tokens):
+            yield offset, self.read_tokens(offset, min(offset + block_tokens, stop))
+
+    def read_boundaries(self, start: int, stop: int, eos_token_id: int | None) -> Offsets:
+        """Return the token offsets that delimit the documents from `start` to `stop`.
+
+        `start` and `stop` are document numbers if the file has an index, otherwise token offsets.
+        A document includes the `eos_token_id` that ends it.
+        """
+        if self.index is not None:
+            return self.index.read_boundaries(start, stop)
+        ends = [
+            offset + 1 + np.flatnonzero(tokens == eos_token_id)
+            for offset, tokens in self.scan_tokens(start, stop - 1)
+        ]
+        return np.concatenate([[start], *ends, [stop]])

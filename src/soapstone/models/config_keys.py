@@ -1,0 +1,114 @@
+"""Typed access to a Hugging Face config that accounts for every key in it."""
+
+import difflib
+import json
+import math
+from collections.abc import Mapping
+from typing import Any, NoReturn
+
+from soapstone.spec.errors import InputError
+
+INERT_KEYS = frozenset(
+    """
+    architectures attn_implementation bad_words_ids begin_suppress_tokens bos_token_id
+    chunk_size_feed_forward decoder_start_token_id diversity_penalty do_sample dtype early_stopping
+    encoder_no_repeat_ngram_size eos_token_id exponential_decay_length_penalty finetuning_task
+    forced_bos_token_id forced_eos_token_id gradient_checkpointing id2label is_decoder
+    is_llama_config label2id length_penalty max_length max_position_embeddings max_sequence_length
+    min_length model_max_length n_ctx name_or_path no_repeat_ngram_size num_beam_groups num_beams
+    num_labels num_return_sequences output_attentions output_hidden_states output_past
+    output_scores pad_token_id predict_special_tokens prefix pretraining_tp problem_type
+    remove_invalid_values reorder_and_upcast_attn repetition_penalty return_dict
+    return_dict_in_generate sep_token_id summary_activation summary_first_dropout
+    summary_proj_to_labels summary_type summary_use_proj suppress_tokens task_specific_params
+    temperature tf_legacy_loss tokenizer_class top_k top_p torch_dtype torchscript
+    transformers.js_config transformers_version typical_p unsloth_fixed unsloth_version
+    use_bfloat16 use_cache
+    """.split()  # noqa: SIM905
+)
+"""Metadata, and settings of generation, storage or other heads: none affects training."""
+
+NEUTRAL_VALUES: Mapping[str, Any] = {
+    "add_cross_attention": False,
+    "attention_bias": False,
+    "is_causal": True,
+    "is_encoder_decoder": False,
+    "mlp_bias": False,
+    "n_special": 0,
+    "partial_rotary_factor": 1,
+    "pruned_heads": {},
+    "rope_interleaved": False,
+    "tie_encoder_decoder": False,
+    "use_mrope": False,
+    "use_sliding_window": False,
+}
+"""The only accepted value of each of these keys, in a family that does not implement the key."""
+
+
+class ConfigKeys:
+    """The keys of one JSON object. `source` and `prefix` locate them in error messages."""
+
+    def __init__(self, values: Mapping[str, Any], source: str, prefix: str = "") -> None:
+        self.values, self.source, self._prefix = values, source, prefix
+        self._used_keys: set[str] = set()
+
+    def refuse(self, key: str, reason: str) -> NoReturn:
+        """Raise an InputError that names the file, `key` and its value."""
+        value = f"= {json.dumps(self.values[key])[:200]}" if key in self.values else "(not set)"
+        raise InputError(f"{self.source}: {self._prefix}{key} {value} {reason}")
+
+    def get_value(self, key: str, default: Any = None) -> Any:
+        """Return the value of `key`, or `default` if it is absent. JSON null is None."""
+        self._used_keys.add(key)
+        return self.values.get(key, default)
+
+    def get_optional_count(self, key: str, default: int | None = None) -> int | None:
+        """Return a positive integer, or None for null."""
+        return None if self.get_value(key, default) is None else self.get_count(key, default)
+
+    def get_count(self, key: str, default: int | None = None, minimum: int = 1) -> int:
+        """Return an integer of at least `minimum`."""
+        value = self.get_value(key, default)
+        if type(value) is not int or not minimum <= value < 1 << 31:
+            self.refuse(key, f"must be an integer from {minimum} to {(1 << 31) - 1}")
+        return value
+
+    def get_positive(self, key: str, default: float | None = None) -> float:
+        """Return a finite number above 0."""
+        value = self.get_value(key, default)
+        if type(value) not in (int, float) or not 0 < value < math.inf:
+            self.refuse(key, "must be a positive number")
+        return float(value)
+
+    def get_probability(self, key: str, default: float) -> float:
+        """Return a number in [0, 1)."""
+        value = self.get_value(key, default)
+        if type(value) not in (int, float) or not 0 <= value < 1:
+            self.refuse(key, "must be at least 0 and below 1")
+        return float(value)
+
+    def get_flag(self, key: str, default: bool) -> bool:
+        """Return a boolean."""
+        value = self.get_value(key, default)
+        if not isinstance(value, bool):
+            self.refuse(key, "must be true or false")
+        return value
+
+    def get_choice(self, key: str, choices: Mapping[str, Any], default: str | None = None) -> Any:
+        """Return the entry of `choices` that the value of `key` selects."""
+        value = self.get_value(key, default)
+        if not isinstance(value, str) or value not in choices:
+            self.refuse(key, f"is not supported; use one of {', '.join(choices)}")
+        return choices[value]
+
+    def refuse_unused_keys(self) -> None:
+        """Refuse any key that was not read, unless it is null, inert or has its neutral value."""
+        for key, value in self.values.items():
+            if key in self._used_keys or key in INERT_KEYS or key.startswith("_") or value is None:
+                continue
+            if key not in NEUTRAL_VALUES:
+                nearest = difflib.get_close_matches(key, self._used_keys, n=1)
+                hint = f" (nearest valid key: {nearest[0]})" if nearest else ""
+                self.refuse(key, f"is not supported{hint}; remove it to train without it")
+            if value != NEUTRAL_VALUES[key]:
+                self.refuse(key, f"is not supported; only {json.dumps(NEUTRAL_VALUES[key])} is")
