@@ -11,3 +11,11 @@ LANE_COUNT = 16
 
 SCRATCH_BYTES_PER_THREAD = 4 * 2**20
 """Scratch memory of each thread that runs kernels. Kernels allocate nothing else."""
+
+PACKED_BLOCK_SIZE = 64
+"""Consecutive integers that `integers.pack_integers` stores with one bit width."""
+
+
+def get_max_packed_bytes(row_count: int, column_count: int) -> int:
+    """Return the buffer size that `integers.pack_integers` needs for a matrix of this shape."""
+    return -(-row_count * column_count // PACKED_BLOCK_SIZE) * (1 + 8 * PACKED_BLOCK_SIZE)

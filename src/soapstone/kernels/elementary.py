@@ -49,7 +49,8 @@ _SHORT_ATANH_SERIES = _ATANH_SERIES[-4:]
 
 
 @inline_function
-def _evaluate_polynomial(coefficients: tuple[float, ...], x: Any) -> Any:
+def evaluate_polynomial(coefficients: tuple[float, ...], x: Any) -> Any:
+    """Return the polynomial of the float32 vector x, with the highest coefficient first."""
     result = broadcast(np.float32, coefficients[0])
     for index in range(1, len(coefficients)):
         result = fma(result, x, coefficients[index])
@@ -62,7 +63,7 @@ def exp2(x: Any) -> Any:
     clamped = maximum(-127.0, x)
     shifted = clamped + _EXPONENT_SHIFTER
     power = bitcast(np.float32, bitcast(np.int32, shifted) << 23)
-    return _evaluate_polynomial(_EXP2, clamped - (shifted - _EXPONENT_SHIFTER)) * power
+    return evaluate_polynomial(_EXP2, clamped - (shifted - _EXPONENT_SHIFTER)) * power
 
 
 @inline_function
@@ -73,7 +74,7 @@ def exp(x: Any) -> Any:
     exponent = shifted - _EXPONENT_SHIFTER
     remainder = fma(exponent, -_LN_2_FLOAT32[1], fma(exponent, -_LN_2_FLOAT32[0], clamped))
     power = bitcast(np.float32, bitcast(np.int32, shifted) << 23)
-    return _evaluate_polynomial(_EXP, remainder) * power
+    return evaluate_polynomial(_EXP, remainder) * power
 
 
 @inline_function
@@ -84,7 +85,7 @@ def log(x: Any) -> Any:
     fraction = bitcast(np.float32, bits - (integer << 23)) - 1.0
     ratio = fraction / (fraction + 2.0)
     square = ratio * ratio
-    series = _evaluate_polynomial(_SHORT_ATANH_SERIES, square)
+    series = evaluate_polynomial(_SHORT_ATANH_SERIES, square)
     exponent = convert(np.float32, integer)
     low = fma(ratio, fma(square, series, -fraction), exponent * _LN_2_FLOAT32[1])
     result = fma(exponent, _LN_2_FLOAT32[0], fraction + low)
@@ -96,7 +97,7 @@ def log(x: Any) -> Any:
 def tanh(x: Any) -> Any:
     """Return the hyperbolic tangent."""
     square = x * x
-    small = fma(_evaluate_polynomial(_TANH, square) * square, x, x)
+    small = fma(evaluate_polynomial(_TANH, square) * square, x, x)
     large = 1.0 - 2.0 / (exp2(minimum(10.0, abs(x)) * (2 * LOG2_E)) + 1.0)
     return select(abs(x) < 0.625, small, select(x < 0.0, -large, large))
 
@@ -104,8 +105,8 @@ def tanh(x: Any) -> Any:
 @inline_function
 def erf(x: Any) -> Any:
     """Return the error function."""
-    small = fma(_evaluate_polynomial(_ERF, x * x), x, x)
-    large = 1.0 - exp2(_evaluate_polynomial(_LOG2_ERFC, minimum(4.0, abs(x)) - 1.0))
+    small = fma(evaluate_polynomial(_ERF, x * x), x, x)
+    large = 1.0 - exp2(evaluate_polynomial(_LOG2_ERFC, minimum(4.0, abs(x)) - 1.0))
     return select(abs(x) < 1.0, small, select(x < 0.0, -large, large))
 
 

@@ -28,7 +28,14 @@ from soapstone.kernels.simd.arithmetic import (
     select,
     sqrt,
 )
-from soapstone.kernels.simd.lanes import any_lane, max_lanes, sum_lanes, transpose_tile
+from soapstone.kernels.simd.lanes import (
+    any_lane,
+    max_lanes,
+    pack_mask,
+    sum_lanes,
+    transpose_tile,
+    unpack_mask,
+)
 from soapstone.kernels.simd.memory import (
     get_address,
     get_row_address,
@@ -58,6 +65,7 @@ __all__ = [
     "maximum",
     "minimum",
     "operators",
+    "pack_mask",
     "prefetch",
     "round_even",
     "select",
@@ -66,4 +74,5 @@ __all__ = [
     "store_masked",
     "sum_lanes",
     "transpose_tile",
+    "unpack_mask",
 ]

@@ -53,6 +53,26 @@ def any_lane(typing: Any, mask: Any) -> Any:
     return types.boolean(MASK), lambda context, builder, _, values: emit_any(builder, values[0])
 
 
+@intrinsic
+def pack_mask(typing: Any, mask: Any) -> Any:
+    """Return the uint16 whose bit i is lane i of `mask`."""
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        return builder.bitcast(values[0], ir.IntType(LANE_COUNT))
+
+    return types.uint16(MASK), lower
+
+
+@intrinsic
+def unpack_mask(typing: Any, bits: Any) -> Any:
+    """Return the mask whose lane i is bit i of the uint16 `bits`."""
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        return builder.bitcast(values[0], context.get_value_type(MASK))
+
+    return MASK(types.uint16), lower
+
+
 def emit_transpose(builder: Any, rows: Sequence[Any]) -> list[Any]:
     """Emit the transpose of 16 vectors of 32-bit lanes; only two stages cross 128-bit groups."""
     rows = list(rows)

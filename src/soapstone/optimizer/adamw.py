@@ -1,0 +1,94 @@
+"""One optimizer step: the mean gradient, its norm, clipping and AdamW, chunk by chunk."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.graph.graph import Chunk
+from soapstone.kernels.adamw import Coefficients, apply_adamw, convert_fixed_point
+from soapstone.kernels.constants import FIXED_POINT_BITS
+from soapstone.kernels.elementary import compute_power
+from soapstone.optimizer.schedule import get_learning_rate
+from soapstone.optimizer.state import ChunkState
+from soapstone.spec.job import Job
+from soapstone.spec.metrics import StepMetrics
+
+SQUARE_SUM_BITS = 256
+"""Sums of squares are scaled by 2 ** SQUARE_SUM_BITS, which makes each an integer below 2 ** 400.
+
+A nonzero mean gradient is a float32 of at least 2 ** -92, so its square is a multiple of 2 ** -230.
+"""
+
+_CLIPPING_EPSILON = 1e-6
+_MIN_NORMAL_FLOAT32 = 2.0**-126
+
+
+class Update(NamedTuple):
+    """The scalars of one step, for matrices (with weight decay) and for vectors (without)."""
+
+    matrix: Coefficients
+    vector: Coefficients
+
+
+def convert_gradient(
+    gradient: NDArray[np.float32], accumulator: NDArray[np.int64], target_tokens: int
+) -> int:
+    """Write a chunk's mean gradient, zero its `accumulator` and return its scaled sum of squares.
+
+    The results of all chunks add up to the `square_sum` of `build_metrics`.
+    """
+    scale = 1 / (target_tokens << FIXED_POINT_BITS)
+    square_sum = math.fsum(convert_fixed_point(gradient, accumulator, scale))
+    return int(math.ldexp(square_sum, SQUARE_SUM_BITS))
+
+
+def get_mean_loss(loss_sum: int, target_tokens: int) -> float:
+    """Return the loss per target token, given the fixed-point `loss_sum`."""
+    return int(loss_sum) / (int(target_tokens) << FIXED_POINT_BITS)
+
+
+def build_metrics(
+    job: Job, step: int, loss_sum: int, square_sum: int, target_tokens: int
+) -> StepMetrics:
+    """Return the scalars of `step`, given its integer sums over all tokens and chunks."""
+    return StepMetrics(
+        step=step,
+        loss=get_mean_loss(loss_sum, target_tokens),
+        gradient_norm=math.sqrt(square_sum / (1 << SQUARE_SUM_BITS)),
+        learning_rate=get_learning_rate(job, step),
+        target_tokens=int(target_tokens),
+    )
+
+
+def build_update(job: Job, metrics: StepMetrics) -> Update:
+    """Return the coefficients of the step. A `max_gradient_norm` of 0 or inf disables clipping."""
+    settings, learning_rate = job.optimizer, metrics.learning_rate
+    first_beta, second_beta = settings.betas
+    max_norm = settings.max_gradient_norm or math.inf
+    vector = Coefficients(
+        gradient_scale=min(1.0, max_norm / (metrics.gradient_norm + _CLIPPING_EPSILON)),
+        first_rate=1.0 - first_beta,
+        second_decay=second_beta,
+        second_rate=1.0 - second_beta,
+        weight_scale=1.0,
+        step_size=learning_rate / _get_bias_correction(first_beta, metrics.step),
+        root_scale=1.0 / math.sqrt(_get_bias_correction(second_beta, metrics.step)),
+        # A smaller epsilon would be flushed to zero, and a zero gradient would then give NaN.
+        epsilon=max(settings.epsilon, _MIN_NORMAL_FLOAT32),
+    )
+    matrix = vector._replace(weight_scale=1.0 - learning_rate * settings.weight_decay)
+    return Update(matrix, vector)
+
+
+def _get_bias_correction(beta: float, step: int) -> float:
+    return 1.0 - float(compute_power(float(beta), float(step)))
+
+
+def update_chunk(
+    state: ChunkState, gradient: NDArray[np.float32], update: Update, chunk: Chunk
+) -> None:
+    """Apply the step to `state`, given the mean `gradient` from `convert_gradient`."""
+    coefficients = update.vector if chunk.parameter.columns is None else update.matrix
+    apply_adamw(*state, gradient, coefficients)

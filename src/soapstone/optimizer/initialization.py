@@ -1,0 +1,23 @@
+"""Random initial weights."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.graph.graph import Chunk
+from soapstone.kernels.normal import fill_normal
+from soapstone.kernels.random import derive_stream_key
+
+
+def initialize_weights(weights: NDArray[np.float32], chunk: Chunk, seed: int) -> None:
+    """Fill the flat `weights` of `chunk`. A value depends on seed, parameter name and element."""
+    parameter, region = chunk.parameter, chunk.region
+    if parameter.initial_deviation == 0:
+        weights.fill(parameter.initial_mean)
+        return
+    fill_normal(
+        weights.reshape(region.row_count, region.column_count),
+        derive_stream_key(seed, parameter.name),
+        region.row_start,
+        parameter.initial_mean,
+        parameter.initial_deviation,
+    )
