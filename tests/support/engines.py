@@ -38,14 +38,12 @@ def run_reference(job):
     return [trainer.run_step(step) for step in range(1, job.last_step + 1)]
 
 
-def run_engines(job, plan, prepare_engine=lambda index, engine: None, timeout_seconds=300):
+def run_engines(job, plan, timeout_seconds=300):
     """Return (metrics, digest) for each step of `plan`, on which all nodes must agree."""
     factories = create_mesh_factories(len(plan.nodes))
     engines = [Engine(job, plan, index, factory) for index, factory in enumerate(factories)]
     with ThreadPoolExecutor(len(engines)) as threads:
         try:
-            for index, engine in enumerate(engines):
-                prepare_engine(index, engine)
             futures = [threads.submit(_train, job, engine) for engine in engines]
             finished, unfinished = wait(futures, timeout_seconds, FIRST_EXCEPTION)
             for future in finished:

@@ -1,0 +1,111 @@
+import msgspec
+import pytest
+
+from soapstone.models.build import build_graph
+from soapstone.program.checker import check_schedule, check_strategy, find_blocked_nodes
+from soapstone.program.instructions import Compute, Pool, Send, Wait
+from soapstone.program.lowering import lower_strategy
+from soapstone.program.node_program import Program
+from soapstone.spec.errors import InputError
+from soapstone.spec.plan import Phase, Schedule, Split, Stage, Strategy, Task
+from tests.support.jobs import build_tiny_job
+
+TOKENS, HIDDEN_SIZE = 64, 48
+
+
+@pytest.fixture(scope="module")
+def job(tmp_path_factory):
+    return build_tiny_job(tmp_path_factory.mktemp("job"))
+
+
+@pytest.fixture(scope="module")
+def graph(job):
+    return build_graph(job)
+
+
+def build_pipeline(graph):
+    cut = next(i for i, op in enumerate(graph.operators) if op.name.startswith("layers.1."))
+    counts = (cut, len(graph.operators) - cut)
+    return Strategy(tuple(Stage((Split(),) * n, ((i,),)) for i, n in enumerate(counts)), TOKENS)
+
+
+def build_schedule(forward_first, micro_batch_count=4):
+    forward = [[Task(s, m, Phase.FORWARD) for s in (0, 1)] for m in range(micro_batch_count)]
+    backward = [
+        [Task(s, m, Phase.INPUT_GRADIENT) for s in (1, 0)] for m in range(micro_batch_count)
+    ]
+    groups = forward + backward if forward_first else map(list.__add__, forward, backward)
+    return Schedule(((0,) * micro_batch_count,) * 2, tuple(t for group in groups for t in group))
+
+
+def list_instructions(template, kind):
+    return [i for phase in template.phases.values() for i in phase if isinstance(i, kind)]
+
+
+def test_a_cut_between_layers_sends_one_activation_each_way(job, graph):
+    for (template,) in lower_strategy(job, graph, build_pipeline(graph)).templates:
+        sizes = [send.view.region.element_count for send in list_instructions(template, Send)]
+        assert sizes == [TOKENS * HIDDEN_SIZE]
+
+
+def test_a_token_split_sends_only_for_attention(job, graph):
+    splits = (Split(token_degree=2, ranks=(0, 1)),) * len(graph.operators)
+    first, second = lower_strategy(
+        job, graph, Strategy((Stage(splits, ((0, 1),)),), TOKENS)
+    ).templates[0]
+    forward_sends = [i for i in first.phases[Phase.FORWARD] if isinstance(i, Send)]
+    assert len(forward_sends) <= 2 * 3  # The keys and values of each layer.
+    assert not any(isinstance(i, Send) for i in second.phases[Phase.FORWARD])
+
+
+def test_recomputation_trades_passes_for_saved_memory(job, graph):
+    templates = []
+    for recompute in (False, True):
+        splits = tuple(Split(recompute=recompute and bool(op.output)) for op in graph.operators)
+        strategy = Strategy((Stage(splits, ((0,),)),), TOKENS)
+        templates.append(lower_strategy(job, graph, strategy).templates[0][0])
+    saved, recomputed = templates
+    assert recomputed.pool_bytes[Pool.FRAME] < saved.pool_bytes[Pool.FRAME] / 10
+    assert len(list_instructions(recomputed, Compute)) > len(list_instructions(saved, Compute))
+
+
+def test_task_memory_follows_the_micro_batches_in_flight(job, graph):
+    lowering = lower_strategy(job, graph, build_pipeline(graph))
+    one, four = (
+        Program(lowering, build_schedule(f)).expand_node(1).task_bytes for f in (False, True)
+    )
+    frame_bytes = lowering.templates[1][0].pool_bytes[Pool.FRAME]
+    assert 3 * frame_bytes <= four - one < 4 * frame_bytes
+
+
+def test_the_checker_finds_a_wait_cycle(job, graph):
+    lowering = lower_strategy(job, graph, build_pipeline(graph))
+    assert find_blocked_nodes(Program(lowering, build_schedule(False)), 2) == []
+    template = lowering.templates[0][0]
+    template.phases[Phase.FORWARD].insert(0, Wait(template.inbox[Phase.INPUT_GRADIENT][0]))
+    assert find_blocked_nodes(Program(lowering, build_schedule(False)), 2) == [0, 1]
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        (lambda order: order[::-1], "before"),
+        (lambda order: order[1:], "each of the 16 tasks once"),
+        (lambda order: (order[1], *order[1:]), "each of the 16 tasks once"),
+    ],
+)
+def test_an_invalid_order_is_refused(graph, change, message):
+    schedule = build_schedule(False)
+    check_schedule(build_pipeline(graph), schedule)
+    with pytest.raises(InputError, match=message):
+        check_schedule(build_pipeline(graph), Schedule(schedule.routes, change(schedule.order)))
+
+
+@pytest.mark.parametrize(
+    "split", [Split(ranks=(1,)), Split(token_degree=2), Split(token_degree=9, ranks=(0,) * 9)]
+)
+def test_an_invalid_split_is_refused_by_operator_name(job, graph, split):
+    first, second = build_pipeline(graph).stages
+    first = msgspec.structs.replace(first, splits=(split, *first.splits[1:]))
+    with pytest.raises(InputError, match=graph.operators[0].name):
+        check_strategy(job, graph, Strategy((first, second), TOKENS), 2)

@@ -1,0 +1,46 @@
+import numpy as np
+import pytest
+
+from soapstone.planner.planning import plan_job
+from soapstone.runtime.batches import BatchLoader
+from soapstone.spec.errors import GradientOverflowError
+from tests.support import engines
+from tests.support.engines import build_cluster, run_engines, run_reference
+from tests.support.jobs import build_tiny_job
+
+
+@pytest.mark.parametrize("strategy", ["data", "fsdp", "pipeline", "tensor", "3d", "search"])
+@pytest.mark.parametrize("family", ["gpt2", "qwen2"])
+def test_named_strategies_equal_the_reference(tmp_path, family, strategy):
+    job = build_tiny_job(tmp_path, family, validation_token_count=400, validate_every=3)
+    assert run_engines(job, plan_job(job, build_cluster(3), strategy)) == run_reference(job)
+
+
+def test_sums_cross_two_levels_of_the_node_tree(tmp_path):
+    job = build_tiny_job(tmp_path, global_batch_size=20, last_step=2)
+    plan = plan_job(job, build_cluster(20), "data")
+    assert len(plan.nodes) == 20
+    assert run_engines(job, plan) == run_reference(job)
+
+
+def test_a_sample_that_is_counted_twice_stops_the_step(tmp_path, monkeypatch):
+    read_micro_batch = BatchLoader._read_micro_batch
+    monkeypatch.setattr(
+        BatchLoader,
+        "_read_micro_batch",
+        lambda self, ids: read_micro_batch(self, [(0, 0)] * len(ids)),
+    )
+    job = build_tiny_job(tmp_path)
+    with pytest.raises(RuntimeError, match=r"chunk \d+ of step 1 has Coverage"):
+        run_engines(job, plan_job(job, build_cluster(2), "data"))
+
+
+def test_a_non_finite_weight_stops_the_step(tmp_path, monkeypatch):
+    def load_infinite_weights(job, graph, targets):
+        for weights in targets.values():
+            weights[:] = np.inf
+
+    monkeypatch.setattr(engines, "load_initial_weights", load_infinite_weights)
+    job = build_tiny_job(tmp_path)
+    with pytest.raises(GradientOverflowError, match="step 1"):
+        run_engines(job, plan_job(job, build_cluster(3), "pipeline"))

@@ -1,0 +1,115 @@
+"""Every strategy that the planner can express gives the reference's bits."""
+
+import random
+from collections import Counter
+
+import pytest
+
+from soapstone.models.build import build_graph
+from soapstone.planner.planning import plan_job
+from soapstone.program.checker import check_schedule, check_strategy, find_blocked_nodes
+from soapstone.program.lowering import lower_strategy
+from soapstone.program.node_program import Program
+from tests.support.engines import build_cluster, run_engines, run_reference
+from tests.support.jobs import build_tiny_job
+
+CASE_COUNT, GROUP_COUNT = 240, 24
+
+
+def draw_config(generator, family):
+    layer_count, vocabulary_size = generator.randint(1, 3), generator.randint(20, 130)
+    config = {"vocab_size": vocabulary_size, "tie_word_embeddings": generator.random() < 0.5}
+    head_size, group_count = generator.choice([4, 6, 16]), generator.randint(1, 3)
+    head_count = group_count * generator.randint(1, 3)
+    if family == "gpt2":
+        return config | {
+            "n_embd": head_count * head_size,
+            "n_head": head_count,
+            "n_layer": layer_count,
+        }
+    return config | {
+        "hidden_size": head_count * head_size,
+        "intermediate_size": generator.randint(10, 90),
+        "num_hidden_layers": layer_count,
+        "num_attention_heads": head_count,
+        "num_key_value_heads": group_count,
+        "attention_dropout": generator.choice([0.0, 0.1]),
+    }
+
+
+def draw_case(directory, seed):
+    generator = random.Random(seed)
+    family = generator.choice(["gpt2", "llama", "mistral", "qwen2"])
+    batch_size = generator.randint(1, 9)
+    job = build_tiny_job(
+        directory / str(seed),
+        family,
+        config=draw_config(generator, family),
+        sequence_length=generator.choice([7, 24, 37, 80]),
+        packing=generator.choice(["concatenate", "document"]),
+        token_count=1000,
+        validation_token_count=generator.choice([0, 300]),
+        validate_every=2,
+        last_step=3,
+        global_batch_size=batch_size,
+        stop_position=generator.randint(2 * batch_size + 1, 3 * batch_size),
+        token_block=generator.choice([5, 8, 16]),
+        feature_block=generator.choice([8, 16]),
+        precision=generator.choice(["fp32", "fp32", "bf16"]),
+    )
+    return job, plan_job(job, build_cluster(generator.randint(2, 7)), "random", seed)
+
+
+@pytest.mark.parametrize("group", range(GROUP_COUNT))
+def test_random_strategies_equal_the_reference(tmp_path, group):
+    for seed in range(group, CASE_COUNT, GROUP_COUNT):
+        job, plan = draw_case(tmp_path, seed)
+        graph = build_graph(job)
+        check_strategy(job, graph, plan.strategy, len(plan.nodes))
+        check_schedule(plan.strategy, plan.schedule)
+        program = Program(lower_strategy(job, graph, plan.strategy), plan.schedule)
+        assert find_blocked_nodes(program, len(plan.nodes)) == [], f"seed {seed}"
+        assert run_engines(job, plan) == run_reference(job), f"seed {seed}"
+
+
+def list_features(job, plan):
+    stages, operators = plan.strategy.stages, iter(build_graph(job).operators)
+    yield from (job.data.packing, job.precision, job.model.config["model_type"])
+    memberships = Counter(node for stage in stages for nodes in stage.replicas for node in nodes)
+    yield "several stages", len(stages) > 1
+    yield "several stages on a node", max(memberships.values()) > 1
+    yield "uneven replica counts", len({len(stage.replicas) for stage in stages}) > 1
+    yield "uneven widths", len({stage.width for stage in stages}) > 1
+    sample_count = plan.strategy.micro_batch_tokens // job.data.max_sample_tokens
+    for stage in stages:
+        yield "several replicas", len(stage.replicas) > 1
+        for option in ("resident_weights", "resident_accumulators", "defer_weight_gradients"):
+            yield option, getattr(stage, option)
+        for split, operator in zip(stage.splits, operators, strict=False):
+            kind, is_spread = type(operator).__name__, len(set(split.ranks)) > 1
+            yield "recompute", split.recompute
+            yield kind, "inside a sample", is_spread and split.token_degree > sample_count
+            for index, degree in enumerate(split.feature_degrees):
+                yield kind, index, is_spread and degree > 1
+            if kind == "Attention" and split.feature_degrees:
+                group_count = operator.inputs[1].features.max_degree
+                yield "inside a head group", is_spread and split.feature_degrees[0] > group_count
+
+
+def test_the_cases_exercise_every_dimension_and_option(tmp_path):
+    counts, operators = Counter(), {}
+    for seed in range(CASE_COUNT):
+        job, plan = draw_case(tmp_path, seed)
+        counts.update(set(list_features(job, plan)))
+        operators |= {type(op).__name__: op for op in build_graph(job).operators}
+    switches = [
+        *("several stages", "several stages on a node", "uneven replica counts", "uneven widths"),
+        *("several replicas", "resident_weights", "resident_accumulators", "recompute"),
+        *("defer_weight_gradients", "inside a head group"),
+    ]
+    expected = ["concatenate", "document", "fp32", "bf16", "gpt2", "llama", "mistral", "qwen2"]
+    expected += [(switch, value) for switch in switches for value in (False, True)]
+    for kind, operator in operators.items():
+        expected.append((kind, "inside a sample", True))
+        expected += [(kind, index, True) for index in range(len(operator.dimensions))]
+    assert [feature for feature in expected if counts[feature] < 3] == []
