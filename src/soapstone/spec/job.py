@@ -69,6 +69,18 @@ class Model(msgspec.Struct, frozen=True):
     tokenizer: str | None = None
 
 
+class InitialState(msgspec.Struct, frozen=True):
+    """A full-state backup of `Job.start_step`, whose state digest is `digest`.
+
+    Each part is a set of safetensors files with the tensor names and shapes of the model.
+    """
+
+    weights: tuple[InputFile, ...]
+    first_moment: tuple[InputFile, ...]
+    second_moment: tuple[InputFile, ...]
+    digest: str
+
+
 class Optimizer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """AdamW with gradient clipping and a learning-rate schedule."""
 
@@ -123,6 +135,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     start_step: int = 0
     start_position: int = 0
     stop_position: int | None = None
+    initial_state: InitialState | None = None
     validation: Dataset | None = None
     validate_every: int | None = None
     checkpoint: Checkpoint = Checkpoint()

@@ -43,7 +43,7 @@ class TrainingTable(msgspec.Struct, frozen=True):
     global_batch_size: Annotated[int, msgspec.Meta(ge=1, le=2**20)]
     precision: Literal["fp32", "bf16"] = "fp32"
     token_block: PositiveInt | None = None
-    feature_block: PositiveInt | None = None
+    feature_block: Annotated[int, msgspec.Meta(ge=2, le=2**30, multiple_of=2)] | None = None
     validate_every: PositiveInt | None = None
 
 
