@@ -91,7 +91,7 @@ def build_case(name, feature_count=333, lengths=(100, 1, 64, 37)):
         samples.append((index % 2, 10 * index, tokens))
     batch = MicroBatch(samples, TOKEN_BLOCK)
     tensors = (*operator.inputs, operator.output.gradient)
-    shapes = {tensor: (batch.row_count, feature_count) for tensor in tensors}
+    shapes = dict.fromkeys(tensors, (batch.row_count, feature_count))
     shapes |= {p: (p.region.row_count, p.region.column_count) for p in operator.parameters}
     values = {key: generate_matrix(100 + seed, shapes[key]) for seed, key in enumerate(shapes)}
     return Case(operator, batch, values)

@@ -18,12 +18,13 @@ class Coefficients(NamedTuple):
     """The scalars of an update, each of which is rounded to float32 once.
 
     g = gradient * gradient_scale
-    m = m + (g - m) * first_rate
+    m = m * first_decay + g * first_rate
     v = v * second_decay + g * second_rate * g
     w = w * weight_scale - step_size * m / (sqrt(v) * root_scale + epsilon)
     """
 
     gradient_scale: float
+    first_decay: float
     first_rate: float
     second_decay: float
     second_rate: float
@@ -88,6 +89,7 @@ def _update_segment(
     second_moment: Float32Array,
     gradient: Float32Array,
     gradient_scale: np.float32,
+    first_decay: np.float32,
     first_rate: np.float32,
     second_decay: np.float32,
     second_rate: np.float32,
@@ -103,7 +105,7 @@ def _update_segment(
         first = load_columns(simd.get_address(first_moment), index, stop)
         second = load_columns(simd.get_address(second_moment), index, stop)
         values = load_columns(simd.get_address(weights), index, stop)
-        first = simd.fma(clipped - first, first_rate, first)
+        first = simd.fma(clipped, first_rate, first * first_decay)
         second = simd.fma(clipped * second_rate, clipped, second * second_decay)
         direction = first / simd.fma(simd.sqrt(second), root_scale, epsilon)
         values = simd.fma(direction, -step_size, values * weight_scale)

@@ -69,6 +69,7 @@ def build_update(job: Job, metrics: StepMetrics) -> Update:
     max_norm = settings.max_gradient_norm or math.inf
     vector = Coefficients(
         gradient_scale=min(1.0, max_norm / (metrics.gradient_norm + _CLIPPING_EPSILON)),
+        first_decay=first_beta,
         first_rate=1.0 - first_beta,
         second_decay=second_beta,
         second_rate=1.0 - second_beta,
