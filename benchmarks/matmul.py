@@ -1,0 +1,162 @@
+"""Time the three matrix products of each linear layer of two models against the FMA peak.
+
+Weights and accumulators rotate through a buffer much larger than the caches, as in training.
+Run it on idle cores: `taskset -c 0-7 python benchmarks/matmul.py --threads 1 8`.
+"""
+
+import argparse
+import itertools
+import os
+import statistics
+import time
+from collections.abc import Callable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from soapstone.kernels import pool
+from soapstone.kernels.matmul import accumulate_product, multiply
+from soapstone.kernels.peak import measure_fma_peak
+
+COLD_BYTES = 2**30
+BLOCK_LENGTH = 512
+
+
+class Layer(NamedTuple):
+    """A linear layer, the longest leaves of its two dimensions, and its count in the model."""
+
+    name: str
+    input_features: int
+    output_features: int
+    input_leaf: int
+    output_leaf: int
+    count: int
+
+
+def list_layers(hidden: int, key: int, inner: int, vocabulary: int, depth: int) -> list[Layer]:
+    """Return the linear layers of a Llama model with heads of 64 features."""
+    return [
+        Layer("query", hidden, hidden, BLOCK_LENGTH, 64, depth),
+        Layer("key, value", hidden, key, BLOCK_LENGTH, 64, 2 * depth),
+        Layer("attention output", hidden, hidden, 64, BLOCK_LENGTH, depth),
+        Layer("gate, up", hidden, inner, BLOCK_LENGTH, BLOCK_LENGTH, 2 * depth),
+        Layer("down", inner, hidden, BLOCK_LENGTH, BLOCK_LENGTH, depth),
+        Layer("head", hidden, vocabulary, BLOCK_LENGTH, BLOCK_LENGTH, 1),
+    ]
+
+
+MODELS = {
+    "135m": list_layers(576, 192, 1536, 49152, 30),
+    "1b": list_layers(2048, 256, 5632, 32000, 22),
+}
+
+
+def build_tree(length: int, leaf_length: int) -> tuple[np.ndarray, np.ndarray]:
+    """Return the boundaries and merge counts of `length` halved at multiples of 64."""
+    if length <= leaf_length:
+        return np.array([0, length]), np.array([0])
+    middle = length // 128 * 64
+    low, low_merges = build_tree(middle, leaf_length)
+    high, high_merges = build_tree(length - middle, leaf_length)
+    high_merges[-1] += 1
+    return np.concatenate([low, high[1:] + middle]), np.concatenate([low_merges, high_merges])
+
+
+def create_values(count: int) -> np.ndarray:
+    """Return random float32 values on huge pages."""
+    values = pool.allocate_huge_pages(4 * count).view(np.float32)
+    pattern = np.random.default_rng(0).standard_normal(2**20, np.float32)
+    for start in range(0, count, len(pattern)):
+        values[start : start + len(pattern)] = pattern[: count - start]
+    return values
+
+
+def rotate_matrices(memory: np.ndarray, shape: tuple[int, int]) -> Iterator[np.ndarray]:
+    """Cycle through the disjoint matrices that fit in `memory`."""
+    size = shape[0] * shape[1]
+    return itertools.cycle(memory[: len(memory) // size * size].reshape(-1, *shape))
+
+
+def create_products(
+    layer: Layer, row_count: int, memory: list[np.ndarray], bfloat16: bool
+) -> list[Callable[[], object]]:
+    """Return the forward, input-gradient and weight-gradient products of `layer`."""
+    shape = layer.output_features, layer.input_features
+    weights = rotate_matrices(memory[0], shape)
+    accumulators = rotate_matrices(memory[1].view(np.int64), shape)
+    outputs, inputs, new_outputs, new_inputs = (
+        create_values(row_count * width).reshape(row_count, width) for width in shape * 2
+    )
+    input_tree = build_tree(layer.input_features, layer.input_leaf)
+    output_tree = build_tree(layer.output_features, layer.output_leaf)
+    blocks = np.array([*range(0, row_count, BLOCK_LENGTH), row_count])
+    return [
+        lambda: multiply(
+            new_outputs, inputs, next(weights), *input_tree, transpose_right=True, bfloat16=bfloat16
+        ),
+        lambda: multiply(
+            new_inputs,
+            outputs,
+            next(weights),
+            *output_tree,
+            transpose_right=False,
+            bfloat16=bfloat16,
+        ),
+        lambda: accumulate_product(
+            next(accumulators), outputs, inputs, blocks, 2.0**50, bfloat16=bfloat16
+        ),
+    ]
+
+
+def measure_seconds(run: Callable[[], object], duration: float) -> float:
+    """Return the median time of `run` over at least three calls and `duration` seconds."""
+    times: list[float] = []
+    while len(times) < 3 or sum(times) < duration:
+        start = time.perf_counter()
+        run()
+        times.append(time.perf_counter() - start)
+    return statistics.median(times)
+
+
+def report_model(
+    model: str, row_count: int, memory: list[np.ndarray], options: argparse.Namespace
+) -> None:
+    """Print each product's share of the peak, and the share of a whole training step's products."""
+    peak = max(measure_fma_peak(0.1, bfloat16=options.bfloat16) for _ in range(3))
+    ideal_seconds, seconds = 0.0, np.zeros(3)
+    for layer in MODELS[model]:
+        products = create_products(layer, row_count, memory, options.bfloat16)
+        times = np.array([measure_seconds(product, options.seconds) for product in products])
+        ideal = 2 * row_count * layer.input_features * layer.output_features / peak / 1e9
+        ideal_seconds += layer.count * ideal
+        seconds += layer.count * times
+        if options.layers:
+            print(f"  {layer.name:18}", *(f"{ideal / value:7.1%}" for value in times))
+    print(
+        f"{model:>4}, {row_count:4} rows, {pool.get_thread_count():2} threads, peak {peak:5.0f}:",
+        "forward {:.1%}, input gradient {:.1%}, weight gradient {:.1%},".format(
+            *ideal_seconds / seconds
+        ),
+        f"all {3 * ideal_seconds / seconds.sum():.1%}",
+    )
+
+
+def main() -> None:
+    """Parse the command line and print one line for each model, row count and thread count."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--threads", type=int, nargs="+", default=[1, len(os.sched_getaffinity(0))])
+    parser.add_argument("--rows", type=int, nargs="+", default=[512, 2048])
+    parser.add_argument("--models", nargs="+", choices=MODELS, default=list(MODELS))
+    parser.add_argument("--seconds", type=float, default=0.1, help="minimum time per product")
+    parser.add_argument("--bfloat16", action="store_true")
+    parser.add_argument("--layers", action="store_true", help="print every layer too")
+    options = parser.parse_args()
+    memory = [create_values(COLD_BYTES // 4) for _ in range(2)]
+    for thread_count in options.threads:
+        pool.start_threads(thread_count, sorted(os.sched_getaffinity(0)))
+        for model, row_count in itertools.product(options.models, options.rows):
+            report_model(model, row_count, memory, options)
+
+
+if __name__ == "__main__":
+    main()

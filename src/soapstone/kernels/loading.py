@@ -1,0 +1,77 @@
+"""Loading of all kernels ahead of use, with parallel compilation when the disk cache is cold.
+
+Processes share a cold compilation through one lock file per module: each compiles the modules that
+no other has locked, and then loads the rest from the cache.
+"""
+
+import contextlib
+import fcntl
+import importlib
+import os
+import pkgutil
+import subprocess
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+from soapstone.kernels import pool
+from soapstone.kernels.cache import PACKAGE_DIRECTORY, get_cache_directory
+
+_MAX_COMPILER_PROCESSES = 8
+
+
+def _import_kernels() -> dict[str, list[pool.Kernel]]:
+    """Import every module of this package; return the kernels by module, largest source first."""
+    for module in pkgutil.iter_modules([str(PACKAGE_DIRECTORY)]):
+        importlib.import_module(f"{__package__}.{module.name}")
+    kernels_by_module: dict[str, list[pool.Kernel]] = {}
+    for kernel in sorted(
+        pool.registered_kernels.values(),
+        key=lambda kernel: -Path(kernel.function.__code__.co_filename).stat().st_size,
+    ):
+        kernels_by_module.setdefault(kernel.function.__module__, []).append(kernel)
+    return kernels_by_module
+
+
+def _get_marker_path(module_name: str) -> Path:
+    return get_cache_directory() / f"{module_name}.compiled"
+
+
+def _compile_modules(kernels_by_module: dict[str, list[pool.Kernel]], *, wait: bool) -> None:
+    """Compile the uncached modules. Without `wait`, skip those that another process has locked."""
+    for module_name, kernels in kernels_by_module.items():
+        marker_path = _get_marker_path(module_name)
+        # An OSError means that the lock is held or that the cache directory is not writable.
+        with contextlib.suppress(OSError), marker_path.with_suffix(".lock").open("w") as lock:
+            fcntl.flock(lock, fcntl.LOCK_EX | (0 if wait else fcntl.LOCK_NB))
+            if not marker_path.exists():
+                for kernel in kernels:
+                    kernel.load()
+                marker_path.touch()
+
+
+def load_kernels(on_compile: Callable[[], object] | None = None) -> None:
+    """Load every kernel, so that neither this process nor its forks compile one later.
+
+    `on_compile` is called first if the disk cache is cold, which takes tens of CPU seconds.
+    """
+    kernels_by_module = _import_kernels()
+    if not all(_get_marker_path(name).exists() for name in kernels_by_module):
+        if on_compile:
+            on_compile()
+        with contextlib.suppress(OSError):
+            get_cache_directory().mkdir(mode=0o700, parents=True, exist_ok=True)
+        process_count = min(len(os.sched_getaffinity(0)), _MAX_COMPILER_PROCESSES)
+        with contextlib.ExitStack() as processes:
+            for _ in range(process_count - 1):
+                command = [sys.executable, "-P", "-m", __name__]
+                processes.enter_context(subprocess.Popen(command, stdin=subprocess.DEVNULL))
+            _compile_modules(kernels_by_module, wait=False)
+        _compile_modules(kernels_by_module, wait=True)
+    pool.load_pool()
+    for kernel in pool.registered_kernels.values():
+        kernel.load()
+
+
+if __name__ == "__main__":
+    _compile_modules(_import_kernels(), wait=False)

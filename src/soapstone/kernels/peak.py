@@ -1,0 +1,64 @@
+"""Measurements of this node's arithmetic speed on the current thread pool, in GFLOP/s."""
+
+import time
+from collections.abc import Callable
+
+import numpy as np
+
+from soapstone.kernels import pool
+from soapstone.kernels.matmul import multiply
+from soapstone.kernels.pool import kernel
+from soapstone.kernels.simd import tile as tiles
+
+_RESIDENT_WORDS = 64
+_ITEM_REPEATS = 256
+_ITEMS_PER_THREAD = 64
+
+
+@kernel
+def _repeat_tile_products(item: int, scratch: int, bfloat16: bool) -> None:
+    """Multiply operands that stay in the L1 cache. Their values do not affect the time."""
+    tile = tiles.get_zero_tile()
+    left = scratch + 4 * _RESIDENT_WORDS * tiles.TILE_COLUMNS
+    for index in range(0, _ITEM_REPEATS * _RESIDENT_WORDS, 4):
+        word = index & (_RESIDENT_WORDS - 1)
+        right = scratch + 4 * word * tiles.TILE_COLUMNS
+        if bfloat16:
+            tile = tiles.update_tile(tile, left + 4 * word, 4 * _RESIDENT_WORDS, right, 4, True)
+        else:
+            tile = tiles.update_tile(tile, left + 4 * word, 4 * _RESIDENT_WORDS, right, 4, False)
+    tiles.store_tile(scratch + 2**16, 4 * tiles.TILE_COLUMNS, tile)
+
+
+def _measure_gflops(run: Callable[[], object], flop_count: int, seconds: float) -> float:
+    run()
+    run_count, start = 0, time.perf_counter()
+    while True:
+        run()
+        run_count += 1
+        if (elapsed := time.perf_counter() - start) >= seconds:
+            return run_count * flop_count / elapsed / 1e9
+
+
+def measure_fma_peak(seconds: float, *, bfloat16: bool = False) -> float:
+    """Return the rate of back-to-back FMAs (or bfloat16 pair products) on all pool threads."""
+    item_count = _ITEMS_PER_THREAD * pool.get_thread_count()
+    term_count = _ITEM_REPEATS * _RESIDENT_WORDS * (1 + (bfloat16 and tiles.HAS_BFLOAT16_PAIRS))
+    flop_count = 2 * item_count * term_count * tiles.TILE_ROWS * tiles.TILE_COLUMNS
+    return _measure_gflops(
+        lambda: _repeat_tile_products.run(item_count, bfloat16), flop_count, seconds
+    )
+
+
+def measure_matmul_gflops(seconds: float, *, bfloat16: bool = False) -> float:
+    """Return the rate of `multiply` on a linear layer that is wide enough for all pool threads."""
+    row_count, sum_length, column_count = 510, 1024, 256 * min(pool.get_thread_count(), 32)
+    left = np.full((row_count, sum_length), 0.5, np.float32)
+    right = np.full((column_count, sum_length), 0.25, np.float32)
+    output = np.empty((row_count, column_count), np.float32)
+    tree = np.array([0, sum_length // 2, sum_length]), np.array([0, 1])
+    return _measure_gflops(
+        lambda: multiply(output, left, right, *tree, transpose_right=True, bfloat16=bfloat16),
+        2 * row_count * sum_length * column_count,
+        seconds,
+    )

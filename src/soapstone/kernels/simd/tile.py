@@ -1,0 +1,221 @@
+"""The register tile of the matrix product, and the packing of its operands into 32-bit words.
+
+A word is one float32 value, or a pair of bfloat16 values on a CPU with `vdpbf16ps`. Elsewhere a
+bfloat16 operand is packed as rounded float32 words with each pair swapped, so that the float32 tile
+adds the products in that instruction's order: the odd element, then the even one.
+"""
+
+from typing import Any
+
+from llvmlite import ir
+from numba import types
+from numba.core import cgutils
+from numba.extending import intrinsic
+
+from soapstone.kernels.cache import has_cpu_feature
+from soapstone.kernels.constants import LANE_COUNT
+from soapstone.kernels.simd.codegen import (
+    FLOAT32_VECTOR,
+    INT32,
+    INT64,
+    emit_broadcast,
+    emit_call,
+    emit_lane_mask,
+    emit_load,
+    emit_math,
+    emit_shuffle,
+    emit_store,
+)
+from soapstone.kernels.simd.lanes import emit_transpose
+
+HAS_BFLOAT16_PAIRS = has_cpu_feature("avx512bf16")
+TILE_ROWS = 6
+# The accumulators take 24 of 32 registers with AVX-512 and NEON, and 12 of 16 with AVX2.
+TILE_VECTORS = 4 if has_cpu_feature("avx512f") else 1
+TILE_COLUMNS = TILE_VECTORS * LANE_COUNT
+TILE_BYTES = 4 * TILE_ROWS * TILE_COLUMNS
+
+_TILE = types.UniTuple(FLOAT32_VECTOR, TILE_ROWS * TILE_VECTORS)
+_FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
+_WORDS = ir.VectorType(INT32, LANE_COUNT)
+
+
+class _BFloat16Type(ir.Type):
+    def _to_string(self) -> str:
+        return "bfloat"
+
+
+_BFLOAT16_PAIRS = ir.VectorType(_BFloat16Type(), 2 * LANE_COUNT)
+
+
+def _emit_offset(builder: Any, address: Any, index: int, stride: Any) -> Any:
+    return builder.add(address, builder.mul(INT64(index), stride))
+
+
+def _emit_vector_loads(builder: Any, address: Any, count: int) -> list[Any]:
+    addresses = [builder.add(address, INT64(64 * index)) for index in range(count)]
+    return [emit_load(builder, _FLOATS, vector_address) for vector_address in addresses]
+
+
+@intrinsic
+def get_zero_tile(typing: Any) -> Any:
+    """Return a tile of +0."""
+    return _TILE(), lambda context, *_: context.get_constant_null(_TILE)
+
+
+@intrinsic
+def load_tile(typing: Any, address: Any) -> Any:
+    """Load a contiguous row-major tile."""
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        return cgutils.pack_array(builder, _emit_vector_loads(builder, values[0], len(_TILE)))
+
+    return _TILE(types.int64), lower
+
+
+@intrinsic
+def add_tile(typing: Any, address: Any, tile: Any) -> Any:
+    """Return the sum of the contiguous tile at `address` and `tile`."""
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        stored = _emit_vector_loads(builder, values[0], len(_TILE))
+        sums = map(builder.fadd, stored, cgutils.unpack_tuple(builder, values[1]))
+        return cgutils.pack_array(builder, list(sums))
+
+    return _TILE(types.int64, _TILE), lower
+
+
+@intrinsic
+def store_tile(typing: Any, address: Any, row_stride: Any, tile: Any) -> Any:
+    """Store a tile whose rows are `row_stride` bytes apart."""
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> None:
+        for index, vector in enumerate(cgutils.unpack_tuple(builder, values[2])):
+            row, column = divmod(index, TILE_VECTORS)
+            address = _emit_offset(builder, values[0], row, values[1])
+            emit_store(builder, builder.add(address, INT64(64 * column)), vector)
+
+    return types.none(types.int64, types.int64, _TILE), lower
+
+
+def _emit_pair_product(builder: Any, left: Any, right: Any, addend: Any) -> Any:
+    pairs = [builder.bitcast(operand, _BFLOAT16_PAIRS) for operand in (left, right)]
+    return emit_call(builder, "llvm.x86.avx512bf16.dpbf16ps.512", _FLOATS, [addend, *pairs])
+
+
+def _emit_float_product(builder: Any, left: Any, right: Any, addend: Any) -> Any:
+    return emit_math(builder, "fma", left, right, addend)
+
+
+@intrinsic(prefer_literal=True)
+def update_tile(
+    typing: Any, tile: Any, left: Any, left_stride: Any, right: Any, count: Any, bfloat16: Any
+) -> Any:
+    """Add `count` outer products to `tile`, in order. `count` and `bfloat16` are literals.
+
+    `left` has `TILE_ROWS` rows of consecutive words, `left_stride` bytes apart. `right` has `count`
+    contiguous rows of `TILE_COLUMNS` words.
+    """
+    has_pairs = bfloat16.literal_value and HAS_BFLOAT16_PAIRS
+    emit_product = _emit_pair_product if has_pairs else _emit_float_product
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        sums = cgutils.unpack_tuple(builder, values[0])
+        rows = [_emit_offset(builder, values[1], row, values[2]) for row in range(TILE_ROWS)]
+        for word in range(count.literal_value):
+            right_row = builder.add(values[3], INT64(4 * TILE_COLUMNS * word))
+            vectors = _emit_vector_loads(builder, right_row, TILE_VECTORS)
+            for row, address in enumerate(rows):
+                scalar = emit_load(builder, ir.FloatType(), builder.add(address, INT64(4 * word)))
+                factor = emit_broadcast(builder, scalar)
+                for index, vector in enumerate(vectors, start=row * TILE_VECTORS):
+                    sums[index] = emit_product(builder, factor, vector, sums[index])
+        return cgutils.pack_array(builder, sums)
+
+    return _TILE(_TILE, types.int64, types.int64, types.int64, count, bfloat16), lower
+
+
+def _emit_bfloat16_rounding(builder: Any, vector: Any) -> Any:
+    """Emit what `vcvtne2ps2bf16` computes, as float32: denormals become zero, NaN stays NaN."""
+    bits = builder.bitcast(vector, _WORDS)
+
+    def emit_constant(value: int) -> Any:
+        return emit_broadcast(builder, INT32(value))
+
+    is_odd = builder.and_(builder.lshr(bits, emit_constant(16)), emit_constant(1))
+    rounded = builder.add(builder.add(bits, emit_constant(0x7FFF)), is_odd)
+    magnitude = builder.and_(bits, emit_constant(0x7FFFFFFF))
+    is_nan = builder.icmp_signed(">", magnitude, emit_constant(0x7F800000))
+    rounded = builder.select(is_nan, builder.or_(bits, emit_constant(0x400000)), rounded)
+    is_denormal = builder.icmp_signed("<", magnitude, emit_constant(0x800000))
+    rounded = builder.select(is_denormal, builder.xor(bits, magnitude), rounded)
+    return builder.bitcast(builder.and_(rounded, emit_constant(-0x10000)), _FLOATS)
+
+
+def _emit_pairs(builder: Any, first: Any, second: Any, *, interleave: bool) -> Any:
+    """Emit 16 words: the bfloat16 values of two vectors, concatenated or interleaved."""
+    name = "llvm.x86.avx512bf16.cvtne2ps2bf16.512"
+    values = emit_call(builder, name, _BFLOAT16_PAIRS, [second, first])
+    if interleave:
+        halves = builder.bitcast(values, ir.VectorType(ir.IntType(16), 2 * LANE_COUNT))
+        lanes = [lane // 2 + LANE_COUNT * (lane % 2) for lane in range(2 * LANE_COUNT)]
+        values = emit_shuffle(builder, halves, halves, lanes)
+    return builder.bitcast(values, _FLOATS)
+
+
+def _emit_words(builder: Any, load: Any, row: int, is_sum_contiguous: bool, bfloat16: bool) -> Any:
+    """Emit `row` of a block of words; `load(row, vector)` emits a load from the source."""
+    if not bfloat16:
+        return load(row, 0)
+    if HAS_BFLOAT16_PAIRS and is_sum_contiguous:
+        return _emit_pairs(builder, load(row, 0), load(row, 1), interleave=False)
+    if HAS_BFLOAT16_PAIRS:
+        return _emit_pairs(builder, load(2 * row, 0), load(2 * row + 1, 0), interleave=True)
+    if not is_sum_contiguous:
+        return _emit_bfloat16_rounding(builder, load(row ^ 1, 0))
+    rounded = _emit_bfloat16_rounding(builder, load(row, 0))
+    return emit_shuffle(builder, rounded, rounded, [lane ^ 1 for lane in range(LANE_COUNT)])
+
+
+@intrinsic(prefer_literal=True)
+def pack_block(
+    typing: Any,
+    target: Any,
+    target_stride: Any,
+    source: Any,
+    source_stride: Any,
+    row_count: Any,
+    column_count: Any,
+    is_sum_contiguous: Any,
+    transpose: Any,
+    bfloat16: Any,
+) -> Any:
+    """Write 16 x 16 words, transposed or not, from float32 values. The three flags are literals.
+
+    `is_sum_contiguous` says that the summed index runs along the rows of `source`. Values beyond
+    `row_count` and `column_count` are taken as zero. Strides are in bytes.
+    """
+    flags = is_sum_contiguous, transpose, bfloat16
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> None:
+        target, target_stride, source, source_stride, row_count, column_count = values[:6]
+
+        def load(row: int, vector: int) -> Any:
+            count = builder.sub(column_count, INT64(LANE_COUNT * vector))
+            mask = emit_lane_mask(builder, count)
+            is_valid = builder.icmp_signed("<", INT64(row), row_count)
+            address = _emit_offset(builder, source, row, source_stride)
+            address = builder.add(address, INT64(64 * vector))
+            mask = builder.select(is_valid, mask, mask.type(None))
+            return emit_load(builder, _FLOATS, address, mask)
+
+        rows = [
+            _emit_words(builder, load, row, is_sum_contiguous.literal_value, bfloat16.literal_value)
+            for row in range(LANE_COUNT)
+        ]
+        for row, words in enumerate(
+            emit_transpose(builder, rows) if transpose.literal_value else rows
+        ):
+            emit_store(builder, _emit_offset(builder, target, row, target_stride), words)
+
+    return types.none(*[types.int64] * 6, *flags), lower

@@ -1,0 +1,213 @@
+"""Matrix products against float64 and against a slow, exact model of their order."""
+
+import itertools
+
+import ml_dtypes
+import numpy as np
+import pytest
+
+from soapstone.kernels import pool
+from soapstone.kernels.matmul import accumulate_product, multiply
+
+LIMIT = 2.0**60
+
+
+@pytest.fixture(autouse=True)
+def stop_threads():
+    yield
+    pool.start_threads(1)
+
+
+def build_tree(length, leaf_length):
+    if length <= leaf_length:
+        return np.array([0, length]), np.array([0])
+    (low, low_merges), (high, high_merges) = (
+        build_tree(part, leaf_length) for part in (length // 2, length - length // 2)
+    )
+    high_merges[-1] += 1
+    return np.concatenate([low, high[1:] + length // 2]), np.concatenate([low_merges, high_merges])
+
+
+def create_matrix(seed, *shape):
+    """Return a view with padding of NaN around it."""
+    padded = np.full((shape[0] + 2, shape[1] + 3), np.nan, np.float32)
+    padded[1:-1, 1:-2] = np.random.default_rng(seed).normal(size=shape)
+    return padded[1:-1, 1:-2]
+
+
+def flush_denormals(values):
+    return np.where(abs(values) < 2.0**-126, np.copysign(np.float32(0), values), values)
+
+
+def model_fma(left, right, addend):
+    """A float64 sum that is rounded to odd rounds to the correct float32."""
+    product, addend = left.astype(np.float64) * right, addend.astype(np.float64)
+    total = product + addend
+    addend_part = total - product
+    error = (product - (total - addend_part)) + (addend - addend_part)
+    is_adjusted = (error != 0) & (total.view(np.int64) & 1 == 0)
+    total = np.where(is_adjusted, np.nextafter(total, np.copysign(np.inf, error)), total)
+    rounded = (total * 2.0**40).astype(np.float32)
+    return np.where(abs(rounded) < 2.0**-86, np.copysign(0, total), total).astype(np.float32)
+
+
+def model_chain(left, right, bfloat16):
+    left, right = flush_denormals(left), flush_denormals(right)
+    order = np.arange(len(right))
+    if bfloat16:
+        padding = len(right) % 2
+        left = np.pad(left, ((0, 0), (0, padding))).astype(ml_dtypes.bfloat16).astype(np.float32)
+        right = np.pad(right, ((0, padding), (0, 0))).astype(ml_dtypes.bfloat16).astype(np.float32)
+        order = np.arange(len(right)) ^ 1
+    total = np.zeros((len(left), right.shape[1]), np.float32)
+    for index in order:
+        total = model_fma(left[:, index, None], right[index], total)
+    return total
+
+
+def model_multiply(left, right, boundaries, merge_counts, bfloat16):
+    stack = []
+    for (start, stop), count in zip(itertools.pairwise(boundaries), merge_counts, strict=True):
+        stack.append(model_chain(left[:, start:stop], right[start:stop], bfloat16))
+        for _ in range(count):
+            stack.append(flush_denormals(stack.pop() + stack.pop()))
+    return stack.pop()
+
+
+def compute_product(left, right, tree, transpose_right=False, bfloat16=False):
+    output = create_matrix(0, len(left), right.shape[1])
+    operand = right.T.copy() if transpose_right else right
+    multiply(output, left, operand, *tree, transpose_right=transpose_right, bfloat16=bfloat16)
+    assert np.isnan(output.base).sum() == output.base.size - output.size
+    return output
+
+
+def assert_equal_bits(actual, expected):
+    np.testing.assert_array_equal(actual.view(np.int32), expected.view(np.int32))
+
+
+@pytest.mark.parametrize("bfloat16", [False, True])
+@pytest.mark.parametrize(
+    ("row_count", "column_count", "length", "leaf_length"),
+    [
+        (1, 1, 1, 1),
+        (0, 5, 3, 2),
+        (3, 5, 0, 2),
+        (7, 65, 37, 5),
+        (55, 17, 203, 1),
+        (12, 128, 1536, 64),
+        (50, 290, 1409, 512),
+        (13, 70, 2601, 1400),
+    ],
+)
+def test_multiply_equals_the_model(row_count, column_count, length, leaf_length, bfloat16):
+    left, right = create_matrix(1, row_count, length), create_matrix(2, length, column_count)
+    tree = build_tree(length, leaf_length)
+    expected = model_multiply(left, right, *tree, bfloat16)
+    for transpose_right in (False, True):
+        assert_equal_bits(compute_product(left, right, tree, transpose_right, bfloat16), expected)
+
+
+@pytest.mark.parametrize("bfloat16", [False, True])
+@pytest.mark.parametrize(("left_scale", "right_scale"), [(2.0**-63, 2.0**-63), (2.0**-126, 2**20)])
+def test_denormals_and_signed_zeros_equal_the_model(left_scale, right_scale, bfloat16):
+    left, right = create_matrix(1, 300, 9) * left_scale, create_matrix(2, 9, 300) * right_scale
+    tree = build_tree(9, 5)
+    expected = model_multiply(left, right, *tree, bfloat16)
+    assert_equal_bits(compute_product(left, right, tree, bfloat16=bfloat16), expected)
+
+
+@pytest.mark.parametrize(("bfloat16", "tolerance"), [(False, 1e-6), (True, 4e-3)])
+def test_multiply_is_close_to_float64(bfloat16, tolerance):
+    left, right = create_matrix(1, 1200, 3000), create_matrix(2, 3000, 700)
+    expected = left.astype(np.float64) @ right
+    actual = compute_product(left, right, build_tree(3000, 512), True, bfloat16)
+    assert np.linalg.norm(actual - expected) < tolerance * np.linalg.norm(expected)
+
+
+@pytest.mark.parametrize("bfloat16", [False, True])
+def test_slices_tree_cuts_and_thread_counts_give_equal_bits(bfloat16):
+    left, right = create_matrix(1, 333, 2002), create_matrix(2, 2002, 611)
+    tree, half_tree = build_tree(2002, 300), build_tree(1001, 300)
+    expected = compute_product(left, right, tree, bfloat16=bfloat16)
+    part = compute_product(left[101:150], right[:, 7:99], tree, bfloat16=bfloat16)
+    assert_equal_bits(part, expected[101:150, 7:99])
+    low = compute_product(left[:, :1001], right[:1001], half_tree, bfloat16=bfloat16)
+    high = compute_product(left[:, 1001:], right[1001:], half_tree, bfloat16=bfloat16)
+    assert_equal_bits(low + high, expected)
+    for thread_count in (2, 3, 16):
+        pool.start_threads(thread_count)
+        assert_equal_bits(compute_product(left, right, tree, True, bfloat16), expected)
+
+
+@pytest.mark.parametrize("bfloat16", [False, True])
+@pytest.mark.parametrize("thread_count", [1, 5])
+@pytest.mark.parametrize(
+    ("shape", "block_lengths"),
+    [
+        ((1, 1), [1]),
+        ((5, 3), []),
+        ((53, 70), [3, 0, 1, 17, 512, 511, 2]),
+        ((96, 320), [512, 100]),
+        ((7, 33), [5, 1301, 600]),
+    ],
+)
+def test_accumulate_product_equals_the_model(shape, block_lengths, thread_count, bfloat16):
+    pool.start_threads(thread_count)
+    boundaries = np.cumsum([0, *block_lengths])
+    left = create_matrix(1, boundaries[-1], shape[0]) / 64
+    right = create_matrix(2, boundaries[-1], shape[1])
+    padded = np.full((shape[0] + 1, shape[1] + 1), 2**40 + 1)
+    expected = padded.copy()
+    for start, stop in itertools.pairwise(boundaries):
+        product = model_chain(left[start:stop].T, right[start:stop], bfloat16)
+        expected[:-1, :-1] += np.rint(product * 2**28).astype(np.int64)
+    accumulator = padded[:-1, :-1]
+    assert not accumulate_product(accumulator, left, right, boundaries, LIMIT, bfloat16=bfloat16)
+    np.testing.assert_array_equal(padded, expected)
+
+
+def test_accumulate_product_is_close_to_float64():
+    left, right = create_matrix(1, 1100, 1300), create_matrix(2, 1100, 600)
+    accumulator = np.zeros((1300, 600), np.int64)
+    accumulate_product(accumulator, left, right, np.array([0, 512, 1024, 1100]), LIMIT)
+    expected = left.T.astype(np.float64) @ right
+    assert np.linalg.norm(accumulator / 2**28 - expected) < 1e-6 * np.linalg.norm(expected)
+
+
+@pytest.mark.parametrize("bfloat16", [False, True])
+@pytest.mark.parametrize("position", [(0, 0), (11, 127), (12, 129)])
+@pytest.mark.parametrize(
+    ("value", "is_flagged"),
+    [(3.0, False), (4.0, True), (-4.0, True), (np.inf, True), (np.nan, True)],
+)
+def test_values_at_the_limit_are_flagged(value, is_flagged, position, bfloat16):
+    left, right = np.zeros((3, 13), np.float32), np.zeros((3, 130), np.float32)
+    left[1, position[0]], right[1, position[1]] = value, 1
+    accumulator = np.zeros((13, 130), np.int64)
+    boundaries = np.array([0, 2, 3])
+    result = accumulate_product(accumulator, left, right, boundaries, 2.0**30, bfloat16=bfloat16)
+    assert result == is_flagged
+    assert accumulator.sum() == (0 if is_flagged else 3 * 2**28)
+
+
+@pytest.mark.parametrize(
+    ("boundaries", "merge_counts", "message"),
+    [
+        ([0, 5], [0], "boundaries run from 0 to 5"),
+        ([0, 2, 4], [0], "1 merge_counts for 3 boundaries"),
+        ([0, 2, 4], [0, 0], "leaves 2 sums"),
+        ([0, 2, 4], [1, 0], "is no tree"),
+        ([0, 9, 4], [0, 1], "must not decrease"),
+    ],
+)
+def test_invalid_trees_are_rejected(boundaries, merge_counts, message):
+    tree = np.array(boundaries), np.array(merge_counts)
+    with pytest.raises(ValueError, match=message):
+        compute_product(create_matrix(1, 2, 4), create_matrix(2, 4, 3), tree)
+
+
+def test_wrong_output_shape_is_rejected():
+    operand = create_matrix(1, 4, 3)
+    with pytest.raises(ValueError, match=r"shape \(3, 3\)"):
+        accumulate_product(np.zeros((3, 2), np.int64), operand, operand, np.array([0, 4]), LIMIT)
