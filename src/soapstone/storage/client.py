@@ -1,0 +1,171 @@
+"""Reads verified chunks of one stored state from their holders."""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, Self
+
+import numpy as np
+import xxhash
+from numpy.typing import NDArray
+
+from soapstone.graph.graph import Chunk
+from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
+from soapstone.protocol.checkpoint import StateLocation
+from soapstone.protocol.ranges import build_ranges, format_ranges, iterate_chunks
+from soapstone.storage import messages
+from soapstone.storage.errors import ChunksUnavailableError
+from soapstone.transport.connection import Connection, open_connection
+from soapstone.transport.frames import FrameError
+
+ChunkReceiver = Callable[[int, int, Callable[[Any], None]], Iterable[Any]]
+"""Called with a chunk's number, its byte count and a function that fills a buffer with its next
+bytes. It yields the filled buffers. It is called again for a chunk whose copy was invalid."""
+
+_PARALLEL_HOLDER_COUNT = 4
+
+
+class StateReader:
+    """Reads from `location`, trying each holder of a chunk in turn. Calls must not overlap.
+
+    A read that no holder can serve raises ChunksUnavailableError. `digests` has the digest of
+    each chunk that has been read.
+    """
+
+    def __init__(
+        self,
+        location: StateLocation,
+        secret: str,
+        timeout_seconds: float = messages.DEFAULT_TIMEOUT_SECONDS,
+    ) -> None:
+        self.digests: dict[int, str] = {}
+        self._location, self._secret, self._timeout_seconds = location, secret, timeout_seconds
+        self._holders = {n: s.holders for s in location.shards for n in iterate_chunks(s.chunks)}
+        self._connections: dict[str, Connection] = {}
+        self._unreachable_holders: set[str] = set()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        while self._connections:
+            self._connections.popitem()[1].close()
+
+    @property
+    def chunk_numbers(self) -> list[int]:
+        """The chunks of the location, in ascending order."""
+        return sorted(self._holders)
+
+    def compute_digest(self) -> str:
+        """Return the digest of the chunks read so far, which is the state's once all are read."""
+        return format_digest(sum(int(digest, 16) for digest in self.digests.values()))
+
+    def read_weights(self, chunk: Chunk) -> NDArray[np.float32]:
+        """Return the weights of `chunk` as a flat array."""
+        weights = np.empty(chunk.region.element_count, np.float32)
+        self._read_rounds([chunk.number], _build_receiver({chunk.number: [weights]}), True, 1)
+        return weights
+
+    def read_states(self, states: Mapping[int, ChunkState]) -> None:
+        """Fill `states`, by chunk number, from several holders in parallel."""
+        self._read_rounds(sorted(states), _build_receiver(states), False, _PARALLEL_HOLDER_COUNT)
+
+    def read_chunks(self, numbers: Sequence[int], receive_chunk: ChunkReceiver) -> None:
+        """Pass the whole state of the chunks `numbers` to `receive_chunk`, one at a time."""
+        self._read_rounds(numbers, receive_chunk, False, 1)
+
+    def _read_rounds(
+        self, numbers: Sequence[int], receiver: ChunkReceiver, weights_only: bool, thread_count: int
+    ) -> None:
+        failures: dict[int, dict[str, str]] = {number: {} for number in numbers}
+
+        def read_group(holder: str, group: list[int]) -> None:
+            for number, failure in self._read_from(holder, group, receiver, weights_only):
+                if failure is None:
+                    del failures[number]
+                else:
+                    failures[number][holder] = failure
+
+        while failures:
+            groups = self._choose_holders(failures)
+            if thread_count == 1:
+                for holder, group in groups.items():
+                    read_group(holder, group)
+            else:
+                with ThreadPoolExecutor(thread_count) as executor:
+                    list(executor.map(read_group, groups, groups.values()))
+
+    def _choose_holders(self, failures: dict[int, dict[str, str]]) -> dict[str, list[int]]:
+        """Group chunks by their next holder. One that was unreachable before is tried last."""
+        groups: dict[str, list[int]] = defaultdict(list)
+        unavailable = []
+        for number, reasons in failures.items():
+            holders = [holder for holder in self._holders.get(number, ()) if holder not in reasons]
+            if holders:
+                groups[min(holders, key=self._unreachable_holders.__contains__)].append(number)
+            else:
+                unavailable.append(number)
+        if unavailable:
+            details = "; ".join(f"node {h}: {r}" for h, r in failures[unavailable[0]].items())
+            raise ChunksUnavailableError(
+                f"no valid copy of chunks {format_ranges(build_ranges(unavailable))} of step"
+                f" {self._location.key.step} of job {self._location.job_id} could be read"
+                f" ({details or 'no node holds them'})"
+            )
+        return groups
+
+    def _read_from(
+        self, holder: str, numbers: list[int], receiver: ChunkReceiver, weights_only: bool
+    ) -> Iterator[tuple[int, str | None]]:
+        """Yield each of `numbers` with the reason why `holder` did not serve it, or None."""
+        location, done_count = self._location, 0
+        connection = self._connections.pop(holder, None)
+        try:
+            connection = connection or open_connection(
+                location.stores[holder], self._secret, messages.STORE_LABEL, self._timeout_seconds
+            )
+            connection.send(
+                messages.ReadChunks(location.job_id, location.key, tuple(numbers), weights_only)
+            )
+            for number in numbers:
+                yield number, self._receive_chunk(connection, number, receiver, weights_only)
+                done_count += 1
+            self._connections[holder], connection = connection, None
+        except OSError as error:
+            self._unreachable_holders.add(holder)
+            yield from ((number, str(error)) for number in numbers[done_count:])
+        finally:
+            if connection is not None:
+                connection.close()
+
+    def _receive_chunk(
+        self, connection: Connection, number: int, receiver: ChunkReceiver, weights_only: bool
+    ) -> str | None:
+        start = connection.receive(messages.ChunkStart | messages.Failure)
+        if isinstance(start, messages.Failure):
+            return start.reason
+        pieces = receiver(number, start.byte_count, connection.receive_into)
+        if weights_only:
+            (weights,) = pieces
+            checksum = xxhash.xxh3_64_intdigest(weights)
+        else:
+            digest = format_digest(hash_chunk(number, self._location.key.step, pieces))
+        end = connection.receive(messages.ChunkEnd | messages.Failure)
+        if isinstance(end, messages.Failure):
+            return end.reason
+        if checksum != end.weights_checksum if weights_only else digest != end.digest:
+            return f"chunk {number} changed in transit"
+        self.digests[number] = end.digest
+        return None
+
+
+def _build_receiver(targets: Mapping[int, Sequence[NDArray[np.float32]]]) -> ChunkReceiver:
+    def receive_chunk(number: int, byte_count: int, fill: Callable[[Any], None]) -> Iterator[Any]:
+        expected_bytes = sum(array.nbytes for array in targets[number])
+        if byte_count != expected_bytes:
+            raise FrameError(f"chunk {number} has {byte_count} bytes, expected {expected_bytes}")
+        for array in targets[number]:
+            fill(array)
+            yield array
+
+    return receive_chunk

@@ -1,0 +1,129 @@
+"""Direct I/O, its aligned buffers, and the health of the disk."""
+
+import fcntl
+import mmap
+import os
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from soapstone.storage.errors import DiskError
+
+BLOCK_BYTES = 4096
+BUFFER_BYTES = 4 << 20
+
+
+def round_up_to_block(byte_count: int) -> int:
+    """Return the least multiple of `BLOCK_BYTES` that is at least `byte_count`."""
+    return -(-byte_count // BLOCK_BYTES) * BLOCK_BYTES
+
+
+def open_direct(path: Path, flags: int) -> int:
+    """Return a descriptor that bypasses the page cache, where the file system can."""
+    descriptor = os.open(path, flags, 0o600)
+    with suppress(OSError):  # tmpfs before Linux 6.6 and some FUSE file systems refuse the flag.
+        fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_DIRECT)
+    return descriptor
+
+
+def write_all(descriptor: int, data: bytes | memoryview, offset: int) -> None:
+    """Write all of `data` at `offset`."""
+    written_bytes = 0
+    while written_bytes < len(data):
+        written_bytes += os.pwrite(descriptor, data[written_bytes:], offset + written_bytes)
+
+
+def sync_path(path: Path) -> None:
+    """Fsync the file or directory at `path`."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(path: Path) -> None:
+    """Create `path` and its missing parents, durably."""
+    if not path.parent.exists():
+        create_directory(path.parent)
+    path.mkdir(exist_ok=True)
+    sync_path(path.parent)
+
+
+def replace_file(path: Path, data: bytes) -> None:
+    """Give `path` the content `data`, atomically and durably."""
+    partial_path = path.with_suffix(".partial")
+    partial_path.write_bytes(data)
+    sync_path(partial_path)
+    partial_path.replace(path)
+    sync_path(path.parent)
+
+
+class Disk:
+    """The disk of `directory`. Every system call on it runs inside `track_call`."""
+
+    def __init__(self, directory: Path, timeout_seconds: float) -> None:
+        self.directory = directory
+        self.timeout_seconds = timeout_seconds
+        self.free_bytes = shutil.disk_usage(directory).free
+        self.transferred_bytes = 0
+        self._error: str | None = None
+        self._required_bytes = 0
+        self._start_times: dict[object, float] = {}
+        self._free_buffers: list[memoryview] = []
+
+    def get_error(self) -> str | None:
+        """Return why the disk is full, failing or stuck, or None. This never blocks."""
+        now = time.monotonic()
+        if now - min(self._start_times.copy().values(), default=now) > self.timeout_seconds:
+            return f"a system call on {self.directory} has taken over {self.timeout_seconds:g} s"
+        return self._error
+
+    @contextmanager
+    def track_call(self) -> Iterator[None]:
+        """Count the disk as stuck if the body takes longer than `timeout_seconds`."""
+        token = object()
+        self._start_times[token] = time.monotonic()
+        try:
+            yield
+        finally:
+            del self._start_times[token]
+
+    @contextmanager
+    def track_write(self, required_bytes: int = 0) -> Iterator[None]:
+        """Like `track_call`. An OSError becomes a DiskError and marks the disk as failed.
+
+        It stays so until `check_health` can write and finds `required_bytes` free.
+        """
+        try:
+            with self.track_call():
+                yield
+        except OSError as error:
+            self._required_bytes = max(self._required_bytes, required_bytes)
+            self._error = f"writing to {self.directory} failed: {error.strerror or error}"
+            raise DiskError(self._error) from error
+
+    def check_health(self) -> None:
+        """Update `free_bytes`, and clear the error of a disk that works again."""
+        with suppress(DiskError), self.track_write():
+            self.free_bytes = shutil.disk_usage(self.directory).free
+            if self._error is not None and self.free_bytes >= self._required_bytes:
+                replace_file(self.directory / "probe", bytes(BLOCK_BYTES))
+                self._error, self._required_bytes = None, 0
+
+    @contextmanager
+    def borrow_buffer(self) -> Iterator[memoryview]:
+        """Lend `BUFFER_BYTES` of page-aligned memory. Callers limit their own concurrency."""
+        try:
+            buffer = self._free_buffers.pop()
+        except IndexError:
+            mapping = mmap.mmap(-1, BUFFER_BYTES, flags=mmap.MAP_PRIVATE)
+            with suppress(OSError):  # Linux may be built without transparent huge pages.
+                mapping.madvise(mmap.MADV_HUGEPAGE)
+            buffer = memoryview(mapping)
+        try:
+            yield buffer
+        finally:
+            self._free_buffers.append(buffer)

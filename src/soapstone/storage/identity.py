@@ -1,0 +1,76 @@
+"""The identity of a node's directory, and the lock that admits one process to it."""
+
+import fcntl
+import logging
+import secrets
+import socket
+from pathlib import Path
+from typing import BinaryIO
+
+import msgspec
+
+from soapstone.protocol.versions import STORAGE_VERSION
+from soapstone.spec.errors import InputError
+from soapstone.storage.disk import create_directory, replace_file
+
+logger = logging.getLogger(__name__)
+
+
+class _Format(msgspec.Struct, frozen=True):
+    storage_version: int
+
+
+class Identity(_Format, frozen=True):
+    """The content of `identity.json`. `disk_id` is random and is created with the directory."""
+
+    disk_id: str
+    name: str
+
+
+def lock_directory(directory: Path) -> BinaryIO:
+    """Create `directory` if needed, and return a file that locks it for as long as it is open."""
+    try:
+        create_directory(directory)
+        lock_file = (directory / "lock").open("ab")
+    except OSError as error:
+        raise InputError(f"node directory {directory} is not writable: {error}") from error
+    try:
+        fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        lock_file.close()
+        raise InputError(f"node directory {directory} is in use by another process") from None
+    return lock_file
+
+
+def load_identity(directory: Path, name: str | None) -> Identity:
+    """Return the identity of the locked `directory`, which is new if it has no valid one.
+
+    `name` replaces the stored name. The default for a new directory is the machine's host name.
+    """
+    path = directory / "identity.json"
+    stored = _read_identity(path)
+    identity = Identity(
+        STORAGE_VERSION,
+        stored.disk_id if stored else secrets.token_hex(16),
+        name or (stored.name if stored else socket.gethostname()),
+    )
+    if identity != stored:
+        replace_file(path, msgspec.json.encode(identity))
+    return identity
+
+
+def _read_identity(path: Path) -> Identity | None:
+    if not path.exists():
+        return None
+    data = path.read_bytes()
+    try:
+        version = msgspec.json.decode(data, type=_Format).storage_version
+        if version != STORAGE_VERSION:
+            raise InputError(
+                f"{path}: storage_version is {version}, but this release reads {STORAGE_VERSION}"
+            )
+        return msgspec.json.decode(data, type=Identity)
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        # Segments verify themselves, so a new identity keeps them available.
+        logger.warning("%s is corrupt (%s) and is replaced by a new identity", path, error)
+        return None

@@ -1,0 +1,174 @@
+"""Segment files: the bytes of chunks, zero padding to a whole block, and a `SegmentIndex`.
+
+A file has the suffix ".partial" until it is fsynced, so every ".segment" file is complete.
+"""
+
+import errno
+import io
+import os
+import re
+from collections.abc import Callable, Generator, Iterator, Sequence
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from soapstone.protocol.checkpoint import StateKey
+from soapstone.storage.disk import (
+    BLOCK_BYTES,
+    Disk,
+    open_direct,
+    round_up_to_block,
+    sync_path,
+    write_all,
+)
+from soapstone.storage.envelope import (
+    FOOTER_BYTES,
+    get_envelope_bytes,
+    pack_envelope,
+    unpack_envelope,
+)
+from soapstone.storage.errors import CorruptDataError, DiskError
+from soapstone.storage.ledger import SegmentId
+from soapstone.transport.frames import MAX_MESSAGE_BYTES
+
+# A piece of this size is hashed while it is still in the L2 cache.
+PIECE_BYTES = 512 << 10
+
+NonNegativeInt = Annotated[int, msgspec.Meta(ge=0)]
+
+_FILE_NAME = re.compile(r"(\d+)-(\d+)-(\d+)\.segment")
+
+
+class ChunkEntry(msgspec.Struct, frozen=True, array_like=True):
+    """The position of a chunk in a file. `digest` is `format_digest` of its `hash_chunk`."""
+
+    number: NonNegativeInt
+    offset: NonNegativeInt
+    byte_count: NonNegativeInt
+    digest: str
+
+
+class SegmentIndex(msgspec.Struct, frozen=True):
+    """The content of a segment. A chunk of `kind` "state" is its weights and both moments."""
+
+    kind: Literal["state"]
+    job_id: str
+    key: StateKey
+    entries: tuple[ChunkEntry, ...]
+
+
+def format_file_name(segment_id: SegmentId) -> str:
+    """Return "<step>-<generation>-<sequence>.segment"."""
+    return f"{segment_id.key.step}-{segment_id.key.generation}-{segment_id.sequence}.segment"
+
+
+def parse_file_name(name: str) -> SegmentId | None:
+    """Return the segment that has the file name `name`, if any."""
+    match = _FILE_NAME.fullmatch(name)
+    return match and SegmentId(StateKey(int(match[1]), int(match[2])), int(match[3]))
+
+
+def read_index(path: Path) -> SegmentIndex:
+    """Return the index of the segment at `path`, or raise CorruptDataError or DiskError."""
+    with _classify_read_errors(path), path.open("rb") as file:
+        file_bytes = file.seek(0, os.SEEK_END)
+        file.seek(max(0, file_bytes - FOOTER_BYTES))
+        index_bytes = get_envelope_bytes(file.read())
+        if index_bytes > min(file_bytes, MAX_MESSAGE_BYTES):
+            raise CorruptDataError(f"an index of {index_bytes} bytes is too large")
+        file.seek(file_bytes - index_bytes)
+        return unpack_envelope(file.read(), SegmentIndex)
+
+
+def read_chunk_bytes(
+    disk: Disk, path: Path, entry: ChunkEntry
+) -> Generator[memoryview, None, None]:
+    """Yield the unverified bytes of `entry` in pieces. Each is valid until the next is yielded."""
+    with disk.track_call(), _classify_read_errors(path):
+        descriptor = open_direct(path, os.O_RDONLY)
+    try:
+        with disk.borrow_buffer() as buffer:
+            offset, stop = entry.offset, entry.offset + entry.byte_count
+            while offset < stop:
+                block_offset = offset - offset % BLOCK_BYTES
+                blocks = buffer[: round_up_to_block(stop - block_offset)]
+                with disk.track_call(), _classify_read_errors(path):
+                    byte_count = os.preadv(descriptor, [blocks], block_offset)
+                piece = blocks[offset - block_offset : min(byte_count, stop - block_offset)]
+                if not piece:
+                    raise CorruptDataError(f"{path} ends before offset {stop}")
+                offset += len(piece)
+                yield piece
+    finally:
+        os.close(descriptor)
+
+
+@contextmanager
+def _classify_read_errors(path: Path) -> Iterator[None]:
+    """Separate damage to the file from errors such as a lack of file descriptors."""
+    try:
+        yield
+    except OSError as error:
+        is_transient = error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+        error_type = DiskError if is_transient else CorruptDataError
+        raise error_type(f"reading {path} failed: {error.strerror or error}") from error
+
+
+class SegmentWriter:
+    """Writes one segment through the aligned `buffer`. Every disk failure is a DiskError."""
+
+    def __init__(self, disk: Disk, path: Path, buffer: memoryview) -> None:
+        self.entries: tuple[ChunkEntry, ...] = ()
+        self._disk, self._path, self._buffer = disk, path, buffer
+        self._partial_path = path.with_suffix(".partial")
+        self._flushed_bytes = self._buffered_bytes = self._expected_bytes = 0
+        with disk.track_write():
+            self._descriptor = open_direct(self._partial_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
+
+    @property
+    def offset(self) -> int:
+        """The position in the file of the next byte."""
+        return self._flushed_bytes + self._buffered_bytes
+
+    def append_bytes(
+        self, byte_count: int, fill_piece: Callable[[memoryview], object]
+    ) -> Iterator[memoryview]:
+        """Let `fill_piece` produce `byte_count` bytes in the buffer, and yield each piece."""
+        stop = self._expected_bytes = self.offset + byte_count
+        while self.offset < stop:
+            if self._buffered_bytes == len(self._buffer):
+                self._flush_buffer()
+            piece = self._buffer[self._buffered_bytes :][: min(PIECE_BYTES, stop - self.offset)]
+            fill_piece(piece)
+            self._buffered_bytes += len(piece)
+            yield piece
+
+    def finish(self, job_id: str, key: StateKey, entries: Sequence[ChunkEntry]) -> None:
+        """Append the index, and make the file and its final name durable."""
+        index = SegmentIndex("state", job_id, key, tuple(entries))
+        envelope = pack_envelope(index)
+        tail = envelope.rjust(round_up_to_block(self.offset + len(envelope)) - self.offset, b"\0")
+        for _ in self.append_bytes(len(tail), io.BytesIO(tail).readinto):
+            pass
+        self._flush_buffer()
+        with self._disk.track_write(self._expected_bytes):
+            os.fsync(self._descriptor)
+            self._partial_path.rename(self._path)
+            sync_path(self._path.parent)
+        self.entries = index.entries
+
+    def close(self, keep_file: bool) -> None:
+        """Release the descriptor, and delete the file unless `keep_file`."""
+        with self._disk.track_call():
+            os.close(self._descriptor)
+            for path in () if keep_file else (self._partial_path, self._path):
+                with suppress(OSError):
+                    path.unlink()
+
+    def _flush_buffer(self) -> None:
+        with self._disk.track_write(self._expected_bytes):
+            write_all(self._descriptor, self._buffer[: self._buffered_bytes], self._flushed_bytes)
+        self._disk.transferred_bytes += self._buffered_bytes
+        self._flushed_bytes, self._buffered_bytes = self.offset, 0

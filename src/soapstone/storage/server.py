@@ -1,0 +1,137 @@
+"""Serves a chunk store over authenticated TCP, with one thread for each connection."""
+
+import logging
+import socket
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import closing, suppress
+
+import xxhash
+
+from soapstone.optimizer.state import format_digest, hash_chunk
+from soapstone.storage import messages
+from soapstone.storage.errors import StoreError
+from soapstone.storage.segment import PIECE_BYTES, ChunkEntry
+from soapstone.storage.store import ChunkStore, StoredChunk
+from soapstone.transport.connection import Connection
+
+logger = logging.getLogger(__name__)
+
+_ACCEPT_RETRY_SECONDS = 0.1
+# Longer than a client's timeout, so that a client which waits for another store blames that one.
+_TIMEOUT_FACTOR = 3
+_Request = messages.WriteSegment | messages.ReadChunks
+
+
+class StoreServer:
+    """Accepts connections on `listener`, which it takes ownership of, until `close`."""
+
+    def __init__(self, store: ChunkStore, listener: socket.socket, secret: str) -> None:
+        self._store, self._listener, self._secret = store, listener, secret
+        self._timeout_seconds = _TIMEOUT_FACTOR * store.disk.timeout_seconds
+        self._connections: set[Connection] = set()
+        self._is_closed = False
+        self._thread = threading.Thread(target=self._accept_connections, name="store", daemon=True)
+        self._thread.start()
+
+    def close(self) -> None:
+        """Stop accepting, and interrupt every connection."""
+        self._is_closed = True
+        Connection(self._listener).interrupt()
+        self._thread.join()
+        self._listener.close()
+        for connection in self._connections.copy():
+            connection.interrupt()
+
+    def _accept_connections(self) -> None:
+        while not self._is_closed:
+            try:
+                connection = Connection(self._listener.accept()[0])
+            except OSError as error:
+                if not self._is_closed:
+                    logger.warning("the store cannot accept a connection: %s", error)
+                    time.sleep(_ACCEPT_RETRY_SECONDS)
+                continue
+            self._connections.add(connection)
+            threading.Thread(target=self._serve_connection, args=(connection,), daemon=True).start()
+
+    def _serve_connection(self, connection: Connection) -> None:
+        with closing(connection), suppress(OSError):
+            connection.socket.settimeout(self._timeout_seconds)
+            connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+            connection.authenticate_as_server(self._secret, messages.STORE_LABEL)
+            try:
+                while True:
+                    self._serve_request(connection)
+            except StoreError as error:
+                connection.send(messages.Failure(str(error)))
+        self._connections.discard(connection)
+
+    def _serve_request(self, connection: Connection) -> None:
+        connection.socket.settimeout(None)  # A step may take any time.
+        request = connection.receive(_Request)
+        connection.socket.settimeout(self._timeout_seconds)
+        if isinstance(request, messages.WriteSegment):
+            self._receive_segment(connection, request)
+            return
+        for number in request.numbers:
+            if chunk := self._store.find_chunk(request.job_id, request.key, number):
+                self._send_chunk(connection, chunk, request.weights_only)
+            else:
+                connection.send(messages.Failure(f"no valid copy of chunk {number} is stored"))
+
+    def _receive_segment(self, connection: Connection, request: messages.WriteSegment) -> None:
+        job_id, key = request.job_id, request.key
+        with self._store.write_segment(job_id, key.generation, key) as writer:
+            total_bytes = sum(byte_count for _, byte_count in request.chunks)
+            stream = _PieceStream(writer.append_bytes(total_bytes, connection.receive_into))
+            entries, offset, hash_sum = [], 0, 0
+            for number, byte_count in request.chunks:
+                chunk_hash = hash_chunk(number, key.step, stream.take_bytes(byte_count))
+                entries.append(ChunkEntry(number, offset, byte_count, format_digest(chunk_hash)))
+                offset += byte_count
+                hash_sum += chunk_hash
+            if connection.receive(messages.SegmentEnd).partial_digest != format_digest(hash_sum):
+                raise StoreError(f"the chunks of step {key.step} do not match their digest")
+            writer.finish(job_id, key, entries)
+        connection.send(messages.SegmentStored(self._store.identity.name))
+
+    def _send_chunk(self, connection: Connection, chunk: StoredChunk, weights_only: bool) -> None:
+        remaining_bytes = chunk.entry.byte_count // (3 if weights_only else 1)
+        hasher = xxhash.xxh3_64() if weights_only else None
+        connection.send(messages.ChunkStart(remaining_bytes))
+
+        def send_piece(piece: memoryview) -> None:
+            nonlocal remaining_bytes
+            piece = piece[:remaining_bytes]
+            connection.send_buffers([piece])
+            remaining_bytes -= len(piece)
+            self._store.disk.transferred_bytes += len(piece)
+            if hasher is not None:
+                hasher.update(piece)
+
+        try:
+            self._store.read_chunk(chunk, send_piece)
+        except StoreError as error:
+            while remaining_bytes:
+                send_piece(memoryview(bytes(PIECE_BYTES)))
+            connection.send(messages.Failure(str(error)))
+        else:
+            checksum = None if hasher is None else hasher.intdigest()
+            connection.send(messages.ChunkEnd(chunk.entry.digest, checksum))
+
+
+class _PieceStream:
+    """Cuts large pieces at chunk boundaries, so that one system call receives many small chunks."""
+
+    def __init__(self, pieces: Iterator[memoryview]) -> None:
+        self._pieces = pieces
+        self._rest = memoryview(b"")
+
+    def take_bytes(self, byte_count: int) -> Iterator[memoryview]:
+        while byte_count:
+            rest = self._rest or next(self._pieces)
+            piece, self._rest = rest[:byte_count], rest[byte_count:]
+            byte_count -= len(piece)
+            yield piece

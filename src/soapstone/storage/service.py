@@ -1,0 +1,122 @@
+"""A running chunk store: its server and its background threads, behind calls that never block."""
+
+import logging
+import queue
+import socket
+import threading
+from collections.abc import Callable
+
+from soapstone.protocol.messages import (
+    CopyChunks,
+    CopyFinished,
+    DeleteJob,
+    Fence,
+    Retain,
+    ToController,
+)
+from soapstone.storage.copying import copy_chunks
+from soapstone.storage.errors import StoreError
+from soapstone.storage.server import StoreServer
+from soapstone.storage.store import ChunkStore
+
+logger = logging.getLogger(__name__)
+
+HEALTH_INTERVAL_SECONDS = 1.0
+MAX_CONCURRENT_COPIES = 4
+SCRUB_BYTES_PER_SECOND = 32 << 20
+
+Reply = Callable[[ToController], None]
+
+
+class StoreService:
+    """Runs the controller's requests on `store`, and checks its disk and chunks periodically.
+
+    All threads are daemons, so a stuck disk cannot keep the process alive.
+    """
+
+    def __init__(self, store: ChunkStore, secret: str, scrub_interval_seconds: float) -> None:
+        self.store = store
+        self._secret, self._scrub_interval_seconds = secret, scrub_interval_seconds
+        self._server: StoreServer | None = None
+        self._requests: queue.SimpleQueue[tuple[Fence | Retain | DeleteJob, Reply] | None]
+        self._requests = queue.SimpleQueue()
+        self._latest_retains: dict[str, Retain] = {}
+        self._copy_slots = threading.Semaphore(MAX_CONCURRENT_COPIES)
+        self._are_copies_cancelled = threading.Event()
+        self._is_closed = threading.Event()
+        for target in (self._apply_requests, self._check_health, self._scrub_chunks):
+            threading.Thread(target=target, name=target.__name__, daemon=True).start()
+
+    def start_server(self, listener: socket.socket) -> None:
+        """Serve reads and writes on `listener`, instead of on any earlier one."""
+        if self._server is not None:
+            self._server.close()
+        self._server = StoreServer(self.store, listener, self._secret)
+
+    def submit_request(self, request: Fence | Retain | DeleteJob, reply: Reply) -> None:
+        """Queue `request` behind the earlier ones. `reply` is called on another thread."""
+        if isinstance(request, Retain):
+            self._latest_retains[request.job_id] = request
+        self._requests.put((request, reply))
+
+    def start_copy(self, request: CopyChunks, reply: Reply) -> None:
+        """Run `request` on a thread of its own, which calls `reply` with the result."""
+        arguments = (request, reply, self._are_copies_cancelled)
+        threading.Thread(target=self._run_copy, args=arguments, name="copy", daemon=True).start()
+
+    def cancel_copies(self) -> None:
+        """Make the copies started so far fail at their next chunk."""
+        self._are_copies_cancelled.set()
+        self._are_copies_cancelled = threading.Event()
+
+    def close(self) -> None:
+        """Stop serving and unlock the directory, without waiting for the disk."""
+        self._is_closed.set()
+        self._requests.put(None)
+        self.cancel_copies()
+        if self._server is not None:
+            self._server.close()
+        self.store.close()
+
+    def _apply_requests(self) -> None:
+        for request, reply in iter(self._requests.get, None):
+            try:
+                if isinstance(request, Fence):
+                    reply(self.store.apply_fence(request))
+                elif isinstance(request, DeleteJob):
+                    self.store.delete_job(request.job_id)
+                elif request is self._latest_retains[request.job_id]:  # Else it is superseded.
+                    self.store.apply_retain(request)
+            except Exception:
+                logger.exception("the store failed to apply %r", request)
+
+    def _run_copy(self, request: CopyChunks, reply: Reply, is_cancelled: threading.Event) -> None:
+        failure = None
+        try:
+            with self._copy_slots:
+                copy_chunks(self.store, request, self._secret, is_cancelled)
+        except StoreError as error:
+            failure = str(error)
+        reply(
+            CopyFinished(
+                job_id=request.job_id,
+                generation=request.generation,
+                copy_id=request.copy_id,
+                error=failure,
+            )
+        )
+
+    def _check_health(self) -> None:
+        while not self._is_closed.wait(HEALTH_INTERVAL_SECONDS):
+            self.store.disk.check_health()
+
+    def _scrub_chunks(self) -> None:
+        """Verify all chunks at a limited rate: at start-up, then after every interval."""
+        while True:
+            for chunk in self.store.list_chunks():
+                if self.store.contains_chunk(chunk):
+                    if self._is_closed.wait(chunk.entry.byte_count / SCRUB_BYTES_PER_SECOND):
+                        return
+                    self.store.verify_chunk(chunk)
+            if self._is_closed.wait(self._scrub_interval_seconds):
+                return
