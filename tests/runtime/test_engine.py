@@ -1,7 +1,8 @@
 import numpy as np
 import pytest
-
+from msgspec.structs import replace
 from soapstone.planner.planning import plan_job
+
 from soapstone.runtime.batches import BatchLoader
 from soapstone.spec.errors import GradientOverflowError
 from tests.support import engines
@@ -14,6 +15,16 @@ from tests.support.jobs import build_tiny_job
 def test_named_strategies_equal_the_reference(tmp_path, family, strategy):
     job = build_tiny_job(tmp_path, family, validation_token_count=400, validate_every=3)
     assert run_engines(job, plan_job(job, build_cluster(3), strategy)) == run_reference(job)
+
+
+@pytest.mark.parametrize("batch_size", [2, 14])
+@pytest.mark.parametrize("topology", ["ring", "rack"])
+def test_relayed_gradients_equal_the_reference(tmp_path, topology, batch_size):
+    job = build_tiny_job(tmp_path, "qwen2", global_batch_size=14)
+    plan = plan_job(job, build_cluster(7), "data")
+    strategy = replace(plan.strategy, gradient_exchange=topology, racks=(0, 0, 0, 1, 1, 1, 2))
+    job = replace(job, global_batch_size=batch_size)
+    assert run_engines(job, replace(plan, strategy=strategy)) == run_reference(job)
 
 
 def test_sums_cross_two_levels_of_the_node_tree(tmp_path):

@@ -4,9 +4,9 @@ import random
 from collections import Counter
 
 import pytest
+from soapstone.planner.planning import plan_job
 
 from soapstone.models.build import build_graph
-from soapstone.planner.planning import plan_job
 from soapstone.program.checker import check_schedule, check_strategy, find_blocked_nodes
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.node_program import Program
@@ -75,6 +75,7 @@ def test_random_strategies_equal_the_reference(tmp_path, group):
 def list_features(job, plan):
     stages, operators = plan.strategy.stages, iter(build_graph(job).operators)
     yield from (job.data.packing, job.precision, job.model.config["model_type"])
+    yield plan.strategy.gradient_exchange
     memberships = Counter(node for stage in stages for nodes in stage.replicas for node in nodes)
     yield "several stages", len(stages) > 1
     yield "several stages on a node", max(memberships.values()) > 1
@@ -108,6 +109,7 @@ def test_the_cases_exercise_every_dimension_and_option(tmp_path):
         *("defer_weight_gradients", "inside a head group"),
     ]
     expected = ["concatenate", "document", "fp32", "bf16", "gpt2", "llama", "mistral", "qwen2"]
+    expected += ["direct", "ring", "rack"]
     expected += [(switch, value) for switch in switches for value in (False, True)]
     for kind, operator in operators.items():
         expected.append((kind, "inside a sample", True))

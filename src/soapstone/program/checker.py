@@ -19,6 +19,8 @@ def check_strategy(job: Job, graph: Graph, strategy: Strategy, node_count: int) 
     tokens, longest = strategy.micro_batch_tokens, job.data.max_sample_tokens
     if tokens < longest or (job.data.packing == "concatenate" and tokens % longest):
         raise InputError(f"micro_batch_tokens={tokens} does not fit samples of {longest} tokens")
+    if strategy.gradient_exchange == "rack" and len(strategy.racks) != node_count:
+        raise InputError(f"racks={strategy.racks} does not list {node_count} nodes")
     split_count = sum(len(stage.splits) for stage in strategy.stages)
     if split_count != len(graph.operators):
         raise InputError(f"the plan has {split_count} splits for {len(graph.operators)} operators")

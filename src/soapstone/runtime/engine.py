@@ -7,6 +7,7 @@ from soapstone.data.order import list_sample_ids
 from soapstone.models.build import build_graph
 from soapstone.optimizer import adamw
 from soapstone.program.arena_layout import ArenaLayout
+from soapstone.program.gradient_routes import GradientRoutes
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.node_program import Program
 from soapstone.program.packing import get_attention_tokens
@@ -51,7 +52,10 @@ class Engine:
         )
         arena, monitor = Arena(layout.size_bytes), Monitor()
         self._monitor, self._peers = monitor, Peers(node_index, monitor)
-        self._parameters = Parameters(self.graph, owners, arena, layout, self._peers, monitor)
+        routes = GradientRoutes(self._programs[True].lowering)
+        self._parameters = Parameters(
+            self.graph, owners, routes, arena, layout, self._peers, monitor
+        )
         channels = Channels(self._peers, monitor)
         self._executor = Executor(job.seed, arena, self._parameters, channels, monitor)
         self._all_reduce = AllReduce(self._peers, monitor, len(plan.nodes))

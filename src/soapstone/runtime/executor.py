@@ -69,14 +69,9 @@ class Executor:
         """Run the node's part of `batch`. Return its fixed-point loss and whether it overflowed."""
         bindings, contexts = self._bind_actions(node_program, batch, program.lowering.training)
         work = [(binding, binding.action.list_instructions()) for binding in bindings]
-        self._parameters.expect_flushes(
-            Counter(
-                instruction.use
-                for _, instructions in work
-                for instruction in instructions
-                if type(instruction) is Flush and instruction.use.buffer is None
-            )
-        )
+        if program.lowering.training:
+            flushes = (i for _, instructions in work for i in instructions if type(i) is Flush)
+            self._parameters.expect_flushes(Counter(f.use for f in flushes if not f.use.buffer))
         self.completed_fraction, self.timings = 0.0, []
         increment = 1 / max(1, sum(len(instructions) for _, instructions in work))
         for binding, instructions in work:

@@ -2,6 +2,7 @@
 
 import threading
 from collections import deque
+from collections.abc import Callable
 from functools import partial
 from typing import NamedTuple
 
@@ -14,6 +15,8 @@ from soapstone.runtime.coverage import Coverage
 from soapstone.runtime.monitor import BackgroundQueue, Monitor
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import GradientCredit, GradientData, GradientOffer, Peers
+
+AddPiece = Callable[[GradientOffer, int, NDArray[np.uint8]], None]
 
 
 class OwnedAccumulator(NamedTuple):
@@ -31,7 +34,8 @@ class GradientCollector:
     """Grants its few receive buffers to senders in turn, which bounds fan-in and memory.
 
     It needs no list of senders: a chunk is complete when each element includes each of the step's
-    token blocks once for each use of the parameter.
+    token blocks once for each use of the parameter. Pieces that this node only passes on go to
+    the function in `relays` for their chunk and shard region.
     """
 
     def __init__(
@@ -48,6 +52,7 @@ class GradientCollector:
         self._granted: dict[int, tuple[GradientOffer, int]] = {}
         self._received_bytes: dict[int, int] = {}
         self._coverage: dict[tuple[int, int], Coverage] = {}
+        self.relays: dict[tuple[int, tuple[int, ...]], AddPiece] = {}
         self._adder = BackgroundQueue("gradient-adder", monitor)
         peers.register(GradientOffer, self._handle_offer)
         peers.register(GradientData, self._handle_data, self._get_buffers)
@@ -113,11 +118,15 @@ class GradientCollector:
 
     def _add_slot(self, slot: int) -> None:
         offer, chunk = self._granted.pop(slot)
-        piece = self._get_piece(chunk, offer.region)
-        with self._owned[chunk].lock:
-            add_packed_integers(piece, self._buffers[slot][: self._received_bytes.pop(slot)])
-        coverage = Coverage(offer.block_count, offer.block_hash)
+        add_piece = self.relays.get((chunk, offer.region), self._add_owned_piece)
+        add_piece(offer, chunk, self._buffers[slot][: self._received_bytes.pop(slot)])
         with self._monitor.lock:
             self._free_slots.append(slot)
             self._grant_slots()
-            self._record_coverage(offer.step, chunk, coverage, piece.size)
+
+    def _add_owned_piece(self, offer: GradientOffer, chunk: int, packed: NDArray[np.uint8]) -> None:
+        piece = self._get_piece(chunk, offer.region)
+        with self._owned[chunk].lock:
+            add_packed_integers(piece, packed)
+        coverage = Coverage(offer.block_count, offer.block_hash)
+        self._record_coverage(offer.step, chunk, coverage, piece.size)

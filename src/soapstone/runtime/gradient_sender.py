@@ -1,5 +1,8 @@
-"""The contributor's side of the gradient exchange: packs accumulators for their owners."""
+"""The contributor's side of the gradient exchange: packs accumulators for their next hop."""
 
+import threading
+from collections import defaultdict
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
 from queue import SimpleQueue
@@ -8,7 +11,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.graph.operator import Accumulator, ParameterShard
-from soapstone.kernels.integers import pack_integers
+from soapstone.graph.tensor import Region
+from soapstone.kernels.integers import add_packed_integers, pack_integers
+from soapstone.program.gradient_routes import GradientRoutes, Hop
+from soapstone.program.instructions import ParameterUse
 from soapstone.runtime.coverage import Coverage
 from soapstone.runtime.gradient_collector import GradientCollector
 from soapstone.runtime.monitor import BackgroundQueue, Monitor
@@ -16,43 +22,83 @@ from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import GradientCredit, GradientData, GradientOffer, Peers
 
 
+@dataclass
+class _Relay:
+    """A piece of a resident accumulator to which other nodes add before it is sent on."""
+
+    matrix: Accumulator
+    lock: threading.Lock
+    hop: Hop
+    owner: int
+    flush: int = 0
+    term_count: int = 0
+    coverage: Coverage = field(default_factory=Coverage)
+
+
 class GradientSender:
-    """Sends each piece of an accumulator when its owner has a buffer for it, and zeroes it."""
+    """Sends each piece of an accumulator when its target has a buffer for it, and zeroes it."""
 
     def __init__(
         self,
         peers: Peers,
         monitor: Monitor,
         ownership: Ownership,
+        routes: GradientRoutes,
         collector: GradientCollector,
         buffers: list[NDArray[np.uint8]],
     ) -> None:
         self._peers, self._monitor, self._ownership = peers, monitor, ownership
-        self._collector = collector
+        self._routes, self._collector = routes, collector
         self._free_buffers: SimpleQueue[NDArray[np.uint8]] = SimpleQueue()
         for buffer in buffers:
             self._free_buffers.put(buffer)
         self._flush_ids = count()
         self._pieces: dict[int, dict[int, Accumulator]] = {}  # Unsent, by flush and chunk.
+        self._targets: dict[tuple[int, Region], int] = {}  # By chunk and resident shard region.
+        self._relays: dict[tuple[int, Region], _Relay] = {}
         self._packer = BackgroundQueue("gradient-packer", monitor)
         peers.register(GradientCredit, self._handle_credit)
 
+    def route_shard(self, shard: ParameterShard, matrix: Accumulator, lock: threading.Lock) -> None:
+        """Look up the hops of the resident accumulator `matrix`, which `lock` guards."""
+        for owner, pieces in self._ownership.get_pieces(shard).items():
+            for chunk, _, index in pieces:
+                hop = self._routes.get_hop(shard, chunk, owner, self._peers.node)
+                self._targets[chunk, shard.region] = hop.target
+                if hop.child_count:
+                    self._relays[chunk, shard.region] = _Relay(matrix[index], lock, hop, owner)
+                    self._collector.relays[chunk, shard.region] = self._add_relayed_piece
+
     def start_flush(
-        self, step: int, shard: ParameterShard, matrix: Accumulator, coverage: Coverage
+        self, step: int, use: ParameterUse, matrix: Accumulator, coverage: Coverage
     ) -> int:
-        """Offer `matrix`, a sum over `coverage`, to the owners of `shard`. Return the flush id."""
-        flush, by_owner = next(self._flush_ids), self._ownership.get_pieces(shard)
-        self._pieces[flush] = {
-            piece.chunk: matrix[piece.shard_index] for part in by_owner.values() for piece in part
-        }
-        for owner, pieces in by_owner.items():
-            chunks = [piece.chunk for piece in pieces]
-            if owner == self._peers.node:
+        """Start sending `matrix`, a sum over `coverage`, which may be empty. Return a flush id."""
+        flush, shard = next(self._flush_ids), use.shard
+        pieces, relayed, chunks_by_target = {}, [], defaultdict(list)
+        for owner, owned_pieces in self._ownership.get_pieces(shard).items():
+            for chunk, _, index in owned_pieces:
+                target = owner if use.buffer else self._targets[chunk, shard.region]
+                if not use.buffer and (chunk, shard.region) in self._relays:
+                    self._relays[chunk, shard.region].flush = flush
+                    relayed.append(chunk)
+                elif coverage.block_count or target != owner:
+                    chunks_by_target[target].append(chunk)
+                else:
+                    continue
+                pieces[chunk] = matrix[index]
+        if pieces:
+            self._pieces[flush] = pieces
+        for chunk in relayed:
+            self._count_relayed_term(step, chunk, shard.region, coverage)
+        for target, chunks in chunks_by_target.items():
+            if target == self._peers.node:
                 self._packer.submit(
                     partial(self._move_pieces, flush, step, chunks, shard, coverage)
                 )
             else:
-                self._peers.send(owner, GradientOffer(flush, step, chunks, shard.region, *coverage))
+                self._peers.send(
+                    target, GradientOffer(flush, step, chunks, shard.region, *coverage)
+                )
         return flush
 
     def wait_for_flush(self, flush: int) -> None:
@@ -66,6 +112,30 @@ class GradientSender:
     def close(self) -> None:
         """End the packing thread."""
         self._packer.close()
+
+    def _add_relayed_piece(
+        self, offer: GradientOffer, chunk: int, packed: NDArray[np.uint8]
+    ) -> None:
+        region = Region(*offer.region)
+        relay = self._relays[chunk, region]
+        with relay.lock:
+            add_packed_integers(relay.matrix, packed)
+        coverage = Coverage(offer.block_count, offer.block_hash)
+        self._count_relayed_term(offer.step, chunk, region, coverage)
+
+    def _count_relayed_term(self, step: int, chunk: int, region: Region, term: Coverage) -> None:
+        """Send a relayed piece on once it has this node's term and those of all children."""
+        relay = self._relays[chunk, region]
+        with self._monitor.lock:
+            relay.term_count, relay.coverage = relay.term_count + 1, relay.coverage.add(term)
+            if relay.term_count <= relay.hop.child_count:
+                return
+            coverage, relay.term_count, relay.coverage = relay.coverage, 0, Coverage()
+        if coverage.block_count or relay.hop.target != relay.owner:
+            offer = GradientOffer(relay.flush, step, [chunk], region, *coverage)
+            self._peers.send(relay.hop.target, offer)
+        else:
+            self._finish_piece(relay.flush, chunk)
 
     def _move_pieces(
         self, flush: int, step: int, chunks: list[int], shard: ParameterShard, coverage: Coverage
@@ -87,7 +157,8 @@ class GradientSender:
         self._finish_piece(credit.offer, credit.chunk)
 
     def _finish_piece(self, flush: int, chunk: int) -> None:
-        del self._pieces[flush][chunk]
-        if not self._pieces[flush]:
-            del self._pieces[flush]
-            self._monitor.notify()
+        with self._monitor.lock:
+            del self._pieces[flush][chunk]
+            if not self._pieces[flush]:
+                del self._pieces[flush]
+                self._monitor.notify()

@@ -9,6 +9,7 @@ from soapstone.graph.graph import Graph
 from soapstone.graph.operator import Accumulator, Matrix, ParameterShard
 from soapstone.optimizer.state import ChunkState
 from soapstone.program.arena_layout import ArenaLayout
+from soapstone.program.gradient_routes import GradientRoutes
 from soapstone.program.instructions import ParameterUse
 from soapstone.runtime.arena import Arena
 from soapstone.runtime.coverage import Coverage
@@ -31,6 +32,7 @@ class Parameters:
         self,
         graph: Graph,
         owners: list[int],
+        routes: GradientRoutes,
         arena: Arena,
         layout: ArenaLayout,
         peers: Peers,
@@ -60,7 +62,12 @@ class Parameters:
         ownership = Ownership(graph, owners)
         self.exchange = WeightExchange(peers, monitor, ownership, weights)
         self.collector = GradientCollector(peers, monitor, ownership, sums, receive_buffers)
-        self.sender = GradientSender(peers, monitor, ownership, self.collector, send_buffers)
+        self.sender = GradientSender(
+            peers, monitor, ownership, routes, self.collector, send_buffers
+        )
+        for shard in layout.accumulators:
+            matrix = self.get_accumulator(ParameterUse(shard, None))
+            self.sender.route_shard(shard, matrix, self.locks[shard])
         self._fetches: dict[ParameterUse, Fetch] = {}
         self._flushes: dict[ParameterUse, int] = {}
         self._coverage: dict[ParameterUse, Coverage] = defaultdict(Coverage)
@@ -94,21 +101,20 @@ class Parameters:
     def expect_flushes(self, counts: Counter[ParameterUse]) -> None:
         """Set how often the step will call `flush_accumulator` for each resident use."""
         self._remaining_flushes = counts
+        for use in (ParameterUse(shard, None) for shard in self._layout.accumulators):
+            if not counts[use]:  # Other nodes may relay through this one, or wait for its term.
+                self._start_flush(use)
 
     def flush_accumulator(self, use: ParameterUse) -> None:
         """Start sending the accumulator of `use`, unless it is resident and will be used again."""
         if use.buffer is None:
             self._remaining_flushes[use] -= 1
-        if not self._remaining_flushes[use] and use in self._coverage:
-            matrix, coverage = self.get_accumulator(use), self._coverage.pop(use)
-            self._flushes[use] = self.sender.start_flush(
-                self._step + 1, use.shard, matrix, coverage
-            )
+        if not self._remaining_flushes[use]:
+            self._start_flush(use)
 
     def wait_for_flush(self, use: ParameterUse) -> None:
         """Block until the memory of `use` can be reused."""
-        if use in self._flushes:
-            self.sender.wait_for_flush(self._flushes.pop(use))
+        self.sender.wait_for_flush(self._flushes.pop(use))
 
     def wait_for_transfers(self) -> None:
         """Block until all fetches and flushes are complete, also those that no pass needed."""
@@ -120,3 +126,7 @@ class Parameters:
         """End the gradient threads."""
         self.collector.close()
         self.sender.close()
+
+    def _start_flush(self, use: ParameterUse) -> None:
+        matrix, coverage = self.get_accumulator(use), self._coverage.pop(use, Coverage())
+        self._flushes[use] = self.sender.start_flush(self._step + 1, use, matrix, coverage)

@@ -53,10 +53,16 @@ class Stage(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class Strategy(msgspec.Struct, frozen=True):
-    """Stages that cover the graph's operators in order, and the token budget of a micro-batch."""
+    """Stages that cover the graph's operators in order, and the token budget of a micro-batch.
+
+    Resident accumulators go to their owners directly, around a ring of the nodes that have them,
+    or through one node of each rack. The last needs `racks`, the rack number of each node.
+    """
 
     stages: tuple[Stage, ...]
     micro_batch_tokens: int
+    gradient_exchange: Literal["direct", "ring", "rack"] = "direct"
+    racks: tuple[int, ...] = ()
 
 
 class Task(msgspec.Struct, frozen=True, array_like=True):
