@@ -138,15 +138,18 @@ class Attention(Operator):
 
     def _build_problem(self, context: PassContext, shard: Shard) -> "AttentionProblem":
         from soapstone.kernels.attention import AttentionProblem
+        from soapstone.kernels.attention_dropout import NO_DROPOUT, build_dropout
+        from soapstone.kernels.random import derive_stream_key
 
-        rows = context.batch.get_rows(shard.tokens)
-        return AttentionProblem(
-            context.batch.sample_boundaries,
-            range(rows.start, rows.stop),
-            self._head_size,
-            self._scale,
-            self._sliding_window,
-        )
+        batch, rows, dropout = context.batch, context.batch.get_rows(shard.tokens), NO_DROPOUT
+        if context.training and self._dropout:
+            identities = (batch.epochs, batch.sample_indices, batch.positions)
+            key = derive_stream_key(context.seed, self.name)
+            first_head = shard.features[0].start // self._head_size
+            later = (values[rows.start :] for values in identities)
+            dropout = build_dropout(self._dropout, key, first_head, *later)
+        settings = (self._head_size, self._scale, self._sliding_window, dropout)
+        return AttentionProblem(batch.sample_boundaries, range(rows.start, rows.stop), *settings)
 
     def _build_group_access(self, tensor: Tensor, tokens: range, heads: Subtree) -> Access:
         """Return the access to the key-value groups that the query features `heads` use."""

@@ -1,0 +1,157 @@
+"""Products, copies and masks of the tiles that attention keeps in scratch memory.
+
+A panel has `TILE_SIZE` float32 columns and a row stride of `PANEL_ROW_BYTES`. A head tile has
+`TILE_SIZE` rows of one head's features. Strides are in bytes. Padding rows and columns hold
+arbitrary values: they reach only padding of the results, because no sum runs over them.
+"""
+
+import math
+from typing import Any
+
+import numpy as np
+
+from soapstone.kernels import simd
+from soapstone.kernels.cache import has_cpu_feature
+from soapstone.kernels.compiler import Float32Matrix, inline_function, native_function
+
+TILE_SIZE = 64
+"""Tokens per tile. The bits of the forward pass depend on it."""
+
+VECTOR_BYTES = 4 * simd.LANE_COUNT
+PANEL_ROW_BYTES = 4 * TILE_SIZE
+SCORE_BYTES = TILE_SIZE * PANEL_ROW_BYTES
+
+# The register tile is 4 x 64 with AVX-512 and 4 x 16 otherwise, where LLVM drops the unused sums.
+_IS_WIDE = has_cpu_feature("avx512f")
+_REGISTER_ROW_BYTES = PANEL_ROW_BYTES if _IS_WIDE else VECTOR_BYTES
+
+
+@inline_function
+def get_head_stride(head_size: int) -> int:
+    """Return the row stride of a head tile: an odd number of cache lines, to use all cache sets."""
+    return -(-head_size // TILE_SIZE) * PANEL_ROW_BYTES + VECTOR_BYTES
+
+
+@inline_function
+def get_element_address(matrix: Float32Matrix, row: int, column: int) -> int:
+    """Return the address of `matrix[row, column]`."""
+    return simd.get_row_address(matrix, row) + 4 * column
+
+
+@inline_function
+def _load_row(address: int) -> Any:
+    return (
+        simd.load(np.float32, address),
+        simd.load(np.float32, address + VECTOR_BYTES),
+        simd.load(np.float32, address + 2 * VECTOR_BYTES),
+        simd.load(np.float32, address + 3 * VECTOR_BYTES),
+    )
+
+
+@inline_function
+def _store_row(address: int, sums: Any) -> None:
+    simd.store(address, sums[0])
+    if _IS_WIDE:
+        simd.store(address + VECTOR_BYTES, sums[1])
+        simd.store(address + 2 * VECTOR_BYTES, sums[2])
+        simd.store(address + 3 * VECTOR_BYTES, sums[3])
+
+
+@inline_function
+def _add_scaled_row(sums: Any, row: Any, factor_address: int) -> Any:
+    factor = simd.load_scalar(np.float32, factor_address)
+    return (
+        simd.fma(row[0], factor, sums[0]),
+        simd.fma(row[1], factor, sums[1]),
+        simd.fma(row[2], factor, sums[2]),
+        simd.fma(row[3], factor, sums[3]),
+    )
+
+
+@native_function
+def multiply_tiles(
+    target: tuple[int, int],
+    left: tuple[int, int, int],
+    right: tuple[int, int],
+    row_count: int,
+    depth: int,
+    accumulate: bool,
+) -> None:
+    """Compute 64 columns of `left` * `right`, each element as one FMA chain over `depth`.
+
+    Operands are (address, row stride), and `left` also has a column stride. With `accumulate`, the
+    chains continue from `target`. `row_count` is rounded up to a multiple of 4.
+    """
+    stride, zero = target[1], simd.broadcast(np.float32, 0.0)
+    for column in range(0, PANEL_ROW_BYTES, _REGISTER_ROW_BYTES):
+        for row in range(0, row_count, 4):
+            address = target[0] + row * stride + column
+            first = second = third = fourth = (zero, zero, zero, zero)
+            if accumulate:
+                first, second = _load_row(address), _load_row(address + stride)
+                third, fourth = _load_row(address + 2 * stride), _load_row(address + 3 * stride)
+            for step in range(depth):
+                values = _load_row(right[0] + step * right[1] + column)
+                factors = left[0] + row * left[1] + step * left[2]
+                first = _add_scaled_row(first, values, factors)
+                second = _add_scaled_row(second, values, factors + left[1])
+                third = _add_scaled_row(third, values, factors + 2 * left[1])
+                fourth = _add_scaled_row(fourth, values, factors + 3 * left[1])
+            _store_row(address, first)
+            _store_row(address + stride, second)
+            _store_row(address + 2 * stride, third)
+            _store_row(address + 3 * stride, fourth)
+
+
+@native_function
+def copy_rows(
+    target: tuple[int, int],
+    source: tuple[int, int],
+    row_count: int,
+    column_count: int,
+    factor: float,
+) -> None:
+    """Copy `source` times `factor`, and turn -0 into +0. Operands are (address, row stride)."""
+    remainder = column_count % simd.LANE_COUNT
+    whole_bytes = 4 * (column_count - remainder)
+    for row in range(row_count):
+        old, new = source[0] + row * source[1], target[0] + row * target[1]
+        for offset in range(0, whole_bytes, VECTOR_BYTES):
+            simd.store(new + offset, simd.fma(simd.load(np.float32, old + offset), factor, 0.0))
+        if remainder:
+            values = simd.load_masked(np.float32, old + whole_bytes, remainder)
+            simd.store_masked(new + whole_bytes, simd.fma(values, factor, 0.0), remainder)
+
+
+@native_function
+def transpose_rows(
+    target: tuple[int, int], source: tuple[int, int], row_count: int, column_count: int
+) -> None:
+    """Write the transpose of `source`, padded with zeros to multiples of 16 rows and columns."""
+    for row in range(0, row_count, simd.LANE_COUNT):
+        for column in range(0, column_count, simd.LANE_COUNT):
+            new = target[0] + column * target[1] + 4 * row
+            old = source[0] + row * source[1] + 4 * column
+            simd.transpose_tile(
+                new, target[1], old, source[1], row_count - row, column_count - column
+            )
+
+
+@native_function
+def fill_vectors(address: int, byte_count: int, value: float) -> None:
+    """Set `byte_count` bytes, a multiple of `VECTOR_BYTES`, to the float32 `value`."""
+    for offset in range(0, byte_count, VECTOR_BYTES):
+        simd.store(address + offset, simd.broadcast(np.float32, value))
+
+
+@native_function
+def mask_scores(scores: int, row_count: int, lowest_diagonal: int, window: int) -> None:
+    """Set to -inf the scores whose column - row - `lowest_diagonal` is outside [0, `window`)."""
+    if lowest_diagonal <= 1 - row_count and lowest_diagonal + window >= TILE_SIZE:
+        return
+    for row in range(row_count):
+        for column in range(0, TILE_SIZE, simd.LANE_COUNT):
+            address = scores + row * PANEL_ROW_BYTES + 4 * column
+            distances = simd.get_lane_indices(np.uint32) + (column - row - lowest_diagonal)
+            values = simd.load(np.float32, address)
+            simd.store(address, simd.select(distances < window, values, -math.inf))

@@ -1,0 +1,183 @@
+"""Attention against float64 PyTorch, and its bits under every kind of cut."""
+
+from dataclasses import dataclass, replace
+from itertools import pairwise
+
+import numpy as np
+import pytest
+import torch
+
+from soapstone.graph.batch import PassContext
+from soapstone.graph.dimension import build_head_dimension
+from soapstone.graph.operators.attention import Attention
+from soapstone.graph.tensor import Tensor
+from tests.support.rowwise import generate_matrix
+from tests.support.sharding import (
+    build_batch,
+    get_relative_error,
+    hash_arrays,
+    run_shards,
+    use_threads,
+)
+
+
+@dataclass(frozen=True)
+class Case:
+    lengths: tuple[int, ...]
+    group_count: int
+    group_heads: int
+    head_size: int
+    window: int | None = None
+    dropout: float = 0.0
+    magnitude: float = 2.0
+
+    def generate_inputs(self):
+        """Return the query, key, value and output gradient."""
+        heads = (self.group_heads, 1, 1, self.group_heads)
+        widths = [self.group_count * count * self.head_size for count in heads]
+        shapes = enumerate((sum(self.lengths), width) for width in widths)
+        return [generate_matrix(seed, shape, self.magnitude) for seed, shape in shapes]
+
+    def run(self, token_cuts=(), degree=1, inputs=None, training=True, seed=3):
+        """Return the output, and in training the gradients of the query, key and value."""
+        queries = build_head_dimension("q", self.group_count, self.group_heads, self.head_size)
+        keys = build_head_dimension("kv", self.group_count, 1, self.head_size)
+        tensors = Tensor("query", queries), Tensor("key", keys), Tensor("value", keys)
+        operator = Attention(
+            "attention",
+            *tensors,
+            head_size=self.head_size,
+            sliding_window=self.window,
+            dropout=self.dropout,
+            scale=self.head_size**-0.5,
+            mean_sample_tokens=100,
+        )
+        sources = (*tensors, operator.output.gradient)
+        values = dict(zip(sources, inputs or self.generate_inputs(), strict=True))
+        context = PassContext(build_batch(self.lengths), seed, training, 2.0**50)
+        arrays = run_shards(operator, context, values, token_cuts, degree)
+        return [arrays[operator.output], *(arrays[t.gradient] for t in tensors if training)]
+
+
+def compute_expected(case, kept=None):
+    """Return `case.run()` in float64. `kept` is a (head, query, key) mask of one sample."""
+    *inputs, gradient = (torch.tensor(x, dtype=torch.float64) for x in case.generate_inputs())
+    query, key, value = (
+        x.requires_grad_().unflatten(1, (-1, case.head_size)).transpose(0, 1) for x in inputs
+    )
+    key, value = (x.repeat_interleave(case.group_heads, 0) for x in (key, value))
+    outputs = []
+    for start, stop in pairwise(np.cumsum([0, *case.lengths])):
+        distances = torch.arange(stop - start)[:, None] - torch.arange(stop - start)
+        is_masked = (distances < 0) | (distances >= (case.window or stop))
+        scores = query[:, start:stop] @ key[:, start:stop].mT * case.head_size**-0.5
+        weights = scores.masked_fill(is_masked, -torch.inf).softmax(-1)
+        if kept is not None:
+            weights = weights * torch.tensor(kept) / (1 - case.dropout)
+        outputs.append(weights @ value[:, start:stop])
+    output = torch.cat(outputs, 1).transpose(0, 1).flatten(1)
+    output.backward(gradient)
+    return [output.detach().numpy(), *(x.grad.numpy() for x in inputs)]
+
+
+CASES = {
+    "grouped": Case((300, 1, 64, 65, 7), 3, 3, 64),
+    "one_group": Case((700,), 1, 5, 128),
+    "window": Case((450, 130), 2, 2, 32, window=100),
+    "window_of_one": Case((140,), 2, 1, 16, window=1),
+    "window_of_one_tile": Case((333,), 1, 2, 24, window=64),
+    "smallest_heads": Case((129, 3), 5, 1, 2),
+    "uneven_heads": Case((200, 63), 1, 7, 82),
+    "large_heads": Case((150,), 1, 2, 256, window=10_000),
+}
+DROPOUT_CASE = Case((270, 90), 2, 3, 20, window=150, dropout=0.2)
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_results_match_float64(name):
+    for actual, expected in zip(CASES[name].run(), compute_expected(CASES[name]), strict=True):
+        assert get_relative_error(actual, expected) < 5e-6
+
+
+def test_scores_beyond_the_range_of_exp_are_stable():
+    case = Case((200,), 1, 2, 64, magnitude=20.0)
+    for actual, expected in zip(case.run(), compute_expected(case), strict=True):
+        assert get_relative_error(actual, expected) < 2e-4
+
+
+def test_long_sample_matches_float64_in_its_last_row():
+    case = Case((16_500,), 1, 1, 16)
+    query, key, value, gradient = (x.astype(np.float64) for x in case.generate_inputs())
+    with use_threads(2):
+        output, query_gradient, _, _ = case.run()
+    weights = np.exp(key @ query[-1] / 4)
+    weights /= weights.sum()
+    score_gradients = weights * ((value - weights @ value) @ gradient[-1])
+    np.testing.assert_allclose(output[-1], weights @ value, atol=5e-7)
+    np.testing.assert_allclose(query_gradient[-1], score_gradients @ key / 4, atol=5e-7)
+
+
+@pytest.mark.parametrize("case", [*CASES.values(), DROPOUT_CASE], ids=[*CASES, "dropout"])
+def test_bits_do_not_depend_on_cuts_or_threads(case):
+    expected, row_count = hash_arrays(case.run()), sum(case.lengths)
+    generator = np.random.default_rng(0)
+    for degree in range(1, case.group_count * case.group_heads + 1):
+        token_cuts = sorted(generator.choice(row_count, degree % 5, replace=False).tolist())
+        with use_threads(1 + degree % 4):
+            assert hash_arrays(case.run(token_cuts, degree)) == expected, (token_cuts, degree)
+    assert hash_arrays(case.run(range(8, row_count, 8))) == expected
+    with use_threads(16):
+        assert hash_arrays(case.run()) == expected
+
+
+def test_sample_does_not_depend_on_its_neighbors():
+    packed = Case((37, 200, 50), 2, 2, 16, window=90)
+    inputs = [array[37:237] for array in packed.generate_inputs()]
+    alone = replace(packed, lengths=(200,)).run(inputs=inputs)
+    assert hash_arrays(alone) == hash_arrays(array[37:237] for array in packed.run())
+
+
+def read_dropout_mask(case, seed=3):
+    """Return the (head, query, key) mask of kept weights, by attending to one-hot values."""
+    query, key, _, gradient = case.generate_inputs()
+    identity = np.eye(case.head_size, dtype=np.float32)
+    output = case.run(inputs=[query, key, identity, gradient], seed=seed)[0]
+    return output.reshape(case.head_size, -1, case.head_size).transpose(1, 0, 2) > 0
+
+
+def test_dropout_applies_one_mask_in_both_directions():
+    case = Case((150,), 1, 2, 150, dropout=0.25)
+    kept = read_dropout_mask(case)
+    for actual, expected in zip(case.run(), compute_expected(case, kept), strict=True):
+        assert get_relative_error(actual, expected) < 5e-6
+
+
+def test_dropout_masks_are_independent_and_have_the_right_rate():
+    case = Case((150,), 1, 2, 150, dropout=0.25)
+    kept, is_causal = read_dropout_mask(case), np.tri(150, dtype=bool)
+    assert kept[:, is_causal].mean() == pytest.approx(0.75, abs=0.01)
+    other_seed = read_dropout_mask(case, seed=4)[0]
+    for other in (kept[1], other_seed, np.roll(kept[0], -1, 0), np.roll(kept[0], 1, 1)):
+        assert (kept[0] & other)[is_causal].mean() == pytest.approx(0.75**2, abs=0.02)
+
+
+def test_validation_has_no_dropout():
+    expected = replace(DROPOUT_CASE, dropout=0.0).run()[0]
+    np.testing.assert_array_equal(DROPOUT_CASE.run(training=False)[0], expected)
+
+
+def test_nan_key_reaches_the_output():
+    case = Case((100,), 1, 1, 16)
+    inputs = case.generate_inputs()
+    inputs[1][70, 3] = np.nan
+    output = case.run(inputs=inputs)[0]
+    assert np.isnan(output[70:]).all() and np.isfinite(output[:70]).all()
+
+
+def test_largest_head_size_fits_the_scratch_memory():
+    case = Case((300,), 1, 2, 1280)
+    with use_threads(2):
+        for actual, expected in zip(case.run(), compute_expected(case), strict=True):
+            assert get_relative_error(actual, expected) < 1e-5
+    with pytest.raises(ValueError, match="head_size=4096 exceeds"):
+        Case((3,), 1, 1, 4096).run()
