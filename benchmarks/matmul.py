@@ -108,36 +108,45 @@ def create_products(
     ]
 
 
-def measure_seconds(run: Callable[[], object], duration: float) -> float:
-    """Return the median time of `run` over at least three calls and `duration` seconds."""
-    times: list[float] = []
-    while len(times) < 3 or sum(times) < duration:
-        start = time.perf_counter()
-        run()
-        times.append(time.perf_counter() - start)
-    return statistics.median(times)
+def measure_product(
+    product: Callable[[], object], flop_count: int, options: argparse.Namespace
+) -> tuple[float, float]:
+    """Return the median share of the peak, and the median peak in GFLOP/s.
+
+    The product and the peak alternate, because the clock rate of a shared machine drifts.
+    """
+    shares, peaks = [], []
+    deadline = time.perf_counter() + options.seconds
+    while len(shares) < 3 or time.perf_counter() < deadline:
+        peaks.append(measure_fma_peak(0.002, bfloat16=options.bfloat16))
+        call_count, start = 0, time.perf_counter()
+        while (seconds := time.perf_counter() - start) < 0.005:
+            product()
+            call_count += 1
+        shares.append(call_count * flop_count / seconds / 1e9 / peaks[-1])
+    return statistics.median(shares), statistics.median(peaks)
 
 
 def report_model(
     model: str, row_count: int, memory: list[np.ndarray], options: argparse.Namespace
 ) -> None:
     """Print each product's share of the peak, and the share of a whole training step's products."""
-    peak = max(measure_fma_peak(0.1, bfloat16=options.bfloat16) for _ in range(3))
-    ideal_seconds, seconds = 0.0, np.zeros(3)
+    total_flops, total_cost, peaks = 0, np.zeros(3), []
     for layer in MODELS[model]:
+        flop_count = 2 * row_count * layer.input_features * layer.output_features
         products = create_products(layer, row_count, memory, options.bfloat16)
-        times = np.array([measure_seconds(product, options.seconds) for product in products])
-        ideal = 2 * row_count * layer.input_features * layer.output_features / peak / 1e9
-        ideal_seconds += layer.count * ideal
-        seconds += layer.count * times
+        results = np.array([measure_product(product, flop_count, options) for product in products])
+        total_flops += layer.count * flop_count
+        total_cost += layer.count * flop_count / results[:, 0]
+        peaks += list(results[:, 1])
         if options.layers:
-            print(f"  {layer.name:18}", *(f"{ideal / value:7.1%}" for value in times))
+            print(f"  {layer.name:18}", *(f"{share:7.1%}" for share in results[:, 0]))
+    forward, input_gradient, weight_gradient = total_flops / total_cost
     print(
-        f"{model:>4}, {row_count:4} rows, {pool.get_thread_count():2} threads, peak {peak:5.0f}:",
-        "forward {:.1%}, input gradient {:.1%}, weight gradient {:.1%},".format(
-            *ideal_seconds / seconds
-        ),
-        f"all {3 * ideal_seconds / seconds.sum():.1%}",
+        f"{model:>4}, {row_count:4} rows, {pool.get_thread_count():2} threads,",
+        f"peak {statistics.median(peaks):4.0f} GFLOP/s: forward {forward:.1%},",
+        f"input gradient {input_gradient:.1%}, weight gradient {weight_gradient:.1%},",
+        f"all {3 * total_flops / total_cost.sum():.1%}",
     )
 
 

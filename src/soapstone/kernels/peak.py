@@ -5,29 +5,26 @@ from collections.abc import Callable
 
 import numpy as np
 
-from soapstone.kernels import pool
+from soapstone.kernels import pool, simd
 from soapstone.kernels.matmul import multiply
 from soapstone.kernels.pool import kernel
 from soapstone.kernels.simd import tile as tiles
 
-_RESIDENT_WORDS = 64
-_ITEM_REPEATS = 256
+_ITEM_REPEATS = 2**12
 _ITEMS_PER_THREAD = 64
 
 
 @kernel
 def _repeat_tile_products(item: int, scratch: int, bfloat16: bool) -> None:
-    """Multiply operands that stay in the L1 cache. Their values do not affect the time."""
-    tile = tiles.get_zero_tile()
-    left = scratch + 4 * _RESIDENT_WORDS * tiles.TILE_COLUMNS
-    for index in range(0, _ITEM_REPEATS * _RESIDENT_WORDS, 4):
-        word = index & (_RESIDENT_WORDS - 1)
-        right = scratch + 4 * word * tiles.TILE_COLUMNS
-        if bfloat16:
-            tile = tiles.update_tile(tile, left + 4 * word, 4 * _RESIDENT_WORDS, right, 4, True)
-        else:
-            tile = tiles.update_tile(tile, left + 4 * word, 4 * _RESIDENT_WORDS, right, 4, False)
-    tiles.store_tile(scratch + 2**16, 4 * tiles.TILE_COLUMNS, tile)
+    """Multiply operands that stay in registers. Their values are arbitrary."""
+    tile, factor = tiles.load_tile(scratch), simd.load(np.float32, scratch)
+    if bfloat16:
+        for _ in range(_ITEM_REPEATS):
+            tile = tiles.add_product(tile, factor, True)
+    else:
+        for _ in range(_ITEM_REPEATS):
+            tile = tiles.add_product(tile, factor, False)
+    tiles.store_tile(scratch + tiles.TILE_BYTES, 4 * tiles.TILE_COLUMNS, tile)
 
 
 def _measure_gflops(run: Callable[[], object], flop_count: int, seconds: float) -> float:
@@ -43,7 +40,7 @@ def _measure_gflops(run: Callable[[], object], flop_count: int, seconds: float) 
 def measure_fma_peak(seconds: float, *, bfloat16: bool = False) -> float:
     """Return the rate of back-to-back FMAs (or bfloat16 pair products) on all pool threads."""
     item_count = _ITEMS_PER_THREAD * pool.get_thread_count()
-    term_count = _ITEM_REPEATS * _RESIDENT_WORDS * (1 + (bfloat16 and tiles.HAS_BFLOAT16_PAIRS))
+    term_count = _ITEM_REPEATS * (1 + (bfloat16 and tiles.HAS_BFLOAT16_PAIRS))
     flop_count = 2 * item_count * term_count * tiles.TILE_ROWS * tiles.TILE_COLUMNS
     return _measure_gflops(
         lambda: _repeat_tile_products.run(item_count, bfloat16), flop_count, seconds

@@ -107,6 +107,11 @@ def _emit_float_product(builder: Any, left: Any, right: Any, addend: Any) -> Any
     return emit_math(builder, "fma", left, right, addend)
 
 
+def _get_product_emitter(bfloat16: Any) -> Any:
+    has_pairs = bfloat16.literal_value and HAS_BFLOAT16_PAIRS
+    return _emit_pair_product if has_pairs else _emit_float_product
+
+
 @intrinsic(prefer_literal=True)
 def update_tile(
     typing: Any, tile: Any, left: Any, left_stride: Any, right: Any, count: Any, bfloat16: Any
@@ -116,8 +121,7 @@ def update_tile(
     `left` has `TILE_ROWS` rows of consecutive words, `left_stride` bytes apart. `right` has `count`
     contiguous rows of `TILE_COLUMNS` words.
     """
-    has_pairs = bfloat16.literal_value and HAS_BFLOAT16_PAIRS
-    emit_product = _emit_pair_product if has_pairs else _emit_float_product
+    emit_product = _get_product_emitter(bfloat16)
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         sums = cgutils.unpack_tuple(builder, values[0])
@@ -133,6 +137,19 @@ def update_tile(
         return cgutils.pack_array(builder, sums)
 
     return _TILE(_TILE, types.int64, types.int64, types.int64, count, bfloat16), lower
+
+
+@intrinsic(prefer_literal=True)
+def add_product(typing: Any, tile: Any, factor: Any, bfloat16: Any) -> Any:
+    """Add the square of one vector of words to every vector of `tile`, without memory accesses."""
+    emit_product = _get_product_emitter(bfloat16)
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        sums = cgutils.unpack_tuple(builder, values[0])
+        products = [emit_product(builder, values[1], values[1], total) for total in sums]
+        return cgutils.pack_array(builder, products)
+
+    return _TILE(_TILE, FLOAT32_VECTOR, bfloat16), lower
 
 
 def _emit_bfloat16_rounding(builder: Any, vector: Any) -> Any:
