@@ -6,9 +6,10 @@ import struct
 import tokenize
 
 import numpy as np
+from numpy.typing import NDArray
 
 from soapstone.data.files import FrozenFile, exists, freeze_file, read_range
-from soapstone.data.indexes import DatatroveIndex, MegatronIndex
+from soapstone.data.indexes import DatatroveIndex, MegatronIndex, get_megatron_index_url
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile, TokenFile
 
@@ -25,8 +26,8 @@ def freeze_token_file(url: str, dtype: str | None, is_full: bool) -> TokenFile:
     With `is_full`, the fingerprints cover every byte.
     """
     file = freeze_file(url, is_full)
-    megatron_url, datatrove_url = url.removesuffix(".bin") + ".idx", url + ".index"
-    if url.endswith(".bin") and exists(megatron_url):
+    megatron_url, datatrove_url = get_megatron_index_url(url), url + ".index"
+    if "?" not in url and exists(megatron_url):
         index_file = freeze_file(megatron_url, is_full)
         index = MegatronIndex(FrozenFile(index_file))
         token_file = TokenFile(file, index.dtype, 0, index.token_count, index_file)
@@ -57,7 +58,7 @@ def _describe_unindexed(file: InputFile, dtype: str | None) -> TokenFile:
     if header.startswith(np.lib.format.MAGIC_PREFIX):
         return _describe_numpy(file, header)
     magic, _, token_count = struct.unpack_from("<III", header.ljust(12, b"\0"))
-    if magic in _LLMC_DTYPES:
+    if magic in _LLMC_DTYPES and not header[12:_LLMC_HEADER_BYTES].strip(b"\0"):
         return TokenFile(file, _LLMC_DTYPES[magic], _LLMC_HEADER_BYTES, token_count)
     if dtype is None:
         raise InputError(f'{file.url} has no header or index: set data.dtype, such as "uint16"')
@@ -67,7 +68,16 @@ def _describe_unindexed(file: InputFile, dtype: str | None) -> TokenFile:
             f"{file.url} is truncated: its {file.size_bytes} bytes are not a whole number of "
             f"tokens of data.dtype = {dtype!r}"
         )
+    if token_count >= _MAX_HEADER_BYTES and _has_zero_upper_halves(np.frombuffer(header, dtype)):
+        raise InputError(
+            f"{file.url}: with data.dtype = {dtype!r}, every second token is 0; the file holds a "
+            "wider dtype"
+        )
     return TokenFile(file, dtype, 0, token_count)
+
+
+def _has_zero_upper_halves(tokens: NDArray[np.integer]) -> bool:
+    return not tokens[1::2].any() and np.count_nonzero(tokens) > len(tokens) // 8
 
 
 def _describe_numpy(file: InputFile, header: bytes) -> TokenFile:

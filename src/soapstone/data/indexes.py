@@ -16,6 +16,11 @@ MEGATRON_HEADER = struct.Struct("<9sQBQQ")
 MEGATRON_DTYPES = {1: "uint8", 2: "int8", 3: "int16", 4: "int32", 5: "int64", 8: "uint16"}
 
 
+def get_megatron_index_url(token_url: str) -> str:
+    """Return where the index of a token file is: `a.idx` for `a.bin`, `a.xyz.idx` for `a.xyz`."""
+    return token_url.removesuffix(".bin") + ".idx"
+
+
 def _refuse_index(file: FrozenFile, reason: str) -> NoReturn:
     raise InputError(f"{file.url} is truncated or not a valid index: {reason}")
 

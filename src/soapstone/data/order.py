@@ -1,5 +1,7 @@
 """The sample order: a keyed permutation of the sample indices for each epoch, with no table."""
 
+from typing import Any
+
 import numpy as np
 import xxhash
 from numpy.typing import NDArray
@@ -19,10 +21,10 @@ def list_sample_ids(seed: int, sample_count: int, positions: range) -> list[tupl
     return sample_ids
 
 
-def _permute(values: NDArray[np.uint64], count: int, seed: int, epoch: int) -> NDArray[np.uint64]:
+def _permute(values: NDArray[Any], count: int, seed: int, epoch: int) -> NDArray[Any]:
     """Apply a Feistel network in place, repeatedly to values that land outside `range(count)`."""
-    half_bits = max(_MIN_HALF_BITS, ((count - 1).bit_length() + 1) // 2)
-    mask = (1 << half_bits) - 1
+    half_bits = np.uint64(max(_MIN_HALF_BITS, ((count - 1).bit_length() + 1) // 2))
+    mask = np.uint64((1 << half_bits) - 1)
     keys = [xxhash.xxh3_64_intdigest(f"{seed}/{epoch}/{n}".encode()) for n in range(_ROUND_COUNT)]
     pending = np.arange(len(values))
     while len(pending):
@@ -34,7 +36,7 @@ def _permute(values: NDArray[np.uint64], count: int, seed: int, epoch: int) -> N
     return values
 
 
-def _mix_bits(values: NDArray[np.uint64]) -> NDArray[np.uint64]:
+def _mix_bits(values: NDArray[Any]) -> NDArray[Any]:
     """Return the SplitMix64 finalizer of `values`."""
     values = (values ^ values >> 30) * np.uint64(0xBF58476D1CE4E5B9)
     values = (values ^ values >> 27) * np.uint64(0x94D049BB133111EB)

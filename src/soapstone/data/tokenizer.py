@@ -1,10 +1,14 @@
-"""Locate tokenizers, and copy them into exports."""
+"""Locate and load tokenizers, and copy them into exports."""
 
 import json
+from collections.abc import Callable, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
-from soapstone.data.files import exists, read_file
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.data.files import exists, read_file, read_json_object
 from soapstone.data.hub import resolve_directory
 from soapstone.spec.errors import InputError
 
@@ -23,6 +27,14 @@ TOKENIZER_FILES = (
     "vocab.json",
     "merges.txt",
 )
+
+
+class TextEncoder(NamedTuple):
+    """Turns texts into ids, without adding special tokens."""
+
+    encode_texts: Callable[[Sequence[str]], list[NDArray[np.integer]]]
+    vocabulary_size: int
+    eos_token_id: int | None
 
 
 def list_tokenizer_files(directory: str) -> list[str]:
@@ -61,3 +73,42 @@ def _build_bytes_tokenizer() -> Any:
     tokenizer = Tokenizer(models.BPE(vocabulary, [], byte_fallback=True))
     tokenizer.decoder = decoders.Sequence([decoders.ByteFallback(), decoders.Fuse()])
     return tokenizer
+
+
+def load_encoder(name: str) -> TextEncoder:
+    """Load the tokenizer `name`: `bytes`, a directory with `tokenizer.json`, or a hub id."""
+    if name == BYTES_TOKENIZER:
+        return TextEncoder(
+            lambda texts: [np.frombuffer(text.encode(), np.uint8) for text in texts],
+            256,
+            BYTES_EOS_TOKEN_ID,
+        )
+    from tokenizers import Tokenizer
+
+    directory = resolve_tokenizer(name, "tokenizer")
+    content = read_file(f"{directory}/tokenizer.json")
+    try:
+        tokenizer = Tokenizer.from_str(content.decode("utf-8-sig"))
+    except Exception as error:  # The tokenizers library raises no narrower type.
+        raise InputError(f"{directory}/tokenizer.json is not a tokenizer: {error}") from error
+    tokenizer.no_truncation()
+    tokenizer.no_padding()
+
+    def encode_texts(texts: Sequence[str]) -> list[NDArray[np.integer]]:
+        encodings = tokenizer.encode_batch_fast(texts, add_special_tokens=False)
+        return [np.array(encoding.ids, np.int32) for encoding in encodings]
+
+    vocabulary = tokenizer.get_vocab()
+    vocabulary_size = max(vocabulary.values(), default=0) + 1
+    return TextEncoder(encode_texts, vocabulary_size, _find_eos_token_id(directory, vocabulary))
+
+
+def _find_eos_token_id(directory: str, vocabulary: dict[str, int]) -> int | None:
+    """Return the id of the configured `eos_token`, or else of a conventional one."""
+    urls = [f"{directory}/tokenizer_config.json", f"{directory}/special_tokens_map.json"]
+    configured = [read_json_object(url).get("eos_token") for url in urls if exists(url)]
+    for entry in (*configured, "<|endoftext|>", "</s>"):
+        token = entry.get("content") if isinstance(entry, dict) else entry
+        if isinstance(token, str) and token in vocabulary:
+            return vocabulary[token]
+    return None

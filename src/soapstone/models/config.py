@@ -3,13 +3,15 @@
 from collections.abc import Mapping
 from typing import Any
 
-from soapstone.data.files import exists, freeze_file, read_json_object
+from soapstone.data.files import exists, freeze_file, read_json_object, refuse_unreadable_files
 from soapstone.data.hub import resolve_directory
 from soapstone.data.tokenizer import TOKENIZER_FILES, list_tokenizer_files, resolve_tokenizer
 from soapstone.models.architecture import Architecture, parse_architecture
+from soapstone.models.weights import match_tensors
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile, Model
 
+CONFIG_NAME = "config.json"
 WEIGHTS_NAME = "model.safetensors"
 WEIGHTS_INDEX_NAME = "model.safetensors.index.json"
 _MAX_BLOCK = 512
@@ -24,18 +26,23 @@ def read_model(
     `init_from`, `config` replaces the checkpoint's own. The default tokenizer is the checkpoint's.
     """
     if init_from is not None:
-        patterns = ["config.json", WEIGHTS_INDEX_NAME, *TOKENIZER_FILES]
+        patterns = [CONFIG_NAME, WEIGHTS_INDEX_NAME, *TOKENIZER_FILES]
         directory = resolve_directory(init_from, "model.init_from", patterns)
-        config = config or f"{directory}/config.json"
+        config = config or f"{directory}/{CONFIG_NAME}"
         if tokenizer is None and list_tokenizer_files(directory):
             tokenizer = directory
     if config is None:
         raise InputError("the model table needs either config or init_from")
     values = read_json_object(config)
-    parse_architecture(values, config)
+    architecture = parse_architecture(values, config)
+    weights: tuple[InputFile, ...] = ()
+    if init_from is not None:
+        weights = _freeze_weights(init_from, _list_weight_names(directory))
+        with refuse_unreadable_files():
+            match_tensors(architecture, weights)
     return Model(
         values,
-        () if init_from is None else _freeze_weights(init_from, _list_weight_names(directory)),
+        weights,
         None if tokenizer is None else resolve_tokenizer(tokenizer, "model.tokenizer"),
     )
 

@@ -1,0 +1,127 @@
+"""Stream the documents of text and JSON Lines files, in pieces of bounded size."""
+
+import codecs
+import io
+import re
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass, field
+from pathlib import PurePosixPath
+
+import msgspec
+
+from soapstone.data.files import get_size, read_range
+from soapstone.spec.errors import InputError
+
+PIECE_CHARACTERS = 1 << 15
+"""A longer document is tokenized in pieces of about this size, in parallel."""
+
+_READ_BYTES = 1 << 20
+_JSON_SUFFIXES = (".jsonl", ".ndjson", ".json")
+_BINARY_SUFFIXES = (".gz", ".zst", ".bz2", ".xz", ".zip", ".parquet", ".arrow")
+# Pre-tokenizers start a new word at a single space between two letters.
+_WORD_BOUNDARY = re.compile(r"(?<=[^\W\d_]) (?=[^\W\d_])")
+
+
+@dataclass
+class TextBatch:
+    """Consecutive pieces of documents, and the number of input bytes read for them."""
+
+    texts: list[str] = field(default_factory=list)
+    ends_document: list[bool] = field(default_factory=list)
+    character_count: int = 0
+    input_bytes: int = 0
+
+    def add_pieces(self, pieces: Iterable[str], ends_document: bool) -> None:
+        """Append consecutive `pieces` of one document."""
+        for piece in pieces:
+            self.texts.append(piece)
+            self.ends_document.append(False)
+            self.character_count += len(piece)
+        if ends_document:
+            self.ends_document[-1] = True
+
+    def extend(self, other: "TextBatch") -> None:
+        """Append all of `other`."""
+        self.texts += other.texts
+        self.ends_document += other.ends_document
+        self.character_count += other.character_count
+        self.input_bytes += other.input_bytes
+
+
+def split_text(text: str) -> list[str]:
+    """Cut `text` before single spaces between words, or anywhere in a long stretch without one."""
+    pieces, start = [], 0
+    while len(text) - start > 8 * PIECE_CHARACTERS or _find_cut(text, start):
+        stop = _find_cut(text, start) or start + 8 * PIECE_CHARACTERS
+        pieces.append(text[start:stop])
+        start = stop
+    return [*pieces, text[start:]]
+
+
+def _find_cut(text: str, start: int) -> int | None:
+    match = _WORD_BOUNDARY.search(text, start + PIECE_CHARACTERS, start + 8 * PIECE_CHARACTERS)
+    return match.start() if match else None
+
+
+def read_text_batches(url: str, text_key: str) -> Iterator[TextBatch]:
+    """Yield the non-empty documents of `url`, whose extension tells JSON Lines from text."""
+    suffix = PurePosixPath(url.partition("?")[0]).suffix.lower()
+    if suffix in _BINARY_SUFFIXES:
+        raise InputError(f"{url}: {suffix} files are not supported; convert to text or JSON Lines")
+    return _read_json_lines(url, text_key) if suffix in _JSON_SUFFIXES else _read_plain_text(url)
+
+
+def _decode_blocks(url: str) -> Iterator[tuple[str, int, bool]]:
+    """Yield (text, its input bytes, whether it is the last), with newlines as LF and no BOM."""
+    size = get_size(url)
+    is_utf16 = read_range(url, 0, min(size, 2)) in (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)
+    bytes_decoder = codecs.getincrementaldecoder("utf-16" if is_utf16 else "utf-8-sig")()
+    decoder = io.IncrementalNewlineDecoder(bytes_decoder, translate=True)
+    for start in range(0, size, _READ_BYTES):
+        stop = min(start + _READ_BYTES, size)
+        try:
+            text = decoder.decode(read_range(url, start, stop), stop == size)
+        except UnicodeDecodeError as error:
+            offset = stop - len(error.object) + error.start
+            raise InputError(
+                f"{url} is not {error.encoding.upper()} text: {error.reason} at byte {offset}"
+            ) from error
+        yield text, stop - start, stop == size
+
+
+def _read_plain_text(url: str) -> Iterator[TextBatch]:
+    remainder = ""
+    for text, input_bytes, is_last in _decode_blocks(url):
+        batch = TextBatch(input_bytes=input_bytes)
+        *pieces, remainder = split_text(remainder + text)
+        batch.add_pieces(pieces, ends_document=False)
+        if is_last and remainder:
+            batch.add_pieces([remainder], ends_document=True)
+        yield batch
+
+
+def _read_json_lines(url: str, text_key: str) -> Iterator[TextBatch]:
+    line_parts: list[str] = []
+    line_number = 0
+    for text, input_bytes, is_last in _decode_blocks(url):
+        batch = TextBatch(input_bytes=input_bytes)
+        *line_ends, remainder = (text + "\n" if is_last else text).split("\n")
+        for line_end in line_ends:
+            line, line_parts, line_number = "".join([*line_parts, line_end]), [], line_number + 1
+            document = line.strip() and _parse_line(line, text_key, f"{url}, line {line_number}")
+            if document:
+                batch.add_pieces(split_text(document), ends_document=True)
+        line_parts.append(remainder)
+        yield batch
+
+
+def _parse_line(line: str, text_key: str, location: str) -> str:
+    try:
+        record = msgspec.json.decode(line, type=dict[str, msgspec.Raw])
+        if text_key not in record:
+            raise InputError(f"{location} has no key {text_key!r}; its keys are {list(record)}")
+        return msgspec.json.decode(record[text_key], type=str)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise InputError(
+            f"{location} is not a JSON object with a string at {text_key!r}: {error}"
+        ) from error

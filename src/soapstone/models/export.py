@@ -1,0 +1,157 @@
+"""Write weights as a Hugging Face model directory."""
+
+import json
+import math
+import os
+import tempfile
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.data.tokenizer import write_tokenizer
+from soapstone.graph.graph import Chunk, Graph
+from soapstone.models.architecture import parse_architecture
+from soapstone.models.config import CONFIG_NAME, WEIGHTS_INDEX_NAME, WEIGHTS_NAME
+from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors
+from soapstone.models.tensor_file import FLOAT_DTYPES, encode_header
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Job
+
+WeightReader = Callable[[Chunk], NDArray[np.float32]]
+
+MAX_SHARD_BYTES = 5 * 10**9
+
+_DTYPE_CODES = {"float32": "F32", "bfloat16": "BF16", "float16": "F16"}
+_CLASS_NAMES = {
+    "gpt2": "GPT2LMHeadModel",
+    "llama": "LlamaForCausalLM",
+    "mistral": "MistralForCausalLM",
+    "qwen2": "Qwen2ForCausalLM",
+}
+_TRANSPOSE_ROWS = 64
+
+
+def write_model(
+    job: Job,
+    graph: Graph,
+    read_weights: WeightReader,
+    directory: Path | str,
+    dtype: str = "float32",
+    max_shard_bytes: int = MAX_SHARD_BYTES,
+) -> None:
+    """Write the config, tokenizer and weights. `read_weights` is called once for each chunk.
+
+    Memory holds one tensor at most. `directory` is loadable only when it is complete; a model
+    that it already holds is replaced, and its other files stay.
+    """
+    if dtype not in _DTYPE_CODES:
+        raise InputError(f"dtype = {dtype!r} is not one of {', '.join(_DTYPE_CODES)}")
+    directory = Path(directory).absolute()
+    if directory.exists() and not directory.is_dir():
+        raise InputError(f"{directory} exists and is not a directory")
+    directory.parent.mkdir(parents=True, exist_ok=True)
+    parent = directory if directory.exists() else directory.parent
+    with tempfile.TemporaryDirectory(prefix=".export-", dir=parent) as temporary:
+        staging = Path(temporary) / "model"
+        staging.mkdir()
+        if job.model.tokenizer is not None:
+            write_tokenizer(job.model.tokenizer, staging)
+        _write_json(staging / CONFIG_NAME, _build_config(job.model.config, dtype))
+        _write_weights(job, graph, read_weights, staging, _DTYPE_CODES[dtype], max_shard_bytes)
+        _publish_directory(staging, directory)
+
+
+def _build_config(config: dict[str, Any], dtype: str) -> dict[str, Any]:
+    # Transformers takes a mistral config with any layer_types key, even null, for another family.
+    kept = {key: value for key, value in config.items() if (key, value) != ("layer_types", None)}
+    class_name = _CLASS_NAMES[config["model_type"]]
+    return kept | {"architectures": [class_name], "dtype": dtype, "torch_dtype": dtype}
+
+
+def _write_json(path: Path, values: dict[str, Any]) -> None:
+    path.write_text(json.dumps(values, indent=2, sort_keys=True) + "\n")
+
+
+def _write_weights(
+    job: Job,
+    graph: Graph,
+    read_weights: WeightReader,
+    directory: Path,
+    dtype_code: str,
+    max_shard_bytes: int,
+) -> None:
+    dtype = FLOAT_DTYPES[dtype_code]
+    tensors = list_stored_tensors(parse_architecture(job.model.config))
+    shards = _group_shards(tensors, max_shard_bytes // dtype.itemsize)
+    names = [f"model-{n:05}-of-{len(shards):05}.safetensors" for n in range(1, len(shards) + 1)]
+    chunks = {parameter.name: chunks for parameter, chunks in graph.chunks_by_parameter.items()}
+    for name, shard in zip(names if len(shards) > 1 else [WEIGHTS_NAME], shards, strict=True):
+        with (directory / name).open("wb") as file:
+            file.write(encode_header({tensor.name: tensor.shape for tensor in shard}, dtype_code))
+            for tensor in shard:
+                parts = [chunk for parameter in tensor.parameters for chunk in chunks[parameter]]
+                for block in _read_blocks(tensor, parts, read_weights, dtype):
+                    file.write(block.view(np.uint8).data)
+    if len(shards) > 1:
+        weight_map = {t.name: n for n, shard in zip(names, shards, strict=True) for t in shard}
+        metadata = {"total_size": graph.parameter_count * dtype.itemsize}
+        _write_json(
+            directory / WEIGHTS_INDEX_NAME, {"metadata": metadata, "weight_map": weight_map}
+        )
+
+
+def _group_shards(tensors: Sequence[StoredTensor], max_elements: int) -> list[list[StoredTensor]]:
+    shards: list[list[StoredTensor]] = []
+    element_count = 0
+    for tensor in tensors:
+        if not shards or element_count + math.prod(tensor.shape) > max_elements:
+            shards.append([])
+            element_count = 0
+        shards[-1].append(tensor)
+        element_count += math.prod(tensor.shape)
+    return shards
+
+
+def _read_blocks(
+    tensor: StoredTensor, chunks: Sequence[Chunk], read_weights: WeightReader, dtype: np.dtype[Any]
+) -> Iterator[NDArray[Any]]:
+    """Yield the elements of `tensor` in stored order, as contiguous arrays of `dtype`."""
+    if not tensor.is_transposed:
+        yield from (read_weights(chunk).astype(dtype, copy=False) for chunk in chunks)
+        return
+    transposed, column = np.empty(tensor.shape, dtype), 0
+    for chunk in chunks:
+        band = read_weights(chunk).reshape(chunk.region.row_count, -1)
+        for start in range(0, len(band), _TRANSPOSE_ROWS):
+            rows = band[start : start + _TRANSPOSE_ROWS]
+            transposed[:, column : column + len(rows)] = rows.T
+            column += len(rows)
+    yield transposed
+
+
+def _sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def _publish_directory(staging: Path, directory: Path) -> None:
+    """Rename `staging` to `directory`, or move its files in, with the config last."""
+    for path in (*staging.iterdir(), staging):
+        _sync_path(path)
+    if not directory.exists():
+        staging.rename(directory)
+        _sync_path(directory.parent)
+        return
+    for name in (CONFIG_NAME, WEIGHTS_NAME, WEIGHTS_INDEX_NAME, "model-*-of-*.safetensors"):
+        for path in directory.glob(name):
+            path.unlink()
+    for path in sorted(staging.iterdir(), key=lambda path: path.name == CONFIG_NAME):
+        _sync_path(directory)
+        path.replace(directory / path.name)
+    _sync_path(directory)

@@ -1,0 +1,91 @@
+"""The safetensors format, by range and as a stream.
+
+The safetensors library needs a local file to read and all of a file's tensors in memory to write.
+"""
+
+import math
+from collections.abc import Mapping
+from typing import Any, NamedTuple
+
+import ml_dtypes
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.data.files import FrozenFile
+from soapstone.spec.errors import InputError
+
+FLOAT_DTYPES: Mapping[str, np.dtype[Any]] = {
+    "F32": np.dtype(np.float32),
+    "BF16": np.dtype(ml_dtypes.bfloat16),
+    "F16": np.dtype(np.float16),
+    "F64": np.dtype(np.float64),
+}
+
+_LENGTH_BYTES = 8
+_MAX_HEADER_BYTES = 100_000_000
+_METADATA_KEY = "__metadata__"
+
+
+class _Entry(msgspec.Struct):
+    dtype: str
+    shape: tuple[int, ...]
+    data_offsets: tuple[int, int]
+
+
+class FileTensor(NamedTuple):
+    """A tensor whose elements start at the byte offset `start` of `file`."""
+
+    file: FrozenFile
+    name: str
+    dtype_code: str
+    shape: tuple[int, ...]
+    start: int
+
+    def read_rows(self, start: int, stop: int) -> NDArray[Any]:
+        """Return a range of rows in the stored dtype. A vector has one column."""
+        dtype, column_count = FLOAT_DTYPES[self.dtype_code], math.prod(self.shape[1:])
+        row_bytes = column_count * dtype.itemsize
+        content = self.file.read(self.start + start * row_bytes, self.start + stop * row_bytes)
+        return np.frombuffer(content, dtype).reshape(stop - start, column_count)
+
+
+def list_file_tensors(file: FrozenFile) -> list[FileTensor]:
+    """Parse the header of `file`, and check that the file holds every tensor in it."""
+    problem = f"{file.url} is truncated or not a safetensors file"
+    header_bytes = int.from_bytes(file.read(0, min(_LENGTH_BYTES, file.size_bytes)), "little")
+    data_start = _LENGTH_BYTES + header_bytes
+    if header_bytes > _MAX_HEADER_BYTES or data_start > file.size_bytes:
+        raise InputError(f"{problem}: a header of {header_bytes} bytes in {file.size_bytes} bytes")
+    try:
+        header = msgspec.json.decode(file.read(_LENGTH_BYTES, data_start), type=dict[str, Any])
+        header.pop(_METADATA_KEY, None)
+        entries = msgspec.convert(header, dict[str, _Entry])
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InputError(f"{problem}: {error}") from error
+    for name, entry in entries.items():
+        start, stop = entry.data_offsets
+        dtype = FLOAT_DTYPES.get(entry.dtype)
+        has_wrong_size = dtype and stop - start != math.prod(entry.shape) * dtype.itemsize
+        if has_wrong_size or not 0 <= start <= stop <= file.size_bytes - data_start:
+            raise InputError(
+                f"{problem}: {name} of shape {list(entry.shape)} has data_offsets "
+                f"[{start}, {stop}] in {file.size_bytes - data_start} bytes of data"
+            )
+    return [
+        FileTensor(file, name, entry.dtype, entry.shape, data_start + entry.data_offsets[0])
+        for name, entry in entries.items()
+    ]
+
+
+def encode_header(shapes: Mapping[str, tuple[int, ...]], dtype_code: str) -> bytes:
+    """Return the start of a file in which the tensors of `shapes` follow in order."""
+    entries: dict[str, Any] = {_METADATA_KEY: {"format": "pt"}}
+    offset = 0
+    for name, shape in shapes.items():
+        size_bytes = math.prod(shape) * FLOAT_DTYPES[dtype_code].itemsize
+        entries[name] = _Entry(dtype_code, shape, (offset, offset + size_bytes))
+        offset += size_bytes
+    header = msgspec.json.encode(entries)
+    header += b" " * (-len(header) % _LENGTH_BYTES)
+    return len(header).to_bytes(_LENGTH_BYTES, "little") + header

@@ -1,0 +1,129 @@
+"""A job's initial weights: read by range from safetensors files, or drawn from the seed."""
+
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.data.files import BLOCK_BYTES, FrozenFile
+from soapstone.graph.graph import Graph
+from soapstone.models.architecture import Architecture, parse_architecture
+from soapstone.models.stored_tensors import (
+    HEAD_NAME,
+    StoredTensor,
+    get_base_prefix,
+    list_stored_tensors,
+)
+from soapstone.models.tensor_file import FLOAT_DTYPES, FileTensor, list_file_tensors
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import InputFile, Job
+
+Floats = NDArray[np.float32]
+
+# Constants that older versions of Transformers saved beside the parameters.
+_BUFFER_SUFFIXES = (".attn.bias", ".attn.masked_bias", ".rotary_emb.inv_freq")
+
+
+def load_initial_weights(job: Job, graph: Graph, targets: Mapping[int, Floats]) -> None:
+    """Fill the flat array of each chunk number in `targets` with the weights before step 1."""
+    model = parse_architecture(job.model.config)
+    if not job.model.weights:
+        _draw_weights(job, graph, targets, model.padding_index)
+        return
+    parameters = {parameter.name: parameter for parameter in graph.parameters}
+    for stored, source in match_tensors(model, job.model.weights):
+        bands, first_row = [], 0
+        for parameter in (parameters[name] for name in stored.parameters):
+            for number, _, region in graph.chunks_by_parameter[parameter]:
+                if number in targets:
+                    band = targets[number].reshape(region.row_count, region.column_count)
+                    bands.append((first_row + region.row_start, band))
+            first_row += parameter.rows.size
+        if not stored.is_transposed:
+            for row, band in bands:
+                band[:] = source.read_rows(row, row + len(band))
+        elif bands:
+            _read_transposed_bands(source, bands)
+
+
+def _draw_weights(
+    job: Job, graph: Graph, targets: Mapping[int, Floats], padding_index: int | None
+) -> None:
+    from soapstone.optimizer.initialization import initialize_weights
+
+    for number, weights in targets.items():
+        chunk = graph.chunks[number]
+        initialize_weights(weights, chunk, job.seed)
+        rows = range(chunk.region.row_start, chunk.region.row_stop)
+        is_embedding = chunk.parameter is graph.parameters[0]
+        if is_embedding and padding_index is not None and padding_index in rows:
+            weights.reshape(len(rows), -1)[padding_index - rows.start] = 0
+
+
+def _list_row_blocks(tensor: FileTensor) -> list[tuple[int, int]]:
+    row_count, column_count = tensor.shape
+    block_rows = max(1, BLOCK_BYTES // (4 * column_count))
+    return [(row, min(row + block_rows, row_count)) for row in range(0, row_count, block_rows)]
+
+
+def _read_transposed_bands(source: FileTensor, bands: Sequence[tuple[int, Floats]]) -> None:
+    """Fill each (first row, band) of the transpose of `source`, in one pass over it."""
+    for start, stop in _list_row_blocks(source):
+        block = source.read_rows(start, stop)
+        for row, band in bands:
+            band[:, start:stop] = block[:, row : row + len(band)].T
+
+
+def match_tensors(
+    model: Architecture, files: Sequence[InputFile]
+) -> list[tuple[StoredTensor, FileTensor]]:
+    """Find each tensor of `model` in `files`, which may leave out the base model's prefix.
+
+    Raises InputError for a tensor that is missing, unexpected or of the wrong shape or dtype.
+    """
+    prefix, expected = get_base_prefix(model), list_stored_tensors(model)
+    found: dict[str, FileTensor] = {}
+    for file in files:
+        for tensor in list_file_tensors(FrozenFile(file)):
+            if found.setdefault(tensor.name.removeprefix(prefix), tensor) is not tensor:
+                raise InputError(f"{file.url}: the checkpoint holds {tensor.name} twice")
+    tied_head = found.pop(HEAD_NAME, None) if model.is_tied else None
+    if tied_head is not None:
+        _check_tensor(expected[0], tied_head)
+        found.setdefault(expected[0].name.removeprefix(prefix), tied_head)
+    matches = []
+    for stored in expected:
+        source = found.pop(stored.name.removeprefix(prefix), None)
+        if source is None:
+            raise InputError(f"{files[0].url}: the checkpoint has no tensor {stored.name}")
+        _check_tensor(stored, source)
+        matches.append((stored, source))
+    for tensor in found.values():
+        if not f".{tensor.name}".endswith(_BUFFER_SUFFIXES):
+            raise InputError(f"{tensor.file.url}: the model config has no use for {tensor.name}")
+    if tied_head is not None:
+        _check_tied_head(tied_head, matches[0][1])
+    return matches
+
+
+def _check_tensor(stored: StoredTensor, source: FileTensor) -> None:
+    if source.shape != stored.shape:
+        raise InputError(
+            f"{source.file.url}: {source.name} has shape {list(source.shape)}, but the model "
+            f"config needs {list(stored.shape)}"
+        )
+    if source.dtype_code not in FLOAT_DTYPES:
+        raise InputError(
+            f"{source.file.url}: {source.name} has dtype {source.dtype_code}; "
+            f"supported: {', '.join(FLOAT_DTYPES)}"
+        )
+
+
+def _check_tied_head(head: FileTensor, embedding: FileTensor) -> None:
+    """Compare the first block of rows: a head that was trained apart differs in all of them."""
+    rows = _list_row_blocks(head)[0]
+    if not np.array_equal(head.read_rows(*rows), embedding.read_rows(*rows)):
+        raise InputError(
+            f"{head.file.url}: {head.name} differs from {embedding.name}, but the model config "
+            "has tie_word_embeddings = true"
+        )

@@ -1,0 +1,257 @@
+"""The single-process trainer whose bits every plan must reproduce.
+
+It runs each operator whole, with the cluster's kernels and optimizer, and knows nothing of plans.
+"""
+
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any, NamedTuple
+
+import msgspec
+import numpy as np
+from numpy.typing import DTypeLike, NDArray
+
+from soapstone.data.order import list_sample_ids
+from soapstone.data.reader import SampleReader
+from soapstone.graph.batch import MicroBatch, PassContext, get_block_limit
+from soapstone.graph.dimension import TreePath, count_merges
+from soapstone.graph.graph import Chunk, Graph
+from soapstone.graph.operator import Access, Matrix, Operator, Pass
+from soapstone.graph.tensor import Parameter, Tensor
+from soapstone.kernels import pool
+from soapstone.kernels.combine import combine_tree
+from soapstone.models.build import build_graph
+from soapstone.models.weights import load_initial_weights
+from soapstone.optimizer import adamw
+from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
+from soapstone.spec.errors import GradientOverflowError
+from soapstone.spec.job import Job
+from soapstone.spec.metrics import StepMetrics
+from soapstone.spec.plan import Phase
+
+MICRO_BATCH_TOKENS = 4096
+"""Samples run together up to this many tokens. It affects speed and memory, never a result."""
+
+_MIN_HUGE_PAGE_ALLOCATION_BYTES = 1 << 20
+
+ParameterArrays = dict[Parameter, NDArray[Any]]
+
+
+def _allocate_zeros(shape: tuple[int, int], dtype: DTypeLike) -> NDArray[Any]:
+    byte_count = shape[0] * shape[1] * np.dtype(dtype).itemsize
+    if byte_count < _MIN_HUGE_PAGE_ALLOCATION_BYTES:
+        return np.zeros(shape, dtype)
+    return pool.allocate_huge_pages(byte_count).view(dtype).reshape(shape)
+
+
+def _allocate_parameter_arrays(graph: Graph, dtype: DTypeLike) -> ParameterArrays:
+    return {
+        parameter: _allocate_zeros((parameter.rows.size, parameter.region.column_count), dtype)
+        for parameter in graph.parameters
+    }
+
+
+def _get_chunk_view(arrays: ParameterArrays, chunk: Chunk) -> NDArray[Any]:
+    return arrays[chunk.parameter][chunk.region.row_start : chunk.region.row_stop].reshape(-1)
+
+
+class _Call(NamedTuple):
+    """One pass of `operator` on the rows `tokens`."""
+
+    operator: Operator
+    tokens: range
+    work: Pass
+
+
+class _GraphWalker:
+    """Runs all passes on one micro-batch, and reuses a buffer after its tensor's last use."""
+
+    def __init__(
+        self, graph: Graph, weights: ParameterArrays, accumulators: ParameterArrays, max_rows: int
+    ) -> None:
+        self._graph, self._weights, self._accumulators = graph, weights, accumulators
+        self._max_rows = max_rows
+        outputs = [operator.output for operator in graph.operators if operator.output]
+        self._edges = {*outputs, *(output.gradient for output in outputs)}
+        self._free_buffers: dict[tuple[int, ...], list[Matrix]] = defaultdict(list)
+        # A gradient at a fan-out has one buffer per term until it is read; others have one, at ().
+        self._terms: dict[Tensor, dict[TreePath, Matrix]] = defaultdict(dict)
+
+    def run_micro_batch(self, context: PassContext) -> None:
+        """Add the loss to `context` and, when training, the gradients to the accumulators."""
+        calls = self._list_calls(context)
+        last_calls = {a.tensor: call for call in calls for a in call.work.reads + call.work.writes}
+        for call in calls:
+            self._run_call(call, context)
+            for access in call.work.reads + call.work.writes:
+                if last_calls[access.tensor] is call:
+                    self._release_buffers(access.tensor)
+
+    def _list_calls(self, context: PassContext) -> list[_Call]:
+        row_count = context.batch.row_count
+        forward: list[_Call] = []
+        backward: list[_Call] = []
+        for operator in self._graph.operators:
+            whole, tile = operator.get_whole_shard(row_count), operator.tile_tokens or row_count
+            tiles = [range(row, min(row + tile, row_count)) for row in range(0, row_count, tile)]
+            calls = [
+                _Call(operator, tokens, work)
+                for tokens in tiles
+                if context.batch.get_row(tokens.start) < context.batch.get_row(tokens.stop)
+                for work in operator.list_passes(whole._replace(tokens=tokens))
+                if context.training or not work.is_gradient
+            ]
+            forward += [call for call in calls if call.work.phase == Phase.FORWARD]
+            backward[:0] = [call for call in calls if call.work.phase != Phase.FORWARD]
+        return forward + backward
+
+    def _run_call(self, call: _Call, context: PassContext) -> None:
+        work, batch = call.work, context.batch
+        for read in work.reads:
+            self._sum_terms(read.tensor, batch.row_count)
+        paths = [self._graph.get_term_path(call.operator, write.tensor) for write in work.writes]
+        work.run(
+            context,
+            *(self._get_view(call, batch, read, ()) for read in work.reads),
+            *(self._weights[shard.parameter] for shard in work.weights),
+            *(self._get_view(call, batch, *term) for term in zip(work.writes, paths, strict=True)),
+            *(self._accumulators[shard.parameter] for shard in work.accumulators),
+        )
+
+    def _get_view(self, call: _Call, batch: MicroBatch, access: Access, path: TreePath) -> Matrix:
+        """Return the rows of `access`. A tiled operator's private tensors hold only one tile."""
+        rows = batch.get_rows(range(access.region.row_start, access.region.row_stop))
+        terms = self._terms[access.tensor]
+        if path not in terms:
+            terms[path] = self._acquire_buffer(access.tensor)
+        is_tile = call.operator.tile_tokens and access.tensor not in self._edges
+        return terms[path][: rows.stop - rows.start] if is_tile else terms[path][rows]
+
+    def _sum_terms(self, tensor: Tensor, row_count: int) -> None:
+        terms = self._terms[tensor]
+        if len(terms) > 1:
+            total, paths = self._acquire_buffer(tensor), sorted(terms)
+            sources = [terms[path][:row_count] for path in paths]
+            merge_counts = np.array([count_merges(path) for path in paths], np.int64)
+            combine_tree(total[:row_count], sources, merge_counts, "sum")
+            self._release_buffers(tensor)
+            self._terms[tensor][()] = total
+
+    def _acquire_buffer(self, tensor: Tensor) -> Matrix:
+        shape = (self._max_rows, tensor.features.size)
+        buffers = self._free_buffers[shape]
+        return buffers.pop() if buffers else _allocate_zeros(shape, np.float32)
+
+    def _release_buffers(self, tensor: Tensor) -> None:
+        for buffer in self._terms.pop(tensor, {}).values():
+            self._free_buffers[buffer.shape].append(buffer)
+
+
+class ReferenceTrainer:
+    """Trains `job` on `thread_count` threads.
+
+    It starts from the job's initial weights, or from a copy of `states`, given in chunk order.
+    """
+
+    def __init__(
+        self, job: Job, thread_count: int, states: Iterable[ChunkState] | None = None
+    ) -> None:
+        pool.start_threads(thread_count)
+        self._job, self._thread_count = job, thread_count
+        self.graph = graph = build_graph(job)
+        fields = [_allocate_parameter_arrays(graph, np.float32) for _ in ChunkState._fields]
+        self.states = [
+            ChunkState(*(_get_chunk_view(arrays, chunk) for arrays in fields))
+            for chunk in graph.chunks
+        ]
+        self._fill_states(states)
+        gradients = _allocate_parameter_arrays(graph, np.float32)
+        accumulators = _allocate_parameter_arrays(graph, np.int64)
+        self.gradients = [_get_chunk_view(gradients, chunk) for chunk in graph.chunks]
+        self._accumulators = [_get_chunk_view(accumulators, chunk) for chunk in graph.chunks]
+        self._reader = SampleReader(job.data)
+        self._validation_reader = SampleReader(job.validation or job.data)
+        longest = max(job.data.max_sample_tokens, (job.validation or job.data).max_sample_tokens)
+        self._max_rows = max(longest, min(MICRO_BATCH_TOKENS, longest * job.global_batch_size))
+        self._walker = _GraphWalker(graph, fields[0], accumulators, self._max_rows)
+
+    def run_step(self, step: int) -> tuple[StepMetrics, str]:
+        """Apply `step` to `states`, and return its metrics and the digest of the new state."""
+        job = self._job
+        sample_ids = list_sample_ids(job.seed, job.data.sample_count, job.get_positions(step))
+        loss_sum, target_tokens = self._run_batch(step, sample_ids, training=True)
+        square_sum = sum(
+            adamw.convert_gradient(gradient, accumulator, target_tokens)
+            for gradient, accumulator in zip(self.gradients, self._accumulators, strict=True)
+        )
+        metrics = adamw.build_metrics(job, step, loss_sum, square_sum, target_tokens)
+        update = adamw.build_update(job, metrics)
+        for chunk in self.graph.chunks:
+            state, gradient = self.states[chunk.number], self.gradients[chunk.number]
+            adamw.update_chunk(state, gradient, update, chunk)
+        if job.is_validation_step(step):
+            validation_loss = self._compute_validation_loss(step)
+            metrics = msgspec.structs.replace(metrics, validation_loss=validation_loss)
+        return metrics, self.compute_digest(step)
+
+    def compute_digest(self, step: int) -> str:
+        """Return the digest of `states` as the state after `step`."""
+
+        def hash_states(first: int) -> int:
+            numbers = range(first, len(self.states), self._thread_count)
+            return sum(hash_chunk(number, step, self.states[number]) for number in numbers)
+
+        with ThreadPoolExecutor(self._thread_count) as executor:
+            return format_digest(sum(executor.map(hash_states, range(self._thread_count))))
+
+    def _fill_states(self, sources: Iterable[ChunkState] | None) -> None:
+        if sources is None:
+            targets = {number: state.weights for number, state in enumerate(self.states)}
+            load_initial_weights(self._job, self.graph, targets)
+            return
+        for state, source in zip(self.states, sources, strict=True):
+            for target, values in zip(state, source, strict=True):
+                target[:] = values
+
+    def _compute_validation_loss(self, step: int) -> float:
+        assert self._job.validation is not None
+        indices, batch_size = range(self._job.validation.sample_count), self._job.global_batch_size
+        loss_sum = target_tokens = 0
+        for start in indices[::batch_size]:
+            sample_ids = [(0, index) for index in indices[start : start + batch_size]]
+            batch_loss, batch_tokens = self._run_batch(step, sample_ids, training=False)
+            loss_sum, target_tokens = loss_sum + batch_loss, target_tokens + batch_tokens
+        return adamw.get_mean_loss(loss_sum, target_tokens)
+
+    def _run_batch(
+        self, step: int, sample_ids: Sequence[tuple[int, int]], training: bool
+    ) -> tuple[int, int]:
+        """Return the fixed-point sum of the samples' losses, and their number of targets."""
+        reader = self._reader if training else self._validation_reader
+        lengths = reader.get_input_counts([index for _, index in sample_ids])
+        block_limit = get_block_limit(sum(-(-n // self._job.token_block) for n in lengths))
+        loss_sum = 0
+        for group in _group_samples(lengths, self._max_rows):
+            samples = [(epoch, i, reader.read_tokens(i)) for epoch, i in sample_ids[group]]
+            batch = MicroBatch(samples, self._job.token_block)
+            context = PassContext(batch, self._job.seed, training, block_limit)
+            self._walker.run_micro_batch(context)
+            if context.overflow:
+                raise GradientOverflowError(
+                    f"a loss or gradient of step {step} is not finite or exceeds the "
+                    "fixed-point limit"
+                )
+            loss_sum += context.loss_sum
+        return loss_sum, sum(lengths)
+
+
+def _group_samples(lengths: Sequence[int], max_rows: int) -> Iterator[slice]:
+    """Yield runs of consecutive samples whose `lengths` add up to at most `max_rows`."""
+    start = row_count = 0
+    for index, length in enumerate(lengths):
+        if row_count + length > max_rows:
+            yield slice(start, index)
+            start, row_count = index, 0
+        row_count += length
+    yield slice(start, len(lengths))
