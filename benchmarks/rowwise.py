@@ -112,36 +112,48 @@ def list_cases(row_count: int, column_count: int) -> dict[str, tuple[int, Callab
     }
 
 
+def measure_rates(
+    row_count: int, column_count: int, buffer_set_count: int, round_count: int, only: str
+) -> dict[str, list[float]]:
+    """Return each kernel's GB/s in each round. Kernels alternate, so that drift affects all."""
+    shape, generator = (row_count, column_count), np.random.default_rng(0)
+    values = generator.standard_normal((5, *shape), np.float32)
+    values[2] = np.abs(values[2])  # AdamW's second moment.
+    magnitudes = 2.0 ** generator.uniform(20, 24, (row_count, 1))
+    integers = (generator.standard_normal(shape) * magnitudes).astype(np.int64)
+    buffer_sets = [BufferSet(*shape) for _ in range(buffer_set_count)]
+    cases = {n: case for n, case in list_cases(*shape).items() if n == "copy" or only in n}
+    rates: dict[str, list[float]] = {name: [] for name in cases}
+    for _ in range(1 + round_count):
+        for name, (element_bytes, run) in cases.items():
+            for buffers in buffer_sets:
+                buffers.fill_arrays(values, integers)
+            start = time.perf_counter()
+            for buffers in buffer_sets:
+                run(buffers, *buffers.matrices)
+            seconds = (time.perf_counter() - start) / buffer_set_count
+            rates[name].append(element_bytes * integers.size / seconds / 1e9)
+    return {name: samples[1:] for name, samples in rates.items()}  # The first round compiles.
+
+
 def main() -> None:
     """Print the median and the range of each kernel's rate."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--rows", type=int, default=512)
     parser.add_argument("--columns", type=int, default=2048)
     parser.add_argument("--threads", type=int, default=1)
-    parser.add_argument("--buffer-sets", type=int, default=24)
+    parser.add_argument("--buffer-sets", type=int, default=12)
+    parser.add_argument("--rounds", type=int, default=9)
     parser.add_argument("--only", default="", help="measure the kernels whose name contains this")
     options = parser.parse_args()
     pool.start_threads(options.threads)
-    shape, generator = (options.rows, options.columns), np.random.default_rng(0)
-    values = generator.standard_normal((5, *shape), np.float32)
-    values[2] = np.abs(values[2])  # AdamW's second moment.
-    magnitudes = 2.0 ** generator.uniform(20, 24, (options.rows, 1))
-    integers = (generator.standard_normal(shape) * magnitudes).astype(np.int64)
-    buffer_sets = [BufferSet(*shape) for _ in range(options.buffer_sets)]
-    for name, (element_bytes, run) in list_cases(*shape).items():
-        if options.only not in name:
-            continue
-        durations = []
-        for _ in range(max(3, 48 // len(buffer_sets))):
-            for buffers in buffer_sets:
-                buffers.fill_arrays(values, integers)
-            for buffers in buffer_sets:
-                arguments, start = (buffers, *buffers.matrices), time.perf_counter()
-                run(*arguments)
-                durations.append(time.perf_counter() - start)
-        rates = element_bytes * integers.size / np.array(durations) / 1e9
-        low, median, high = np.percentile(rates, [10, 50, 90])
-        print(f"{name:28} {median:6.1f} GB/s  (deciles {low:.1f} to {high:.1f})")
+    rates = measure_rates(
+        options.rows, options.columns, options.buffer_sets, options.rounds, options.only
+    )
+    for name, samples in rates.items():
+        ratio = np.median(np.divide(samples, rates["copy"]))
+        spread = f"({min(samples):.1f} to {max(samples):.1f})"
+        print(f"{name:28} {np.median(samples):6.1f} GB/s {spread:16} {ratio:5.2f} x copy")
 
 
 if __name__ == "__main__":

@@ -88,6 +88,8 @@ def _normalize_rows(
             address, width, is_centered, tree, epsilon, scratch
         )
         for column in range(0, width, LANE_COUNT):
+            # The sums only read and this loop only writes memory: prefetching overlaps the two.
+            simd.prefetch(simd.get_row_address(source, row + 1) + 4 * column)
             values = load_columns(centered, column, width) * scale
             values *= load_columns(simd.get_address(weight), column, width)
             if is_centered:
@@ -125,6 +127,8 @@ def _differentiate_rows(
         if is_centered:
             offset = _compute_mean(weighted, weighted, False, tree, scratch)
         for column in range(0, width, LANE_COUNT):
+            simd.prefetch(simd.get_row_address(source, row + 1) + 4 * column)
+            simd.prefetch(simd.get_row_address(gradient, row + 1) + 4 * column)
             values = simd.load(np.float32, weighted + 4 * column) - offset
             values = simd.fma(load_columns(centered, column, width), -slope, values) * scale
             store_columns(simd.get_row_address(source_gradient, row), column, width, values)
