@@ -7,7 +7,8 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     """One node. Nodes with the same `host` share that host's network interface and disk.
 
     `memory_bytes` limits all processes of the node together. `loopback` is true for nodes whose
-    traffic to each other stays on one machine.
+    traffic to each other stays on one machine. `network_cpu_seconds_per_gb` is the CPU time that
+    the node spends on each gigabyte that it sends, and on each that it receives.
     """
 
     name: str
@@ -20,6 +21,7 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     disk_write_mb_s: float
     disk_bytes: int
     loopback: bool = False
+    network_cpu_seconds_per_gb: float = 0.35
 
 
 class Cluster(msgspec.Struct, frozen=True):

@@ -1,0 +1,205 @@
+"""The first tier of the search: regular layouts, of which the named baselines are subsets."""
+
+from collections.abc import Iterable, Iterator
+from itertools import accumulate, pairwise
+from typing import Literal, NamedTuple
+
+from soapstone.planner.estimator import Estimate, Estimator
+from soapstone.planner.layouts import Layout, LayoutBuilder, divide_evenly
+from soapstone.planner.problem import Problem
+from soapstone.planner.styles import Recomputation, Style
+from soapstone.planner.workload import get_micro_batch_count, list_token_budgets
+from soapstone.spec.plan import Strategy
+
+BaselineName = Literal["data", "fsdp", "pipeline", "tensor", "3d"]
+BASELINE_NAMES: tuple[BaselineName, ...] = ("data", "fsdp", "pipeline", "tensor", "3d")
+
+IDLE_NODE_PENALTY = 1.05
+"""A plan leaves nodes idle only for a gain above the error of the predictions."""
+
+MAX_TASK_COUNT = 160_000
+"""Longer schedules take too long to order, simulate and distribute."""
+
+_MAX_WIDTH = 16
+_MAX_BUDGET_COUNT = 4
+_RECOMPUTATIONS: tuple[Recomputation, ...] = ("none", "rowwise", "blocks")
+
+
+class Candidate(NamedTuple):
+    """A strategy, with its estimate and the cost that the search minimizes."""
+
+    cost: float
+    strategy: Strategy
+    estimate: Estimate
+
+
+def count_nodes(strategy: Strategy) -> int:
+    """Return the number of nodes that are in any replica."""
+    groups = {stage.replicas for stage in strategy.stages}
+    return len({node for replicas in groups for replica in replicas for node in replica})
+
+
+def sort_candidates(candidates: Iterable[Candidate]) -> list[Candidate]:
+    """Return the distinct candidates, best first."""
+    distinct = {candidate.strategy: candidate for candidate in candidates}
+    return sorted(distinct.values(), key=lambda candidate: candidate.cost)
+
+
+class Enumerator:
+    """Lists and estimates regular strategies."""
+
+    def __init__(self, problem: Problem) -> None:
+        self._problem, self._estimator = problem, Estimator(problem)
+        self.builder = LayoutBuilder(problem, self._estimator)
+        self._node_count, self._operator_count = len(problem.hardware), len(problem.graph.operators)
+        self._budgets = list_token_budgets(problem.job)
+        self._candidates: dict[Layout, Candidate] = {}
+
+    def evaluate_strategy(self, strategy: Strategy) -> Candidate:
+        """Return `strategy` with its estimate."""
+        estimate = self._estimator.estimate_strategy(strategy)
+        cost = estimate.cost * (
+            IDLE_NODE_PENALTY if count_nodes(strategy) < self._node_count else 1
+        )
+        return Candidate(
+            cost * (1 + 0.01 * estimate.task_count / MAX_TASK_COUNT), strategy, estimate
+        )
+
+    def list_baseline(self, name: BaselineName) -> list[Candidate]:
+        """Return the variants of a baseline, best first: token budgets and recomputation."""
+        node_count, sample_count = self._node_count, self._problem.job.global_batch_size
+        if name == "3d":
+            shapes = self._list_uniform_shapes()
+        elif name == "tensor":
+            shapes = [(min(node_count, self._get_max_width()), 1, 1)]
+        elif name == "pipeline":
+            shapes = [(1, min(node_count, self._operator_count), 1)]
+        else:
+            shapes = [(1, 1, min(node_count, sample_count))]
+        is_resident = name != "fsdp"
+        return sort_candidates(
+            candidate
+            for width, depth, replica_count in shapes
+            for tokens in self._select_budgets(replica_count)
+            for candidate in self._relieve_memory(
+                Layout(Style(1, width), tokens, (replica_count,) * depth, 1, *[is_resident] * 2),
+                may_change_residency=False,
+            )
+        )
+
+    def list_regular(self) -> list[Candidate]:
+        """Return regular strategies of every shape that could be the fastest, best first."""
+        candidates: list[Candidate] = []
+        best_cost = float("inf")
+        for style in self._list_styles():
+            for tokens in self._select_budgets(1, self._node_count // style.width):
+                if self._get_lower_bound(style, tokens) < best_cost:
+                    for layout in self._list_layouts(style, tokens):
+                        candidates += self._relieve_memory(layout, may_change_residency=True)
+                    best_cost = min(candidate.cost for candidate in candidates)
+        return sort_candidates(candidates)
+
+    def _evaluate_layout(self, layout: Layout) -> Candidate:
+        if layout not in self._candidates:
+            self._candidates[layout] = self.evaluate_strategy(self.builder.build_strategy(layout))
+        return self._candidates[layout]
+
+    def _relieve_memory(self, layout: Layout, may_change_residency: bool) -> Iterator[Candidate]:
+        """Yield `layout`, then ever leaner variants of it for as long as memory binds."""
+        residencies = [(layout.resident_weights, layout.resident_accumulators)]
+        residencies += [(True, False), (False, False)] if may_change_residency else []
+        for weights, accumulators in residencies:
+            for recomputation in _RECOMPUTATIONS:
+                candidate = self._evaluate_layout(
+                    layout._replace(
+                        style=layout.style._replace(recomputation=recomputation),
+                        resident_weights=weights,
+                        resident_accumulators=accumulators,
+                    )
+                )
+                yield candidate
+                # Estimates near the limit may not survive the exact check.
+                if candidate.estimate.memory_ratio < 0.8 and not candidate.estimate.is_memory_bound:
+                    return
+                if layout.defer_weight_gradients:
+                    return
+
+    def _get_max_width(self) -> int:
+        operators = self._problem.graph.operators
+        return max(d.max_degree for operator in operators for d in operator.dimensions)
+
+    def _list_uniform_shapes(self) -> list[tuple[int, int, int]]:
+        """Return the (width, depth, replica count) that use all nodes, or nearly the most."""
+        node_count, sample_count = self._node_count, self._problem.job.global_batch_size
+        shapes = [
+            (width, depth, min(sample_count, node_count // (width * depth)))
+            for width in (1, 2, 3, 4, 6, 8, _MAX_WIDTH)
+            for depth in range(1, min(self._operator_count, node_count // width, 64) + 1)
+            if width <= self._get_max_width()
+        ]
+        used_counts = [width * depth * count for width, depth, count in shapes]
+        least = max(used_counts) * (0.75 if node_count < 64 else 0.95)
+        return [shape for shape, used in zip(shapes, used_counts, strict=True) if used >= least]
+
+    def _select_budgets(self, *replica_counts: int) -> list[int]:
+        """Return a few budgets that leave a micro-batch for each of `replica_counts` replicas."""
+        selected = {self._budgets[0]}
+        for replica_count in replica_counts:
+            budgets = [
+                tokens
+                for tokens in self._budgets
+                if get_micro_batch_count(self._problem.job, tokens) >= replica_count
+            ] or self._budgets[:1]
+            steps = range(_MAX_BUDGET_COUNT)
+            selected |= {budgets[(len(budgets) - 1) * step // steps[-1]] for step in steps}
+        return sorted(selected)
+
+    def _list_styles(self) -> Iterator[Style]:
+        widths = {w for w in (1, 2, 3, 4, 8, _MAX_WIDTH, self._node_count) if w <= _MAX_WIDTH}
+        for width in sorted(widths):
+            if width <= self._node_count:
+                degrees = {1, width, *([2] if width % 2 == 0 else [])}
+                yield from (Style(width // degree, degree) for degree in sorted(degrees))
+
+    def _get_lower_bound(self, style: Style, tokens: int) -> float:
+        """Return the step time with perfect balance and no parameter traffic."""
+        hardware, groups = self._problem.hardware, self._estimator.groups
+        speed = sum(map(hardware.get_gflops, range(len(hardware)))) / groups.reference_gflops
+        count = get_micro_batch_count(self._problem.job, tokens)
+        seconds = self.builder.get_prefix_seconds(style, tokens)[-1]
+        return seconds * max(count * style.width / speed, len(hardware) / speed)
+
+    def _list_layouts(self, style: Style, tokens: int) -> Iterator[Layout]:
+        count = get_micro_batch_count(self._problem.job, tokens)
+        for sizes in self._list_group_sizes(style.width, count):
+            depth = len(sizes)
+            options = [(1, False)]
+            if depth > 1 and count > max(sizes):
+                options += [(1, True), (2, True), (2, False), (4, True)]
+            for stages_per_group, is_deferred in options:
+                stage_count = depth * stages_per_group
+                is_short = stages_per_group == 1 or (
+                    stage_count * 4 <= self._operator_count
+                    and stage_count * count * (2 + is_deferred) <= MAX_TASK_COUNT
+                )
+                if is_short:
+                    layout = Layout(style, tokens, sizes, stages_per_group, True, True, is_deferred)
+                    yield layout
+                    if depth > 1 and stages_per_group == 1:
+                        yield self.builder.resize_groups(layout)
+
+    def _list_group_sizes(self, width: int, micro_batch_count: int) -> list[tuple[int, ...]]:
+        """Return even divisions of the replicas, and divisions at rack boundaries."""
+        replica_count = self._node_count // width
+        max_depth = min(replica_count, self._operator_count, 64)
+        depths = [d for d in (1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 24, 32, 48) if d < max_depth]
+        divisions = [divide_evenly(replica_count, depth) for depth in (*depths, max_depth)]
+        divisions += [(count,) for count in (1, replica_count // 2) if count and width == 1]
+        racks = self.builder.list_rack_sizes(width)
+        edges = list(accumulate(racks, initial=0))
+        for step in range(1, len(racks)):
+            if step in (1, 2, 3, 4, 6) and len(racks) <= max_depth * step:
+                cuts = [*edges[:-1:step], edges[-1]]
+                divisions.append(tuple(stop - start for start, stop in pairwise(cuts)))
+        capped = (tuple(min(size, micro_batch_count) for size in sizes) for sizes in divisions)
+        return list(dict.fromkeys(capped))

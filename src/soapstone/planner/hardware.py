@@ -1,0 +1,127 @@
+"""A cluster as shared resources: cores, threads, network links and disks."""
+
+from collections import Counter, defaultdict
+from typing import Literal, NamedTuple
+
+from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
+from soapstone.planner.rates import MESSAGE_SECONDS, REFERENCE_GFLOPS, Work
+from soapstone.spec.cluster import Cluster, Node
+
+PROCESS_BYTES = 450 * 10**6
+"""Memory of a node's agent, zygote and worker, without the arena and the kernels' scratch."""
+
+Usage = defaultdict[int, float]
+"""The seconds for which an activity would occupy each resource if it had it alone."""
+
+ResourceKind = Literal[
+    "cores", "I/O thread", "packer", "adder", "NIC out", "NIC in", "uplink out", "uplink in", "disk"
+]
+LINK_KINDS = ("NIC out", "NIC in", "uplink out", "uplink in")
+
+
+class Resource(NamedTuple):
+    """One resource of the node, host or rack `location`."""
+
+    kind: ResourceKind
+    location: str
+
+
+class NodeResources(NamedTuple):
+    """The indices of the resources that a node uses."""
+
+    cores: int
+    io_thread: int
+    packer: int
+    adder: int
+    nic_out: int
+    nic_in: int
+    uplink_out: int
+    uplink_in: int
+    disk: int
+
+
+def create_usage() -> Usage:
+    """Return a usage of no resource."""
+    return defaultdict(float)
+
+
+class Hardware:
+    """Translates computing, sending and storing into the usage of `resources`."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster, self.nodes = cluster, cluster.nodes
+        self._indices: dict[Resource, int] = {}
+        self.node_resources = [self._add_node(node) for node in self.nodes]
+        self.resources = list(self._indices)
+        self.round_trip_seconds = cluster.round_trip_ms / 1e3
+        uplink = cluster.rack_uplink_gbit_s
+        self.uplink_byte_seconds = 8e-9 / uplink if uplink else 0.0
+        self.nic_byte_seconds = [8e-9 / node.network_gbit_s for node in self.nodes]
+        self.message_seconds = [self.scale_seconds(i, MESSAGE_SECONDS) for i in range(len(self))]
+        disk_counts = Counter(resources.disk for resources in self.node_resources)
+        self.nodes_per_disk = [disk_counts[resources.disk] for resources in self.node_resources]
+
+    def __len__(self) -> int:
+        return len(self.nodes)
+
+    def get_seconds(self, node: int, work: Work) -> float:
+        """Return the time that `node` takes for `work`."""
+        return work.get_seconds(self.nodes[node].cores, self.nodes[node].gflops_per_core)
+
+    def scale_seconds(self, node: int, reference_seconds: float) -> float:
+        """Return the time of one thread of `node` for `reference_seconds` of a reference core."""
+        return reference_seconds * REFERENCE_GFLOPS / self.nodes[node].gflops_per_core
+
+    def get_gflops(self, node: int) -> float:
+        """Return the matmul rate of all cores of `node`."""
+        return self.nodes[node].cores * self.nodes[node].gflops_per_core
+
+    def get_fixed_bytes(self, node: int) -> int:
+        """Return the memory that `node` needs besides its arena."""
+        return PROCESS_BYTES + self.nodes[node].cores * SCRATCH_BYTES_PER_THREAD
+
+    def get_arena_limit(self, node: int) -> int:
+        """Return the size of the largest arena that `node` can allocate."""
+        return self.nodes[node].memory_bytes - self.get_fixed_bytes(node)
+
+    def get_disk_limit(self, node: int) -> int:
+        """Return the disk space of `node`: an equal part of a disk that it shares."""
+        return self.nodes[node].disk_bytes // self.nodes_per_disk[node]
+
+    def add_thread_time(self, usage: Usage, node: int, thread: int, seconds: float) -> None:
+        """Charge `seconds` of a background thread, which takes one core from the executor."""
+        usage[thread] += seconds
+        usage[self.node_resources[node].cores] += seconds / self.nodes[node].cores
+
+    def add_transfer(
+        self, usage: Usage, source: int, target: int, byte_count: float, message_count: float
+    ) -> None:
+        """Charge `message_count` transfers of `byte_count` bytes in all to both ends and links."""
+        if source == target:
+            return
+        for node in (source, target):
+            seconds = byte_count * self.nodes[node].network_cpu_seconds_per_gb * 1e-9
+            seconds += message_count * self.message_seconds[node]
+            self.add_thread_time(usage, node, self.node_resources[node].io_thread, seconds)
+        sender, receiver = self.node_resources[source], self.node_resources[target]
+        if sender.nic_out != receiver.nic_out:
+            usage[sender.nic_out] += byte_count * self.nic_byte_seconds[source]
+            usage[receiver.nic_in] += byte_count * self.nic_byte_seconds[target]
+        if self.uplink_byte_seconds and sender.uplink_out != receiver.uplink_out:
+            usage[sender.uplink_out] += byte_count * self.uplink_byte_seconds
+            usage[receiver.uplink_in] += byte_count * self.uplink_byte_seconds
+
+    def _add_node(self, node: Node) -> NodeResources:
+        rack, machine = node.rack or "no rack", "this machine" if node.loopback else node.host
+        resources = [
+            Resource("cores", node.name),
+            Resource("I/O thread", node.name),
+            Resource("packer", node.name),
+            Resource("adder", node.name),
+            Resource("NIC out", node.host),
+            Resource("NIC in", node.host),
+            Resource("uplink out", rack),
+            Resource("uplink in", rack),
+            Resource("disk", machine),
+        ]
+        return NodeResources(*(self._indices.setdefault(r, len(self._indices)) for r in resources))

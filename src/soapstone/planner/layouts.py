@@ -1,0 +1,163 @@
+"""Regular strategies: groups of replicas, with stage cuts in proportion to their speed."""
+
+from bisect import bisect_left
+from collections import Counter, defaultdict
+from collections.abc import Sequence
+from itertools import accumulate, pairwise
+from typing import NamedTuple
+
+from soapstone.planner.estimator import Estimator
+from soapstone.planner.node_groups import Replicas
+from soapstone.planner.problem import Problem
+from soapstone.planner.styles import Style, build_splits
+from soapstone.planner.workload import get_fill, get_micro_batch_count
+from soapstone.program.shards import TokenBudget
+from soapstone.spec.plan import Split, Stage, Strategy
+
+_CUT_WINDOW = 6
+"""How many operators on each side of the balanced cut are tried for a cheaper boundary."""
+
+
+class Layout(NamedTuple):
+    """Groups of `group_sizes` replicas, each with `stages_per_group` stages.
+
+    The model runs through the groups forth and back, so that with two stages a group the first
+    group has both ends of the model, and tied embeddings stay on it.
+    """
+
+    style: Style
+    tokens: int
+    group_sizes: tuple[int, ...]
+    stages_per_group: int = 1
+    resident_weights: bool = True
+    resident_accumulators: bool = True
+    defer_weight_gradients: bool = False
+
+
+def divide_evenly(total: int, part_count: int) -> tuple[int, ...]:
+    """Return `part_count` integers that sum to `total` and differ by at most 1."""
+    return tuple((total + index) // part_count for index in range(part_count))
+
+
+class LayoutBuilder:
+    """Turns layouts into strategies. Replicas are consecutive nodes of `node_order`."""
+
+    def __init__(self, problem: Problem, estimator: Estimator) -> None:
+        self._problem, self._estimator = problem, estimator
+        self.node_order = _order_nodes(problem)
+        self._splits: dict[tuple[Style, int], tuple[Split, ...]] = {}
+        self._prefix_seconds: dict[tuple[Style, int], list[float]] = {}
+        self._strategies: dict[Layout, tuple[list[Replicas], list[int]]] = {}
+
+    def get_splits(self, style: Style, tokens: int) -> tuple[Split, ...]:
+        """Return the split of every operator."""
+        if (style, tokens) not in self._splits:
+            block_count = TokenBudget(self._problem.job, tokens).max_degree
+            self._splits[style, tokens] = build_splits(self._problem.structure, style, block_count)
+        return self._splits[style, tokens]
+
+    def get_prefix_seconds(self, style: Style, tokens: int) -> list[float]:
+        """Return one micro-batch's time on a reference replica, up to each cut."""
+        if (style, tokens) not in self._prefix_seconds:
+            costs = self._problem.costs.list_operator_costs(
+                0, self.get_splits(style, tokens), tokens
+            )
+            group = self._estimator.groups.get_group((tuple(self.node_order[: style.width]),))
+            seconds = (sum(self._estimator.get_task_seconds(cost, group)) for cost in costs)
+            self._prefix_seconds[style, tokens] = list(accumulate(seconds, initial=0.0))
+        return self._prefix_seconds[style, tokens]
+
+    def build_strategy(self, layout: Layout) -> Strategy:
+        """Return the strategy of `layout`, which has at most one stage for each operator."""
+        placement, cuts = self._place_stages(layout)
+        splits = self.get_splits(layout.style, layout.tokens)
+        stages = tuple(
+            Stage(splits[start:stop], replicas, *layout[4:])
+            for replicas, (start, stop) in zip(placement, pairwise(cuts), strict=True)
+        )
+        return Strategy(stages, layout.tokens)
+
+    def resize_groups(self, layout: Layout) -> Layout:
+        """Return `layout` with replicas moved to groups whose operators could not be cut evenly."""
+        placement, cuts = self._place_stages(layout)
+        prefix = self.get_prefix_seconds(layout.style, layout.tokens)
+        loads: dict[Replicas, float] = defaultdict(float)
+        for replicas, (start, stop) in zip(placement, pairwise(cuts), strict=True):
+            speed = self._estimator.groups.get_group(replicas).mean_speed
+            loads[replicas] += (prefix[stop] - prefix[start]) / speed
+        sizes, seconds = [1] * len(loads), list(loads.values())
+        for _ in range(sum(layout.group_sizes) - len(sizes)):
+            sizes[max(range(len(sizes)), key=lambda group: seconds[group] / sizes[group])] += 1
+        return layout._replace(group_sizes=tuple(sizes))
+
+    def list_rack_sizes(self, width: int) -> list[int]:
+        """Return the number of replicas of `width` that start in each rack."""
+        nodes = self._problem.hardware.nodes
+        first_nodes = self.node_order[: len(nodes) // width * width : width]
+        return list(Counter(nodes[node].rack for node in first_nodes).values())
+
+    def _place_stages(self, layout: Layout) -> tuple[list[Replicas], list[int]]:
+        """Return the replicas of each stage, and the operator numbers that bound the stages."""
+        key = Layout(*layout[:4])
+        if key not in self._strategies:
+            width, order = layout.style.width, self.node_order
+            groups = [
+                tuple(tuple(order[i * width : (i + 1) * width]) for i in range(start, stop))
+                for start, stop in pairwise(accumulate(layout.group_sizes, initial=0))
+            ]
+            laps = (groups[:: -1 if lap % 2 else 1] for lap in range(layout.stages_per_group))
+            placement = [replicas for lap in laps for replicas in lap]
+            cuts = self.cut_stages(
+                placement, self.get_prefix_seconds(layout.style, layout.tokens), layout.tokens
+            )
+            self._strategies[key] = placement, cuts
+        return self._strategies[key]
+
+    def cut_stages(
+        self, placement: Sequence[Replicas], prefix: Sequence[float], tokens: int
+    ) -> list[int]:
+        """Return cuts that give each group work in proportion to its throughput.
+
+        Stages are cut from the last, whose loss operator may exceed a share. A group's later
+        stages make up for the rounding of its earlier ones.
+        """
+        problem, count = self._problem, get_micro_batch_count(self._problem.job, tokens)
+        groups = [self._estimator.groups.get_group(replicas) for replicas in placement]
+        stages_left = Counter(groups)
+        needs = {group: n / group.get_makespan(count * n) for group, n in stages_left.items()}
+        scale = prefix[-1] / sum(needs.values())
+        needs = {group: need * scale for group, need in needs.items()}
+        live, cuts = problem.structure.live_features, [len(prefix) - 1]
+        byte_count = 4 * tokens * get_fill(problem.job, tokens)
+        for stage in range(len(groups) - 1, 0, -1):
+            group, stop = groups[stage], cuts[-1]
+            share = needs[group] / stages_left[group] / sum(needs.values())
+            target = prefix[stop] * (1 - share)
+            # Both sides spend CPU time on each feature that crosses the cut, in both directions.
+            feature_seconds = byte_count * (
+                4 * group.io_byte_seconds * group.core_share
+                + group.byte_seconds.between_groups * len(group.replicas) / count
+            )
+            middle = min(max(bisect_left(prefix, target), stage), stop - 1)
+            window = range(max(stage, middle - _CUT_WINDOW), min(stop, middle + _CUT_WINDOW))
+            _, cut = min((abs(prefix[i] - target) + live[i] * feature_seconds, i) for i in window)
+            cuts.append(cut)
+            stages_left[group] -= 1
+            needs[group] = max(1e-12, needs[group] - (prefix[stop] - prefix[cut]))
+            if not stages_left[group]:
+                del needs[group]
+        return [0, *reversed(cuts)]
+
+
+def _order_nodes(problem: Problem) -> list[int]:
+    """Order nodes by rack, then by speed, keeping the nodes of a host together."""
+    hardware = problem.hardware
+    racks: dict[str | None, int] = {}
+    hosts: dict[str, tuple[float, int]] = {}
+    for index, node in enumerate(hardware.nodes):
+        racks.setdefault(node.rack, index)
+        hosts.setdefault(node.host, (-hardware.get_gflops(index), index))
+    return sorted(
+        range(len(hardware)),
+        key=lambda i: (racks[hardware.nodes[i].rack], hosts[hardware.nodes[i].host], i),
+    )

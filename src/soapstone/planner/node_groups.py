@@ -1,0 +1,91 @@
+"""What the estimator needs to know about the replicas of a stage, taken together."""
+
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from soapstone.planner import rates
+from soapstone.planner.hardware import Hardware
+
+Replicas = tuple[tuple[int, ...], ...]
+
+
+class ByteSeconds(NamedTuple):
+    """Seconds for each node to send and receive one byte, while all others do the same."""
+
+    between_ranks: float
+    between_replicas: float
+    between_groups: float
+
+
+class NodeGroups:
+    """Builds and caches a NodeGroup for each set of replicas."""
+
+    def __init__(self, hardware: Hardware, reference_gflops: float) -> None:
+        self.hardware, self.reference_gflops = hardware, reference_gflops
+        self.nodes_per_host = Counter(node.host for node in hardware.nodes)
+        self.nodes_per_rack = Counter(node.rack for node in hardware.nodes)
+        self._groups: dict[Replicas, NodeGroup] = {}
+
+    def get_group(self, replicas: Replicas) -> "NodeGroup":
+        """Return the group of `replicas`."""
+        if (group := self._groups.get(replicas)) is None:
+            group = self._groups[replicas] = NodeGroup(self, replicas)
+        return group
+
+
+class NodeGroup:
+    """Replicas that run the same stages. Speeds are relative to the reference node."""
+
+    def __init__(self, groups: NodeGroups, replicas: Replicas) -> None:
+        hardware, self._groups, self.replicas = groups.hardware, groups, replicas
+        self.nodes = nodes = [node for replica in replicas for node in replica]
+        self.speeds = [
+            min(map(hardware.get_gflops, replica)) / groups.reference_gflops for replica in replicas
+        ]
+        self.mean_speed = sum(self.speeds) / len(replicas)
+        self.arena_bytes = min(map(hardware.get_arena_limit, nodes))
+        specs = [hardware.nodes[node] for node in nodes]
+        self.core_share = sum(1 / node.cores for node in specs) / len(nodes)
+        self.thread_scale = max(hardware.scale_seconds(node, 1.0) for node in nodes)
+        self.io_byte_seconds = max(node.network_cpu_seconds_per_gb for node in specs) * 1e-9
+        self.disk_byte_seconds = max(
+            hardware.nodes_per_disk[node] / (hardware.nodes[node].disk_write_mb_s * 1e6)
+            for node in nodes
+        )
+        self.byte_seconds = ByteSeconds(
+            max(map(self._get_byte_seconds, replicas)) if len(replicas[0]) > 1 else 0.0,
+            self._get_byte_seconds(nodes),
+            max(self._get_byte_seconds([node]) for node in nodes),
+        )
+        self.message_seconds = 2 * rates.MESSAGE_SECONDS * self.thread_scale
+        self._makespans: dict[int, float] = {}
+
+    def get_makespan(self, task_count: int) -> float:
+        """Return the time for `task_count` equal tasks, in units of one on the reference node."""
+        if task_count not in self._makespans:
+            ideal = task_count / sum(self.speeds)
+            counts = [int(ideal * speed + 1e-9) for speed in self.speeds]
+            remainder = task_count - sum(counts)
+            ends = sorted(
+                (count + extra) / speed
+                for count, speed in zip(counts, self.speeds, strict=True)
+                for extra in (1, 2, 3)
+            )
+            self._makespans[task_count] = ends[remainder - 1] if remainder > 0 else ideal
+        return self._makespans[task_count]
+
+    def _get_byte_seconds(self, peers: Sequence[int]) -> float:
+        """Return the bottleneck of an all-to-all among `peers`, or of one node's remote traffic."""
+        hardware = self._groups.hardware
+        specs, other_count = [hardware.nodes[node] for node in peers], max(1, len(peers) - 1)
+        hosts, racks = Counter(s.host for s in specs), Counter(s.rack for s in specs)
+        seconds = 2 * self.io_byte_seconds
+        for node, spec in zip(peers, specs, strict=True):
+            remote = 1 - (hosts[spec.host] - 1) / other_count
+            nic_load = remote * self._groups.nodes_per_host[spec.host]
+            seconds = max(seconds, nic_load * hardware.nic_byte_seconds[node])
+        for rack, count in racks.items() if len(self._groups.nodes_per_rack) > 1 else ():
+            uplink_load = (1 - (count - 1) / other_count) * self._groups.nodes_per_rack[rack]
+            seconds = max(seconds, uplink_load * hardware.uplink_byte_seconds)
+        return seconds

@@ -1,0 +1,178 @@
+"""The planner's entry points: from a job and a cluster to a plan."""
+
+import time
+from random import Random
+
+import msgspec
+
+from soapstone.planner.assembly import Assembler, DoesNotFitError
+from soapstone.planner.enumeration import Enumerator
+from soapstone.planner.finalists import (
+    Finalist,
+    build_fit_error,
+    select_finalist,
+    simulate_strategy,
+)
+from soapstone.planner.problem import Problem
+from soapstone.planner.random_strategy import draw_strategy
+from soapstone.planner.simulator import simulate_step
+from soapstone.planner.workload import get_disk_bytes_per_element
+from soapstone.program.checker import check_schedule, check_strategy
+from soapstone.program.ownership import encode_runs
+from soapstone.spec.cluster import Cluster
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Job
+from soapstone.spec.plan import Plan, Prediction, Strategy, StrategyName
+from soapstone.spec.units import format_bytes
+
+_MAX_RANDOM_DRAWS = 20
+_OWNER_BYTES_PER_ELEMENT = 24
+
+
+def plan_job(
+    job: Job,
+    cluster: Cluster,
+    strategy_name: StrategyName = "search",
+    search_seed: int = 0,
+    previous: Plan | None = None,
+) -> Plan:
+    """Return a plan on all nodes of `cluster`, or raise InputError if nothing fits.
+
+    With `previous`, chunks stay with the owners that remain, and `search` only repairs that plan.
+    """
+    start_time, problem = time.perf_counter(), Problem(job, cluster)
+    _check_totals(problem)
+    owners = _get_remaining_owners(problem, previous) if previous else {}
+    if strategy_name == "random":
+        finalist = _draw_finalist(problem, Random(search_seed), owners)
+    elif strategy_name != "search":
+        finalist = select_finalist(
+            problem, Enumerator(problem).list_baseline(strategy_name), 0.0, owners
+        )
+    else:
+        finalist = select_finalist(problem, Enumerator(problem).list_regular(), 0.0, owners)
+    return _build_result(problem, finalist, start_time)
+
+
+def check_fit(job: Job, cluster: Cluster, strategy_name: StrategyName = "search") -> None:
+    """Raise the InputError that `plan_job` would raise, in less time than a search takes."""
+    problem = Problem(job, cluster)
+    _check_totals(problem)
+    if strategy_name == "random":
+        return
+    enumerator = Enumerator(problem)
+    if strategy_name != "search":
+        candidates = enumerator.list_baseline(strategy_name)
+    elif (candidates := enumerator.list_baseline("data"))[0].estimate.memory_ratio > 0.5:
+        candidates = enumerator.list_regular()
+    select_finalist(problem, candidates, 0.0, {})
+
+
+def build_plan(job: Job, cluster: Cluster, strategy: Strategy) -> Plan:
+    """Return the plan that runs `strategy`, whose node indices refer to `cluster.nodes`."""
+    start_time, problem = time.perf_counter(), Problem(job, cluster)
+    check_strategy(job, problem.graph, strategy, len(cluster.nodes))
+    try:
+        return _build_result(problem, simulate_strategy(problem, strategy, {}), start_time)
+    except DoesNotFitError as error:
+        raise build_fit_error(problem, [error]) from None
+
+
+def adapt_plan(job: Job, cluster: Cluster, plan: Plan) -> Plan:
+    """Validate a user's `plan` and return it for `cluster`, with predictions for those nodes.
+
+    Nodes that the cluster has keep their roles by name; the other roles go to its other nodes in
+    order. The schedule and the owners are kept if they fit, and are chosen anew otherwise.
+    """
+    start_time, problem = time.perf_counter(), Problem(job, select_plan_nodes(cluster, plan))
+    check_strategy(job, problem.graph, plan.strategy, len(plan.nodes))
+    check_schedule(plan.strategy, plan.schedule)
+    chunk_count = len(problem.chunk_sizes)
+    if sum(count for count, _ in plan.owners) != chunk_count or not all(
+        count > 0 and 0 <= node < len(plan.nodes) for count, node in plan.owners
+    ):
+        raise InputError(
+            f"the plan's owners do not give each of {chunk_count} chunks "
+            f"one of {len(plan.nodes)} nodes"
+        )
+    try:
+        assembly = Assembler(problem, plan.strategy).restore(plan.schedule, plan.list_owners())
+    except DoesNotFitError:
+        return build_plan(job, problem.hardware.cluster, plan.strategy)
+    finalist = Finalist(assembly, simulate_step(problem, assembly).step_seconds)
+    return _build_result(problem, finalist, start_time)
+
+
+def select_plan_nodes(cluster: Cluster, plan: Plan) -> Cluster:
+    """Return `cluster` with one node for each of `plan.nodes`, matched by name where possible."""
+    if len(plan.nodes) > len(cluster.nodes) or len(set(plan.nodes)) < len(plan.nodes):
+        raise InputError(
+            f"the plan needs {len(plan.nodes)} nodes with distinct names, "
+            f"and the cluster has {len(cluster.nodes)}"
+        )
+    by_name, planned = {node.name: node for node in cluster.nodes}, set(plan.nodes)
+    others = (node for node in cluster.nodes if node.name not in planned)
+    nodes = tuple(by_name.get(name) or next(others) for name in plan.nodes)
+    return msgspec.structs.replace(cluster, nodes=nodes)
+
+
+def _check_totals(problem: Problem) -> None:
+    """Raise InputError if the state alone exceeds all nodes' memory or disks together."""
+    hardware, count = problem.hardware, problem.graph.parameter_count
+    nodes = range(len(hardware))
+    if not nodes:
+        raise InputError("the cluster has no nodes")
+    process_bytes = sum(map(hardware.get_fixed_bytes, nodes))
+    for kind, needed, available in (
+        (
+            "memory",
+            count * _OWNER_BYTES_PER_ELEMENT + process_bytes,
+            sum(node.memory_bytes for node in hardware.nodes),
+        ),
+        (
+            "disk",
+            count * get_disk_bytes_per_element(problem.job),
+            sum(map(hardware.get_disk_limit, nodes)),
+        ),
+    ):
+        if needed > available:
+            raise InputError(
+                f"job {problem.job.name!r} ({count:,} parameters) does not fit: it needs at least "
+                f"{format_bytes(needed)} of {kind}, and {len(nodes)} nodes have "
+                f"{format_bytes(available)}. Use more nodes or larger ones"
+            )
+
+
+def _get_remaining_owners(problem: Problem, previous: Plan) -> dict[int, int]:
+    indices = {node.name: index for index, node in enumerate(problem.hardware.nodes)}
+    names = (previous.nodes[owner] for owner in previous.list_owners())
+    return {chunk: indices[name] for chunk, name in enumerate(names) if name in indices}
+
+
+def _draw_finalist(problem: Problem, random: Random, owners: dict[int, int]) -> Finalist:
+    errors = []
+    for _ in range(_MAX_RANDOM_DRAWS):
+        strategy = draw_strategy(problem.job, problem.graph, len(problem.hardware), random)
+        try:
+            return simulate_strategy(problem, strategy, owners)
+        except DoesNotFitError as error:
+            errors.append(error)
+    raise build_fit_error(problem, errors)
+
+
+def _build_result(problem: Problem, finalist: Finalist, start_time: float) -> Plan:
+    job, (assembly, step_seconds) = problem.job, finalist
+    step_count = float(job.last_step - job.start_step)
+    if job.validation:
+        # Validation is a forward pass, a third of a step's work, on each of its samples.
+        run_count = step_count // job.validate_every + 1 if job.validate_every else 1
+        step_count += run_count * job.validation.sample_count / job.global_batch_size / 3
+    return Plan(
+        nodes=tuple(node.name for node in problem.hardware.nodes),
+        node_count=sum(bool(program.actions) for program in assembly.node_programs),
+        strategy=assembly.strategy,
+        schedule=assembly.program.schedule,
+        owners=encode_runs(assembly.owners),
+        predicted=Prediction(step_seconds, max(assembly.memory_bytes), step_seconds * step_count),
+        search_seconds=time.perf_counter() - start_time,
+    )

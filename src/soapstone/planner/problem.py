@@ -1,0 +1,29 @@
+"""A job and a cluster, with everything that all candidate strategies share."""
+
+from functools import cached_property
+
+from soapstone.models.build import build_graph
+from soapstone.planner.hardware import Hardware
+from soapstone.planner.operator_costs import OperatorCosts
+from soapstone.planner.structure import GraphStructure
+from soapstone.spec.cluster import Cluster
+from soapstone.spec.job import Job
+
+
+class Problem:
+    """What to plan for."""
+
+    def __init__(self, job: Job, cluster: Cluster) -> None:
+        self.job, self.graph, self.hardware = job, build_graph(job), Hardware(cluster)
+        self.chunk_sizes = [chunk.region.element_count for chunk in self.graph.chunks]
+
+    @cached_property
+    def structure(self) -> GraphStructure:
+        """The graph's edges and repeated operators."""
+        return GraphStructure(self.graph, self.job.data.max_sample_tokens)
+
+    @cached_property
+    def costs(self) -> OperatorCosts:
+        """Cached operator costs on a node of median speed."""
+        nodes = sorted(self.hardware.nodes, key=lambda node: node.cores * node.gflops_per_core)
+        return OperatorCosts(self.job, self.structure, nodes[len(nodes) // 2])

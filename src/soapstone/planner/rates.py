@@ -1,0 +1,91 @@
+"""How long the runtime's operations take on a core of REFERENCE_GFLOPS.
+
+A node's times scale with its `gflops_per_core`. journal/simulator.md has the measurements.
+"""
+
+from math import log2
+from typing import NamedTuple
+
+from soapstone.graph.operator import Cost
+
+REFERENCE_GFLOPS = 100.0
+
+INSTRUCTION_SECONDS = 15e-6
+"""Interpreter time of one instruction."""
+
+KERNEL_CALL_SECONDS = 15e-6
+"""Further time to bind a kernel's arguments and call it."""
+
+THREAD_WAKE_SECONDS = 6e-6
+"""Time to start and join the threads of one kernel call, for each doubling of their count."""
+
+MESSAGE_SECONDS = 60e-6
+"""CPU time of one transfer on each side, with the request or credit that precedes it."""
+
+MEMORY_SECONDS_PER_BYTE = 0.1e-9
+"""Time of a core's share of the memory bandwidth."""
+
+PACKED_GRADIENT_BYTES = 3.7
+"""Bytes that one int64 gradient element takes on the network."""
+
+PACK_SECONDS_PER_ELEMENT = 2.5e-9
+"""Time of the packing thread, and again of the adding thread."""
+
+CONVERT_BYTES_PER_ELEMENT = 20
+UPDATE_BYTES_PER_ELEMENT = 28
+STATE_BYTES_PER_ELEMENT = 12
+
+STORE_SECONDS_PER_BYTE = 0.8e-9
+"""CPU time to hash and write one byte of one copy of the state."""
+
+COMMIT_SECONDS = 0.015
+"""Latency of a commit besides its bytes: fsyncs, acknowledgements and the metadata write."""
+
+COMMIT_CPU_SECONDS = 3e-3
+"""CPU time of a node's part in a commit besides its bytes."""
+
+STEP_SECONDS = 1e-3
+"""Executor time of a step besides its tasks."""
+
+TASK_JITTER = 0.02
+"""Relative standard deviation of a task's time around the node's lasting speed."""
+
+_KIND_RATES = {
+    "matmul": (1.0, 0.4),
+    "accumulate": (0.9, 0.4),
+    "attention": (0.6, 0.4),
+    "rowwise": (0.4, 1.0),
+}
+"""For each kind: its fraction of the matmul rate, and the unhidden part of its memory time."""
+
+
+class Work(NamedTuple):
+    """Time that all cores share, time of the executor thread alone, and the kernel calls."""
+
+    parallel_seconds: float = 0.0
+    serial_seconds: float = 0.0
+    kernel_count: int = 0
+
+    def add(self, other: "Work") -> "Work":
+        """Return the sum of both."""
+        return Work(self[0] + other[0], self[1] + other[1], self[2] + other[2])
+
+    def get_seconds(self, cores: int, gflops_per_core: float) -> float:
+        """Return the time on a node."""
+        wake_seconds = self.kernel_count * THREAD_WAKE_SECONDS * log2(cores)
+        seconds = self.parallel_seconds / cores + self.serial_seconds + wake_seconds
+        return seconds * REFERENCE_GFLOPS / gflops_per_core
+
+
+def get_kernel_work(cost: Cost, fill: float = 1.0) -> Work:
+    """Return the work of one pass on a micro-batch that uses `fill` of its token budget."""
+    efficiency, exposed_fraction = _KIND_RATES[cost.kind]
+    seconds = cost.flops / (efficiency * REFERENCE_GFLOPS * 1e9)
+    seconds += exposed_fraction * cost.memory_bytes * MEMORY_SECONDS_PER_BYTE
+    return Work(fill * seconds, INSTRUCTION_SECONDS + KERNEL_CALL_SECONDS, 1)
+
+
+def get_memory_work(byte_count: float, kernel_count: int = 1) -> Work:
+    """Return the work of `kernel_count` calls that read or write `byte_count` bytes in all."""
+    serial_seconds = kernel_count * (INSTRUCTION_SECONDS + KERNEL_CALL_SECONDS)
+    return Work(byte_count * MEMORY_SECONDS_PER_BYTE, serial_seconds, kernel_count)

@@ -1,0 +1,248 @@
+"""The simulation of one steady-state step, built from the programs that the workers run."""
+
+from collections import defaultdict
+from collections.abc import Hashable, Sequence
+from dataclasses import dataclass
+from math import ceil, log2
+from random import Random
+from typing import NamedTuple
+
+from soapstone.graph.operator import ParameterShard
+from soapstone.planner import rates
+from soapstone.planner.assembly import Assembly
+from soapstone.planner.events import ActivityGraph, Load, Timeline, run_activities
+from soapstone.planner.exchange import ExchangeModel
+from soapstone.planner.problem import Problem
+from soapstone.planner.stage_profile import ShardUse, UseKind, get_traffic_usage
+from soapstone.planner.workload import get_step_tokens
+from soapstone.program.node_program import ActionKind
+from soapstone.spec.plan import Task
+
+_SEGMENT_COUNT = 8
+"""A task that fetches or flushes resident shards runs in this many parts, each with its flow."""
+
+_JITTER_COUNT = 1021
+
+
+class Span(NamedTuple):
+    """The activities `first` to `last`: a task, or a named part of the step, on `nodes`."""
+
+    label: Task | str
+    nodes: Sequence[int]
+    first: int
+    last: int
+
+
+@dataclass(frozen=True)
+class Simulation:
+    """`executor_spans` occupy their nodes' executors, and `background_spans` overlap them."""
+
+    step_seconds: float
+    graph: ActivityGraph
+    timeline: Timeline
+    executor_spans: list[Span]
+    background_spans: list[Span]
+
+
+class _TaskLoads(NamedTuple):
+    """What each task of one phase takes on one replica."""
+
+    compute: Load
+    transfers: Load | None
+    exchange: Load | None
+
+
+def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True) -> Simulation:
+    """Simulate from the start of one AdamW update to the start of the next.
+
+    Turn `contention` off only for comparison: it gives each activity all its resources alone,
+    which underestimates all-to-all traffic (journal/simulator.md).
+    """
+    builder = _StepBuilder(problem, assembly)
+    graph = builder.graph
+    solve_count = min(3000, 100 + len(graph.loads) // 4)
+    solve_interval = graph.sum_busy_seconds().max() / solve_count
+    timeline = run_activities(graph, solve_interval, contention)
+    return Simulation(max(timeline.ends), graph, timeline, builder.spans, builder.background_spans)
+
+
+class _StepBuilder:
+    """Builds the activities of a step. The ranks of a replica start and end each task together."""
+
+    def __init__(self, problem: Problem, assembly: Assembly) -> None:
+        self._problem, self._hardware, self._assembly = problem, problem.hardware, assembly
+        self._stages, self._schedule = assembly.strategy.stages, assembly.program.schedule
+        self._exchange = ExchangeModel(problem, assembly.owners)
+        self._batch_tokens = get_step_tokens(problem.job) / self._schedule.micro_batch_count
+        self.graph = ActivityGraph(len(self._hardware.resources))
+        self.spans: list[Span] = []
+        self.background_spans: list[Span] = []
+        random = Random(0)
+        self._jitter = [random.lognormvariate(0, rates.TASK_JITTER) for _ in range(_JITTER_COUNT)]
+        self._task_counts = [0] * len(self._hardware)
+        self._loads: dict[Hashable, _TaskLoads] = {}
+        self._transfer_loads: dict[Hashable, Load] = {}
+        self._tasks: dict[Task, Span] = {}
+        self._inbound: dict[Task, list[int]] = defaultdict(list)
+        self._outbound: dict[Task, list[int]] = defaultdict(list)
+        self._last_flows: dict[tuple[UseKind, int], int] = {}
+        order = self._schedule.order
+        fetches = self._select_uses(order, UseKind.FETCH)
+        flushes = self._select_uses(order[::-1], UseKind.LAST_FLUSH)
+        for task in order:
+            self._add_task(task, fetches.get(task, []), flushes.get(task, []))
+        for task in order:
+            self._add_transfers(task)
+        self._add_step_end([self._add_node(node) for node in range(len(self._hardware))])
+
+    def _get_nodes(self, task: Task) -> tuple[int, ...]:
+        replica = self._schedule.routes[task.stage][task.micro_batch]
+        return self._stages[task.stage].replicas[replica]
+
+    def _select_uses(self, order: Sequence[Task], kind: UseKind) -> dict[Task, list[ShardUse]]:
+        """Return the first use of `kind` in `order` of each shard on each node, by task."""
+        selected: dict[Task, list[ShardUse]] = defaultdict(list)
+        visited: set[tuple[int, int, int]] = set()
+        seen: set[tuple[int, ParameterShard]] = set()
+        for task in order:
+            key = (task.stage, task.phase, self._schedule.routes[task.stage][task.micro_batch])
+            if key not in visited:
+                visited.add(key)
+                nodes = self._get_nodes(task)
+                for use in self._assembly.profiles[task.stage][task.phase].uses:
+                    if use.kind == kind and (nodes[use.rank], use.shard) not in seen:
+                        seen.add((nodes[use.rank], use.shard))
+                        selected[task].append(use)
+        return selected
+
+    def _get_loads(self, task: Task, nodes: tuple[int, ...]) -> _TaskLoads:
+        key = (task.stage, task.phase, nodes)
+        if key not in self._loads:
+            hardware, profile = self._hardware, self._assembly.profiles[task.stage][task.phase]
+            seconds = profile.get_seconds(hardware, nodes)
+            cores = {
+                hardware.node_resources[node].cores: hardware.get_seconds(node, work)
+                for node, work in zip(nodes, profile.work, strict=True)
+            }
+            traffic = get_traffic_usage(hardware, profile.traffic, nodes, nodes)
+            uses = [use for use in profile.uses if use.kind in (UseKind.GATHER, UseKind.FLUSH)]
+            self._loads[key] = _TaskLoads(
+                Load(cores, seconds.compute),
+                Load(traffic, seconds.transfer) if traffic else None,
+                self._exchange.build_load(uses, nodes, self._batch_tokens) if uses else None,
+            )
+        return self._loads[key]
+
+    def _add_task(self, task: Task, fetches: list[ShardUse], flushes: list[ShardUse]) -> None:
+        graph, nodes = self.graph, self._get_nodes(task)
+        loads, jitter = self._get_loads(task, nodes), 0.0
+        for node in nodes:
+            self._task_counts[node] += 1
+            jitter = max(
+                jitter, self._jitter[(node * 131 + self._task_counts[node]) % _JITTER_COUNT]
+            )
+        if not (fetches or flushes or loads.exchange or loads.transfers):
+            first = last = graph.add_activity(loads.compute, scale=jitter)
+        else:
+            first = graph.add_activity(Load({}))
+            last = self._add_segments(task, loads, jitter, first, fetches + flushes)
+        if loads.exchange:
+            flow = graph.add_activity(loads.exchange, [first], self._hardware.round_trip_seconds)
+            # The first gather and the last flush of a task overlap no computation.
+            use_count = len(self._assembly.profiles[task.stage][task.phase].uses) / len(nodes)
+            exposed = min(loads.exchange.seconds, loads.compute.seconds) / max(1.0, use_count)
+            last = graph.add_activity(Load({}, exposed), [last, flow])
+        self._tasks[task] = span = Span(task, nodes, first, last)
+        self.spans.append(span)
+
+    def _add_segments(
+        self, task: Task, loads: _TaskLoads, jitter: float, previous: int, uses: list[ShardUse]
+    ) -> int:
+        """Add the task in parts, with fetches before and flushes after the parts that use them."""
+        count = _SEGMENT_COUNT if uses else 1
+        groups: dict[tuple[int, UseKind], list[ShardUse]] = defaultdict(list)
+        for use in uses:
+            groups[min(count - 1, int(use.fraction * count)), use.kind].append(use)
+        for segment in range(count):
+            predecessors = [previous]
+            if fetches := groups.get((segment, UseKind.FETCH)):
+                predecessors.append(self._add_flow(task, fetches, []))
+            previous = self.graph.add_activity(loads.compute, predecessors, scale=jitter / count)
+            if loads.transfers:
+                previous = self.graph.add_activity(loads.transfers, [previous], scale=1 / count)
+            if flushes := groups.get((segment, UseKind.LAST_FLUSH)):
+                self._add_flow(task, flushes, [previous])
+        return previous
+
+    def _add_flow(self, task: Task, uses: list[ShardUse], predecessors: list[int]) -> int:
+        """Add a fetch or a flush of resident shards, after the nodes' earlier ones."""
+        nodes, kind = self._get_nodes(task), uses[0].kind
+        tokens = get_step_tokens(self._problem.job) / len(self._stages[task.stage].replicas)
+        earlier = {self._last_flows[kind, n] for n in nodes if (kind, n) in self._last_flows}
+        flow = self.graph.add_activity(
+            self._exchange.build_load(uses, nodes, tokens),
+            [*predecessors, *earlier],
+            self._hardware.round_trip_seconds * (1.5 if predecessors else not earlier),
+        )
+        self._last_flows.update({(kind, node): flow for node in nodes})
+        label = "fetch weights" if kind == UseKind.FETCH else "flush gradients"
+        self.background_spans.append(Span(label, nodes, flow, flow))
+        return flow
+
+    def _add_transfers(self, task: Task) -> None:
+        """Add one flow to each stage that reads what `task` wrote."""
+        span, hardware = self._tasks[task], self._hardware
+        profile = self._assembly.profiles[task.stage][task.phase]
+        for stage, traffic in profile.outbound.items():
+            target_task = Task(stage, task.micro_batch, task.phase)
+            target = self._tasks[target_task]
+            key = (task.stage, task.phase, stage, span.nodes, target.nodes)
+            if (load := self._transfer_loads.get(key)) is None:
+                usage = get_traffic_usage(hardware, traffic, span.nodes, target.nodes)
+                load = self._transfer_loads[key] = Load(usage)
+            flow = self.graph.add_activity(load, [span.last], hardware.round_trip_seconds / 2)
+            self.graph.add_dependencies([flow], target.first)
+            self._inbound[target_task].append(flow)
+            self._outbound[task].append(flow)
+
+    def _add_node(self, node: int) -> int:
+        """Order the node's activities as its program does, and return its last one."""
+        graph, element_count = self.graph, self._assembly.owned_elements[node]
+        update = self._add_owner_work("AdamW", node, rates.UPDATE_BYTES_PER_ELEMENT, [])
+        if element_count:
+            store = graph.add_activity(
+                self._exchange.build_store_load(node, element_count), [update]
+            )
+            self.background_spans.append(Span("store state", [node], store, store))
+            graph.add_activity(Load({}, rates.COMMIT_SECONDS), [store])
+        finished = [update]
+        for kind, task, _, _ in self._assembly.node_programs[node].actions:
+            if kind == ActionKind.RUN:
+                span = self._tasks[task]
+                graph.add_dependencies(finished, span.first)
+                finished = [span.last]
+            elif kind == ActionKind.CLOSE_OUTBOX:
+                finished += self._outbound[task]
+            else:
+                for flow in self._inbound[task]:
+                    graph.add_dependencies(finished, flow)
+        return self._add_owner_work("convert", node, rates.CONVERT_BYTES_PER_ELEMENT, finished)
+
+    def _add_owner_work(
+        self, label: str, node: int, element_bytes: int, predecessors: list[int]
+    ) -> int:
+        element_count, graph = self._assembly.owned_elements[node], self._problem.graph
+        chunk_count = ceil(element_count * len(graph.chunks) / graph.parameter_count)
+        work = rates.get_memory_work(element_count * element_bytes, chunk_count)
+        seconds = self._hardware.get_seconds(node, work.add(rates.Work(0, rates.STEP_SECONDS / 2)))
+        load = Load({self._hardware.node_resources[node].cores: seconds})
+        activity = self.graph.add_activity(load, predecessors)
+        self.spans.append(Span(label, [node], activity, activity))
+        return activity
+
+    def _add_step_end(self, last_activities: list[int]) -> None:
+        """Add the sum of the gradient norm over a tree of all nodes."""
+        hardware = self._hardware
+        level_seconds = hardware.round_trip_seconds + 2 * max(hardware.message_seconds)
+        barrier = Load({}, level_seconds * log2(len(hardware)))
+        self.graph.add_activity(barrier, {*last_activities, *self._last_flows.values()})

@@ -1,0 +1,52 @@
+"""What the search needs to know about a graph, derived from the operators' declarations."""
+
+from collections.abc import Hashable
+from itertools import accumulate
+
+from soapstone.graph.graph import Graph
+from soapstone.graph.tensor import Tensor
+from soapstone.spec.plan import Phase
+
+
+class GraphStructure:
+    """Edges, repeated operators and the tensors that the backward pass reads.
+
+    Operators of one `kind` have the same costs. Those of one `role` also have the same consumers.
+    `live_features[i]` counts the features that cross a cut before operator i.
+    """
+
+    def __init__(self, graph: Graph, tokens: int) -> None:
+        self.operators = operators = graph.operators
+        self.producers = {op.output: index for index, op in enumerate(operators) if op.output}
+        self.consumers: list[list[int]] = [[] for _ in operators]
+        self.backward_reads: list[set[Tensor]] = []
+        self.is_rowwise: list[bool] = []
+        kinds: list[Hashable] = []
+        for index, operator in enumerate(operators):
+            for tensor in operator.inputs:
+                self.consumers[self.producers[tensor]].append(index)
+            passes = operator.list_passes(operator.get_whole_shard(tokens))
+            backward = [work for work in passes if work.phase != Phase.FORWARD]
+            self.backward_reads.append({read.tensor for work in backward for read in work.reads})
+            self.is_rowwise.append(all(work.cost.kind == "rowwise" for work in passes))
+            costs = tuple(work.cost for work in passes)
+            kinds.append((type(operator), operator.dimensions, costs))
+        self.kinds = _number_values(kinds)
+        self.roles = _number_values([self._describe_role(i) for i in range(len(operators))])
+        changes = [0] * (len(operators) + 1)
+        for tensor, index in self.producers.items():
+            changes[index + 1] += tensor.features.size
+            changes[max(self.consumers[index], default=index) + 1] -= tensor.features.size
+        self.live_features = list(accumulate(changes))
+
+    def _describe_role(self, index: int) -> Hashable:
+        output = self.operators[index].output
+        return self.kinds[index], tuple(
+            (consumer - index, self.kinds[consumer], self.operators[consumer].inputs.index(output))
+            for consumer in self.consumers[index]
+        )
+
+
+def _number_values(values: list[Hashable]) -> list[int]:
+    numbers: dict[Hashable, int] = {}
+    return [numbers.setdefault(value, len(numbers)) for value in values]

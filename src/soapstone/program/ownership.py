@@ -1,0 +1,146 @@
+"""The choice of an owner for each chunk."""
+
+from collections.abc import Mapping, Sequence
+from itertools import groupby
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.graph.graph import Graph
+from soapstone.graph.operator import ParameterShard
+from soapstone.program.instructions import Compute, Template
+from soapstone.program.layout import align_size
+from soapstone.program.lowering import Lowering
+from soapstone.spec.plan import Phase
+
+STRIPE_COUNT = 512
+"""Runs have about this fraction of the model, so that any part of it has many owners."""
+
+_KEPT_LOAD_FACTOR = 1.3
+"""A previous owner keeps chunks up to this multiple of its fair share."""
+
+
+class OwnerLimits(NamedTuple):
+    """For each node: its free memory, the elements that its disk holds, and its relative speed."""
+
+    memory_bytes: NDArray[np.int64]
+    disk_elements: NDArray[np.int64]
+    speeds: NDArray[np.float64]
+
+
+class ChunkUsers(NamedTuple):
+    """The nodes that compute with a chunk, and each node's bytes per element if it owned it."""
+
+    nodes: NDArray[np.int64]
+    element_bytes: NDArray[np.int64]
+
+
+def list_chunk_users(graph: Graph, lowering: Lowering, node_count: int) -> list[ChunkUsers]:
+    """Return the users of each chunk. Chunks with the same users share one object."""
+    roles: list[dict[tuple[int, int], int]] = [{} for _ in graph.chunks]
+    for stage, templates in enumerate(lowering.templates):
+        options = lowering.strategy.stages[stage]
+        saved_bytes = 4 * options.resident_weights + 8 * options.resident_accumulators
+        for rank, template in enumerate(templates):
+            for parameter, region in _list_weight_shards(template):
+                for number, _, chunk_region in graph.chunks_by_parameter[parameter]:
+                    if region.contains(chunk_region):
+                        roles[number][stage, rank] = saved_bytes
+                    elif region.intersect(chunk_region):
+                        roles[number].setdefault((stage, rank), 0)
+    keys = [tuple(chunk_roles.items()) for chunk_roles in roles]
+    users = {key: _build_users(lowering, dict(key), node_count) for key in set(keys)}
+    return [users[key] for key in keys]
+
+
+def _list_weight_shards(template: Template) -> set[ParameterShard]:
+    instructions = template.phases[Phase.FORWARD]
+    return {use.shard for item in instructions if isinstance(item, Compute) for use in item.weights}
+
+
+def _build_users(
+    lowering: Lowering, roles: dict[tuple[int, int], int], node_count: int
+) -> ChunkUsers:
+    """An owner needs 24 bytes per element, less whatever lies inside its resident shards."""
+    element_bytes, is_user = np.full(node_count, 24), np.zeros(node_count, bool)
+    for (stage, rank), saved_bytes in roles.items():
+        nodes = [replica[rank] for replica in lowering.strategy.stages[stage].replicas]
+        element_bytes[nodes] = np.minimum(element_bytes[nodes], 24 - saved_bytes)
+        is_user[nodes] = True
+    return ChunkUsers(np.flatnonzero(is_user), element_bytes)
+
+
+def assign_owners(
+    sizes: Sequence[int],
+    users: Sequence[ChunkUsers],
+    limits: OwnerLimits,
+    previous_owners: Mapping[int, int],
+) -> list[int]:
+    """Return an owner for each chunk of `sizes` elements.
+
+    A chunk stays with its previous owner unless that overloads the node. Otherwise it goes to the
+    least loaded of its users, or of all nodes if no user has space. If no node has space, it goes
+    where the limits are exceeded least, and the caller's exact check reports that.
+    """
+    loads = _Loads(sizes, users, limits)
+    fair_loads = np.zeros(len(limits.speeds))
+    for size, (nodes, _) in zip(sizes, users, strict=True) if previous_owners else ():
+        fair_loads[nodes] += size * limits.speeds[nodes] / limits.speeds[nodes].sum()
+    kept_limits = _KEPT_LOAD_FACTOR * np.maximum(fair_loads, sum(sizes) / len(fair_loads))
+    for chunk, node in previous_owners.items():
+        if loads.elements[node] <= kept_limits[node] and loads.has_space(chunk, node):
+            loads.add_chunk(chunk, node)
+    stripe_elements, run_elements, owner = sum(sizes) // STRIPE_COUNT, 0, None
+    for chunk, size in enumerate(sizes):
+        if chunk in loads.owners:
+            continue
+        run_elements += size
+        continues_run = run_elements <= stripe_elements and users[chunk] is users[chunk - 1]
+        if owner is None or not continues_run or not loads.has_space(chunk, owner):
+            run_elements, owner = size, loads.find_least_loaded(chunk, users[chunk].nodes)
+        if owner is not None:
+            loads.add_chunk(chunk, owner)
+    spilled = [chunk for chunk in range(len(sizes)) if chunk not in loads.owners]
+    for chunk in sorted(spilled, key=lambda chunk: -sizes[chunk]):
+        owner = loads.find_least_loaded(chunk, np.arange(len(limits.speeds)))
+        loads.add_chunk(chunk, loads.find_most_space() if owner is None else owner)
+    return [loads.owners[chunk] for chunk in range(len(sizes))]
+
+
+def encode_runs(owners: Sequence[int]) -> tuple[tuple[int, int], ...]:
+    """Return `owners` as (chunk count, node index) runs."""
+    return tuple((len(list(run)), node) for node, run in groupby(owners))
+
+
+class _Loads:
+    """What each node owns so far, and the space that it has left."""
+
+    def __init__(
+        self, sizes: Sequence[int], users: Sequence[ChunkUsers], limits: OwnerLimits
+    ) -> None:
+        self._sizes, self._users, self._limits = sizes, users, limits
+        self._free_bytes = limits.memory_bytes.copy()
+        self.elements = np.zeros(len(limits.speeds), np.int64)
+        self.owners: dict[int, int] = {}
+
+    def has_space(self, chunk: int, nodes: int | NDArray[np.int64]) -> NDArray[np.bool_]:
+        has_disk = self.elements[nodes] + self._sizes[chunk] <= self._limits.disk_elements[nodes]
+        return has_disk & (self._get_bytes(chunk, nodes) <= self._free_bytes[nodes])
+
+    def find_least_loaded(self, chunk: int, nodes: NDArray[np.int64]) -> int | None:
+        nodes = nodes[self.has_space(chunk, nodes)]
+        loads = (self.elements[nodes] + self._sizes[chunk]) / self._limits.speeds[nodes]
+        return int(nodes[loads.argmin()]) if len(nodes) else None
+
+    def find_most_space(self) -> int:
+        free_elements = self._limits.disk_elements - self.elements
+        return int(np.minimum(free_elements, self._free_bytes // 24).argmax())
+
+    def add_chunk(self, chunk: int, node: int) -> None:
+        self.owners[chunk] = node
+        self.elements[node] += self._sizes[chunk]
+        self._free_bytes[node] -= self._get_bytes(chunk, node)
+
+    def _get_bytes(self, chunk: int, nodes: int | NDArray[np.int64]) -> NDArray[np.int64]:
+        return self._users[chunk].element_bytes[nodes] // 4 * align_size(4 * self._sizes[chunk])
