@@ -10,7 +10,6 @@ import torch
 from soapstone.graph.dimension import build_dimension
 from soapstone.graph.graph import Chunk
 from soapstone.graph.tensor import Parameter
-from soapstone.kernels import pool
 from soapstone.kernels.constants import FIXED_POINT_BITS
 from soapstone.optimizer.adamw import (
     SQUARE_SUM_BITS,
@@ -23,6 +22,7 @@ from soapstone.optimizer.state import ChunkState
 from soapstone.spec.job import Optimizer
 from tests.support.jobs import build_tiny_job
 from tests.support.rowwise import generate_matrix
+from tests.support.sharding import use_threads
 
 TARGET_TOKENS = 300
 ROWS, COLUMNS = build_dimension("rows", 131, 64), build_dimension("columns", 75, 64)
@@ -117,10 +117,10 @@ def test_zero_gradient_only_decays_matrices(tmp_path):
 def test_bits_do_not_depend_on_the_thread_count(tmp_path):
     job, results = build_tiny_job(tmp_path), set()
     for thread_count in (5, 2, 1):
-        pool.start_threads(thread_count)
         states = build_states()
         accumulators = [generate_accumulator(0, len(state.weights), 2.0**40) for state in states]
-        metrics = apply_step(job, 1, states, accumulators)
+        with use_threads(thread_count):
+            metrics = apply_step(job, 1, states, accumulators)
         results.add((metrics, *(array.tobytes() for state in states for array in state)))
     assert len(results) == 1
 

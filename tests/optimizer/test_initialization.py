@@ -1,6 +1,7 @@
 """Random initial weights."""
 
 import math
+from itertools import pairwise
 
 import numpy as np
 import pytest
@@ -8,8 +9,8 @@ import pytest
 from soapstone.graph.dimension import build_dimension
 from soapstone.graph.graph import Chunk
 from soapstone.graph.tensor import Parameter, Region
-from soapstone.kernels import pool
 from soapstone.optimizer.initialization import initialize_weights
+from tests.support.sharding import use_threads
 
 ROW_COUNT, COLUMN_COUNT = 1000, 1001
 
@@ -46,9 +47,8 @@ def test_other_seeds_and_names_are_independent(overrides):
 
 
 def test_values_depend_on_neither_chunks_nor_threads():
-    pool.start_threads(3)
-    bands = [build_weights(rows=rows) for rows in (range(1), range(1, 377), range(377, ROW_COUNT))]
-    pool.start_threads(1)
+    with use_threads(3):
+        bands = [build_weights(rows=range(*rows)) for rows in pairwise([0, 1, 377, ROW_COUNT])]
     assert np.concatenate(bands).tobytes() == build_weights().tobytes()
 
 

@@ -10,7 +10,6 @@ from soapstone.graph.operators.add import Add
 from soapstone.graph.operators.bias import Bias
 from soapstone.graph.operators.dropout import Dropout
 from soapstone.graph.tensor import Parameter, Tensor
-from soapstone.kernels import pool
 from soapstone.kernels.constants import FIXED_POINT_BITS
 from tests.support.rowwise import (
     CASE_NAMES,
@@ -22,6 +21,7 @@ from tests.support.rowwise import (
     build_case,
     run_case,
 )
+from tests.support.sharding import use_threads
 
 TORCH_FUNCTIONS = {
     "silu": functional.silu,
@@ -116,10 +116,10 @@ def test_bits_do_not_depend_on_the_cut(name):
 def test_bits_do_not_depend_on_the_thread_count(name):
     case = build_case(name, 1000)
     results = []
-    for thread_count in (2, 3, 7, 1):
-        pool.start_threads(thread_count)
-        results.append(run_case(case).get_bytes())
-    assert all(result == results[-1] for result in results)
+    for thread_count in (1, 2, 3, 7):
+        with use_threads(thread_count):
+            results.append(run_case(case).get_bytes())
+    assert all(result == results[0] for result in results)
 
 
 @pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf, 1e12])
