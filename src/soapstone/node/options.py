@@ -6,26 +6,44 @@ import msgspec
 class NodeOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Arguments of `run_node`. None selects the default.
 
-    `directory` holds the node's identity and chunk store. `controllers` are the "host:port"
-    addresses at which the controllers accept nodes. `name` defaults to the one on disk, or at first
-    to the machine's host name; `host` to the machine id. `cores` is a tuple of CPU ids to pin
-    threads to, or a number of unpinned threads; the default is every CPU available.
-    `memory_bytes` limits all of the node's processes together, and `disk_bytes` is the space that
-    plans may use. The chunk store listens on `bind_host` and `port` (0: any); the default is the
-    interface that reaches the controller, and `advertise_host` to `bind_host`. A `store_only`
-    node serves its stored chunks and runs no worker.
+    Attributes:
+        directory: Holds the node's identity and chunk store.
+        controllers: The URL of each controller's HTTP API.
+        secret: The cluster secret.
+        ca_file: The certificate authority of controllers that use TLS.
+        name: Defaults to the name on disk, or at first to the machine's host name.
+        host: Nodes of one host never hold both copies of a chunk. Defaults to the host name
+            and the machine id.
+        rack: The two copies of a chunk are in different racks where possible.
+        cores: CPU ids to pin the node to, or a number of unpinned threads. Defaults to every
+            available CPU.
+        memory_bytes: Limits all of the node's processes together. Defaults to 90% of the
+            machine's memory.
+        disk_bytes: The space that plans may use. Defaults to the store's size plus free space.
+        network_gbit_s: Defaults to the speed that the network interface reports.
+        bind_host: Where the store and workers listen. Defaults to the address of the interface
+            that reaches the controller.
+        advertise_host: Where other nodes connect. Defaults to the listening address.
+        port: The store's port, or 0 for any. Workers listen on any port.
+        store_only: Serve the stored chunks, and run no worker.
+        store_timeout_seconds: A disk or a store that makes no progress for this long has failed.
+        scrub_interval_seconds: The pause between two verifications of all stored chunks.
     """
 
     directory: str
     controllers: tuple[str, ...]
     secret: str
+    ca_file: str | None = None
     name: str | None = None
     host: str | None = None
     rack: str | None = None
     cores: tuple[int, ...] | int | None = None
     memory_bytes: int | None = None
     disk_bytes: int | None = None
+    network_gbit_s: float | None = None
     bind_host: str | None = None
     advertise_host: str | None = None
     port: int = 0
     store_only: bool = False
+    store_timeout_seconds: float = 20.0
+    scrub_interval_seconds: float = 600.0

@@ -44,6 +44,8 @@ from soapstone.protocol.versions import Versions
 from soapstone.spec.cluster import Node
 from soapstone.spec.metrics import StepMetrics
 
+CHANNEL_LABEL = "controller"
+
 
 class Message(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """The base of all messages, which are tagged with their class name."""

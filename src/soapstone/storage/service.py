@@ -48,9 +48,7 @@ class StoreService:
             threading.Thread(target=target, name=target.__name__, daemon=True).start()
 
     def start_server(self, listener: socket.socket) -> None:
-        """Serve reads and writes on `listener`, instead of on any earlier one."""
-        if self._server is not None:
-            self._server.close()
+        """Serve reads and writes on `listener`."""
         self._server = StoreServer(self.store, listener, self._secret)
 
     def submit_request(self, request: Fence | Retain | DeleteJob, reply: Reply) -> None:

@@ -1,0 +1,159 @@
+"""The node agent: opens the store, starts the zygote, and stays joined to the active controller."""
+
+import asyncio
+import gc
+import logging
+import os
+import random
+import resource
+import signal
+from contextlib import ExitStack, closing, suppress
+from pathlib import Path
+
+from soapstone.client import find_channel_address
+from soapstone.node.memory import MemoryMeter
+from soapstone.node.options import NodeOptions
+from soapstone.node.profiler import get_core_count, profile_node
+from soapstone.node.session import Session
+from soapstone.node.supervisor import Supervisor
+from soapstone.node.zygote import Zygote
+from soapstone.protocol import messages
+from soapstone.protocol.versions import VERSIONS
+from soapstone.protocol.worker_messages import WorkerSettings
+from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.storage.service import StoreService
+from soapstone.storage.store import ChunkStore
+from soapstone.transport.address import get_listener_address, open_listener
+from soapstone.transport.channel import Channel, open_channel
+
+logger = logging.getLogger(__name__)
+
+MIN_RETRY_SECONDS = 0.02
+MAX_RETRY_SECONDS = 0.5
+CONNECT_TIMEOUT_SECONDS = 5.0
+
+_WILDCARD_HOSTS = ("0.0.0.0", "::")
+
+
+def run_node(options: NodeOptions) -> None:
+    """Run a node until SIGTERM or SIGINT. Call this on the main thread."""
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    if isinstance(options.cores, tuple):
+        if not options.cores or not set(options.cores) <= os.sched_getaffinity(0):
+            raise InputError(
+                f"cores {list(options.cores)} are not among the available CPUs"
+                f" {sorted(os.sched_getaffinity(0))}"
+            )
+        os.sched_setaffinity(0, options.cores)
+    with ExitStack() as stack:
+        zygote = None if options.store_only else stack.enter_context(closing(Zygote()))
+        agent = stack.enter_context(closing(_Agent(options, zygote)))
+        gc.freeze()
+        try:
+            asyncio.run(agent.run_until_signal())
+        except* SoapstoneError as errors:
+            raise errors.exceptions[0] from None
+
+
+class _Agent:
+    """The state that outlives a session with the controller."""
+
+    def __init__(self, options: NodeOptions, zygote: Zygote | None) -> None:
+        self._options, self._zygote = options, zygote
+        self._session: Session | None = None
+        self._store = ChunkStore(
+            Path(options.directory), options.name, options.store_timeout_seconds, self._report_loss
+        )
+        self._service = StoreService(self._store, options.secret, options.scrub_interval_seconds)
+        self._meter = MemoryMeter([os.getpid(), *([zygote.process_id] if zygote else [])])
+
+    def close(self) -> None:
+        self._service.close()
+
+    async def run_until_signal(self) -> None:
+        task = asyncio.current_task()
+        assert task is not None
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        with suppress(asyncio.CancelledError):
+            async with asyncio.TaskGroup() as task_group:
+                gflops_per_core = 0.0
+                if self._zygote is not None:
+                    task_group.create_task(self._zygote.receive_replies())
+                    gflops_per_core = await self._zygote.wait_until_ready()
+                supervisor = Supervisor(self._zygote, self._meter, task_group)
+                await self._run_sessions(supervisor, gflops_per_core)
+
+    async def _run_sessions(self, supervisor: Supervisor, gflops_per_core: float) -> None:
+        options, store = self._options, self._store
+        channel = await self._connect()
+        settings = self._build_worker_settings(channel.local_host)
+        store_address = settings.advertise_host, self._start_store_server(settings.bind_host)
+        node = profile_node(options, store, gflops_per_core, channel.local_host)
+        while True:
+            join = messages.Join(
+                versions=VERSIONS,
+                node=node,
+                disk_id=store.identity.disk_id,
+                store_address=store_address,
+                job_ids=store.list_job_ids(),
+                draining=options.store_only,
+            )
+            self._session = Session(channel, join, settings, self._service, supervisor, self._meter)
+            try:
+                with closing(channel):
+                    await self._session.run_until_disconnected()
+            except OSError as error:
+                logger.warning("node %s lost its controller: %r", node.name, error)
+            await asyncio.sleep(random.uniform(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS / 2))
+            channel = await self._connect()
+
+    async def _connect(self) -> Channel:
+        """Return a channel to the active controller, however long that takes."""
+        options, retry_seconds, last_failure = self._options, MIN_RETRY_SECONDS, None
+        ca_file = Path(options.ca_file) if options.ca_file else None
+        while True:
+            try:
+                address = await asyncio.to_thread(
+                    find_channel_address, options.controllers, ca_file
+                )
+                if address is None:
+                    raise ConnectionError(f"none of {', '.join(options.controllers)} is active")
+                async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                    return await open_channel(
+                        address, options.secret, messages.CHANNEL_LABEL, messages.ToAgent
+                    )
+            except OSError as error:
+                if repr(error) != last_failure:
+                    last_failure = repr(error)
+                    logger.info("waiting for a controller: %s", last_failure)
+            await asyncio.sleep(retry_seconds * random.uniform(0.5, 1.0))
+            retry_seconds = min(1.3 * retry_seconds, MAX_RETRY_SECONDS)
+
+    def _build_worker_settings(self, local_host: str) -> WorkerSettings:
+        options = self._options
+        bind_host = options.bind_host or local_host
+        listening_host = local_host if bind_host in _WILDCARD_HOSTS else bind_host
+        return WorkerSettings(
+            secret=options.secret,
+            bind_host=bind_host,
+            advertise_host=options.advertise_host or listening_host,
+            thread_count=get_core_count(options),
+            cpu_ids=options.cores if isinstance(options.cores, tuple) else None,
+            store_timeout_seconds=options.store_timeout_seconds,
+        )
+
+    def _start_store_server(self, bind_host: str) -> int:
+        try:
+            listener = open_listener(bind_host, self._options.port)
+        except (OSError, OverflowError) as error:
+            raise InputError(
+                f"cannot listen on host {bind_host}, port {self._options.port}: {error}"
+            ) from error
+        self._service.start_server(listener)
+        return get_listener_address(listener)[1]
+
+    def _report_loss(self, loss: messages.ChunksLost) -> None:
+        if self._session is not None:  # Otherwise the next inventory omits the chunk.
+            self._session.send_from_thread(loss)

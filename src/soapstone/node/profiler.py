@@ -1,0 +1,84 @@
+"""The description of a node that it joins with."""
+
+import ipaddress
+import os
+import random
+import socket
+import time
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+
+from soapstone.node.options import NodeOptions
+from soapstone.spec.cluster import Node
+from soapstone.storage.disk import BLOCK_BYTES, Disk, open_direct, write_all
+from soapstone.storage.errors import DiskError
+from soapstone.storage.store import ChunkStore
+
+DEFAULT_MEMORY_FRACTION = 0.9
+# What is assumed where nothing can be read or measured. Loopback: see journal/transport.md.
+LOOPBACK_GBIT_S = 20.0
+UNKNOWN_LINK_GBIT_S = 1.0
+FAILED_DISK_MB_S = 100.0
+
+
+def get_core_count(options: NodeOptions) -> int:
+    """Return the number of threads that run kernels."""
+    if isinstance(options.cores, int):
+        return options.cores
+    return len(options.cores or os.sched_getaffinity(0))
+
+
+def measure_disk_write(disk: Disk) -> float:
+    """Return the MB/s of one direct write of a buffer, with its fsync."""
+    path = disk.directory / "profile"
+    with suppress(DiskError), disk.track_write(), disk.borrow_buffer() as buffer:
+        buffer[:] = random.randbytes(BLOCK_BYTES) * (len(buffer) // BLOCK_BYTES)
+        descriptor = open_direct(path, os.O_WRONLY | os.O_CREAT)
+        try:
+            start_time = time.perf_counter()
+            write_all(descriptor, buffer, 0)
+            os.fsync(descriptor)
+            return len(buffer) / (time.perf_counter() - start_time) / 1e6
+        finally:
+            os.close(descriptor)
+            path.unlink()
+    return FAILED_DISK_MB_S
+
+
+def profile_node(
+    options: NodeOptions, store: ChunkStore, gflops_per_core: float, local_host: str
+) -> Node:
+    """Measure the node, whose interface to the cluster has the IP address `local_host`."""
+    is_loopback = ipaddress.ip_address(local_host).is_loopback
+    link_gbit_s = LOOPBACK_GBIT_S if is_loopback else _read_link_speed(local_host)
+    stored_bytes = sum(chunk.entry.byte_count for chunk in store.list_chunks())
+    default_memory_bytes = int(DEFAULT_MEMORY_FRACTION * psutil.virtual_memory().total)
+    return Node(
+        name=store.identity.name,
+        host=options.host or _read_machine_id(),
+        rack=options.rack,
+        cores=get_core_count(options),
+        memory_bytes=options.memory_bytes or default_memory_bytes,
+        gflops_per_core=gflops_per_core,
+        network_gbit_s=options.network_gbit_s or link_gbit_s,
+        disk_write_mb_s=measure_disk_write(store.disk),
+        disk_bytes=options.disk_bytes or store.disk.free_bytes + stored_bytes,
+        loopback=is_loopback,
+    )
+
+
+def _read_link_speed(local_host: str) -> float:
+    statistics = psutil.net_if_stats()
+    for name, addresses in psutil.net_if_addrs().items():
+        if name in statistics and any(address.address == local_host for address in addresses):
+            return statistics[name].speed / 1000 or UNKNOWN_LINK_GBIT_S
+    return UNKNOWN_LINK_GBIT_S
+
+
+def _read_machine_id() -> str:
+    """Include the host name, because machines cloned from one image share a machine id."""
+    path = Path("/etc/machine-id")
+    machine_id = path.read_text().strip() if path.exists() else ""
+    return "-".join(filter(None, [socket.gethostname(), machine_id[:8]]))

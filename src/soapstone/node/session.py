@@ -1,0 +1,114 @@
+"""One connection of an agent to the active controller."""
+
+import asyncio
+import logging
+from contextlib import suppress
+from dataclasses import dataclass
+
+from soapstone.node.memory import MemoryMeter
+from soapstone.node.supervisor import Supervisor
+from soapstone.protocol import messages
+from soapstone.protocol.worker_messages import WorkerSettings
+from soapstone.spec.errors import SoapstoneError
+from soapstone.storage.service import StoreService
+from soapstone.transport.channel import Channel
+
+logger = logging.getLogger(__name__)
+
+JOIN_TIMEOUT_SECONDS = 10.0
+
+
+@dataclass
+class Session:
+    """Joins over `channel`, sends heartbeats and dispatches the controller's messages.
+
+    Nothing here waits for the disk. Replies to an ended session are dropped with its channel.
+    """
+
+    channel: Channel
+    join: messages.Join
+    worker_settings: WorkerSettings
+    service: StoreService
+    supervisor: Supervisor
+    meter: MemoryMeter
+
+    def __post_init__(self) -> None:
+        self._loop = asyncio.get_running_loop()
+        self._has_stored_step = False
+
+    async def run_until_disconnected(self) -> None:
+        """Raise OSError when the connection fails, and SoapstoneError at a permanent refusal."""
+        self.channel.send(self.join)
+        welcome = await self._receive_message(JOIN_TIMEOUT_SECONDS)
+        if not isinstance(welcome, messages.Welcome):
+            raise ConnectionError(f"expected Welcome, received {type(welcome).__name__}")
+        logger.info(
+            "node %s joined the controller at %s", self.join.node.name, self.channel.peer_host
+        )
+        heartbeats = asyncio.create_task(self._send_heartbeats(welcome.heartbeat_seconds))
+        try:
+            while True:
+                self._dispatch_message(await self._receive_message(welcome.timeout_seconds))
+        finally:
+            heartbeats.cancel()
+            self.supervisor.stop_worker()
+            self.service.cancel_copies()
+
+    def send_from_thread(self, message: messages.ToController) -> None:
+        """Send `message` from any thread."""
+        with suppress(RuntimeError):  # The event loop has ended.
+            self._loop.call_soon_threadsafe(self.channel.send, message)
+
+    async def _receive_message(self, timeout_seconds: float) -> messages.ToAgent:
+        async with asyncio.timeout(timeout_seconds):
+            message = await self.channel.receive()
+        if isinstance(message, messages.Refusal):
+            error_type = SoapstoneError if message.is_permanent else ConnectionRefusedError
+            raise error_type(f"the controller refused node {self.join.node.name}: {message.reason}")
+        return message
+
+    def _dispatch_message(self, message: messages.ToAgent) -> None:
+        match message:
+            case messages.StepCommitted() | messages.ConnectMesh() | messages.RunSteps():
+                self.supervisor.forward_message(message)
+            case messages.Retain():
+                self.service.submit_request(message, self.send_from_thread)
+            case messages.Fence():
+                self.supervisor.stop_job_worker(message.job_id, message.generation - 1)
+                self.service.submit_request(message, self.send_from_thread)
+            case messages.DeleteJob():
+                self.supervisor.stop_job_worker(message.job_id)
+                self.service.submit_request(message, self.send_from_thread)
+            case messages.CopyChunks():
+                self.service.start_copy(message, self.send_from_thread)
+            case messages.StartWorker():
+                self._has_stored_step = False
+                self.supervisor.start_worker(message, self.worker_settings, self._send_report)
+            case messages.StopWorker():
+                self.supervisor.stop_job_worker(message.job_id, message.generation)
+
+    def _send_report(self, report: messages.FromWorker) -> None:
+        if isinstance(report, messages.StepStored) and not self._has_stored_step:
+            self._has_stored_step = True  # A job may end before the next periodic heartbeat.
+            self._send_heartbeat(refresh_base=True)
+        self.channel.send(report)
+
+    async def _send_heartbeats(self, interval_seconds: float) -> None:
+        while True:
+            self._send_heartbeat()
+            await asyncio.sleep(interval_seconds)
+
+    def _send_heartbeat(self, refresh_base: bool = False) -> None:
+        disk = self.service.store.disk
+        self.meter.measure_memory(self.supervisor.worker_id, refresh_base)
+        self.channel.send(
+            messages.Heartbeat(
+                worker=self.supervisor.get_progress(),
+                memory_bytes=self.meter.memory_bytes,
+                peak_memory_bytes=self.meter.peak_memory_bytes,
+                free_disk_bytes=disk.free_bytes,
+                store_progress_count=disk.transferred_bytes,
+                store_error=disk.get_error(),
+            )
+        )
+        self.supervisor.enforce_memory_limit(self.join.node.memory_bytes)

@@ -1,0 +1,149 @@
+"""Runs at most one worker, relays its messages, and enforces the node's memory limit."""
+
+import asyncio
+import logging
+import os
+import signal
+import socket
+import time
+from collections.abc import Callable
+from contextlib import closing, suppress
+
+import msgspec
+
+from soapstone.node.memory import MemoryMeter
+from soapstone.node.processes import describe_exit
+from soapstone.node.zygote import Zygote
+from soapstone.protocol import messages
+from soapstone.protocol.worker_messages import ProgressReport, WorkerSettings
+from soapstone.transport.channel import Channel
+
+logger = logging.getLogger(__name__)
+
+_FromWorker = messages.FromWorker | ProgressReport
+
+
+class _Worker:
+    """One requested worker. It has a process id and a channel only while its process exists."""
+
+    def __init__(
+        self, start: messages.StartWorker, report: Callable[[messages.FromWorker], None]
+    ) -> None:
+        self.job_id, self.generation, self.report = start.job_id, start.generation, report
+        self.process_id: int | None = None
+        self.channel: Channel | None = None
+        self.progress = messages.WorkerProgress(job_id=start.job_id, generation=start.generation)
+        self.progress_time = time.monotonic()
+
+    def kill_process(self) -> None:
+        if self.process_id is not None:
+            with suppress(ProcessLookupError):  # It is reaped early only if the zygote has ended.
+                os.kill(self.process_id, signal.SIGKILL)
+            self.process_id = None
+
+
+class Supervisor:
+    """Forks workers from `zygote`, in tasks of `task_group`. Without a zygote it starts none."""
+
+    def __init__(
+        self, zygote: Zygote | None, meter: MemoryMeter, task_group: asyncio.TaskGroup
+    ) -> None:
+        self._zygote, self._meter, self._task_group = zygote, meter, task_group
+        self._worker: _Worker | None = None
+        self._zygote_lock = asyncio.Lock()
+
+    @property
+    def worker_id(self) -> int | None:
+        """The process id of the current worker."""
+        return self._worker.process_id if self._worker else None
+
+    def start_worker(
+        self,
+        start: messages.StartWorker,
+        settings: WorkerSettings,
+        report: Callable[[messages.FromWorker], None],
+    ) -> None:
+        """Replace the current worker, unless it is the one that `start` asks for."""
+        if self._zygote is not None and self._get_worker(start) is None:
+            self.stop_worker()
+            self._worker = _Worker(start, report)
+            self._task_group.create_task(self._run_worker(self._worker, start, settings))
+
+    def stop_worker(self) -> None:
+        """Kill the current worker, if any. It reports nothing more."""
+        if self._worker is not None:
+            self._worker.kill_process()
+            self._worker = None
+
+    def stop_job_worker(self, job_id: str, max_generation: int | None = None) -> None:
+        """Kill the current worker if it is of `job_id` and not newer than `max_generation`."""
+        worker = self._worker
+        if worker is None or worker.job_id != job_id:
+            return
+        if max_generation is None or worker.generation <= max_generation:
+            self.stop_worker()
+
+    def forward_message(self, message: messages.ToWorker) -> None:
+        """Pass `message` to the worker of its job and generation, or drop it."""
+        if (worker := self._get_worker(message)) and worker.channel:
+            worker.channel.send(message)
+
+    def get_progress(self) -> messages.WorkerProgress | None:
+        """Return the current worker's last report."""
+        if self._worker is None:
+            return None
+        silent_seconds = time.monotonic() - self._worker.progress_time
+        return msgspec.structs.replace(self._worker.progress, silent_seconds=silent_seconds)
+
+    def enforce_memory_limit(self, limit_bytes: int) -> None:
+        """Kill and report the worker if the last measurement exceeds `limit_bytes`."""
+        used_bytes = self._meter.unreclaimable_bytes
+        if self._worker and self._worker.process_id and used_bytes > limit_bytes:
+            reason = f"the node used {used_bytes} bytes of memory, over its limit of {limit_bytes}"
+            self._fail_worker(self._worker, "memory", reason)
+
+    def _get_worker(self, message: messages.JobMessage) -> _Worker | None:
+        worker = self._worker
+        if worker and (worker.job_id, worker.generation) == (message.job_id, message.generation):
+            return worker
+        return None
+
+    def _fail_worker(self, worker: _Worker, kind: messages.FailureKind, reason: str) -> None:
+        if worker is self._worker:
+            logger.warning("job %s, generation %d: %s", worker.job_id, worker.generation, reason)
+            self.stop_worker()
+            worker.report(
+                messages.WorkerFailed(
+                    job_id=worker.job_id, generation=worker.generation, kind=kind, reason=reason
+                )
+            )
+
+    async def _run_worker(
+        self, worker: _Worker, start: messages.StartWorker, settings: WorkerSettings
+    ) -> None:
+        assert self._zygote is not None
+        async with self._zygote_lock:
+            if worker is not self._worker:
+                return
+            agent_socket, worker_socket = socket.socketpair()
+            channel = Channel(*await asyncio.open_connection(sock=agent_socket), _FromWorker)
+            with closing(channel):
+                with worker_socket:
+                    worker.process_id = await self._zygote.fork_worker(worker_socket)
+                self._meter.reset_peak()
+                channel.send(settings)
+                channel.send(start)
+                worker.channel = channel
+                with suppress(OSError):
+                    await self._relay_messages(worker, channel)
+            worker.kill_process()
+            exit_code = await self._zygote.reap_worker()
+        self._fail_worker(worker, "crash", f"the worker {describe_exit(exit_code)}")
+
+    async def _relay_messages(self, worker: _Worker, channel: Channel) -> None:
+        while worker is self._worker:
+            message = await channel.receive()
+            if isinstance(message, ProgressReport):
+                worker.progress, worker.progress_time = message.progress, time.monotonic()
+            elif worker is self._worker:
+                worker.report(message)

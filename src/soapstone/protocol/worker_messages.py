@@ -1,0 +1,20 @@
+"""The messages that only an agent and its worker exchange."""
+
+from soapstone.protocol.messages import Message, WorkerProgress
+
+
+class WorkerSettings(Message, frozen=True, kw_only=True):
+    """The agent's first message, before `StartWorker`. `cpu_ids` is None for unpinned threads."""
+
+    secret: str
+    bind_host: str
+    advertise_host: str
+    thread_count: int
+    cpu_ids: tuple[int, ...] | None
+    store_timeout_seconds: float
+
+
+class ProgressReport(Message, frozen=True, kw_only=True):
+    """Sent periodically, from a thread of its own."""
+
+    progress: WorkerProgress

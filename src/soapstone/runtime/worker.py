@@ -1,0 +1,185 @@
+"""The worker process: loads a state, then computes, stores and reports each step."""
+
+import gc
+import socket
+import sys
+import threading
+import time
+from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
+
+import msgspec
+
+from soapstone.kernels import pool
+from soapstone.models.weights import load_initial_state
+from soapstone.optimizer.state import format_digest, hash_chunk
+from soapstone.protocol import messages
+from soapstone.protocol.checkpoint import StateKey
+from soapstone.protocol.encoding import decompress_value
+from soapstone.protocol.worker_messages import ProgressReport
+from soapstone.runtime.engine import Engine
+from soapstone.runtime.worker_link import AgentLink
+from soapstone.spec.job import Job
+from soapstone.spec.metrics import StepMetrics
+from soapstone.spec.plan import Plan
+from soapstone.storage.client import StateReader
+from soapstone.storage.writer import StateWriter
+from soapstone.transport.address import get_listener_address, open_listener
+from soapstone.transport.mesh import Mesh, MeshHandler
+
+PROGRESS_INTERVAL_SECONDS = 0.25
+# The longest that the mesh's I/O thread waits for the GIL while the executor runs Python code.
+SWITCH_INTERVAL_SECONDS = 0.0005
+
+
+def run_worker(agent_socket: socket.socket) -> None:
+    """Run the worker that the agent describes on `agent_socket`, until the process is killed.
+
+    A failed worker keeps its connections open, so that peers do not report it as a second fault.
+    """
+    sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
+    link = AgentLink(agent_socket)
+    worker = _Worker(link)
+    threading.Thread(target=worker.report_progress, name="progress", daemon=True).start()
+    try:
+        worker.train_job()
+    except Exception as error:
+        worker.report_failure(error)
+    link.wait_until_killed()
+
+
+class _PeerRecorder:
+    """Passes events on to the engine's `handler`, and remembers the first peer that failed."""
+
+    def __init__(self, handler: MeshHandler) -> None:
+        self.get_buffers, self.handle_message = handler.get_buffers, handler.handle_message
+        self.failed_peer: int | None = None
+        self._handler = handler
+
+    def handle_error(self, peer: int, error: Exception) -> None:
+        if self.failed_peer is None:
+            self.failed_peer = peer
+        self._handler.handle_error(peer, error)
+
+
+class _Worker:
+    """One generation of one job on this node."""
+
+    def __init__(self, link: AgentLink) -> None:
+        self._link, self._start, self._settings = link, link.start, link.settings
+        self._step = self._start.step
+        self._engine: Engine | None = None
+        self._reader: StateReader | None = None
+        self._writer: StateWriter | None = None
+        self._recorder: _PeerRecorder | None = None
+        self._storer = ThreadPoolExecutor(1, "state-writer")
+        self._set_up_clock = time.pthread_getcpuclockid(threading.get_ident())
+        self._set_up_microseconds = 0
+
+    def train_job(self) -> None:
+        start, settings = self._start, self._settings
+        self._listener = open_listener(settings.bind_host)
+        address = settings.advertise_host, get_listener_address(self._listener)[1]
+        self._link.send_report(messages.WorkerListening, address=address)
+        job = decompress_value(start.job, Job)
+        self._plan = decompress_value(start.plan, Plan)
+        pool.start_threads(settings.thread_count, settings.cpu_ids)
+        engine = self._engine = Engine(job, self._plan, start.node_index, self._create_mesh)
+        partial_digest = self._load_state(job, engine)
+        writer = self._writer = StateWriter(
+            start.job_id,
+            engine.states,
+            start.holders,
+            settings.secret,
+            settings.store_timeout_seconds,
+        )
+        engine.start(start.step)
+        self._link.send_report(messages.WorkerLoaded, partial_digest=partial_digest)
+        gc.freeze()
+        self._link.wait_for_run()
+        for self._step in range(start.step + 1, job.last_step + 1):
+            self._run_step(job, engine, writer)
+
+    def report_failure(self, error: Exception) -> None:
+        """Report `error` after the step that is being stored, which can then still commit."""
+        peer = self._recorder.failed_peer if self._recorder else None
+        peer_name = None if peer is None else self._plan.nodes[peer]
+        if not isinstance(error, ConnectionError):
+            self._storer.shutdown()
+        self._link.report_failure(error, peer_name)
+
+    def report_progress(self) -> None:
+        while True:
+            engine = self._engine
+            progress = messages.WorkerProgress(
+                job_id=self._start.job_id,
+                generation=self._start.generation,
+                progress_count=self._count_progress(),
+                step=self._step,
+                step_fraction=engine.step_fraction if engine else 0.0,
+                is_waiting=self._link.is_waiting or bool(engine and engine.is_waiting),
+            )
+            self._link.send_message(ProgressReport(progress=progress))
+            time.sleep(PROGRESS_INTERVAL_SECONDS)
+
+    def _count_progress(self) -> int:
+        """Set-up has no instructions to count, so the main thread's CPU time stands for them."""
+        if self._writer is None:
+            self._set_up_microseconds = time.clock_gettime_ns(self._set_up_clock) // 1000
+        return (
+            self._set_up_microseconds
+            + (self._engine.progress_count if self._engine else 0)
+            + (len(self._reader.digests) if self._reader else 0)
+            + (self._writer.sent_bytes if self._writer else 0)
+        )
+
+    def _create_mesh(self, handler: MeshHandler) -> Mesh:
+        start, secret = self._start, self._settings.secret
+        addresses = self._link.wait_for_addresses()
+        label = f"mesh {start.job_id} {start.generation}"
+        self._recorder = _PeerRecorder(handler)
+        return Mesh(self._listener, addresses, start.node_index, secret, label, self._recorder)
+
+    def _load_state(self, job: Job, engine: Engine) -> str:
+        """Fill the owned chunks, and return their partial digest."""
+        start, settings = self._start, self._settings
+        if start.source is None:
+            load_initial_state(job, engine.graph, engine.states)
+            return format_digest(
+                sum(hash_chunk(n, start.step, s) for n, s in engine.states.items())
+            )
+        self._reader = StateReader(start.source, settings.secret, settings.store_timeout_seconds)
+        with self._reader as reader:
+            reader.read_states(engine.states)
+            return reader.compute_digest()
+
+    def _run_step(self, job: Job, engine: Engine, writer: StateWriter) -> None:
+        metrics = engine.compute_gradients(self._step)
+        busy_seconds = engine.busy_seconds
+        self._link.wait_for_commit(self._step - 1)
+        engine.apply_update(metrics)
+        final_metrics: Future[StepMetrics] = Future()
+        self._storer.submit(self._store_step, writer, self._step, final_metrics, busy_seconds)
+        try:
+            if job.is_validation_step(self._step):
+                loss = engine.compute_validation_loss(self._step)
+                metrics = msgspec.structs.replace(metrics, validation_loss=loss)
+            final_metrics.set_result(metrics)
+        finally:
+            final_metrics.cancel()  # Has an effect only if validation failed.
+
+    def _store_step(
+        self, writer: StateWriter, step: int, metrics: Future[StepMetrics], busy_seconds: float
+    ) -> None:
+        try:
+            partial_digest, holders = writer.write_state(StateKey(step, self._start.generation))
+            self._link.send_report(
+                messages.StepStored,
+                metrics=metrics.result(),
+                partial_digest=partial_digest,
+                holders=holders,
+                busy_seconds=busy_seconds,
+            )
+        except CancelledError:
+            pass
+        except Exception as error:
+            self._link.report_failure(error)
