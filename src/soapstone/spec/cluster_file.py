@@ -1,5 +1,8 @@
 """The cluster file, which describes hardware for planning without access to it."""
 
+import math
+import statistics
+from collections import Counter, defaultdict
 from pathlib import Path
 from typing import Annotated
 
@@ -12,6 +15,7 @@ from soapstone.spec.settings import (
     PositiveFloat,
     PositiveInt,
     Size,
+    format_setting,
     read_settings,
 )
 
@@ -72,3 +76,33 @@ def _build_node(group: NodeGroup, first_index: int, offset: int) -> Node:
         disk_write_mb_s=group.disk_write_mb_s,
         disk_bytes=int(group.disk),
     )
+
+
+def format_cluster(cluster: Cluster) -> str:
+    """Return a cluster file with one group per rack and kind of host, at its median speeds."""
+    host_sizes = Counter(node.host for node in cluster.nodes)
+    groups: dict[tuple[object, ...], list[Node]] = defaultdict(list)
+    for node in cluster.nodes:
+        groups[node.rack, host_sizes[node.host], node.cores, node.memory_bytes >> 26].append(node)
+    lines = []
+    for nodes in groups.values():
+        nodes_per_host = math.gcd(len(nodes), host_sizes[nodes[0].host])
+        values = {
+            "count": len(nodes),
+            "cores": nodes[0].cores,
+            "memory": f"{min(node.memory_bytes for node in nodes) >> 20} MiB",
+            "disk": f"{min(node.disk_bytes for node in nodes) >> 20} MiB",
+            **{
+                key: round(statistics.median(getattr(node, key) for node in nodes), 3)
+                for key in ("gflops_per_core", "network_gbit_s", "disk_write_mb_s")
+            },
+            "nodes_per_host": nodes_per_host,
+            "nodes_per_rack": None if nodes[0].rack is None else len(nodes),
+        }
+        lines += ["[[nodes]]", *_format_values(values), ""]
+    network = NetworkTable(cluster.rack_uplink_gbit_s, cluster.round_trip_ms)
+    return "\n".join([*lines, "[network]", *_format_values(msgspec.structs.asdict(network)), ""])
+
+
+def _format_values(values: dict[str, object]) -> list[str]:
+    return [format_setting(key, value) for key, value in values.items() if value is not None]

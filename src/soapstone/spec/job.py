@@ -88,7 +88,7 @@ class Optimizer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     betas: tuple[Beta, Beta] = (0.9, 0.95)
     epsilon: PositiveFloat = 1e-8
     weight_decay: NonNegativeFloat = 0.1
-    max_gradient_norm: PositiveFloat = 1.0
+    max_gradient_norm: NonNegativeFloat = 1.0
     warmup_steps: NonNegativeInt = 0
     schedule: Literal["cosine", "linear", "constant", "wsd"] = "cosine"
     min_learning_rate: NonNegativeFloat = 0.0

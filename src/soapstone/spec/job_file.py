@@ -7,7 +7,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import Checkpoint, Optimizer
+from soapstone.spec.job import Checkpoint, Optimizer, Resources
 from soapstone.spec.settings import (
     Duration,
     NonNegativeInt,
@@ -16,6 +16,8 @@ from soapstone.spec.settings import (
     format_setting,
     read_settings,
 )
+
+JobName = Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
 
 
 class ModelTable(msgspec.Struct, frozen=True):
@@ -55,11 +57,16 @@ class ResourcesTable(msgspec.Struct, frozen=True):
     priority: Annotated[int, msgspec.Meta(ge=-1000, le=1000)] = 0
     time_limit: Duration | None = None
 
+    def build_resources(self) -> Resources:
+        """Return the resolved form."""
+        seconds = None if self.time_limit is None else float(self.time_limit)
+        return Resources(self.min_nodes, self.max_nodes, self.priority, seconds)
+
 
 class JobFile(msgspec.Struct, frozen=True, kw_only=True):
     """A whole job file. `name` defaults to the file's name without its extension."""
 
-    name: Annotated[str, msgspec.Meta(min_length=1, max_length=200)] | None = None
+    name: JobName | None = None
     seed: NonNegativeInt = 0
     steps: PositiveInt | None = None
     tokens: PositiveInt | None = None
@@ -80,7 +87,7 @@ def read_job_file(path: Path, overrides: Sequence[str] = ()) -> JobFile:
     file = read_settings(path, JobFile, overrides)
     _require_one(path, {key: getattr(file, key) for key in length_keys})
     _require_one(path, {"model.config": file.model.config, "model.init_from": file.model.init_from})
-    _check_related_keys(path, file)
+    _check_related_keys(str(path), file)
     return file
 
 
@@ -91,22 +98,30 @@ def _require_one(path: Path, values: dict[str, object]) -> None:
         raise InputError(f"{path}: expected exactly one of {', '.join(values)}; found {found}")
 
 
-def _check_related_keys(path: Path, file: JobFile) -> None:
-    def reject(key: str, value: object, reason: str) -> InputError:
-        return InputError(f"{path}: {format_setting(key, value)}: {reason}")
-
-    optimizer, checkpoint, resources = file.optimizer, file.checkpoint, file.resources
+def _check_related_keys(source: str, file: JobFile) -> None:
+    optimizer, validate_every = file.optimizer, file.training.validate_every
     if not file.data.paths:
-        raise reject("data.paths", [], "expected at least one path")
-    if file.training.validate_every is not None and not file.data.validation_paths:
+        raise _build_error(source, "data.paths", [], "expected at least one path")
+    if validate_every is not None and not file.data.validation_paths:
         reason = "requires data.validation_paths"
-        raise reject("training.validate_every", file.training.validate_every, reason)
+        raise _build_error(source, "training.validate_every", validate_every, reason)
     if optimizer.min_learning_rate > optimizer.learning_rate:
         reason = f"exceeds optimizer.learning_rate = {optimizer.learning_rate}"
-        raise reject("optimizer.min_learning_rate", optimizer.min_learning_rate, reason)
+        raise _build_error(
+            source, "optimizer.min_learning_rate", optimizer.min_learning_rate, reason
+        )
+    check_scheduling_keys(source, file.checkpoint, file.resources)
+
+
+def check_scheduling_keys(source: str, checkpoint: Checkpoint, resources: ResourcesTable) -> None:
+    """Refuse keys of `[checkpoint]` and `[resources]` that contradict each other."""
     if checkpoint.backup_every is not None and checkpoint.backup_url is None:
         reason = "requires checkpoint.backup_url"
-        raise reject("checkpoint.backup_every", checkpoint.backup_every, reason)
+        raise _build_error(source, "checkpoint.backup_every", checkpoint.backup_every, reason)
     if resources.min_nodes and resources.max_nodes and resources.min_nodes > resources.max_nodes:
         reason = f"exceeds resources.max_nodes = {resources.max_nodes}"
-        raise reject("resources.min_nodes", resources.min_nodes, reason)
+        raise _build_error(source, "resources.min_nodes", resources.min_nodes, reason)
+
+
+def _build_error(source: str, key: str, value: object, reason: str) -> InputError:
+    return InputError(f"{source}: {format_setting(key, value)}: {reason}")

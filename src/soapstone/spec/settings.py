@@ -41,8 +41,15 @@ def read_settings(path: Path, schema: type[Schema], overrides: Sequence[str] = (
         raise InputError(f"{path}: not UTF-8 text (byte {error.start}); save it as UTF-8") from None
     except tomllib.TOMLDecodeError as error:
         raise InputError(f"{path}: invalid TOML: {error}") from None
+    return convert_settings(str(path), table, schema, overrides)
+
+
+def convert_settings(
+    source: str, table: dict[str, Any], schema: type[Schema], overrides: Sequence[str]
+) -> Schema:
+    """Apply `overrides` to `table` and convert it to `schema`. Errors start with `source`."""
     overridden_keys = {_apply_override(table, override) for override in overrides}
-    return _Converter(path, schema, overridden_keys).convert_table(table, schema, "")
+    return _Converter(source, schema, overridden_keys).convert_table(table, schema, "")
 
 
 def format_setting(key: str, value: object) -> str:
@@ -73,8 +80,8 @@ def _apply_override(table: dict[str, Any], override: str) -> str:
 class _Converter:
     """Converts the tables of one file, key by key, so that an error can show the value."""
 
-    def __init__(self, path: Path, schema: type, overridden_keys: set[str]) -> None:
-        self._path = path
+    def __init__(self, source: str, schema: type, overridden_keys: set[str]) -> None:
+        self._source = source
         self._schema = schema
         self._overridden_keys = overridden_keys
 
@@ -92,7 +99,7 @@ class _Converter:
             if table.get(name) is not None:
                 values[name] = self._convert_value(table[name], field.type, prefix + name)
             elif field.required:
-                raise InputError(f"{self._path}: the required key {prefix}{name} is missing")
+                raise InputError(f"{self._source}: the required key {prefix}{name} is missing")
         return schema(**values)
 
     def _convert_value(self, value: object, annotation: Any, key: str) -> object:
@@ -123,7 +130,7 @@ class _Converter:
 
     def _build_error(self, key: str, value: object, reason: str) -> InputError:
         origin = " (from --set)" if key in self._overridden_keys else ""
-        return InputError(f"{self._path}: {format_setting(key, value)}{origin}: {reason}")
+        return InputError(f"{self._source}: {format_setting(key, value)}{origin}: {reason}")
 
 
 def _convert_leaf(value: object, annotation: Any) -> object:

@@ -1,0 +1,5 @@
+"""`python -m soapstone` is the `soapstone` command."""
+
+from soapstone.cli.main import main
+
+main()

@@ -1,0 +1,59 @@
+"""Finds the cluster of a job: by address, or from the directory of `train`."""
+
+import contextlib
+import json
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+from soapstone.client import Client
+from soapstone.outputs.directory import OutputDirectory
+from soapstone.spec.errors import InputError
+
+TOKEN_VARIABLE = "SOAPSTONE_TOKEN"
+
+
+def create_client(address: str | None, ca_file: Path | None) -> Client:
+    """Return a client of `address`. The token is in the environment, never in an argument."""
+    if not address:
+        raise InputError("no cluster given: pass --address or set SOAPSTONE_ADDRESS")
+    if not os.environ.get(TOKEN_VARIABLE):
+        raise InputError(f"{TOKEN_VARIABLE} is not set; it holds your token for {address}")
+    return Client(address, os.environ[TOKEN_VARIABLE].strip(), ca_file=ca_file)
+
+
+def is_train_directory(reference: str) -> bool:
+    """Return whether `reference` is a directory in which `train` has stored a job."""
+    directory = OutputDirectory(Path(reference))
+    return directory.job_path.is_file() and directory.state_path.is_dir()
+
+
+@contextlib.contextmanager
+def open_job(
+    reference: str, address: str | None, ca_file: Path | None
+) -> Iterator[tuple[Client, str]]:
+    """Yield a client and the job id of `reference`, a job id or the directory of `train`."""
+    if not is_train_directory(reference):
+        if os.sep in reference:
+            raise InputError(f"{reference}: not a directory of `soapstone train`")
+        yield create_client(address, ca_file), reference
+        return
+    with _open_directory(OutputDirectory(Path(reference))) as client:
+        statuses = client.list_jobs()
+        if not statuses:
+            raise InputError(f"{reference}: the directory holds no job")
+        yield client, statuses[0].job_id
+
+
+@contextlib.contextmanager
+def _open_directory(directory: OutputDirectory) -> Iterator[Client]:
+    """Use the directory's cluster if it runs, and otherwise start its stores without workers."""
+    from soapstone.node.launcher import EmbeddedCluster
+
+    if directory.is_locked() and directory.cluster_path.exists():
+        description = json.loads(directory.cluster_path.read_bytes())
+        yield Client(description["address"], description["token"])
+        return
+    with directory, EmbeddedCluster(directory, None) as cluster:
+        cluster.wait_for_nodes()
+        yield cluster.create_client()

@@ -1,0 +1,41 @@
+"""`soapstone export`: the weights or the full state of one committed step."""
+
+from typing import Annotated, Literal
+
+import typer
+
+from soapstone.cli import options
+from soapstone.cli.connection import open_job
+from soapstone.spec.errors import InputError
+
+
+def run_export(
+    reference: options.JobReference,
+    output: options.OutputPath,
+    step: options.Step = None,
+    dtype: Annotated[
+        Literal["float32", "bfloat16", "float16"], typer.Option(help="The type of the weights.")
+    ] = "float32",
+    full_state: Annotated[
+        bool,
+        typer.Option(
+            "--full-state", help="Add the optimizer state and the job, for --resume-from."
+        ),
+    ] = False,
+    address: options.Address = None,
+    ca_file: options.CaFile = None,
+) -> None:
+    """Write the Hugging Face model of one committed step, also while the job runs."""
+    from soapstone.outputs.export import PinnedStep
+
+    if full_state and dtype != "float32":
+        raise InputError(f"--dtype {dtype}: --full-state is exact, so it is always float32")
+    with (
+        open_job(reference, address, ca_file) as (client, job_id),
+        PinnedStep(client, job_id, step) as pinned,
+    ):
+        if full_state:
+            pinned.write_backup(output)
+        else:
+            pinned.write_model(output, dtype)
+    print(f"exported step {pinned.step} to {output}")

@@ -1,0 +1,185 @@
+"""Commands that create, follow and change jobs on a running cluster."""
+
+import contextlib
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Annotated, TextIO
+
+import typer
+from msgspec.structs import replace
+
+from soapstone.cli import options
+from soapstone.cli.connection import create_client, is_train_directory, open_job
+from soapstone.client import Client
+from soapstone.jobs.compare import format_changes, list_changes
+from soapstone.outputs.directory import OutputDirectory, write_json
+from soapstone.protocol.api import JobStatus
+from soapstone.protocol.record import Origin
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Job
+
+
+def run_submit(
+    job_path: options.JobPath,
+    wait: Annotated[bool, typer.Option("--wait", help="Follow the job until it ends.")] = False,
+    output: options.OptionalOutputPath = None,
+    overrides: options.Overrides = None,
+    strategy: options.Strategy = None,
+    search_seed: options.SearchSeed = 0,
+    plan_path: options.PlanPath = None,
+    resume_from: options.ResumeFrom = None,
+    step: options.Step = None,
+    idempotency_key: Annotated[
+        str | None, typer.Option(help="Submissions with the same key create one job.")
+    ] = None,
+    address: options.Address = None,
+    ca_file: options.CaFile = None,
+) -> None:
+    """Submit a job, and print only its id on standard output."""
+    from soapstone.cli.origin import OriginOptions
+    from soapstone.jobs.backup import Backup
+    from soapstone.jobs.resolve import resolve_job
+
+    if output is not None and not wait:
+        raise InputError(f"--output {output} requires --wait; `logs --output` writes files later")
+    if resume_from is not None and is_train_directory(resume_from):
+        raise InputError(
+            f"--resume-from {resume_from}: the cluster cannot read a directory of `train`; pass "
+            f"the result of `soapstone export {resume_from} --full-state --output DIR`"
+        )
+    planning = options.build_planning(strategy, search_seed, plan_path)
+    with contextlib.ExitStack() as stack:
+        with OriginOptions(resume_from, step, address, ca_file).open_origin() as source:
+            start = None if source is None else (source.job, source.step)
+            job, origin = resolve_job(job_path, overrides or (), origin=start), None
+            if isinstance(source, Backup):
+                job = replace(job, initial_state=source.state)
+            elif source is not None:
+                origin = Origin(source.job_id, source.step)
+            client = create_client(address, ca_file)
+            directory = stack.enter_context(_open_output(output, job))
+            job_id = client.submit_job(
+                job,
+                idempotency_key=idempotency_key,
+                strategy=planning.strategy,
+                search_seed=planning.search_seed,
+                plan=planning.plan,
+                origin=origin,
+            )
+        print(job_id, flush=True)
+        if wait:
+            _mirror_job(client, job_id, job, directory, sys.stderr, follow=True, list_steps=False)
+
+
+def run_logs(
+    job_id: options.JobId,
+    follow: Annotated[bool, typer.Option("--follow", help="Continue until the job ends.")] = False,
+    output: options.OptionalOutputPath = None,
+    as_json: Annotated[
+        bool, typer.Option("--json", help="Print the lines of steps.jsonl.")
+    ] = False,
+    address: options.Address = None,
+    ca_file: options.CaFile = None,
+) -> None:
+    """Print a job's committed steps. With --output, write its files, and its model once it ends."""
+    with open_job(job_id, address, ca_file) as (client, job_id):
+        job = client.get_job(job_id)
+        with _open_output(output, job) as directory:
+            _mirror_job(client, job_id, job, directory, sys.stdout, follow, True, as_json)
+
+
+def run_pause(
+    job_id: options.JobId, address: options.Address = None, ca_file: options.CaFile = None
+) -> None:
+    """Stop a job at its last committed step, until `resume`."""
+    _print_state(create_client(address, ca_file).pause_job(job_id))
+
+
+def run_resume(
+    job_id: options.JobId, address: options.Address = None, ca_file: options.CaFile = None
+) -> None:
+    """Continue a paused, failed or cancelled job."""
+    _print_state(create_client(address, ca_file).resume_job(job_id))
+
+
+def run_cancel(
+    job_id: options.JobId, address: options.Address = None, ca_file: options.CaFile = None
+) -> None:
+    """End a job. Its last committed step stays stored until `delete`."""
+    _print_state(create_client(address, ca_file).cancel_job(job_id))
+
+
+def run_delete(
+    job_id: options.JobId, address: options.Address = None, ca_file: options.CaFile = None
+) -> None:
+    """Remove a job that has ended, with its history and all of its stored steps."""
+    create_client(address, ca_file).delete_job(job_id)
+    print(f"{job_id}: deleted")
+
+
+def run_update(
+    job_id: options.JobId,
+    overrides: options.Overrides = None,
+    strategy: options.Strategy = None,
+    search_seed: options.SearchSeed = 0,
+    plan_path: options.PlanPath = None,
+    address: options.Address = None,
+    ca_file: options.CaFile = None,
+) -> None:
+    """Change a job's name, resources.*, checkpoint.* or plan. No result changes."""
+    from soapstone.jobs.update import update_settings
+
+    changes_planning = bool(strategy or search_seed or plan_path)
+    if not overrides and not changes_planning:
+        raise InputError("nothing to update: pass --set, --strategy, --search-seed or --plan")
+    client = create_client(address, ca_file)
+    specification = client.get_specification(job_id)
+    specification = replace(specification, job=update_settings(specification.job, overrides or ()))
+    if changes_planning:
+        planning = options.build_planning(strategy, search_seed, plan_path)
+        specification = replace(specification, planning=planning)
+    _print_state(client.update_job(job_id, specification))
+
+
+def _print_state(status: JobStatus) -> None:
+    print(f"{status.job_id}: {status.state} at step {status.step}/{status.last_step}")
+
+
+@contextlib.contextmanager
+def _open_output(output: Path | None, job: Job) -> Iterator[OutputDirectory | None]:
+    """Lock `output`, which may hold earlier files only if they are of the same mathematics."""
+    if output is None:
+        yield None
+        return
+    with OutputDirectory(output) as directory:
+        previous = directory.read_job()
+        if directory.has_steps() and (previous is None or list_changes(previous, job)):
+            changes = f": {format_changes(list_changes(previous, job))}" if previous else ""
+            raise InputError(f"--output {output} holds the steps of another job{changes}")
+        write_json(directory.job_path, job)
+        yield directory
+
+
+def _mirror_job(
+    client: Client,
+    job_id: str,
+    job: Job,
+    directory: OutputDirectory | None,
+    stream: TextIO,
+    follow: bool,
+    list_steps: bool,
+    as_json: bool = False,
+) -> None:
+    from soapstone.outputs.export import PinnedStep
+    from soapstone.outputs.follow import JobFollower, check_finished
+    from soapstone.outputs.progress import JsonDisplay, ProgressDisplay
+
+    display = JsonDisplay(job) if as_json else ProgressDisplay(job, stream, list_steps)
+    with JobFollower(client, job_id, job, directory, display) as follower:
+        status = follower.follow() if follow else follower.poll()
+    if follow:
+        check_finished(status)
+    if directory is not None and status.state == "finished":
+        with PinnedStep(client, job_id) as pinned:
+            pinned.write_model(directory.model_path)

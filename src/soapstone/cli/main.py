@@ -1,0 +1,73 @@
+"""The `soapstone` command. Each command imports its heavy dependencies only when it runs."""
+
+import signal
+import sys
+from collections.abc import Callable
+from importlib.metadata import version
+from typing import Annotated
+
+import typer
+
+from soapstone.cli import export, jobs, members, plan, reference, reports, tokenize, train
+from soapstone.spec.errors import InputError, SoapstoneError
+
+app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+
+COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
+    "On this machine": {
+        "train": train.run_train,
+        "reference": reference.run_reference,
+        "plan": plan.run_plan,
+        "tokenize": tokenize.run_tokenize,
+    },
+    "Jobs on a cluster": {
+        "submit": jobs.run_submit,
+        "status": reports.run_status,
+        "queue": reports.run_queue,
+        "logs": jobs.run_logs,
+        "pause": jobs.run_pause,
+        "resume": jobs.run_resume,
+        "cancel": jobs.run_cancel,
+        "update": jobs.run_update,
+        "delete": jobs.run_delete,
+        "checkpoints": reports.run_checkpoints,
+        "export": export.run_export,
+    },
+    "Running a cluster": {
+        "local": members.run_local,
+        "controller": members.run_controller,
+        "node": members.run_node,
+        "nodes": reports.run_nodes,
+        "profile": reports.run_profile,
+    },
+}
+
+for panel, functions in COMMANDS.items():
+    for name, function in functions.items():
+        app.command(name, rich_help_panel=panel)(function)
+
+
+def _print_version(is_requested: bool) -> None:
+    if is_requested:
+        print(version("soapstone"))
+        raise typer.Exit
+
+
+@app.callback()
+def _accept_global_options(
+    _: Annotated[
+        bool, typer.Option("--version", callback=_print_version, help="Print the version.")
+    ] = False,
+) -> None:
+    """Train transformers on CPU clusters. Every step is durable, and no plan changes a bit."""
+
+
+def main() -> None:
+    """Run a command. Exit with 2 for bad input, 1 for other failures and 130 if interrupted."""
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.default_int_handler)
+    try:
+        app(prog_name="soapstone")
+    except (SoapstoneError, OSError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(2 if isinstance(error, InputError) else 1)

@@ -1,0 +1,221 @@
+"""Commands that run a cluster or one of its members: `local`, `controller` and `node`."""
+
+import os
+import shlex
+import socket
+import time
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from msgspec.structs import replace
+
+from soapstone.cli import options
+from soapstone.cli.connection import TOKEN_VARIABLE
+from soapstone.control.options import ControllerOptions, EtcdOptions
+from soapstone.node.options import NodeOptions
+from soapstone.spec.errors import InputError, SoapstoneError
+
+SECRET_VARIABLE = "SOAPSTONE_SECRET"
+MIN_SECRET_LENGTH = 16
+DEFAULT_PORT = 7480
+WATCH_SECONDS = 0.2
+
+Directory = Annotated[Path, typer.Option("--directory", metavar="DIR", help="Where state is kept.")]
+SecretFile = Annotated[
+    Path | None, typer.Option(help=f"Holds the cluster secret. Default: ${SECRET_VARIABLE}.")
+]
+
+
+def _build_port_option(description: str) -> object:
+    return typer.Option(min=0, max=65535, help=description)
+
+
+def _build_file_option(description: str) -> object:
+    return typer.Option(exists=True, dir_okay=False, metavar="FILE", help=description)
+
+
+def run_local(
+    directory_path: Directory,
+    node_count: options.NodeCount = options.DEFAULT_NODE_COUNT,
+    core_count: options.CoresPerNode = None,
+    memory_bytes: options.MemoryPerNode = None,
+    controller_count: Annotated[
+        int,
+        typer.Option(
+            "--controllers", min=1, max=9, help="More than one also starts 3 etcd members."
+        ),
+    ] = 1,
+    port: Annotated[int, _build_port_option("The first controller's port. 0: any.")] = 0,
+) -> None:
+    """Run a cluster on this machine until interrupted. DIR/cluster.json says how to reach it."""
+    from soapstone.node.launcher import EmbeddedCluster
+    from soapstone.node.machine import divide_machine
+    from soapstone.outputs.directory import OutputDirectory
+
+    directory = OutputDirectory(directory_path)
+    shares = divide_machine(directory.state_path, node_count, core_count, memory_bytes)
+    with directory, EmbeddedCluster(directory, shares, controller_count, port) as cluster:
+        print(f"starting {shares.describe()}. Both copies of each step are on this machine's disk.")
+        print(f"export SOAPSTONE_ADDRESS={cluster.address}")
+        print(f"export {TOKEN_VARIABLE}=$(cat {shlex.quote(str(cluster.token_path))})", flush=True)
+        cluster.wait_for_nodes()
+        print("ready; Ctrl-C stops the cluster", flush=True)
+        while True:
+            for description in cluster.list_new_exits():
+                print(description, flush=True)
+            cluster.check_running()
+            time.sleep(WATCH_SECONDS)
+
+
+def run_controller(
+    directory: Directory,
+    secret_file: SecretFile = None,
+    token_file: Annotated[
+        Path | None, typer.Option(help=f"Holds the clients' token. Default: ${TOKEN_VARIABLE}.")
+    ] = None,
+    bind: Annotated[
+        str, typer.Option(help="The interface. Off loopback, etcd and TLS are required.")
+    ] = "127.0.0.1",
+    port: Annotated[int, _build_port_option("The port of the HTTP API. 0: any.")] = DEFAULT_PORT,
+    channel_port: Annotated[int, _build_port_option("The port for nodes. 0: any.")] = 0,
+    certificate_file: Annotated[Path | None, _build_file_option("The TLS certificate.")] = None,
+    key_file: Annotated[Path | None, _build_file_option("The TLS private key.")] = None,
+    etcd: Annotated[
+        str | None, typer.Option(metavar="URLS", help="Comma-separated. Default: SQLite in DIR.")
+    ] = None,
+    etcd_prefix: Annotated[str, typer.Option(help="The prefix of all keys.")] = EtcdOptions.prefix,
+    etcd_ca_file: Annotated[Path | None, _build_file_option("The authority of etcd.")] = None,
+    etcd_certificate_file: Annotated[
+        Path | None, _build_file_option("A client certificate.")
+    ] = None,
+    etcd_key_file: Annotated[Path | None, _build_file_option("Its private key.")] = None,
+    etcd_user: Annotated[str | None, typer.Option(help="An etcd user name.")] = None,
+    etcd_password_file: Annotated[Path | None, _build_file_option("That user's password.")] = None,
+    expected_node_count: Annotated[
+        int, typer.Option("--expected-nodes", min=0, help="Nodes to await before the first plan.")
+    ] = 0,
+    rack_uplink_gbit_s: Annotated[
+        float | None, typer.Option(min=0.001, help="A rack's uplink, for the planner.")
+    ] = None,
+) -> None:
+    """Run one controller of a real cluster."""
+    from soapstone.control import server
+    from soapstone.node.member import configure_logging
+
+    etcd_options = None
+    if etcd is not None:
+        etcd_options = EtcdOptions(
+            endpoints=_split_list(etcd),
+            prefix=etcd_prefix,
+            ca_file=etcd_ca_file,
+            certificate_file=etcd_certificate_file,
+            key_file=etcd_key_file,
+            user=etcd_user,
+            password=etcd_password_file.read_text().strip() if etcd_password_file else None,
+        )
+    configure_logging()
+    server.run_controller(
+        ControllerOptions(
+            directory=directory,
+            secret=_read_secret("--secret-file", secret_file, SECRET_VARIABLE),
+            token=_read_secret("--token-file", token_file, TOKEN_VARIABLE),
+            host=bind,
+            port=port,
+            channel_port=channel_port,
+            etcd=etcd_options,
+            certificate_file=certificate_file,
+            key_file=key_file,
+            expected_node_count=expected_node_count,
+            rack_uplink_gbit_s=rack_uplink_gbit_s,
+        )
+    )
+
+
+def run_node(
+    directory: Directory,
+    address: options.Address = None,
+    ca_file: options.CaFile = None,
+    secret_file: SecretFile = None,
+    name: Annotated[str | None, typer.Option(help="Default: the machine's host name.")] = None,
+    host: Annotated[
+        str | None,
+        typer.Option(metavar="ID", help="Copies go to different hosts. Default: the machine id."),
+    ] = None,
+    rack: Annotated[
+        str | None, typer.Option(metavar="ID", help="Copies go to different racks, if possible.")
+    ] = None,
+    count: Annotated[
+        int,
+        typer.Option(min=1, max=options.MAX_NODE_COUNT, help="Nodes on this host, in DIR/node0..."),
+    ] = 1,
+    core_count: options.CoresPerNode = None,
+    memory_bytes: options.MemoryPerNode = None,
+    bind: Annotated[
+        str | None, typer.Option(help="Default: the interface that reaches the controller.")
+    ] = None,
+    advertise: Annotated[
+        str | None, typer.Option(help="The address that other nodes use. Default: --bind.")
+    ] = None,
+    port: Annotated[int, _build_port_option("The first node's store port. 0: any.")] = 0,
+) -> None:
+    """Run one node of a real cluster, or several that share this host."""
+    from soapstone.node import member
+    from soapstone.node.machine import divide_machine
+
+    if not address:
+        raise InputError("no cluster given: pass --address or set SOAPSTONE_ADDRESS")
+    node_options = NodeOptions(
+        directory=str(directory.absolute()),
+        controllers=_split_list(address),
+        ca_file=None if ca_file is None else str(ca_file.absolute()),
+        secret=_read_secret("--secret-file", secret_file, SECRET_VARIABLE),
+        name=name,
+        host=host,
+        rack=rack,
+        bind_host=bind,
+        advertise_host=advertise,
+        port=port,
+    )
+    shares = divide_machine(directory, count, core_count, memory_bytes)
+    if count == 1:
+        member.configure_logging()
+        member.run_role(shares.build_role(0, node_options))
+        return
+    members = []
+    try:
+        for index in range(count):
+            node_name = f"{name or socket.gethostname()}-{index}"
+            indexed_options = replace(
+                node_options,
+                directory=str(directory.absolute() / f"node{index}"),
+                name=node_name,
+                port=port and port + index,
+            )
+            members.append(
+                member.Member(node_name, shares.build_role(index, indexed_options), None)
+            )
+        for node in members:
+            node.wait_for_exit()
+        raise SoapstoneError("; ".join(node.describe_exit() for node in members))
+    finally:
+        member.stop_members(members)
+
+
+def _split_list(text: str) -> tuple[str, ...]:
+    return tuple(part.strip() for part in text.split(","))
+
+
+def _read_secret(option: str, path: Path | None, variable: str) -> str:
+    """Secrets come from a file or the environment, because process arguments are public."""
+    try:
+        secret = (path.read_text() if path else os.environ.get(variable, "")).strip()
+    except (OSError, ValueError) as error:
+        raise InputError(f"{option} {path}: {error}") from None
+    if len(secret) < MIN_SECRET_LENGTH:
+        source = f"{option} {path}" if path else f"{option} or {variable}"
+        raise InputError(
+            f"{source}: expected at least {MIN_SECRET_LENGTH} characters, such as the output of "
+            "`openssl rand -hex 32`"
+        )
+    return secret

@@ -1,0 +1,73 @@
+"""`soapstone plan`: search for a plan and explain it, without training."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from soapstone.cli import options
+from soapstone.cli.connection import create_client
+from soapstone.spec.cluster_file import read_cluster
+from soapstone.spec.errors import InputError
+
+
+def run_plan(
+    job_path: options.JobPath,
+    cluster_path: Annotated[
+        Path | None,
+        typer.Option(
+            "--cluster",
+            metavar="FILE",
+            help="Default: the cluster at --address, or else this machine as `train` divides it.",
+        ),
+    ] = None,
+    output: Annotated[
+        Path | None, typer.Option(metavar="PLAN.json", help="Write the plan, for --plan.")
+    ] = None,
+    node_count: Annotated[int | None, options.NODES_OPTION] = None,
+    core_count: options.CoresPerNode = None,
+    memory_bytes: options.MemoryPerNode = None,
+    overrides: options.Overrides = None,
+    strategy: options.Strategy = None,
+    search_seed: options.SearchSeed = 0,
+    plan_path: options.PlanPath = None,
+    as_json: options.AsJson = False,
+    address: options.Address = None,
+    ca_file: options.CaFile = None,
+) -> None:
+    """Search for a plan, and explain its stages, time, memory and traffic beside the baselines."""
+    from rich.console import Console
+
+    from soapstone.jobs.resolve import resolve_job
+    from soapstone.node.machine import divide_machine
+    from soapstone.outputs.directory import write_json
+    from soapstone.planner.explain import explain_plan
+    from soapstone.planner.planning import adapt_plan, plan_job
+    from soapstone.planner.rendering import render_explanation
+
+    planning = options.build_planning(strategy, search_seed, plan_path)
+    is_embedded = bool(node_count or core_count or memory_bytes)
+    if cluster_path is not None:
+        if is_embedded:
+            raise InputError(
+                f"--cluster {cluster_path} excludes --nodes, --cores-per-node and --memory-per-node"
+            )
+        cluster = read_cluster(cluster_path)
+    elif address and not is_embedded:
+        cluster = create_client(address, ca_file).get_cluster()
+    else:
+        node_count = node_count or options.DEFAULT_NODE_COUNT
+        cluster = divide_machine(None, node_count, core_count, memory_bytes).estimate_cluster()
+    job = resolve_job(job_path, overrides or ())
+    if planning.plan is None:
+        plan = plan_job(job, cluster, planning.strategy, planning.search_seed)
+    else:
+        plan = adapt_plan(job, cluster, planning.plan)
+    if output is not None:
+        output.parent.mkdir(parents=True, exist_ok=True)
+        write_json(output, plan)
+    explanation = explain_plan(job, cluster, plan)
+    if as_json:
+        options.print_json(explanation)
+    else:
+        Console().print(render_explanation(explanation))

@@ -1,0 +1,162 @@
+"""Commands that report on a cluster: `status`, `queue`, `checkpoints`, `nodes` and `profile`."""
+
+import time
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from soapstone.cli import options
+from soapstone.cli.connection import create_client, open_job
+from soapstone.protocol.api import JobStatus, NodeStatus
+from soapstone.spec.cluster_file import format_cluster
+from soapstone.spec.errors import SoapstoneError
+from soapstone.spec.units import format_bytes, format_seconds
+
+
+def run_status(
+    reference: Annotated[
+        str | None,
+        typer.Argument(
+            metavar="[JOB_ID|DIR]", help="A job's id or `train` directory. Default: all jobs."
+        ),
+    ] = None,
+    as_json: options.AsJson = False,
+    address: options.Address = None,
+    ca_file: options.CaFile = None,
+) -> None:
+    """Show the state and the committed step of one job, or of all jobs."""
+    if reference is None:
+        statuses = create_client(address, ca_file).list_jobs()
+    else:
+        with open_job(reference, address, ca_file) as (client, job_id):
+            statuses = [client.get_status(job_id)]
+    if as_json:
+        options.print_json(statuses if reference is None else statuses[0])
+    else:
+        _print_jobs(statuses)
+
+
+def run_queue(
+    as_json: options.AsJson = False, address: options.Address = None, ca_file: options.CaFile = None
+) -> None:
+    """Show the jobs that have not ended, and why each one waits."""
+    statuses = [job for job in create_client(address, ca_file).list_jobs() if not job.is_final]
+    if as_json:
+        options.print_json(statuses)
+    else:
+        _print_jobs(statuses)
+
+
+def run_checkpoints(
+    reference: options.JobReference,
+    as_json: options.AsJson = False,
+    address: options.Address = None,
+    ca_file: options.CaFile = None,
+) -> None:
+    """List the steps of a job that can be exported or resumed from."""
+    with open_job(reference, address, ca_file) as (client, job_id):
+        checkpoints = client.list_checkpoints(job_id)
+    records = [
+        {
+            "step": checkpoint.row.metrics.step,
+            "loss": checkpoint.row.metrics.loss,
+            "committed_at": checkpoint.row.committed_at,
+            "digest": checkpoint.row.digest,
+            "pins": checkpoint.pins,
+        }
+        for checkpoint in checkpoints
+    ]
+    if as_json:
+        options.print_json(records)
+        return
+    rows = [
+        (
+            str(checkpoint.row.metrics.step),
+            f"{checkpoint.row.metrics.loss:.4f}",
+            time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(checkpoint.row.committed_at)),
+            checkpoint.row.digest,
+            ", ".join(checkpoint.pins),
+        )
+        for checkpoint in checkpoints
+    ]
+    _print_table(("STEP", "LOSS", "COMMITTED", "DIGEST", "PINS"), rows)
+
+
+def run_nodes(
+    as_json: options.AsJson = False, address: options.Address = None, ca_file: options.CaFile = None
+) -> None:
+    """Show every node that has joined the cluster."""
+    statuses = create_client(address, ca_file).list_nodes()
+    if as_json:
+        options.print_json(statuses)
+        return
+    header = ("NAME", "HOST", "RACK", "CORES", "GFLOP/S", "MEMORY", "FREE DISK", "JOB", "STATE")
+    _print_table(header, map(_format_node, statuses))
+
+
+def run_profile(
+    output: Annotated[
+        Path | None, typer.Option("--output", metavar="FILE", help="Default: standard output.")
+    ] = None,
+    address: options.Address = None,
+    ca_file: options.CaFile = None,
+) -> None:
+    """Write a cluster file with the figures that the nodes measured when they joined."""
+    cluster = create_client(address, ca_file).get_cluster()
+    if not cluster.nodes:
+        raise SoapstoneError(f"the cluster at {address} has no node that can run a job")
+    if output is None:
+        print(format_cluster(cluster), end="")
+    else:
+        output.write_text(format_cluster(cluster))
+
+
+def _print_jobs(statuses: Iterable[JobStatus]) -> None:
+    header = ("JOB", "NAME", "STATE", "STEP", "LOSS", "TOKENS/S", "ETA", "NODES", "REASON")
+    _print_table(header, map(_format_job, statuses))
+
+
+def _format_job(status: JobStatus) -> Sequence[str]:
+    eta = ""
+    if status.state == "running" and status.latest is not None:
+        eta = format_seconds(round((status.last_step - status.step) * status.latest.step_seconds))
+    return (
+        status.job_id,
+        status.name,
+        status.state,
+        f"{status.step}/{status.last_step}",
+        "" if status.loss is None else f"{status.loss:.4f}",
+        "" if status.tokens_per_second is None else f"{status.tokens_per_second:,.0f}",
+        eta,
+        str(len(status.nodes)),
+        status.reason or "",
+    )
+
+
+def _format_node(status: NodeStatus) -> Sequence[str]:
+    node = status.node
+    connected_state = "draining" if status.is_draining else status.problem or "ready"
+    return (
+        node.name,
+        node.host,
+        node.rack or "",
+        str(node.cores),
+        f"{node.cores * node.gflops_per_core:,.0f}",
+        f"{format_bytes(status.memory_bytes)} / {format_bytes(node.memory_bytes)}",
+        format_bytes(status.free_disk_bytes),
+        status.job_id or "",
+        connected_state if status.is_connected else "disconnected",
+    )
+
+
+def _print_table(header: Sequence[str], rows: Iterable[Sequence[str]]) -> None:
+    """Print one unwrapped line per row. Other users' job names cannot control the terminal."""
+    lines = [
+        header,
+        *([repr(cell)[1:-1] if not cell.isprintable() else cell for cell in row] for row in rows),
+    ]
+    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
+    for line in lines:
+        print("  ".join(map(str.ljust, line, widths)).rstrip())

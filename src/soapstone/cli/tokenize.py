@@ -1,0 +1,48 @@
+"""`soapstone tokenize`: text to token files."""
+
+import sys
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from soapstone.cli import options
+
+
+def run_tokenize(
+    patterns: Annotated[
+        list[str],
+        typer.Argument(metavar="TEXT...", help="Text or JSON Lines files, globs or URLs."),
+    ],
+    tokenizer: Annotated[
+        str, typer.Option(metavar="NAME", help="A directory, a hub id, or `bytes`.")
+    ],
+    output: Annotated[
+        Path, typer.Option(metavar="FILE", help="The token file. Its .idx is written beside it.")
+    ],
+    text_key: Annotated[str, typer.Option(help="The key of the text in JSON Lines.")] = "text",
+    as_json: options.AsJson = False,
+) -> None:
+    """Write text or JSON Lines as a token file with a document index."""
+    from rich.console import Console
+    from rich.progress import Progress
+
+    from soapstone.data.tokenize import tokenize_files
+
+    console = Console(stderr=True)
+    with Progress(console=console, transient=True, disable=not sys.stderr.isatty()) as progress:
+        task = progress.add_task("tokenizing", total=None)
+        result = tokenize_files(
+            patterns,
+            tokenizer,
+            output,
+            text_key=text_key,
+            report_progress=lambda done, total: progress.update(task, completed=done, total=total),
+        )
+    if as_json:
+        options.print_json(result)
+    else:
+        print(
+            f"{result.path}: {result.token_count:,} {result.dtype} tokens in "
+            f"{result.document_count:,} document(s), vocabulary of {result.vocabulary_size:,}"
+        )

@@ -1,0 +1,49 @@
+"""`soapstone train`: one job on an embedded cluster, from start or resume to the export."""
+
+from typing import Annotated
+
+import typer
+
+from soapstone.cli import options
+
+
+def run_train(
+    job_path: options.JobPath,
+    output: options.OutputPath,
+    node_count: options.NodeCount = options.DEFAULT_NODE_COUNT,
+    core_count: options.CoresPerNode = None,
+    memory_bytes: options.MemoryPerNode = None,
+    overrides: options.Overrides = None,
+    strategy: options.Strategy = None,
+    search_seed: options.SearchSeed = 0,
+    plan_path: options.PlanPath = None,
+    resume_from: options.ResumeFrom = None,
+    step: options.Step = None,
+    pause_timeout_seconds: Annotated[
+        float,
+        typer.Option(
+            "--pause-timeout",
+            min=0,
+            metavar="SECONDS",
+            help="Give up when a node has exited and the job has been paused for this long.",
+        ),
+    ] = 120,
+    address: options.Address = None,
+    ca_file: options.CaFile = None,
+) -> None:
+    """Train on an embedded cluster on this machine, and export. The same command resumes."""
+    from soapstone.cli.origin import OriginOptions
+    from soapstone.cli.training import Training
+    from soapstone.node.machine import divide_machine
+    from soapstone.outputs.directory import OutputDirectory
+
+    directory = OutputDirectory(output)
+    shares = divide_machine(directory.state_path, node_count, core_count, memory_bytes)
+    training = Training(
+        job_path,
+        directory,
+        shares,
+        options.build_planning(strategy, search_seed, plan_path),
+        pause_timeout_seconds,
+    )
+    training.run(overrides or (), OriginOptions(resume_from, step, address, ca_file))

@@ -1,0 +1,188 @@
+"""The work of `soapstone train`. Input is checked before any state is created or changed."""
+
+import contextlib
+import sys
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from soapstone.cli.origin import OriginOptions
+from soapstone.client import Client
+from soapstone.jobs.backup import Backup, read_backup
+from soapstone.jobs.compare import format_changes, list_changes
+from soapstone.jobs.resolve import resolve_job
+from soapstone.node.launcher import EmbeddedCluster
+from soapstone.node.machine import MachineShares
+from soapstone.outputs.directory import OutputDirectory, write_json
+from soapstone.outputs.export import PinnedStep
+from soapstone.outputs.follow import JobFollower, check_finished
+from soapstone.outputs.progress import ProgressDisplay
+from soapstone.planner.planning import adapt_plan, check_fit
+from soapstone.protocol.api import JobStatus, Planning, Specification
+from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.spec.job import Job
+
+POLL_TIMEOUT_SECONDS = 2.0
+
+
+@dataclass(frozen=True)
+class Training:
+    """One invocation of `train` for the job file `job_path`."""
+
+    job_path: Path
+    directory: OutputDirectory
+    shares: MachineShares
+    planning: Planning
+    pause_timeout_seconds: float
+
+    def run(self, overrides: Sequence[str], origin_options: OriginOptions) -> None:
+        """Start or resume the job, follow it to its end and export it."""
+        with contextlib.ExitStack() as stack:
+            previous = self._read_previous_job(origin_options)
+            if previous is None:
+                job = self._prepare_new_job(stack, overrides, origin_options)
+            else:
+                job = resolve_job(self.job_path, overrides, previous=previous)
+                self._check_unchanged(previous, job)
+                if self.directory.count_steps() < job.last_step - job.start_step:
+                    self._check_fit(job)
+                stack.enter_context(self.directory)
+            cluster = stack.enter_context(EmbeddedCluster(self.directory, self.shares))
+            try:
+                self._train_and_export(cluster, Specification(job, self.planning))
+            except KeyboardInterrupt:
+                print("stopping; the same command resumes at the last committed step", flush=True)
+                raise
+
+    def _read_previous_job(self, origin_options: OriginOptions) -> Job | None:
+        """Return the job whose steps the directory holds, if it holds any."""
+        path = self.directory.path
+        if not self.directory.has_steps():
+            return None
+        previous = self.directory.read_job()
+        if previous is None or not self.directory.state_path.is_dir():
+            raise InputError(
+                f"--output {path} holds results but no training state to resume; "
+                "remove it or choose another directory"
+            )
+        is_continuation = previous.start_step and origin_options.step in (None, previous.start_step)
+        if origin_options.reference is not None and not is_continuation:
+            raise InputError(
+                f"--output {path} holds a job that started after step {previous.start_step}; "
+                "--resume-from starts a new job, so choose another directory"
+            )
+        return previous
+
+    def _prepare_new_job(
+        self, stack: contextlib.ExitStack, overrides: Sequence[str], origin_options: OriginOptions
+    ) -> Job:
+        """Resolve and check the job, lock the directory on `stack` and fetch the origin's state."""
+        with origin_options.open_origin() as origin:
+            start = None if origin is None else (origin.job, origin.step)
+            job = resolve_job(self.job_path, overrides, origin=start)
+            self._check_fit(job)
+            stack.enter_context(self.directory)
+            if origin is None:
+                return job
+            backup = origin if isinstance(origin, Backup) else self._copy_origin(origin)
+            return replace(job, initial_state=backup.state)
+
+    def _copy_origin(self, origin: PinnedStep) -> Backup:
+        self.directory.create_state_directory()
+        path = self.directory.state_path / f"initial-{origin.digest}"
+        origin.write_backup(path)
+        return read_backup(path)
+
+    def _check_fit(self, job: Job) -> None:
+        cluster = self.shares.estimate_cluster()
+        try:
+            if self.planning.plan is None:
+                check_fit(job, cluster, self.planning.strategy)
+            else:
+                adapt_plan(job, cluster, self.planning.plan)
+        except InputError as error:
+            raise InputError(f"{self.job_path}: {error}") from None
+
+    def _check_unchanged(self, previous: Job, job: Job) -> None:
+        if changes := list_changes(previous, job):
+            raise InputError(
+                f"{self.job_path}: the job in {self.directory.path} cannot resume with changed "
+                f"mathematics: {format_changes(changes)}. Choose another --output, and add "
+                f"--resume-from {self.directory.path} to continue from its state."
+            )
+
+    def _train_and_export(self, cluster: EmbeddedCluster, specification: Specification) -> None:
+        print(
+            f"{specification.job.name}: starting {self.shares.describe()}. "
+            "Both copies of each step are on this machine's disk.",
+            flush=True,
+        )
+        cluster.wait_for_controller()
+        client = cluster.create_client()
+        status = self._submit_or_resume(client, specification)
+        write_json(self.directory.job_path, specification.job)
+        if status.start_step < status.step < status.last_step:
+            print(f"resuming after step {status.step}", flush=True)
+        monitor = _ClusterMonitor(cluster, self.pause_timeout_seconds)
+        polling_client = cluster.create_client(POLL_TIMEOUT_SECONDS)
+        display = ProgressDisplay(specification.job, sys.stdout)
+        with JobFollower(
+            polling_client, status.job_id, specification.job, self.directory, display, status.step
+        ) as follower:
+            check_finished(follower.follow(monitor.check_cluster))
+        with PinnedStep(client, status.job_id) as pinned:
+            pinned.write_model(self.directory.model_path)
+        print(f"exported step {pinned.step} to {self.directory.model_path}", flush=True)
+
+    def _submit_or_resume(self, client: Client, specification: Specification) -> JobStatus:
+        """A stored job without a committed step, such as one that failed at once, is replaced."""
+        for status in client.list_jobs():
+            stored = client.get_specification(status.job_id)
+            if not list_changes(stored.job, specification.job):
+                if status.state != "finished" and stored != specification:
+                    client.update_job(status.job_id, specification)
+                return client.resume_job(status.job_id)
+            if status.step == status.start_step:
+                status = client.cancel_job(status.job_id)
+            if status.step > status.start_step:
+                self._check_unchanged(stored.job, specification.job)
+            client.delete_job(status.job_id)
+        planning = specification.planning
+        job_id = client.submit_job(
+            specification.job,
+            strategy=planning.strategy,
+            search_seed=planning.search_seed,
+            plan=planning.plan,
+        )
+        return client.get_status(job_id)
+
+
+class _ClusterMonitor:
+    """Reports members that exit, and gives up on a job that waits for them."""
+
+    def __init__(self, cluster: EmbeddedCluster, pause_timeout_seconds: float) -> None:
+        self._cluster = cluster
+        self._pause_timeout_seconds = pause_timeout_seconds
+        self._paused_at: float | None = None
+
+    def check_cluster(self, status: JobStatus | None, display: ProgressDisplay) -> None:
+        self._cluster.check_running()
+        for description in self._cluster.list_new_exits():
+            display.show_message(description)
+        exited_members = self._cluster.exited_members
+        if status is None or status.state != "paused" or not exited_members:
+            self._paused_at = None
+            return
+        advice = "Running the same command again restarts every node"
+        if self._paused_at is None:
+            self._paused_at = time.monotonic()
+            display.show_message(f"{advice}. Giving up in {self._pause_timeout_seconds:g} s.")
+        if time.monotonic() - self._paused_at >= self._pause_timeout_seconds:
+            exits = [member.describe_exit() for member in exited_members]
+            raise SoapstoneError(
+                f"the job is paused after step {status.step}: {status.reason} "
+                f"({'; '.join(exits)}). {advice}."
+            )

@@ -1,0 +1,1 @@
+"""From a job file to a resolved job, and comparison of resolved jobs."""

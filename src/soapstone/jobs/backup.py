@@ -1,0 +1,75 @@
+"""Full-state backups: a model directory, the two Adam moments in the same format, and the job."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from soapstone.graph.graph import Chunk, Graph
+from soapstone.models.config import read_model
+from soapstone.models.export import write_model
+from soapstone.outputs.directory import write_json
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import InitialState, Job
+
+MANIFEST_NAME = "state.json"
+PART_DIRECTORIES = {
+    "weights": ".",
+    "first_moment": "optimizer/first_moment",
+    "second_moment": "optimizer/second_moment",
+}
+
+PartReader = Callable[[Chunk, str], NDArray[np.float32]]
+"""Returns one field of a chunk's `ChunkState`, by name."""
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """The content of `state.json`. It is written last, so it marks a backup as complete."""
+
+    step: int
+    digest: str
+    job: Job
+
+
+class Backup(NamedTuple):
+    """The state of `job` after `step`."""
+
+    job: Job
+    step: int
+    state: InitialState
+
+
+def write_backup(manifest: Manifest, graph: Graph, read_part: PartReader, directory: Path) -> None:
+    """Write the full state that `manifest` describes. `directory` also loads as a model."""
+    (directory / MANIFEST_NAME).unlink(missing_ok=True)
+    job = manifest.job
+    job_without_tokenizer = replace(job, model=replace(job.model, tokenizer=None))
+    for part, relative_path in PART_DIRECTORIES.items():
+        write_model(
+            job if part == "weights" else job_without_tokenizer,
+            graph,
+            lambda chunk, part=part: read_part(chunk, part),  # type: ignore[misc]
+            directory / relative_path,
+        )
+    write_json(directory / MANIFEST_NAME, manifest)
+
+
+def read_backup(directory: Path) -> Backup:
+    """Return the backup in `directory`. Workers check its digest when they load it."""
+    path = directory / MANIFEST_NAME
+    try:
+        manifest = msgspec.json.decode(path.read_bytes(), type=Manifest)
+    except (OSError, ValueError) as error:
+        raise InputError(
+            f"{directory} is neither a directory of `train` nor a complete `export --full-state`: "
+            f"{error}"
+        ) from None
+    files = {
+        part: read_model(init_from=str(directory.absolute() / relative_path)).weights
+        for part, relative_path in PART_DIRECTORIES.items()
+    }
+    return Backup(manifest.job, manifest.step, InitialState(**files, digest=manifest.digest))

@@ -1,0 +1,102 @@
+"""Names the job-file keys in which the mathematics of two resolved jobs differ."""
+
+import json
+from collections.abc import Iterable, Mapping
+from typing import NamedTuple
+
+import msgspec
+import xxhash
+
+from soapstone.spec.job import Dataset, InputFile, Job
+
+
+class Change(NamedTuple):
+    """One key with its old and new value."""
+
+    key: str
+    old: object
+    new: object
+
+
+def list_changes(old: Job, new: Job) -> list[Change]:
+    """Return every difference that can alter a result. Files are compared by content."""
+    return [
+        *_compare_values(_get_training_values(old), _get_training_values(new)),
+        *list_model_changes(old, new),
+        *list_data_changes(old, new),
+    ]
+
+
+def list_model_changes(old: Job, new: Job) -> list[Change]:
+    """Return the differences that make the state of `old` unusable for `new`."""
+    return _compare_values(_get_model_values(old), _get_model_values(new))
+
+
+def list_data_changes(old: Job, new: Job) -> list[Change]:
+    """Return the differences in the training samples."""
+    return _compare_values(_get_data_values(old.data), _get_data_values(new.data))
+
+
+def format_changes(changes: Iterable[Change]) -> str:
+    """Return text such as `seed (was 1, now 2), optimizer.epsilon (was 1e-08, now 1e-06)`."""
+
+    def format_value(value: object) -> str:
+        return "unset" if value is None else json.dumps(value)
+
+    return ", ".join(
+        f"{key} (was {format_value(old)}, now {format_value(new)})" for key, old, new in changes
+    )
+
+
+def _compare_values(old: Mapping[str, object], new: Mapping[str, object]) -> list[Change]:
+    keys = [key for key in {**old, **new} if old.get(key) != new.get(key)]
+    return [Change(key, old.get(key), new.get(key)) for key in keys]
+
+
+def _get_training_values(job: Job) -> dict[str, object]:
+    optimizer = msgspec.structs.asdict(job.optimizer)
+    return {
+        "seed": job.seed,
+        "steps": job.last_step,
+        "epochs": job.stop_position and job.stop_position // job.data.sample_count,
+        "model.init_from": _describe_files(job.model.weights),
+        "data.validation_paths": job.validation and _describe_dataset_files(job.validation),
+        "training.global_batch_size": job.global_batch_size,
+        "training.precision": job.precision,
+        "training.token_block": job.token_block,
+        "training.validate_every": job.validate_every,
+        **{f"optimizer.{name}": value for name, value in optimizer.items()},
+        "--step": job.start_step,
+        "arithmetic version": job.arithmetic_version,
+    }
+
+
+def _get_model_values(job: Job) -> dict[str, object]:
+    return {
+        **{f"model.config.{name}": value for name, value in job.model.config.items()},
+        "training.feature_block": job.feature_block,
+    }
+
+
+def _get_data_values(data: Dataset) -> dict[str, object]:
+    return {
+        "data.paths": _describe_dataset_files(data),
+        "data.dtype": ", ".join(sorted({file.dtype for file in data.files})),
+        "data.sequence_length": data.sequence_length,
+        "data.packing": data.packing,
+        "data.eos_token_id": data.eos_token_id if data.packing == "document" else None,
+    }
+
+
+def _describe_dataset_files(data: Dataset) -> str | None:
+    files = [part for file in data.files for part in (file.file, file.index) if part is not None]
+    return _describe_files(files)
+
+
+def _describe_files(files: Iterable[InputFile]) -> str | None:
+    contents = [(file.size_bytes, file.fingerprint) for file in files]
+    if not contents:
+        return None
+    byte_count = sum(size_bytes for size_bytes, _ in contents)
+    content_hash = xxhash.xxh3_64_hexdigest(msgspec.json.encode(contents))
+    return f"{len(contents)} file(s), {byte_count} bytes, hash {content_hash}"

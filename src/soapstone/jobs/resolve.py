@@ -1,0 +1,153 @@
+"""Turns a job file into a `Job`: resolves paths, freezes files and fills in every default."""
+
+import contextlib
+import glob
+import math
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from soapstone.data.dataset import freeze_dataset
+from soapstone.data.files import get_absolute_url, is_url
+from soapstone.data.hub import is_hub_id
+from soapstone.data.tokenizer import BYTES_TOKENIZER
+from soapstone.jobs.compare import format_changes, list_data_changes, list_model_changes
+from soapstone.kernels.constants import ARITHMETIC_VERSION
+from soapstone.models.config import get_default_blocks, get_vocabulary_size, read_model
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Dataset, Job, Model
+from soapstone.spec.job_file import JobFile, read_job_file
+from soapstone.spec.settings import format_setting
+
+
+def resolve_job(
+    path: Path,
+    overrides: Sequence[str] = (),
+    previous: Job | None = None,
+    origin: tuple[Job, int] | None = None,
+) -> Job:
+    """Return the job that the file `path` describes, after the `key=value` `overrides`.
+
+    `previous` is an earlier resolution of the same job, whose defaults and starting point are
+    kept. Otherwise, with `origin` (a job and a step), the job continues from that step.
+    """
+    file = read_job_file(path, overrides)
+    job = _build_job(path, file, previous or (origin[0] if origin else None))
+    with _prefix_errors(str(path)):
+        if previous is not None:
+            job = replace(
+                job,
+                start_step=previous.start_step,
+                start_position=previous.start_position,
+                initial_state=previous.initial_state,
+            )
+        elif origin is not None:
+            job = _continue_from(job, *origin)
+        return _apply_length(job, file)
+
+
+def _build_job(path: Path, file: JobFile, pinned: Job | None) -> Job:
+    """Return the job from step 0, with a length of one step."""
+    directory = path.absolute().parent
+    with _prefix_errors(str(path)):
+        model = _read_model(directory, file)
+        token_block, feature_block = get_default_blocks(model.config, file.data.sequence_length)
+    if pinned is not None:
+        feature_block = pinned.feature_block
+        if pinned.data.sequence_length == file.data.sequence_length:
+            token_block = pinned.token_block
+
+    def freeze(key: str, patterns: list[str]) -> Dataset:
+        with _prefix_errors(f"{path}: {format_setting(key, patterns)}"):
+            return freeze_dataset(
+                [_resolve_pattern(directory, pattern) for pattern in patterns],
+                file.data.dtype,
+                file.data.sequence_length,
+                file.data.packing,
+                file.data.eos_token_id,
+                get_vocabulary_size(model.config),
+            )
+
+    validation_paths = file.data.validation_paths
+    backup_url = file.checkpoint.backup_url and _resolve_path(directory, file.checkpoint.backup_url)
+    return Job(
+        name=file.name or path.stem,
+        seed=file.seed,
+        last_step=1,
+        model=model,
+        data=freeze("data.paths", file.data.paths),
+        validation=freeze("data.validation_paths", validation_paths) if validation_paths else None,
+        validate_every=file.training.validate_every,
+        global_batch_size=file.training.global_batch_size,
+        token_block=file.training.token_block or token_block,
+        feature_block=file.training.feature_block or feature_block,
+        precision=file.training.precision,
+        arithmetic_version=ARITHMETIC_VERSION,
+        optimizer=file.optimizer,
+        checkpoint=replace(file.checkpoint, backup_url=backup_url),
+        resources=file.resources.build_resources(),
+    )
+
+
+def _read_model(directory: Path, file: JobFile) -> Model:
+    def resolve_name(name: str) -> str:
+        path = _resolve_path(directory, name)
+        return name if is_hub_id(name) and not Path(path).exists() else path
+
+    config, init_from, tokenizer = file.model.config, file.model.init_from, file.model.tokenizer
+    return read_model(
+        config and _resolve_path(directory, config),
+        init_from and resolve_name(init_from),
+        tokenizer if tokenizer in (None, BYTES_TOKENIZER) else resolve_name(str(tokenizer)),
+    )
+
+
+def _resolve_path(directory: Path, name: str) -> str:
+    return name if is_url(name) else get_absolute_url(str(directory / Path(name).expanduser()))
+
+
+def _resolve_pattern(directory: Path, pattern: str) -> str:
+    """Characters such as `[` in the name of `directory` are not part of the pattern."""
+    is_glob = glob.has_magic(pattern) and not (directory / pattern).exists()
+    return _resolve_path(Path(glob.escape(str(directory))) if is_glob else directory, pattern)
+
+
+def _continue_from(job: Job, origin: Job, step: int) -> Job:
+    """Other data is read from its start; the same data continues at the origin's position."""
+    if changes := list_model_changes(origin, job):
+        raise InputError(f"--resume-from cannot change the model: {format_changes(changes)}")
+    is_same_data = not list_data_changes(origin, job)
+    position = origin.get_positions(step).stop if is_same_data else 0
+    return replace(job, start_step=step, start_position=position)
+
+
+def _apply_length(job: Job, file: JobFile) -> Job:
+    """Steps, tokens and epochs are totals: they include what precedes `job.start_step`."""
+    stop_position = None
+    if file.steps is not None:
+        setting, last_step = format_setting("steps", file.steps), file.steps
+    else:
+        if file.epochs is not None:
+            setting = format_setting("epochs", file.epochs)
+            sample_count = stop_position = file.epochs * job.data.sample_count
+        else:
+            assert file.tokens is not None
+            setting = format_setting("tokens", file.tokens)
+            sample_count = math.ceil(file.tokens / job.data.mean_sample_tokens)
+        step_count = -((job.start_position - sample_count) // job.global_batch_size)
+        last_step = job.start_step + step_count
+    if last_step <= job.start_step:
+        raise InputError(f"{setting}: leaves nothing to train after step {job.start_step}")
+    job = replace(job, last_step=last_step, stop_position=stop_position)
+    if job.get_positions(last_step).stop >= 2**63:
+        raise InputError(f"{setting}: expected fewer than 2^63 samples")
+    return job
+
+
+@contextlib.contextmanager
+def _prefix_errors(prefix: str) -> Iterator[None]:
+    try:
+        yield
+    except InputError as error:
+        raise InputError(f"{prefix}: {error}") from None

@@ -1,0 +1,36 @@
+"""The settings of a submitted job that can change, because no result depends on them."""
+
+from collections.abc import Sequence
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from soapstone.data.files import get_absolute_url
+from soapstone.spec.job import Checkpoint, Job
+from soapstone.spec.job_file import JobName, ResourcesTable, check_scheduling_keys
+from soapstone.spec.settings import convert_settings
+
+
+class _Settings(msgspec.Struct, frozen=True):
+    name: JobName
+    checkpoint: Checkpoint
+    resources: ResourcesTable
+
+
+def update_settings(job: Job, overrides: Sequence[str]) -> Job:
+    """Return `job` after the `key=value` `overrides` of its name, resources and checkpoints."""
+    resources = asdict(job.resources)
+    if (seconds := resources.pop("time_limit_seconds")) is not None:
+        resources["time_limit"] = f"{seconds:f}s"
+    table = {"name": job.name, "checkpoint": asdict(job.checkpoint), "resources": resources}
+    settings = convert_settings("update", table, _Settings, overrides)
+    check_scheduling_keys("update", settings.checkpoint, settings.resources)
+    backup_url = settings.checkpoint.backup_url
+    return replace(
+        job,
+        name=settings.name,
+        checkpoint=replace(
+            settings.checkpoint, backup_url=backup_url and get_absolute_url(backup_url)
+        ),
+        resources=settings.resources.build_resources(),
+    )

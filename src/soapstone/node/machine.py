@@ -1,0 +1,94 @@
+"""Divides this machine's cores, memory and disk among several nodes."""
+
+import os
+import shutil
+from dataclasses import dataclass
+from pathlib import Path
+
+import psutil
+from msgspec.structs import replace
+
+from soapstone.node.member import NodeRole
+from soapstone.node.options import NodeOptions
+from soapstone.spec.cluster import Cluster, Node
+from soapstone.spec.units import format_bytes
+
+USABLE_FRACTION = 0.9
+
+# Typical figures, which are used only until the nodes have measured their own.
+ASSUMED_GFLOPS_PER_CORE = 100.0
+ASSUMED_NETWORK_GBIT_S = 20.0
+ASSUMED_DISK_WRITE_MB_S = 500.0
+
+
+@dataclass(frozen=True)
+class MachineShares:
+    """`node_count` equal nodes on this machine, and the resources of each."""
+
+    node_count: int
+    core_count: int
+    memory_bytes: int
+    disk_bytes: int
+
+    def build_role(self, index: int, options: NodeOptions) -> NodeRole:
+        """Return the role of node `index`: `options` with its share of the machine.
+
+        With enough CPUs, each node gets a disjoint range of them. Threads are pinned if they fill
+        that range; otherwise the scheduler can move them away from other programs.
+        """
+        cpu_ids = tuple(sorted(os.sched_getaffinity(0)))
+        range_size = len(cpu_ids) // self.node_count
+        is_disjoint = range_size >= self.core_count and index < self.node_count
+        if is_disjoint:
+            cpu_ids = cpu_ids[index * range_size : (index + 1) * range_size]
+        cores = cpu_ids if is_disjoint and range_size == self.core_count else self.core_count
+        options = replace(
+            options, cores=cores, memory_bytes=self.memory_bytes, disk_bytes=self.disk_bytes
+        )
+        return NodeRole(options, cpu_ids)
+
+    def describe(self) -> str:
+        """Return text such as `4 nodes with 2 core(s) and 8.0 GiB each`."""
+        memory = format_bytes(self.memory_bytes)
+        return f"{self.node_count} nodes with {self.core_count} core(s) and {memory} each"
+
+    def estimate_cluster(self) -> Cluster:
+        """Return the nodes with their exact capacities and assumed speeds."""
+        nodes = [
+            Node(
+                name=f"node{index}",
+                host=f"node{index}",
+                cores=self.core_count,
+                memory_bytes=self.memory_bytes,
+                gflops_per_core=ASSUMED_GFLOPS_PER_CORE,
+                network_gbit_s=ASSUMED_NETWORK_GBIT_S,
+                disk_write_mb_s=ASSUMED_DISK_WRITE_MB_S,
+                disk_bytes=self.disk_bytes,
+                loopback=True,
+            )
+            for index in range(self.node_count)
+        ]
+        return Cluster(tuple(nodes))
+
+
+def divide_machine(
+    state_directory: Path | None,
+    node_count: int,
+    core_count: int | None = None,
+    memory_bytes: int | None = None,
+) -> MachineShares:
+    """Return each node's resources. None selects an equal share of what is available.
+
+    The nodes' disk is the free space at `state_directory` plus what they already store there.
+    """
+    directory = (state_directory or Path()).absolute()
+    existing_parent = next(path for path in (directory, *directory.parents) if path.exists())
+    stored_files = directory.rglob("*") if state_directory else ()
+    stored_bytes = sum(path.stat().st_size for path in stored_files if path.is_file())
+    disk_bytes = shutil.disk_usage(existing_parent).free + stored_bytes
+    return MachineShares(
+        node_count,
+        core_count or max(1, len(os.sched_getaffinity(0)) // node_count),
+        memory_bytes or int(psutil.virtual_memory().available * USABLE_FRACTION / node_count),
+        int(disk_bytes * USABLE_FRACTION / node_count),
+    )

@@ -1,0 +1,1 @@
+"""The files that a job leaves in its output directory, and its progress display."""

@@ -1,0 +1,103 @@
+"""The layout of an output directory, and its lock."""
+
+import fcntl
+import os
+import time
+from pathlib import Path
+from typing import Self
+
+import msgspec
+
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Job
+
+LOCK_TIMEOUT_SECONDS = 3.0
+
+
+class OutputDirectory:
+    """The paths in one directory. As a context manager, it creates and locks the directory."""
+
+    def __init__(self, path: Path) -> None:
+        self.path = path.absolute()
+        self.job_path = self.path / "job.json"
+        self.model_path = self.path / "model"
+        self.steps_path = self.path / "steps.jsonl"
+        self.events_path = self.path / "tensorboard"
+        self.plan_path = self.path / "plan.json"
+        self.summary_path = self.path / "summary.json"
+        self.cluster_path = self.path / "cluster.json"
+        self.state_path = self.path / "state"
+        self.logs_path = self.path / "logs"
+
+    def __enter__(self) -> Self:
+        try:
+            self.path.mkdir(parents=True, exist_ok=True)
+            self.lock_descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
+        except OSError as error:
+            raise InputError(f"{self.path}: cannot use the directory: {error.strerror}") from None
+        # The members of a killed cluster hold the lock for the moment that they need to exit.
+        deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
+        while not _try_lock(self.lock_descriptor):
+            if time.monotonic() > deadline:
+                os.close(self.lock_descriptor)
+                raise InputError(f"{self.path}: another soapstone command is using the directory")
+            time.sleep(0.02)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        os.close(self.lock_descriptor)
+
+    def read_job(self) -> Job | None:
+        """Return the job that the directory's files belong to, if any."""
+        if not self.job_path.is_file():
+            return None
+        try:
+            return msgspec.json.decode(self.job_path.read_bytes(), type=Job)
+        except msgspec.DecodeError as error:
+            raise InputError(f"{self.job_path}: not a job written by soapstone: {error}") from None
+
+    def has_steps(self) -> bool:
+        """Return whether any step has been logged."""
+        return self.steps_path.is_file() and self.steps_path.stat().st_size > 0
+
+    def count_steps(self) -> int:
+        """Return the number of whole lines in `steps.jsonl`, which must exist."""
+        with self.steps_path.open("rb") as lines:
+            return sum(line.endswith(b"\n") for line in lines)
+
+    def create_state_directory(self) -> None:
+        """Create the directory of an embedded cluster's state, which holds its secrets."""
+        self.state_path.mkdir(mode=0o700, exist_ok=True)
+
+    def is_locked(self) -> bool:
+        """Return whether a command is using the directory, which must exist."""
+        descriptor = os.open(self.path, os.O_RDONLY)
+        try:
+            return not _try_lock(descriptor)
+        finally:
+            os.close(descriptor)
+
+
+def _try_lock(descriptor: int) -> bool:
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
+
+
+def write_json(path: Path, value: object, mode: int = 0o666) -> None:
+    """Replace `path` with `value` as indented JSON."""
+    write_atomically(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n", mode)
+
+
+def write_atomically(path: Path, content: bytes, mode: int = 0o666) -> None:
+    """Replace `path`, so that it has its old or its new content after any crash."""
+    temporary_path = path.with_name(f".{path.name}.partial")
+    temporary_path.unlink(missing_ok=True)
+    descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
+    with os.fdopen(descriptor, "wb") as file:
+        file.write(content)
+        file.flush()
+        os.fsync(descriptor)
+    temporary_path.replace(path)

@@ -1,0 +1,113 @@
+"""Reads one committed step from the nodes' stores, as a model or as a full-state backup."""
+
+import contextlib
+import time
+import uuid
+from collections.abc import Callable
+from pathlib import Path
+from typing import Self
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.client import Client, ClusterUnavailableError
+from soapstone.graph.graph import Chunk
+from soapstone.jobs.backup import Manifest, write_backup
+from soapstone.models.build import build_graph
+from soapstone.models.export import write_model
+from soapstone.optimizer.state import ChunkState, format_digest
+from soapstone.spec.errors import SoapstoneError
+from soapstone.storage.client import StateReader
+from soapstone.storage.errors import ChunksUnavailableError
+
+RENEWAL_SECONDS = 60.0
+UNAVAILABLE_TIMEOUT_SECONDS = 60.0
+RETRY_SECONDS = 0.2
+
+
+class PinnedStep:
+    """A context manager that keeps `step` of a job (None: the latest) stored and readable.
+
+    The pin is renewed while chunks are read, and expires by itself if this process is killed.
+    """
+
+    def __init__(self, client: Client, job_id: str, step: int | None = None) -> None:
+        self._client = client
+        self.job_id = job_id
+        self.job = client.get_job(job_id)
+        self._pin_name = f"export-{uuid.uuid4().hex[:12]}"
+        self._chunk_digests: dict[int, str] = {}
+        self._reader_scope = contextlib.ExitStack()
+        self._renew_pin(step)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._reader_scope.close()
+        with contextlib.suppress(ClusterUnavailableError):
+            self._client.unpin_step(self.job_id, self._pin_name)
+
+    def write_model(self, directory: Path, dtype: str = "float32") -> None:
+        """Write the weights as a Hugging Face model."""
+        write_model(self.job, build_graph(self.job), self._read_weights, directory, dtype)
+
+    def write_backup(self, directory: Path) -> None:
+        """Write the weights, the optimizer state and the job."""
+        manifest = Manifest(self.step, self.digest, self.job)
+        write_backup(manifest, build_graph(self.job), self._read_part, directory)
+
+    def _renew_pin(self, step: int | None) -> None:
+        pinned = self._client.pin_step(self.job_id, self._pin_name, step)
+        self.step = pinned.checkpoint.key.step
+        self.digest = pinned.checkpoint.row.digest
+        self._chunk_count = pinned.checkpoint.chunk_count
+        self._renewed_at = time.monotonic()
+        self._reader_scope.close()
+        reader = StateReader(pinned.location, pinned.store_secret)
+        self._reader = self._reader_scope.enter_context(reader)
+
+    def _read_weights(self, chunk: Chunk) -> NDArray[np.float32]:
+        return self._read_chunk(chunk, lambda: self._reader.read_weights(chunk))
+
+    def _read_part(self, chunk: Chunk, part: str) -> NDArray[np.float32]:
+        def read_from_state() -> NDArray[np.float32]:
+            size = chunk.region.element_count
+            state = ChunkState(*(np.empty(size, np.float32) for _ in ChunkState._fields))
+            self._reader.read_states({chunk.number: state})
+            return getattr(state, part)
+
+        if part == "weights":
+            return self._read_weights(chunk)
+        return self._read_chunk(chunk, read_from_state)
+
+    def _read_chunk(
+        self, chunk: Chunk, read: Callable[[], NDArray[np.float32]]
+    ) -> NDArray[np.float32]:
+        """Call `read`, with fresh holders after each failure, as a recovery moves chunks."""
+        deadline = time.monotonic() + UNAVAILABLE_TIMEOUT_SECONDS
+        if time.monotonic() - self._renewed_at > RENEWAL_SECONDS:
+            self._renew_pin(self.step)
+        while True:
+            try:
+                values = read()
+            except ChunksUnavailableError:
+                if time.monotonic() > deadline:
+                    raise
+                time.sleep(RETRY_SECONDS)
+                self._renew_pin(self.step)
+            else:
+                self._record_digest(chunk)
+                return values
+
+    def _record_digest(self, chunk: Chunk) -> None:
+        """The read of the last chunk fails if the state is not the committed one."""
+        is_new = chunk.number not in self._chunk_digests
+        self._chunk_digests[chunk.number] = self._reader.digests[chunk.number]
+        if is_new and len(self._chunk_digests) == self._chunk_count:
+            digest = format_digest(sum(int(value, 16) for value in self._chunk_digests.values()))
+            if digest != self.digest:
+                raise SoapstoneError(
+                    f"the stored chunks of step {self.step} of job {self.job_id} have digest "
+                    f"{digest}, but {self.digest} was committed"
+                )

@@ -1,0 +1,130 @@
+"""Follows a job on any cluster: shows its progress and keeps its output files current."""
+
+import contextlib
+import time
+from collections.abc import Callable
+from typing import Self
+
+from soapstone.client import Client, ClusterUnavailableError
+from soapstone.outputs.directory import OutputDirectory, write_json
+from soapstone.outputs.progress import ProgressDisplay
+from soapstone.outputs.step_log import StepLog
+from soapstone.outputs.summary import build_summary
+from soapstone.protocol.api import JobStatus
+from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.spec.job import Job
+from soapstone.spec.units import format_bytes, format_seconds
+
+POLL_SECONDS = 0.1
+
+Monitor = Callable[[JobStatus | None, ProgressDisplay], None]
+"""Called after each poll with the status, or None if no controller answered. It may raise."""
+
+
+class JobFollower:
+    """A context manager that mirrors one job to `display` and to the locked `directory`, if any.
+
+    Steps up to `shown_step` are written to the files but not shown, and are left out of the
+    summary if later ones follow.
+    """
+
+    def __init__(
+        self,
+        client: Client,
+        job_id: str,
+        job: Job,
+        directory: OutputDirectory | None,
+        display: ProgressDisplay,
+        shown_step: int = 0,
+    ) -> None:
+        self._client = client
+        self._job_id = job_id
+        self._directory = directory
+        self._first_step = shown_step + 1
+        self._job = job
+        self._display = display
+        self._rows: list[HistoryRow] = []
+        self._status: JobStatus | None = None
+        self._cleanup = contextlib.ExitStack()
+        self._log = self._cleanup.enter_context(StepLog(directory, job)) if directory else None
+
+    def __enter__(self) -> Self:
+        self._cleanup.enter_context(self._display)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        with self._cleanup:
+            self._write_summary()
+
+    def follow(self, monitor: Monitor | None = None) -> JobStatus:
+        """Poll until the job has ended, also through times without an active controller."""
+        is_available = True
+        while True:
+            try:
+                status = self.poll()
+            except ClusterUnavailableError as error:
+                if is_available:
+                    self._display.show_message(f"waiting: {error}")
+                status = None
+            is_available = status is not None
+            if status is not None and status.is_final:
+                return status
+            if monitor is not None:
+                monitor(status, self._display)
+            time.sleep(POLL_SECONDS)
+
+    def poll(self) -> JobStatus:
+        """Bring the display and the files up to date, and return the job's status."""
+        status, previous = self._client.get_status(self._job_id), self._status
+        if status.plan_id is not None and (previous is None or status.plan_id != previous.plan_id):
+            self._record_plan()
+        known_step = self._rows[-1].metrics.step if self._rows else self._job.start_step
+        if status.step > known_step:
+            self._record_rows(self._client.get_history(self._job_id, known_step))
+        is_changed = previous is None or (status.state, status.reason) != (
+            previous.state,
+            previous.reason,
+        )
+        if is_changed and status.reason is not None and not status.is_final:
+            self._display.show_message(f"{status.state}: {status.reason}")
+        self._display.show_position(status.step, status.step_fraction)
+        self._status = status
+        return status
+
+    def _record_plan(self) -> None:
+        plan = self._client.get_plan(self._job_id)
+        assert plan is not None
+        if self._directory is not None:
+            write_json(self._directory.plan_path, plan)
+        predicted = plan.predicted
+        self._display.show_message(
+            f"plan: {len(plan.strategy.stages)} stage(s) on {plan.node_count} node(s); predicted "
+            f"{format_seconds(predicted.step_seconds)} a step, "
+            f"{format_bytes(predicted.peak_memory_bytes)} on the largest node"
+        )
+
+    def _record_rows(self, rows: list[HistoryRow]) -> None:
+        self._rows += rows
+        if self._log is not None:
+            self._log.append_rows([row for row in rows if row.metrics.step > self._log.last_step])
+        self._display.show_rows(row for row in rows if row.metrics.step >= self._first_step)
+
+    def _write_summary(self) -> None:
+        if self._directory is None or self._status is None or not self._rows:
+            return
+        rows = [row for row in self._rows if row.metrics.step >= self._first_step]
+        if not rows:
+            if self._directory.summary_path.exists() and self._status.is_final:
+                return
+            rows = [row for row in self._rows if row.generation == self._rows[-1].generation]
+        summary = build_summary(rows, self._status.peak_memory_bytes, self._status.recovery_count)
+        write_json(self._directory.summary_path, summary)
+
+
+def check_finished(status: JobStatus) -> None:
+    """Raise the error that ended the job, unless it has finished."""
+    if status.state != "finished":
+        reason = f": {status.reason}" if status.reason else ""
+        error_type = InputError if status.is_input_error else SoapstoneError
+        raise error_type(f"job {status.job_id} {status.state} after step {status.step}{reason}")

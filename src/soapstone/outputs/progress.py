@@ -1,0 +1,107 @@
+"""The progress display: a live bar on a terminal, and otherwise one plain line per step."""
+
+import sys
+import time
+from collections import deque
+from collections.abc import Iterable
+from typing import Self, TextIO
+
+import msgspec
+from rich.console import Console
+from rich.progress import BarColumn, Progress, TextColumn
+
+from soapstone.outputs.step_log import build_step_line
+from soapstone.outputs.summary import compute_goodput
+from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.spec.job import Job
+from soapstone.spec.units import format_seconds
+
+RECENT_STEP_COUNT = 20
+PLAIN_REPORT_SECONDS = 30.0
+
+
+class ProgressDisplay:
+    """A context manager that shows the progress of `job` on `stream`.
+
+    With `list_steps`, every step gets a line on a terminal too.
+    """
+
+    def __init__(self, job: Job, stream: TextIO, list_steps: bool = False) -> None:
+        self._job = job
+        self._is_terminal = stream.isatty()
+        self._list_steps = list_steps or not self._is_terminal
+        self._recent_rows: deque[HistoryRow] = deque(maxlen=RECENT_STEP_COUNT)
+        self._printed_at = time.monotonic()
+        self._console = Console(file=stream, markup=False, highlight=False, emoji=False)
+        self._bar = Progress(
+            BarColumn(bar_width=16),
+            TextColumn("{task.description}", markup=False),
+            console=self._console,
+            refresh_per_second=4,
+            transient=True,
+        )
+        self._task = self._bar.add_task("starting", total=job.last_step - job.start_step)
+
+    def __enter__(self) -> Self:
+        if self._is_terminal:
+            self._bar.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if self._is_terminal:
+            self._bar.stop()
+
+    def show_message(self, message: str) -> None:
+        """Print one line, above the bar."""
+        self._console.print(message, soft_wrap=True)
+        self._printed_at = time.monotonic()
+
+    def show_rows(self, rows: Iterable[HistoryRow]) -> None:
+        """Show newly committed steps."""
+        for row in rows:
+            if self._recent_rows and self._recent_rows[-1].generation != row.generation:
+                self._recent_rows.clear()
+            self._recent_rows.append(row)
+            metrics = row.metrics
+            is_notable = metrics.validation_loss is not None or metrics.step == self._job.last_step
+            if self._list_steps or is_notable:
+                step = f"step {metrics.step}/{self._job.last_step}"
+                self.show_message(step + self._format_metrics(metrics.step))
+
+    def show_position(self, committed_step: int, step_fraction: float) -> None:
+        """Show that `step_fraction` of the step after `committed_step` is computed."""
+        position = min(committed_step + step_fraction, self._job.last_step)
+        step = min(committed_step + 1, self._job.last_step)
+        text = f"step {step}/{self._job.last_step} at {position - step + 1:4.0%}"
+        if self._is_terminal:
+            completed = position - self._job.start_step
+            description = text + self._format_metrics(position)
+            self._bar.update(self._task, completed=completed, description=description)
+        elif step_fraction and time.monotonic() - self._printed_at > PLAIN_REPORT_SECONDS:
+            self.show_message(text)
+
+    def _format_metrics(self, position: float) -> str:
+        if not self._recent_rows:
+            return ""
+        metrics = self._recent_rows[-1].metrics
+        text = f"  loss {metrics.loss:.4f}"
+        if metrics.validation_loss is not None:
+            text += f"  validation loss {metrics.validation_loss:.4f}"
+        text += f"  {compute_goodput(self._recent_rows):,.0f} tokens/s"
+        step_seconds = sum(row.step_seconds for row in self._recent_rows) / len(self._recent_rows)
+        return (
+            f"{text}  ETA {format_seconds(round((self._job.last_step - position) * step_seconds))}"
+        )
+
+
+class JsonDisplay(ProgressDisplay):
+    """Prints the lines of `steps.jsonl` on standard output, and messages on standard error."""
+
+    def __init__(self, job: Job) -> None:
+        super().__init__(job, sys.stderr)
+        self._is_terminal = False
+
+    def show_rows(self, rows: Iterable[HistoryRow]) -> None:
+        """Print one JSON object per row."""
+        for row in rows:
+            print(msgspec.json.encode(build_step_line(self._job, row)).decode(), flush=True)

@@ -1,0 +1,106 @@
+"""`steps.jsonl` and the TensorBoard events: one entry per committed step, without repeats."""
+
+from collections.abc import Iterable
+from typing import Self
+
+import msgspec
+from tensorboard.compat.proto.event_pb2 import Event
+from tensorboard.summary.writer.record_writer import RecordWriter
+
+from soapstone.data.order import list_sample_ids
+from soapstone.outputs.directory import OutputDirectory
+from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.spec.job import Job
+
+SCALAR_NAMES = (
+    "loss",
+    "validation_loss",
+    "gradient_norm",
+    "learning_rate",
+    "target_tokens",
+    "node_count",
+)
+
+
+class StepLine(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """One line of `steps.jsonl`."""
+
+    step: int
+    loss: float
+    validation_loss: float | None = None
+    gradient_norm: float
+    learning_rate: float
+    target_tokens: int
+    samples: list[tuple[int, int]]
+    digest: str
+    node_count: int
+    committed_at: float
+
+
+def build_step_line(job: Job, row: HistoryRow) -> StepLine:
+    """Return the line of the committed step `row`."""
+    positions = job.get_positions(row.metrics.step)
+    return StepLine(
+        **msgspec.structs.asdict(row.metrics),
+        samples=list_sample_ids(job.seed, job.data.sample_count, positions),
+        digest=row.digest,
+        node_count=row.node_count,
+        committed_at=row.committed_at,
+    )
+
+
+class StepLog:
+    """A context manager that appends steps after `last_step`, the last one already in the file.
+
+    The controller's history is the durable copy, so the files are never fsynced. On opening,
+    `steps.jsonl` is cut at its first damaged line and the events are rebuilt from the rest. The
+    rebuilt events have the same bytes, so a running TensorBoard continues where it was.
+    """
+
+    def __init__(self, directory: OutputDirectory, job: Job) -> None:
+        self._job = job
+        self.last_step = job.start_step
+        directory.events_path.mkdir(exist_ok=True)
+        self._lines = directory.steps_path.open("a+b")
+        self._events = RecordWriter((directory.events_path / "events.out.tfevents.0").open("wb"))
+        self._events.write(Event(file_version="brain.Event:2").SerializeToString())
+        self._lines.truncate(self._replay_intact_lines())
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._lines.close()
+        self._events.close()
+
+    def append_rows(self, rows: Iterable[HistoryRow]) -> None:
+        """Append the consecutive `rows` that follow `last_step`."""
+        for row in rows:
+            line = build_step_line(self._job, row)
+            self._lines.write(msgspec.json.encode(line) + b"\n")
+            self._lines.flush()
+            self._record_line(line)
+        self._events.flush()
+
+    def _replay_intact_lines(self) -> int:
+        """Record each intact line, and return their total size in bytes."""
+        self._lines.seek(0)
+        byte_count = 0
+        for text in self._lines:
+            try:
+                line = msgspec.json.decode(text, type=StepLine)
+            except ValueError:
+                break
+            if line.step != self.last_step + 1 or not text.endswith(b"\n"):
+                break
+            self._record_line(line)
+            byte_count += len(text)
+        return byte_count
+
+    def _record_line(self, line: StepLine) -> None:
+        event = Event(wall_time=line.committed_at, step=line.step)
+        for name in SCALAR_NAMES:
+            if (value := getattr(line, name)) is not None:
+                event.summary.value.add(tag=name, simple_value=value)
+        self._events.write(event.SerializeToString())
+        self.last_step = line.step
