@@ -1,9 +1,9 @@
 """The `soapstone` command. Each command imports its heavy dependencies only when it runs."""
 
+import os
 import signal
 import sys
 from collections.abc import Callable
-from importlib.metadata import version
 from typing import Annotated
 
 import typer
@@ -49,6 +49,8 @@ for panel, functions in COMMANDS.items():
 
 def _print_version(is_requested: bool) -> None:
     if is_requested:
+        from importlib.metadata import version
+
         print(version("soapstone"))
         raise typer.Exit
 
@@ -64,6 +66,8 @@ def _accept_global_options(
 
 def main() -> None:
     """Run a command. Exit with 2 for bad input, 1 for other failures and 130 if interrupted."""
+    # No kernel uses BLAS, so its idle thread per CPU in every process would be waste.
+    os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.default_int_handler)
     try:

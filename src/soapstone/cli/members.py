@@ -1,5 +1,7 @@
 """Commands that run a cluster or one of its members: `local`, `controller` and `node`."""
 
+import functools
+import logging
 import os
 import shlex
 import socket
@@ -59,7 +61,7 @@ def run_local(
         print(f"starting {shares.describe()}. Both copies of each step are on this machine's disk.")
         print(f"export SOAPSTONE_ADDRESS={cluster.address}")
         print(f"export {TOKEN_VARIABLE}=$(cat {shlex.quote(str(cluster.token_path))})", flush=True)
-        cluster.wait_for_nodes()
+        cluster.wait_for_nodes(functools.partial(print, flush=True))
         print("ready; Ctrl-C stops the cluster", flush=True)
         while True:
             for description in cluster.list_new_exits():
@@ -101,7 +103,7 @@ def run_controller(
 ) -> None:
     """Run one controller of a real cluster."""
     from soapstone.control import server
-    from soapstone.node.member import configure_logging
+    from soapstone.node.roles import configure_logging
 
     etcd_options = None
     if etcd is not None:
@@ -160,8 +162,9 @@ def run_node(
     port: Annotated[int, _build_port_option("The first node's store port. 0: any.")] = 0,
 ) -> None:
     """Run one node of a real cluster, or several that share this host."""
-    from soapstone.node import member
+    from soapstone.node import agent, roles
     from soapstone.node.machine import divide_machine
+    from soapstone.node.processes import describe_exit
 
     if not address:
         raise InputError("no cluster given: pass --address or set SOAPSTONE_ADDRESS")
@@ -178,28 +181,30 @@ def run_node(
         port=port,
     )
     shares = divide_machine(directory, count, core_count, memory_bytes)
+    roles.configure_logging()
     if count == 1:
-        member.configure_logging()
-        member.run_role(shares.build_role(0, node_options))
+        agent.run_node(shares.build_node(0, node_options).options)
         return
-    members = []
-    try:
-        for index in range(count):
-            node_name = f"{name or socket.gethostname()}-{index}"
-            indexed_options = replace(
-                node_options,
-                directory=str(directory.absolute() / f"node{index}"),
-                name=node_name,
-                port=port and port + index,
-            )
-            members.append(
-                member.Member(node_name, shares.build_role(index, indexed_options), None)
-            )
-        for node in members:
-            node.wait_for_exit()
-        raise SoapstoneError("; ".join(node.describe_exit() for node in members))
-    finally:
-        member.stop_members(members)
+    nodes = [shares.build_node(i, _build_indexed_options(node_options, i)) for i in range(count)]
+    failures = []
+
+    def record_failure(event: roles.NodeEvent) -> None:
+        if event.exit_code:
+            failures.append(f"{nodes[event.index].options.name} {describe_exit(event.exit_code)}")
+            logging.error(failures[-1])
+
+    roles.run_local_nodes(nodes, record_failure)
+    if failures:
+        raise SoapstoneError("; ".join(failures))
+
+
+def _build_indexed_options(node_options: NodeOptions, index: int) -> NodeOptions:
+    return replace(
+        node_options,
+        directory=f"{node_options.directory}/node{index}",
+        name=f"{node_options.name or socket.gethostname()}-{index}",
+        port=node_options.port and node_options.port + index,
+    )
 
 
 def _split_list(text: str) -> tuple[str, ...]:

@@ -1,6 +1,7 @@
 """The work of `soapstone train`. Input is checked before any state is created or changed."""
 
 import contextlib
+import functools
 import sys
 import time
 from collections.abc import Sequence
@@ -126,6 +127,7 @@ class Training:
         write_json(self.directory.job_path, specification.job)
         if status.start_step < status.step < status.last_step:
             print(f"resuming after step {status.step}", flush=True)
+        cluster.wait_for_nodes(functools.partial(print, flush=True))
         monitor = _ClusterMonitor(cluster, self.pause_timeout_seconds)
         polling_client = cluster.create_client(POLL_TIMEOUT_SECONDS)
         display = ProgressDisplay(specification.job, sys.stdout)

@@ -5,30 +5,34 @@ import secrets
 import shutil
 import socket
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Self
 
+from msgspec.structs import replace
+
 from soapstone.client import Client, find_channel_address
 from soapstone.control.options import ControllerOptions, EtcdOptions
+from soapstone.node.etcd import build_etcd_command
 from soapstone.node.machine import MachineShares
-from soapstone.node.member import ControllerRole, Member, NodeRole, ProgramRole, Role, stop_members
+from soapstone.node.member import ChildMember, Member, NodeGroup, stop_members
 from soapstone.node.options import NodeOptions
+from soapstone.node.roles import ControllerRole, LocalNode, ProgramRole, Role
 from soapstone.outputs.directory import OutputDirectory, write_atomically, write_json
 from soapstone.spec.errors import InputError, SoapstoneError
 
 ETCD_MEMBER_COUNT = 3
 START_TIMEOUT_SECONDS = 600
+SLOW_START_SECONDS = 6
 LOOPBACK_HOST = "127.0.0.1"
 
 
 class EmbeddedCluster:
     """A context manager that runs a cluster whose state is in the locked `directory`.
 
-    Every node counts as its own host. Node directories beyond `shares.node_count` may hold the
-    only copies of a chunk, so their stores are started too. Without `shares`, only stores are
-    started. Several controllers share an etcd
-    cluster; a single one uses SQLite. Members that exit are not restarted.
+    Every node counts as its own host. Node directories beyond `shares.node_count` (all of them
+    without `shares`) may hold the only copies of a chunk, so their stores are started too. Several
+    controllers share an etcd cluster; a single one uses SQLite. No member is restarted.
     """
 
     def __init__(
@@ -43,16 +47,13 @@ class EmbeddedCluster:
         self._node_count = shares.node_count if shares else 0
         self._controller_count = controller_count
         self._first_port = port
-        self._cleanup = contextlib.ExitStack()
-        self._etcd_members: list[Member] = []
-        self.controllers: list[Member] = []
-        self.nodes: list[Member] = []
+        self._controllers: list[ChildMember] = []
+        self._etcd_members: list[ChildMember] = []
         self.exited_members: list[Member] = []
         self.token_path = directory.state_path / "token"
 
     def __enter__(self) -> Self:
         with contextlib.ExitStack() as self._cleanup:
-            self._cleanup.callback(self._stop_members)
             self._start_members()
             self._cleanup = self._cleanup.pop_all()
         return self
@@ -62,34 +63,39 @@ class EmbeddedCluster:
 
     def create_client(self, timeout_seconds: float = 30.0) -> Client:
         """Return a client of the controllers."""
-        return Client(self.address, self.token, timeout_seconds)
+        return Client(self.address, self._token, timeout_seconds)
 
     def wait_for_controller(self) -> None:
         """Return once a controller is active."""
         self._wait_until(lambda: find_channel_address(self.address.split(",")) is not None)
 
-    def wait_for_nodes(self) -> None:
-        """Return once every node has joined or exited."""
+    def wait_for_nodes(self, report: Callable[[str], object] = lambda message: None) -> None:
+        """Return once every node has joined or exited, and write `cluster.json`."""
         self.wait_for_controller()
-        client = self.create_client()
+        client, nodes = self.create_client(), self._group.members
 
         def has_all_nodes() -> bool:
             names = {status.node.name for status in client.list_nodes() if status.is_connected}
-            return all(node.name in names or not node.is_running for node in self.nodes)
+            return all(node.pid and (node.name in names or node.has_exited) for node in nodes)
 
+        slow_at = time.monotonic() + SLOW_START_SECONDS
+        self._wait_until(lambda: nodes[0].pid is not None or time.monotonic() > slow_at)
+        if nodes[0].pid is None:
+            report("loading kernels; the first start on a machine compiles them")
         self._wait_until(has_all_nodes)
+        self._write_description()
 
     def list_new_exits(self) -> list[str]:
         """Describe the members that exited since the last call, and add to `exited_members`."""
-        members = (*self._etcd_members, *self.controllers, *self.nodes)
-        exited = [m for m in members if not m.is_running and m not in self.exited_members]
+        members = (*self._etcd_members, *self._controllers, *self._group.members)
+        exited = [m for m in members if m.has_exited and m not in self.exited_members]
         self.exited_members += exited
         return [f"{member.describe_exit()}; it is not restarted" for member in exited]
 
     def check_running(self) -> None:
         """Raise SoapstoneError if all controllers or all nodes have exited."""
-        for members in (self.controllers, self.nodes):
-            if not any(member.is_running for member in members):
+        for members in (self._controllers, self._group.members, [self._group]):
+            if all(member.has_exited for member in members):
                 exits = "; ".join(member.describe_exit() for member in members)
                 raise SoapstoneError(f"{exits}. The same command starts the cluster again.")
 
@@ -102,85 +108,77 @@ class EmbeddedCluster:
                     f"the cluster did not start within {START_TIMEOUT_SECONDS} s; "
                     f"see {self._directory.logs_path}"
                 )
-            time.sleep(0.05)
+            time.sleep(0.03)
 
     def _start_members(self) -> None:
-        state_path = self._directory.state_path
-        self._directory.cluster_path.unlink(missing_ok=True)
+        """Controllers stop first, so that they do not record the shutdown as a failure."""
+        directory = self._directory
+        directory.cluster_path.unlink(missing_ok=True)
         self._check_metadata_store()
-        self._directory.create_state_directory()
-        self._directory.logs_path.mkdir(exist_ok=True)
-        secret = _get_or_create_secret(state_path / "secret")
-        self.token = _get_or_create_secret(self.token_path)
+        directory.create_state_directory()
+        directory.logs_path.mkdir(exist_ok=True)
+        secret = _get_or_create_secret(directory.state_path / "secret")
+        self._token = _get_or_create_secret(self.token_path)
         ports = [
             self._reserve_port(self._first_port and self._first_port + index)
             for index in range(self._controller_count)
         ]
-        addresses = tuple(f"http://{LOOPBACK_HOST}:{port}" for port in ports)
-        self.address = ",".join(addresses)
-        # A single node needs a second store, which computes nothing, for its second copies.
-        new_indices = range(2 if self._node_count == 1 else self._node_count)
-        node_indices = sorted({*new_indices, *self._list_stored_node_indices()})
+        self.address = ",".join(f"http://{LOOPBACK_HOST}:{port}" for port in ports)
+        nodes = [self._build_node(index, secret) for index in self._list_node_indices()]
+        self._group = NodeGroup(self._get_log_path("nodes"), nodes, [directory.lock_descriptor])
+        self._cleanup.callback(self._group.wait_for_descendants)
+        self._cleanup.callback(stop_members, [self._group])
+        self._cleanup.callback(stop_members, self._etcd_members)
+        self._cleanup.callback(stop_members, self._controllers)
+        self._cleanup.callback(directory.cluster_path.unlink, missing_ok=True)
         etcd = self._start_etcd() if self._controller_count > 1 else None
         for index, port in enumerate(ports):
+            name = f"controller{index}"
             options = ControllerOptions(
-                directory=state_path / f"controller{index}",
+                directory=directory.state_path / name,
                 secret=secret,
-                token=self.token,
+                token=self._token,
                 port=port,
                 etcd=etcd,
-                expected_node_count=len(node_indices),
+                expected_node_count=len(nodes),
             )
-            self.controllers.append(
-                self._start_member(f"controller{index}", ControllerRole(options))
-            )
-        for index in node_indices:
-            self._start_node(index, addresses, secret)
-        self._write_description()
+            self._controllers.append(self._start_member(name, ControllerRole(options)))
 
-    def _start_node(self, index: int, addresses: tuple[str, ...], secret: str) -> None:
+    def _list_node_indices(self) -> list[int]:
+        """A single node gets a second store, which computes nothing, for its second copies."""
+        suffixes = (path.name[4:] for path in self._directory.state_path.glob("node*"))
+        stored_indices = [int(suffix) for suffix in suffixes if suffix.isdecimal()]
+        return sorted({*range(max(2, self._node_count)), *stored_indices})
+
+    def _build_node(self, index: int, secret: str) -> LocalNode:
         name = f"node{index}"
         options = NodeOptions(
             directory=str(self._directory.state_path / name),
-            controllers=addresses,
+            controllers=tuple(self.address.split(",")),
             secret=secret,
             name=name,
             host=name,
             bind_host=LOOPBACK_HOST,
             store_only=index >= self._node_count,
         )
-        role = self._shares.build_role(index, options) if self._shares else NodeRole(options)
-        self.nodes.append(self._start_member(name, role))
+        node = self._shares.build_node(index, options) if self._shares else LocalNode(options)
+        return replace(node, log_path=self._get_log_path(name))
 
     def _start_etcd(self) -> EtcdOptions:
-        """Peers use Unix sockets, because etcd stores peer URLs and our ports are not fixed."""
-        names = [f"etcd{index}" for index in range(ETCD_MEMBER_COUNT)]
-        peer_urls = {name: f"unix://{name}.socket:0" for name in names}
-        client_urls = {name: f"http://{LOOPBACK_HOST}:{self._reserve_port(0)}" for name in names}
-        for name in names:
-            command = (
-                "etcd",
-                f"--name={name}",
-                f"--data-dir={name}",
-                f"--listen-peer-urls={peer_urls[name]}",
-                f"--initial-advertise-peer-urls={peer_urls[name]}",
-                f"--listen-client-urls={client_urls[name]}",
-                f"--advertise-client-urls={client_urls[name]}",
-                f"--initial-cluster={','.join(map('='.join, peer_urls.items()))}",
-            )
-            role = ProgramRole(command, str(self._directory.state_path))
+        client_urls = {
+            f"etcd{index}": f"http://{LOOPBACK_HOST}:{self._reserve_port(0)}"
+            for index in range(ETCD_MEMBER_COUNT)
+        }
+        for name in client_urls:
+            role = ProgramRole(build_etcd_command(name, client_urls), self._directory.state_path)
             self._etcd_members.append(self._start_member(name, role))
         return EtcdOptions(endpoints=tuple(client_urls.values()))
 
-    def _start_member(self, name: str, role: Role) -> Member:
-        log_path = self._directory.logs_path / f"{name}.log"
-        return Member(name, role, log_path, [self._directory.lock_descriptor])
+    def _start_member(self, name: str, role: Role) -> ChildMember:
+        return ChildMember(name, self._get_log_path(name), role, [self._directory.lock_descriptor])
 
-    def _stop_members(self) -> None:
-        """Controllers stop first, so that they do not record the shutdown as a failure."""
-        self._directory.cluster_path.unlink(missing_ok=True)
-        stop_members(self.controllers)
-        stop_members([*self.nodes, *self._etcd_members])
+    def _get_log_path(self, name: str) -> Path:
+        return self._directory.logs_path / f"{name}.log"
 
     def _reserve_port(self, port: int) -> int:
         """Bind `port` (0: any) without listening, which keeps it free for a member to listen on."""
@@ -202,12 +200,8 @@ class EmbeddedCluster:
             previous = "several controllers on etcd" if had_etcd else "one controller on SQLite"
             raise InputError(f"{option}: the metadata in {state_path} was written by {previous}")
 
-    def _list_stored_node_indices(self) -> list[int]:
-        suffixes = (path.name[4:] for path in self._directory.state_path.glob("node*"))
-        return [int(suffix) for suffix in suffixes if suffix.isdecimal()]
-
     def _write_description(self) -> None:
-        def describe(members: list[Member]) -> list[dict[str, object]]:
+        def describe_members(members: Sequence[Member]) -> list[dict[str, object]]:
             state_path = self._directory.state_path
             return [
                 {"name": member.name, "pid": member.pid, "directory": str(state_path / member.name)}
@@ -216,11 +210,11 @@ class EmbeddedCluster:
 
         description = {
             "address": self.address,
-            "token": self.token,
-            "controllers": describe(self.controllers),
-            "nodes": describe(self.nodes[: self._node_count]),
-            "stores": describe(self.nodes[self._node_count :]),
-            "etcd": describe(self._etcd_members),
+            "token": self._token,
+            "controllers": describe_members(self._controllers),
+            "nodes": describe_members(self._group.members[: self._node_count]),
+            "stores": describe_members(self._group.members[self._node_count :]),
+            "etcd": describe_members(self._etcd_members),
         }
         write_json(self._directory.cluster_path, description, mode=0o600)
 

@@ -8,8 +8,9 @@ from pathlib import Path
 import psutil
 from msgspec.structs import replace
 
-from soapstone.node.member import NodeRole
 from soapstone.node.options import NodeOptions
+from soapstone.node.profiler import LOOPBACK_GBIT_S
+from soapstone.node.roles import LocalNode
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.units import format_bytes
 
@@ -17,7 +18,6 @@ USABLE_FRACTION = 0.9
 
 # Typical figures, which are used only until the nodes have measured their own.
 ASSUMED_GFLOPS_PER_CORE = 100.0
-ASSUMED_NETWORK_GBIT_S = 20.0
 ASSUMED_DISK_WRITE_MB_S = 500.0
 
 
@@ -30,8 +30,8 @@ class MachineShares:
     memory_bytes: int
     disk_bytes: int
 
-    def build_role(self, index: int, options: NodeOptions) -> NodeRole:
-        """Return the role of node `index`: `options` with its share of the machine.
+    def build_node(self, index: int, options: NodeOptions) -> LocalNode:
+        """Return node `index`: `options` with its share of the machine.
 
         With enough CPUs, each node gets a disjoint range of them. Threads are pinned if they fill
         that range; otherwise the scheduler can move them away from other programs.
@@ -45,7 +45,7 @@ class MachineShares:
         options = replace(
             options, cores=cores, memory_bytes=self.memory_bytes, disk_bytes=self.disk_bytes
         )
-        return NodeRole(options, cpu_ids)
+        return LocalNode(options, cpu_ids)
 
     def describe(self) -> str:
         """Return text such as `4 nodes with 2 core(s) and 8.0 GiB each`."""
@@ -61,7 +61,7 @@ class MachineShares:
                 cores=self.core_count,
                 memory_bytes=self.memory_bytes,
                 gflops_per_core=ASSUMED_GFLOPS_PER_CORE,
-                network_gbit_s=ASSUMED_NETWORK_GBIT_S,
+                network_gbit_s=LOOPBACK_GBIT_S,
                 disk_write_mb_s=ASSUMED_DISK_WRITE_MB_S,
                 disk_bytes=self.disk_bytes,
                 loopback=True,
