@@ -184,6 +184,10 @@ class Client:
         """End the job at its last committed step, which stays stored."""
         return self._call("POST", _get_job_path(job_id, "cancel"), api.JobStatus)
 
+    def rebuild_job(self, job_id: str) -> api.JobStatus:
+        """Recompute a committed step that has lost chunks for good, and continue the job."""
+        return self._call("POST", _get_job_path(job_id, "rebuild"), api.JobStatus)
+
     def delete_job(self, job_id: str) -> None:
         """Remove a finished, failed or cancelled job with its history and stored state."""
         self._call("DELETE", _get_job_path(job_id), type(None))

@@ -62,7 +62,8 @@ class Join(Message, frozen=True, kw_only=True):
     """The first message of an agent.
 
     `disk_id` is random and is created with the node's directory. `job_ids` are the jobs that its
-    store has a generation for. A `draining` node serves reads, but gets no worker and no chunks.
+    store has a generation for. A `draining` node gets no worker, and gets chunks only if
+    there is no other second host.
     """
 
     versions: Versions

@@ -43,6 +43,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     `sequence` rises with every write, so no two writes have equal values. `latest` is the last
     committed step; the data cursor is a function of it (`Job.get_positions`). `is_held` is true
     from a user's pause to the resume. `is_input_error` marks a failure caused by bad input.
+    While `is_rebuilding`, lost chunks of `latest` are computed again from an earlier state. The
+    record of a deleted job stays, so that a node that returns later deletes its chunks too.
     """
 
     job_id: str
@@ -59,6 +61,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     reason: str | None = None
     is_held: bool = False
     is_input_error: bool = False
+    is_rebuilding: bool = False
+    is_deleted: bool = False
     latest: StoredCheckpoint | None = None
     pins: tuple[Pin, ...] = ()
     plan_id: str | None = None
@@ -69,3 +73,16 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def step(self) -> int:
         """The last committed step, or `start_step` before the first commit."""
         return self.start_step if self.latest is None else self.latest.step
+
+    def list_checkpoints(self) -> list[StoredCheckpoint]:
+        """Return the latest and the pinned checkpoints, each once, newest first."""
+        stored = [pin.stored for pin in self.pins] + ([self.latest] if self.latest else [])
+        by_key = {item.checkpoint.key: item for item in stored}
+        return [by_key[key] for key in sorted(by_key, reverse=True)]
+
+    def get_blob_ids(self) -> set[str]:
+        """Return the ids of all blobs that the record refers to."""
+        if self.is_deleted:
+            return set()
+        blob_ids = {self.specification_id, *(item.placement_id for item in self.list_checkpoints())}
+        return blob_ids if self.plan_id is None else blob_ids | {self.plan_id}

@@ -1,0 +1,81 @@
+"""The planner's process, which answers `PlanRequest`s on standard input until that closes."""
+
+import os
+import sys
+import traceback
+
+import msgspec
+
+from soapstone.models.build import build_graph
+from soapstone.planner.planning import adapt_plan, plan_job
+from soapstone.protocol.api import Specification
+from soapstone.protocol.encoding import compress_value, decompress_value
+from soapstone.protocol.environment import PlanFailure, PlanOutline, PlanRequest
+from soapstone.protocol.ranges import merge_ranges
+from soapstone.spec.cluster import Cluster
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Job
+from soapstone.spec.plan import Plan
+from soapstone.transport.frames import LENGTH_BYTES, decode_length, encode_frame
+
+STATE_BYTES_PER_PARAMETER = 12
+
+
+def choose_plan(specification: Specification, cluster: Cluster, previous: Plan | None) -> Plan:
+    """Plan as the user asked. A given plan that has lost nodes is repaired like any other."""
+    job, planning = specification.job, specification.planning
+    if planning.plan is not None:
+        try:
+            return adapt_plan(job, cluster, planning.plan)
+        except InputError:
+            if previous is None:
+                raise
+    return plan_job(job, cluster, planning.strategy, planning.search_seed, previous)
+
+
+def outline_plan(job: Job, plan: Plan) -> PlanOutline:
+    """Compress `plan`, and extract what the controller needs from it."""
+    spans: list[list[tuple[int, int]]] = [[] for _ in plan.nodes]
+    start = 0
+    for chunk_count, node_index in plan.owners:
+        spans[node_index].append((start, start + chunk_count))
+        start += chunk_count
+    parameter_count = sum(chunk.region.element_count for chunk in build_graph(job).chunks)
+    return PlanOutline(
+        plan=compress_value(plan),
+        nodes=plan.nodes,
+        node_count=plan.node_count,
+        owned_chunks=tuple(merge_ranges(ranges) for ranges in spans),
+        chunk_count=start,
+        state_bytes=STATE_BYTES_PER_PARAMETER * parameter_count,
+        step_seconds=plan.predicted.step_seconds,
+    )
+
+
+def answer_request(request: PlanRequest) -> PlanOutline | PlanFailure:
+    """Return the plan for `request`, or why there is none."""
+    specification = decompress_value(request.specification, Specification)
+    previous = decompress_value(request.previous, Plan) if request.previous else None
+    try:
+        return outline_plan(
+            specification.job, choose_plan(specification, request.cluster, previous)
+        )
+    except InputError as error:
+        return PlanFailure(str(error), is_input_error=True)
+    except Exception as error:
+        traceback.print_exc()
+        return PlanFailure(f"the planner failed: {error!r}", is_input_error=False)
+
+
+def main() -> None:
+    """Serve requests. Anything that the planner prints goes to standard error."""
+    output = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
+    while prefix := sys.stdin.buffer.read(LENGTH_BYTES):
+        body = sys.stdin.buffer.read(decode_length(prefix))
+        output.write(encode_frame(answer_request(msgspec.msgpack.decode(body, type=PlanRequest))))
+        output.flush()
+
+
+if __name__ == "__main__":
+    main()

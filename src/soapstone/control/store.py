@@ -1,0 +1,56 @@
+"""The contract of a metadata store: linearizable reads and compare-and-swap on byte values."""
+
+from typing import Protocol
+
+import msgspec
+
+from soapstone.spec.errors import SoapstoneError
+
+MAX_OPERATIONS = 128
+MAX_VALUE_BYTES = 512 * 1024
+
+
+class MetadataUnavailableError(SoapstoneError):
+    """The store did not answer. A transaction may have been applied, or may be applied later."""
+
+
+class Transaction(msgspec.Struct, frozen=True):
+    """If every key of `conditions` has the given value (None: is absent), change keys atomically.
+
+    No key of `puts` may start with one of `deleted_prefixes`.
+    """
+
+    conditions: dict[str, bytes | None] = {}
+    puts: dict[str, bytes] = {}
+    deleted_prefixes: tuple[str, ...] = ()
+
+
+class Outcome(msgspec.Struct, frozen=True):
+    """Whether a transaction was applied, and if not, the `values` of its conditions' keys."""
+
+    is_applied: bool
+    values: dict[str, bytes | None] = {}
+
+
+class MetadataStore(Protocol):
+    """A blocking, thread-safe key-value store. Any call may raise `MetadataUnavailableError`."""
+
+    def read_value(self, key: str) -> bytes | None:
+        """Return the value of `key`, or None."""
+
+    def read_range(self, prefix: str, after: str, limit: int) -> list[tuple[str, bytes]]:
+        """Return the first `limit` entries whose keys have `prefix` and sort after `after`."""
+
+    def apply(self, transaction: Transaction) -> Outcome:
+        """Apply `transaction` durably if its conditions hold."""
+
+    def compact(self) -> None:
+        """Release the space of values that have been overwritten or deleted."""
+
+    def close(self) -> None:
+        """Release connections and files."""
+
+
+def get_prefix_end(prefix: str) -> str:
+    """Return the least string that sorts after all keys that start with `prefix`."""
+    return prefix[:-1] + chr(ord(prefix[-1]) + 1)

@@ -1,0 +1,178 @@
+"""What users can ask of the coordinator. Every command is idempotent.
+
+A command changes the desired record. It has taken effect once the returned writer confirms it.
+"""
+
+from soapstone.protocol import api, retention
+from soapstone.protocol.coordinator import ORIGIN_PIN_PREFIX, Coordinator
+from soapstone.protocol.encoding import compress_value
+from soapstone.protocol.identity import derive_job_id, hash_bytes, hash_mathematics
+from soapstone.protocol.job import JobMachine
+from soapstone.protocol.record import FINAL_STATES, JobRecord, Origin
+from soapstone.protocol.versions import VERSIONS
+from soapstone.protocol.writer import RecordWriter
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Job
+
+MAX_NAME_LENGTH = 200
+
+
+class UnknownJobError(InputError):
+    """No job has the requested id."""
+
+
+def find_job(coordinator: Coordinator, job_id: str) -> JobMachine:
+    """Return the job `job_id`, or raise `UnknownJobError`."""
+    if job_id not in coordinator.jobs:
+        raise UnknownJobError(f"there is no job with the id {job_id!r}")
+    return coordinator.jobs[job_id]
+
+
+def submit_job(coordinator: Coordinator, submission: api.Submission) -> JobMachine:
+    """Create the job of `submission`, unless its idempotency key has been used before."""
+    job_id, job = derive_job_id(submission.idempotency_key), submission.specification.job
+    if job_id in coordinator.deleted:
+        raise InputError(f"the job with idempotency_key {submission.idempotency_key!r} was deleted")
+    if job_id not in coordinator.jobs:
+        _check_job(job)
+        if submission.origin is not None:
+            _pin_origin(coordinator, job_id, job, submission.origin)
+        elif job.start_step > 0 and job.initial_state is None:
+            raise InputError(f"start_step is {job.start_step}, but there is no state to start from")
+        blob = compress_value(submission.specification)
+        record = JobRecord(
+            job_id=job_id,
+            name=job.name,
+            submitted_at=coordinator.environment.get_unix_time(),
+            start_step=job.start_step,
+            last_step=job.last_step,
+            specification_id=hash_bytes(blob),
+            origin=submission.origin,
+            reason="waiting for nodes",
+        )
+        coordinator.add_job(record, {record.specification_id: blob}, is_new=True)
+    return coordinator.jobs[job_id]
+
+
+def update_job(machine: JobMachine, specification: api.Specification) -> None:
+    """Replace the specification by one with the same mathematics, and re-plan if it differs."""
+    _check_job(specification.job)
+    if hash_mathematics(specification.job) != machine.job_hash:
+        raise InputError(
+            f"job {machine.record.job_id}: only the name, resources, checkpoint settings, planning "
+            "options and locations of files can change"
+        )
+    if specification == machine.specification:
+        return
+    specification_id = machine.writer.add_blob(compress_value(specification))
+    machine.writer.update(specification_id=specification_id, name=specification.job.name)
+    machine.load_specification()
+    if machine.is_active:
+        machine.restart("queued", "the job was updated")
+
+
+def pause_job(machine: JobMachine) -> None:
+    """Stop training until `resume_job`."""
+    if machine.is_active:
+        machine.restart("paused", "paused by a user")
+        machine.writer.update(is_held=True)
+
+
+def resume_job(machine: JobMachine) -> None:
+    """Continue a job that a user has paused, or that has failed or been cancelled."""
+    if not machine.is_active and machine.record.state != "finished":
+        _queue_again(machine, "resumed by a user")
+
+
+def cancel_job(machine: JobMachine) -> None:
+    """End the job at its last committed step."""
+    if machine.record.state not in FINAL_STATES:
+        machine.restart("cancelled", "cancelled by a user")
+
+
+def rebuild_job(machine: JobMachine) -> None:
+    """Recompute the committed step from the newest earlier state that is complete."""
+    record, survey = machine.record, machine.replicas.survey
+    if record.is_rebuilding and machine.is_active:
+        return
+    if record.latest is None or (
+        survey.is_complete and survey.is_available(record.latest.checkpoint)
+    ):
+        raise InputError(f"job {record.job_id} has lost no chunk of its committed step")
+    machine.writer.update(is_rebuilding=True)
+    _queue_again(machine, f"rebuilding step {record.step}")
+
+
+def delete_job(coordinator: Coordinator, job_id: str) -> RecordWriter:
+    """Remove a job that has ended."""
+    if job_id not in coordinator.deleted:
+        record = find_job(coordinator, job_id).record
+        if record.state not in FINAL_STATES:
+            raise InputError(f"job {job_id} is {record.state}; cancel it before deleting it")
+        for pin in record.pins:
+            if pin.name.startswith(ORIGIN_PIN_PREFIX):
+                child_id = pin.name.removeprefix(ORIGIN_PIN_PREFIX)
+                raise InputError(f"job {child_id} still needs step {pin.stored.step} of {job_id}")
+        writer = coordinator.deleted[job_id] = coordinator.jobs.pop(job_id).writer
+        writer.update(is_deleted=True, latest=None, pins=(), plan_id=None)
+    return coordinator.deleted[job_id]
+
+
+def pin_step(machine: JobMachine, name: str, request: api.PinRequest) -> None:
+    """Keep a stored step under the pin `name`."""
+    _check_pin_name(name)
+    if name.startswith(retention.KEPT_PREFIX):
+        raise InputError(f"pin name {name!r} starts with the reserved {retention.KEPT_PREFIX!r}")
+    expires_at = None
+    if request.lifetime_seconds is not None:
+        if request.lifetime_seconds <= 0:
+            raise InputError(f"lifetime_seconds must be positive, not {request.lifetime_seconds}")
+        expires_at = machine.context.environment.get_unix_time() + request.lifetime_seconds
+    machine.writer.update(pins=retention.add_pin(machine.record, name, request.step, expires_at))
+
+
+def unpin_step(machine: JobMachine, name: str) -> None:
+    """Remove the pin `name`, which may be that of a kept checkpoint."""
+    _check_pin_name(name)
+    machine.writer.update(pins=tuple(pin for pin in machine.record.pins if pin.name != name))
+
+
+def _check_pin_name(name: str) -> None:
+    if len(name) > MAX_NAME_LENGTH:
+        raise InputError(f"a pin name has {len(name)} characters; the limit is {MAX_NAME_LENGTH}")
+    if name.startswith(ORIGIN_PIN_PREFIX):
+        raise InputError(f"pin name {name!r} starts with the reserved {ORIGIN_PIN_PREFIX!r}")
+
+
+def _queue_again(machine: JobMachine, reason: str) -> None:
+    machine.policy.reset()
+    machine.plans.forget_failure()
+    machine.restart("queued", reason)
+    machine.writer.update(is_held=False, is_input_error=False)
+
+
+def _check_job(job: Job) -> None:
+    resources = job.resources
+    if job.arithmetic_version != VERSIONS.arithmetic:
+        raise InputError(
+            f"the job has arithmetic_version {job.arithmetic_version}, but the cluster computes "
+            f"version {VERSIONS.arithmetic}"
+        )
+    if not 0 <= job.start_step < job.last_step:
+        raise InputError(f"last_step {job.last_step} is not after start_step {job.start_step}")
+    if len(job.name) > MAX_NAME_LENGTH:
+        raise InputError(f"name has {len(job.name)} characters; the limit is {MAX_NAME_LENGTH}")
+    if resources.max_nodes is not None and resources.max_nodes < (resources.min_nodes or 1):
+        raise InputError(
+            f"max_nodes {resources.max_nodes} is less than min_nodes {resources.min_nodes or 1}"
+        )
+
+
+def _pin_origin(coordinator: Coordinator, job_id: str, job: Job, origin: Origin) -> None:
+    parent = find_job(coordinator, origin.job_id)
+    if job.start_step != origin.step:
+        raise InputError(f"start_step {job.start_step} differs from origin step {origin.step}")
+    if (job.model.config, job.feature_block) != (parent.job.model.config, parent.job.feature_block):
+        raise InputError(f"the model config or feature_block differs from job {origin.job_id}'s")
+    pins = retention.add_pin(parent.record, ORIGIN_PIN_PREFIX + job_id, origin.step, None)
+    parent.writer.update(pins=pins)

@@ -1,0 +1,36 @@
+"""Content hashes that identify jobs, blobs and the mathematics of a job."""
+
+import hashlib
+
+import msgspec
+
+from soapstone.spec.job import Job
+
+NON_MATHEMATICAL_KEYS = ("name", "checkpoint", "resources")
+
+
+def hash_bytes(data: bytes) -> str:
+    """Return a 128-bit hash of `data` in hexadecimal."""
+    return hashlib.blake2b(data, digest_size=16).hexdigest()
+
+
+def derive_job_id(idempotency_key: str) -> str:
+    """Return the id of the job that is submitted with `idempotency_key`."""
+    return "job-" + hash_bytes(idempotency_key.encode())[:12]
+
+
+def hash_mathematics(job: Job) -> str:
+    """Hash everything that affects the result of `job`. Files count by content, not by URL."""
+    fields = msgspec.to_builtins(job)
+    for key in NON_MATHEMATICAL_KEYS:
+        del fields[key]
+    del fields["model"]["tokenizer"]
+    return hash_bytes(msgspec.json.encode(_remove_urls(fields), order="sorted"))
+
+
+def _remove_urls(value: object) -> object:
+    if isinstance(value, dict):
+        return {key: _remove_urls(item) for key, item in value.items() if key != "url"}
+    if isinstance(value, list | tuple):
+        return [_remove_urls(item) for item in value]
+    return value

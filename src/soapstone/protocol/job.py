@@ -1,0 +1,280 @@
+"""The state machine of one job: start, commit, recover, pause and stop."""
+
+from collections.abc import Callable
+
+from soapstone.protocol import messages
+from soapstone.protocol.allocation import Demand
+from soapstone.protocol.api import Specification
+from soapstone.protocol.checkpoint import StateKey
+from soapstone.protocol.commit import commit_rebuilt_step, commit_step
+from soapstone.protocol.context import JobContext
+from soapstone.protocol.encoding import compress_value, decompress_value
+from soapstone.protocol.faults import FaultPolicy
+from soapstone.protocol.identity import hash_mathematics
+from soapstone.protocol.plans import PlanSelector
+from soapstone.protocol.record import FINAL_STATES, JobRecord, JobState
+from soapstone.protocol.recovery import Obstacle, Recovery, Source
+from soapstone.protocol.replicas import Replicas
+from soapstone.protocol.retention import remove_expired_pins
+from soapstone.protocol.run import Fault, Run, StoredStep
+from soapstone.spec.cluster import Cluster
+
+# Nodes that fail together are noticed within this time, and then cost one re-plan.
+FAULT_BATCH_SECONDS = 0.05
+
+
+class JobMachine:
+    """Drives one job from its record, in a new generation.
+
+    Handlers record what has happened, and `advance` does whatever has become possible. The
+    coordinator calls `writer.flush` after either. `cluster` holds the nodes allocated to the job.
+    """
+
+    def __init__(
+        self, context: JobContext, controller: str, get_job: Callable[[str], "JobMachine | None"]
+    ) -> None:
+        self.context = context
+        self.writer = context.writer
+        self.cluster = Cluster(())
+        self.replicas = Replicas(context)
+        self.plans = PlanSelector(context)
+        self.policy = FaultPolicy(context.timeouts)
+        self.run: Run | None = None
+        self.load_specification()
+        self._get_job = get_job
+        self._retry_at = 0.0
+        self._has_run = False
+        self._is_missing_chunks = False
+        self._is_waiting_for_data = False
+        self.writer.update(controller=controller)
+        if self.record.state == "running":
+            self._count_recovery("the controller changed")
+
+    @property
+    def record(self) -> JobRecord:
+        """The record with all changes so far, confirmed or not."""
+        return self.writer.desired
+
+    @property
+    def is_active(self) -> bool:
+        """Whether the job should train."""
+        return self.record.state not in FINAL_STATES and not self.record.is_held
+
+    def load_specification(self) -> None:
+        """Read the specification that the record refers to."""
+        blob = self.writer.blobs[self.record.specification_id]
+        self.specification = decompress_value(blob, Specification)
+        self.job = self.specification.job
+        self.job_hash = hash_mathematics(self.job)
+
+    def get_demand(self) -> Demand | None:
+        """Return the job's request for nodes, or None if it could not use any."""
+        if not self.is_active or self._is_missing_chunks:
+            return None
+        plan_nodes = frozenset(self.plans.current.outline.nodes if self.plans.current else ())
+        return Demand(self.record.job_id, self.job.resources, plan_nodes, self.run is not None)
+
+    def advance(self) -> None:
+        """Apply timeouts, and start whatever can start."""
+        context = self.context
+        now = context.environment.get_time()
+        pins = remove_expired_pins(self.record.pins, context.environment.get_unix_time())
+        self.writer.update(pins=pins)
+        if self.run is not None:
+            self._supervise_run(self.run)
+        is_overdue = now - context.membership.departed_at > context.timeouts.repair_seconds
+        self.replicas.advance(may_repair=self.run.is_running if self.run else is_overdue)
+        if self.run is None and self.is_active and now >= self._retry_at:
+            self._try_start()
+
+    def handle_message(self, name: str, message: messages.ToController) -> None:
+        """Process a message about this job from node `name`."""
+        match message:
+            case messages.Inventory():
+                self._handle_inventory(name, message)
+            case messages.CopyFinished():
+                self.replicas.repair.handle_copy_finished(name, message)
+            case messages.ChunksLost():
+                self._handle_loss(name, message.holding)
+            case _ if self.run is not None and isinstance(message, messages.FromWorker):
+                if (step := self.run.handle_message(name, message)) is not None:
+                    self._handle_stored_step(self.run, step)
+
+    def handle_disconnect(self, name: str) -> None:
+        """Recover if the job was using node `name`."""
+        self.replicas.forget_node(name)
+        if self.run is not None and name in self.run.nodes:
+            self._handle_fault(Fault("disconnect", f"node {name} disconnected"))
+
+    def handle_written(self) -> None:
+        """Act on the record that the metadata store has just confirmed."""
+        self.writer.confirm()
+        self.replicas.send_retain()
+        run, record = self.run, self.writer.confirmed
+        if run is None or record is None or record.latest is None:
+            return
+        if record.latest.checkpoint.key == StateKey(run.step + 1, run.generation):
+            run.release_step()
+
+    def restart(self, state: JobState, reason: str | None, floor: int = 0) -> None:
+        """Kill the workers, and enter `state` in a generation above the current one and `floor`."""
+        if self.run is not None:
+            self._record_peak_memory(self.run)
+            self.run.stop()
+            self.run = None
+        self.replicas.raise_generation(floor)
+        self.writer.update(state=state, reason=reason)
+        self._retry_at = 0.0
+        self._is_missing_chunks = self._is_waiting_for_data = False
+
+    def _try_start(self) -> None:
+        membership = self.context.membership
+        is_recovering = self.record.state == "starting"
+        if not membership.has_started() or not (is_recovering or membership.is_settled()):
+            return
+        source = self._find_source()
+        if isinstance(source, Obstacle):
+            self._show_state(source.state, source.reason)
+            return
+        if self._is_missing_chunks and (source is None or source.is_available):
+            self._is_missing_chunks = False  # The next call has nodes allocated again.
+            return
+        outcome = Recovery(
+            self.context,
+            self.job,
+            self.replicas,
+            source,
+            self.cluster,
+            lambda: self.plans.find_plan(self.cluster, is_urgent=self._has_run),
+        ).try_start()
+        if isinstance(outcome, Obstacle):
+            self._is_missing_chunks = outcome.is_missing_chunks
+            self._show_state(outcome.state, outcome.reason)
+            self.writer.update(is_input_error=outcome.is_input_error)
+        elif outcome is not None:
+            self.run, start = outcome
+            self.run.start(compress_value(self.job), start)
+            self._has_run = True
+            self._show_state("starting", f"loading step {start.step}")
+
+    def _find_source(self) -> Source | Obstacle | None:
+        record, survey = self.record, self.replicas.survey
+        if record.latest is not None and not record.is_rebuilding:
+            return Source(survey, record.latest)
+        for stored in record.list_checkpoints():
+            is_possible = not survey.is_complete or survey.is_available(stored.checkpoint)
+            if stored.step < record.step and is_possible:
+                return Source(survey, stored)
+        if record.origin is None:
+            return None
+        parent = self._get_job(record.origin.job_id)
+        for stored in parent.record.list_checkpoints() if parent else ():
+            if parent is not None and stored.step == record.start_step:
+                return Source(parent.replicas.survey, stored)
+        reason = f"step {record.start_step} of job {record.origin.job_id} is no longer stored"
+        return Obstacle("failed", reason)
+
+    def _show_state(self, state: JobState, reason: str | None) -> None:
+        """Record a state. A job that retries unreadable data stays paused until it commits."""
+        if not self._is_waiting_for_data or state not in ("starting", "running"):
+            self.writer.update(state=state, reason=reason)
+
+    def _supervise_run(self, run: Run) -> None:
+        if not self.writer.is_idle:
+            run.note_progress()
+        if (fault := run.find_fault(self.policy.get_stall_seconds())) is not None:
+            self._handle_fault(fault)
+        elif (name := run.find_failed_store()) is not None:
+            problem = self.context.membership.get_problem(name)
+            self._handle_fault(Fault("store", f"node {name}: {problem}"))
+        elif not {node.name for node in self.cluster.nodes}.issuperset(run.outline.nodes):
+            self.restart("starting", "its nodes were reassigned")
+        elif run.is_running:
+            self._show_state("running", None)
+            self.plans.search_in_background(self.cluster, self._is_searching())
+
+    def _is_searching(self) -> bool:
+        planning = self.specification.planning
+        return planning.strategy == "search" and planning.plan is None
+
+    def _handle_fault(self, fault: Fault) -> None:
+        reaction = self.policy.choose_reaction(fault, self.record.step + 1)
+        if reaction.stop_reason is not None:
+            self.restart("failed", reaction.stop_reason)
+            self.writer.update(is_input_error=fault.kind == "input")
+            return
+        for name in reaction.excluded:
+            self.context.membership.exclude(name, fault.reason)
+        if fault.kind == "data_unavailable":
+            self.restart("paused", fault.reason)
+            self._is_waiting_for_data = True
+        else:
+            self._count_recovery(fault.reason)
+            self.restart("starting", self.record.reason)
+        delay_seconds = max(reaction.delay_seconds, FAULT_BATCH_SECONDS)
+        self._retry_at = self.context.environment.get_time() + delay_seconds
+
+    def _count_recovery(self, reason: str) -> None:
+        """Enter recovery. Faults during a recovery do not count as further ones."""
+        was_running = self.run.is_running if self.run else self.record.state == "running"
+        count = self.record.recovery_count + was_running
+        self.writer.update(state="starting", reason=f"recovering: {reason}", recovery_count=count)
+
+    def _handle_inventory(self, name: str, inventory: messages.Inventory) -> None:
+        replicas, confirmed = self.replicas, inventory.confirmed
+        if not replicas.survey.handle_inventory(name, inventory):
+            return
+        if confirmed is not None and confirmed.job_hash != self.job_hash:
+            if self.record.state != "failed":
+                self.restart("failed", f"node {name} stores a different job under this job's id")
+        elif replicas.is_behind(inventory):
+            replicas.adopt_checkpoint(confirmed)
+            state, reason = self.record.state, self.record.reason
+            if self.record.step == self.record.last_step and not self.record.is_rebuilding:
+                state, reason = "finished", None
+            elif self.is_active:
+                state, reason = "starting", f"catching up with the store of node {name}"
+            self.restart(state, reason, floor=inventory.store_generation)
+
+    def _handle_loss(self, name: str, holding: messages.Holding) -> None:
+        self.replicas.survey.remove_holding(name, holding)
+        run = self.run
+        if run is not None and holding.key > StateKey(self.record.step, run.generation):
+            run.report_fault(Fault("store", f"node {name} lost step {holding.key.step}", (name,)))
+
+    def _handle_stored_step(self, run: Run, step: StoredStep) -> None:
+        latest = self.record.latest
+        self.policy.reset()
+        if latest is None or step.metrics.step > latest.step:
+            commit_step(self.context, self.job, self.job_hash, run, step)
+        elif step.metrics.step < latest.step:
+            self.replicas.send_retain(is_repeat=True)
+            run.release_step()
+            return
+        elif step.digest == latest.checkpoint.row.digest:
+            commit_rebuilt_step(self.context, latest, run)
+        else:
+            expected = latest.checkpoint.row.digest
+            self.restart(
+                "failed", f"the rebuilt step has digest {step.digest}, expected {expected}"
+            )
+            return
+        key = StateKey(step.metrics.step, run.generation)
+        self.replicas.survey.add_step(key, run.holdings, run.placement)
+        self._continue_after_commit(run)
+
+    def _continue_after_commit(self, run: Run) -> None:
+        self._is_waiting_for_data = False
+        self._show_state("running", None)
+        self._record_peak_memory(run)
+        step_count = self.record.last_step - self.record.step
+        if step_count == 0:
+            self.restart("finished", None)
+        elif self.plans.switch_to_candidate(
+            self.cluster, step_count, 2 * run.start_seconds, self._is_searching()
+        ):
+            self.restart("starting", "switching to a faster plan")
+
+    def _record_peak_memory(self, run: Run) -> None:
+        peak_memory_bytes = max(self.record.peak_memory_bytes, run.peak_memory_bytes)
+        self.writer.update(peak_memory_bytes=peak_memory_bytes)

@@ -1,0 +1,200 @@
+"""Which nodes are connected, and which of them can be given work."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from soapstone.protocol.checkpoint import Address
+from soapstone.protocol.environment import Environment
+from soapstone.protocol.messages import Heartbeat, Join
+from soapstone.protocol.timeouts import Timeouts
+from soapstone.spec.cluster import Node
+
+MAX_EXCLUSION_DOUBLINGS = 6
+MAX_SETTLE_PERIODS = 5
+MAX_NAMED_NODES = 20
+
+
+def abbreviate_list(items: list[str]) -> str:
+    """Join the descriptions of nodes, and only count those beyond `MAX_NAMED_NODES`."""
+    text = ", ".join(items[:MAX_NAMED_NODES])
+    surplus_count = len(items) - MAX_NAMED_NODES
+    return f"{text} and {surplus_count} more" if surplus_count > 0 else text
+
+
+@dataclass
+class Member:
+    """One session of a node. `job_ids` are the jobs that its store may have state for."""
+
+    join: Join
+    joined_at: float
+    heard_at: float
+    job_ids: set[str]
+    heartbeat: Heartbeat = field(default_factory=Heartbeat)
+
+    @property
+    def node(self) -> Node:
+        """The node's profile."""
+        return self.join.node
+
+    @property
+    def is_reliable_holder(self) -> bool:
+        """Whether the node's copies count towards the two that a chunk should keep."""
+        return not self.join.draining and self.heartbeat.store_error is None
+
+
+@dataclass
+class Exclusion:
+    """A suspected node is avoided from `started_at` to `ends_at`."""
+
+    reason: str
+    started_at: float
+    ends_at: float
+    fault_count: int
+
+
+class Membership:
+    """The connected `members`, and the profiles of all nodes that have ever joined (`known`).
+
+    `version` rises whenever a member comes, goes, or changes in whether it can be given work.
+    """
+
+    def __init__(
+        self,
+        environment: Environment,
+        timeouts: Timeouts,
+        known: Iterable[Node] = (),
+        expected_node_count: int = 0,
+    ) -> None:
+        self.members: dict[str, Member] = {}
+        self.known = {node.name: node for node in known}
+        self.version = 0
+        self._environment = environment
+        self._timeouts = timeouts
+        self._expected_node_count = expected_node_count
+        self._previous_node_count = len(self.known)
+        self._exclusions: dict[str, Exclusion] = {}
+        self._excluded: set[str] = set()
+        self._has_started = False
+        now = environment.get_time()
+        self.started_at = self.departed_at = self._checked_at = now
+        self._first_join_at = self._last_join_at = now
+
+    def add_member(self, join: Join) -> None:
+        """Start a session for the node of `join`."""
+        now = self._environment.get_time()
+        if now - self._last_join_at >= self._timeouts.settle_seconds:
+            self._first_join_at = now
+        self._last_join_at = now
+        self.members[join.node.name] = Member(join, now, now, set(join.job_ids))
+        self.known[join.node.name] = join.node
+        self.version += 1
+
+    def remove_member(self, name: str) -> None:
+        """End the session of node `name`."""
+        del self.members[name]
+        self.departed_at = self._environment.get_time()
+        self.version += 1
+
+    def record_heartbeat(self, name: str, heartbeat: Heartbeat) -> None:
+        """Keep `heartbeat` as the last one of node `name`."""
+        member = self.members[name]
+        if (heartbeat.store_error is None) != (member.heartbeat.store_error is None):
+            self.version += 1
+        member.heartbeat = heartbeat
+        member.heard_at = self._environment.get_time()
+
+    def find_silent_members(self) -> list[str]:
+        """Return the members whose heartbeats have stopped.
+
+        After a gap between two calls, the controller itself was blocked, and heartbeats may be
+        waiting in its sockets. Such a gap is not counted against the members.
+        """
+        now = self._environment.get_time()
+        gap_seconds, self._checked_at = now - self._checked_at, now
+        if gap_seconds > self._timeouts.silence_seconds / 2:
+            for member in self.members.values():
+                member.heard_at = min(now, member.heard_at + gap_seconds)
+        deadline = now - self._timeouts.silence_seconds
+        return [name for name, member in self.members.items() if member.heard_at < deadline]
+
+    def exclude(self, name: str, reason: str) -> None:
+        """Avoid node `name` for a time that doubles if it fails again soon afterwards."""
+        if name in self._excluded:
+            return
+        now = self._environment.get_time()
+        last = self._exclusions.get(name)
+        fault_count = 0
+        if last is not None and now - last.ends_at < 2 * (last.ends_at - last.started_at):
+            fault_count = min(last.fault_count + 1, MAX_EXCLUSION_DOUBLINGS)
+        seconds = self._timeouts.exclusion_seconds * 2**fault_count
+        self._exclusions[name] = Exclusion(reason, now, now + seconds, fault_count)
+        self._excluded.add(name)
+        self.version += 1
+
+    def end_exclusions(self, is_urgent: bool = False) -> None:
+        """End expired exclusions. If a job cannot run without the nodes, end all but the newest."""
+        now = self._environment.get_time()
+        for name in list(self._excluded):
+            exclusion = self._exclusions[name]
+            retry_at = exclusion.started_at + self._timeouts.retry_seconds
+            if now >= (retry_at if is_urgent else exclusion.ends_at):
+                self._excluded.remove(name)
+                self.version += 1
+
+    def get_problem(self, name: str) -> str | None:
+        """Return why the connected node `name` must not get work or chunks, or None."""
+        if name in self._excluded:
+            return self._exclusions[name].reason
+        return self.members[name].heartbeat.store_error
+
+    def list_writable(self) -> list[Member]:
+        """Return the members that can store chunks, draining ones included, by name."""
+        names = sorted(name for name in self.members if self.get_problem(name) is None)
+        return [self.members[name] for name in names]
+
+    def list_usable(self) -> list[Node]:
+        """Return the nodes that can run a worker, by name."""
+        return [member.node for member in self.list_writable() if not member.join.draining]
+
+    def get_addresses(self, names: Iterable[str]) -> dict[str, Address]:
+        """Return the store address of each of the connected nodes `names`."""
+        return {name: self.members[name].join.store_address for name in names}
+
+    def describe_unavailable(self) -> str:
+        """Return a suffix for a message that names the disconnected and the suspected nodes."""
+        problems = [
+            f"{name} ({problem})"
+            for name in sorted(self.known)
+            if (problem := self.get_problem(name) if name in self.members else "disconnected")
+        ]
+        return f"; unavailable: {abbreviate_list(problems)}" if problems else ""
+
+    def is_complete(self) -> bool:
+        """Return whether no further node is expected to join or to become usable."""
+        expected_count = self._expected_node_count or len(self.known)
+        return len(self.list_writable()) >= expected_count
+
+    def has_started(self) -> bool:
+        """Return whether the nodes have had time to join this controller since it took over."""
+        if not self._has_started:
+            elapsed = self._environment.get_time() - self.started_at
+            count, expected = len(self.members), self._expected_node_count
+            if count < expected:
+                self._has_started = elapsed >= self._timeouts.startup_seconds
+            elif count >= max(expected, self._previous_node_count) > 0:
+                self._has_started = True
+            else:
+                self._has_started = elapsed >= self._timeouts.silence_seconds or (
+                    count > self._previous_node_count // 2 and self.is_settled()
+                )
+        return self._has_started
+
+    def is_settled(self) -> bool:
+        """Return whether the nodes that are joining at about the same time have all joined."""
+        if len(self.members) >= self._expected_node_count > 0:
+            return True
+        now, seconds = self._environment.get_time(), self._timeouts.settle_seconds
+        return (
+            now - self._last_join_at >= seconds
+            or now - self._first_join_at >= MAX_SETTLE_PERIODS * seconds
+        )

@@ -1,0 +1,113 @@
+"""Restores two copies of every chunk of a job's committed and pinned steps."""
+
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from soapstone.protocol.context import JobContext
+from soapstone.protocol.encoding import compress_value
+from soapstone.protocol.messages import CopyChunks, CopyFinished, Holding
+from soapstone.protocol.placement import COPY_COUNT, plan_copies
+from soapstone.protocol.ranges import merge_ranges
+from soapstone.protocol.record import StoredCheckpoint
+from soapstone.protocol.survey import Survey
+
+
+@dataclass
+class Copy:
+    """A copy in progress, and when its target's store last made progress."""
+
+    target: str
+    holding: Holding
+    progress_count: int
+    progressed_at: float
+
+
+class Repair:
+    """Copies chunks from store to store in rounds, and then records the new placement."""
+
+    def __init__(self, context: JobContext, survey: Survey) -> None:
+        self._context = context
+        self._survey = survey
+        self._copies: dict[int, Copy] = {}
+        self._next_copy_id = 0
+        self._checked_versions: tuple[int, int] | None = None
+        self._retry_at = 0.0
+
+    def advance(self) -> None:
+        """Start a round of copies if the last one has ended and the holders have changed."""
+        self._expire_copies()
+        versions = (self._survey.version, self._context.membership.version)
+        if self._copies or versions == self._checked_versions or not self._survey.is_complete:
+            return
+        if self._context.environment.get_time() < self._retry_at:
+            return
+        self._checked_versions = versions
+        for stored in self._context.writer.desired.list_checkpoints():
+            self._start_copies(stored)
+            if self._survey.count_copies(stored.checkpoint) >= COPY_COUNT:
+                self._record_placement(stored)
+
+    def handle_copy_finished(self, name: str, message: CopyFinished) -> None:
+        """Count a successful copy, or schedule another attempt."""
+        copy = self._copies.get(message.copy_id)
+        if copy is None or copy.target != name or message.generation != self._survey.generation:
+            return
+        if message.error is None:
+            del self._copies[message.copy_id]
+            self._survey.add_holding(name, copy.holding)
+        else:
+            self._abandon_copy(message.copy_id)
+
+    def forget_node(self, name: str) -> None:
+        """Abandon the copies to node `name`, whose session has ended."""
+        self._copies = {key: copy for key, copy in self._copies.items() if copy.target != name}
+
+    def _start_copies(self, stored: StoredCheckpoint) -> None:
+        context, key = self._context, stored.checkpoint.key
+        members = context.membership.members
+        placement = self._survey.get_placement(stored.checkpoint)
+        copies = plan_copies(placement, members, context.membership.list_writable())
+        if not self._survey.fence(copies):
+            return
+        for target, shards in copies.items():
+            self._next_copy_id += 1
+            self._copies[self._next_copy_id] = Copy(
+                target,
+                Holding(key, merge_ranges(span for shard in shards for span in shard.chunks)),
+                members[target].heartbeat.store_progress_count,
+                context.environment.get_time(),
+            )
+            message = CopyChunks(
+                job_id=context.job_id,
+                generation=self._survey.generation,
+                copy_id=self._next_copy_id,
+                source=self._survey.build_location(key, shards),
+            )
+            context.environment.send([target], message)
+
+    def _expire_copies(self) -> None:
+        now = self._context.environment.get_time()
+        for copy_id, copy in list(self._copies.items()):
+            count = self._context.membership.members[copy.target].heartbeat.store_progress_count
+            if count != copy.progress_count:
+                copy.progress_count, copy.progressed_at = count, now
+            elif now - copy.progressed_at > self._context.timeouts.stall_seconds:
+                self._abandon_copy(copy_id)
+
+    def _abandon_copy(self, copy_id: int) -> None:
+        del self._copies[copy_id]
+        self._checked_versions = None
+        self._retry_at = self._context.environment.get_time() + self._context.timeouts.retry_seconds
+
+    def _record_placement(self, stored: StoredCheckpoint) -> None:
+        writer = self._context.writer
+        placement = self._survey.get_placement(stored.checkpoint)
+        updated = replace(stored, placement_id=writer.add_blob(compress_value(placement)))
+        record = writer.desired
+        writer.update(
+            latest=updated if record.latest == stored else record.latest,
+            pins=tuple(
+                replace(pin, stored=updated) if pin.stored == stored else pin for pin in record.pins
+            ),
+        )

@@ -1,0 +1,77 @@
+"""Which committed steps stay stored. All functions are pure."""
+
+from collections.abc import Sequence
+
+from soapstone.protocol.membership import Member
+from soapstone.protocol.placement import COPY_COUNT
+from soapstone.protocol.record import JobRecord, Pin, StoredCheckpoint
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Job
+
+KEPT_PREFIX = "kept-"
+MAX_KEPT_COUNT = 64
+MAX_PIN_COUNT = 100
+DEFAULT_KEPT_COUNT = 3
+MIN_DEFAULT_INTERVAL = 100
+# Free disk that a default checkpoint needs, in steps: itself, the next step, and one of slack.
+REQUIRED_FREE_STEPS = 3
+
+
+def get_kept_interval(job: Job) -> int:
+    """Return the number of steps between kept checkpoints."""
+    spaced = (job.last_step - job.start_step) // (DEFAULT_KEPT_COUNT + 1)
+    return job.checkpoint.keep_every or max(MIN_DEFAULT_INTERVAL, spaced)
+
+
+def has_disk_for_checkpoint(holders: Sequence[Member], state_bytes: int) -> bool:
+    """Return whether `holders` can keep one more state of `state_bytes` and still train."""
+    disk_count = len({"" if item.node.loopback else item.node.host for item in holders})
+    required_bytes = REQUIRED_FREE_STEPS * COPY_COUNT * state_bytes / disk_count
+    return all(member.heartbeat.free_disk_bytes >= required_bytes for member in holders)
+
+
+def keep_checkpoint(
+    job: Job, pins: tuple[Pin, ...], stored: StoredCheckpoint, has_disk: bool
+) -> tuple[Pin, ...]:
+    """Return `pins` with `stored` as the newest kept checkpoint, and without the surplus ones.
+
+    Unless the job asks for checkpoints, their number does not grow while disk is short.
+    """
+    kept = [pin for pin in pins if pin.name.startswith(KEPT_PREFIX)]
+    settings = job.checkpoint
+    if settings.keep_latest is not None:
+        count = min(settings.keep_latest, MAX_KEPT_COUNT)
+    elif settings.keep_every is not None:
+        count = MAX_KEPT_COUNT if has_disk else max(len(kept), 1)
+    else:
+        count = DEFAULT_KEPT_COUNT if has_disk else len(kept)
+    kept.append(Pin(f"{KEPT_PREFIX}{stored.step}", stored))
+    others = [pin for pin in pins if not pin.name.startswith(KEPT_PREFIX)]
+    return (*others, *kept[max(0, len(kept) - count) :])
+
+
+def add_pin(
+    record: JobRecord, name: str, step: int | None, expires_at: float | None
+) -> tuple[Pin, ...]:
+    """Return the record's pins with `name` on `step`.
+
+    Without a `step`, an existing pin keeps its step and a new one takes the latest.
+    """
+    others = tuple(pin for pin in record.pins if pin.name != name)
+    if len(others) >= MAX_PIN_COUNT:
+        raise InputError(f"job {record.job_id} has the maximum of {MAX_PIN_COUNT} pins")
+    if step is None:
+        step = next((pin.stored.step for pin in record.pins if pin.name == name), record.step)
+    checkpoints = record.list_checkpoints()
+    stored = next((item for item in checkpoints if item.step == step), None)
+    if not checkpoints:
+        raise InputError(f"job {record.job_id} has no committed step")
+    if stored is None:
+        steps = sorted({item.step for item in checkpoints})
+        raise InputError(f"step {step} of job {record.job_id} is not stored; stored steps: {steps}")
+    return (*others, Pin(name, stored, expires_at))
+
+
+def remove_expired_pins(pins: tuple[Pin, ...], unix_time: float) -> tuple[Pin, ...]:
+    """Return the pins that have not expired at `unix_time`."""
+    return tuple(pin for pin in pins if pin.expires_at is None or pin.expires_at > unix_time)
