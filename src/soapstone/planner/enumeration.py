@@ -21,7 +21,9 @@ MAX_TASK_COUNT = 160_000
 """Longer schedules take too long to order, simulate and distribute."""
 
 _MAX_WIDTH = 16
+_MAX_TENSOR_WIDTH = 64
 _MAX_BUDGET_COUNT = 4
+_MAX_MEMORY_RATIO = 0.97
 _RECOMPUTATIONS: tuple[Recomputation, ...] = ("none", "rowwise", "blocks")
 
 
@@ -50,20 +52,25 @@ class Enumerator:
 
     def __init__(self, problem: Problem) -> None:
         self._problem, self._estimator = problem, Estimator(problem)
-        self.builder = LayoutBuilder(problem, self._estimator)
+        self.builder = LayoutBuilder(problem, self._estimator.loads)
         self._node_count, self._operator_count = len(problem.hardware), len(problem.graph.operators)
         self._budgets = list_token_budgets(problem.job)
         self._candidates: dict[Layout, Candidate] = {}
 
     def evaluate_strategy(self, strategy: Strategy) -> Candidate:
-        """Return `strategy` with its estimate."""
+        """Return `strategy` with its estimate and its cost.
+
+        The cost is the step time. A small part of it is the mean over the groups, which rewards
+        relieving one of several bottlenecks, and long schedules and not fitting cost extra.
+        """
         estimate = self._estimator.estimate_strategy(strategy)
-        cost = estimate.cost * (
-            IDLE_NODE_PENALTY if count_nodes(strategy) < self._node_count else 1
-        )
-        return Candidate(
-            cost * (1 + 0.01 * estimate.task_count / MAX_TASK_COUNT), strategy, estimate
-        )
+        cost = 0.97 * estimate.step_seconds + 0.03 * estimate.mean_seconds
+        cost *= 1 + 0.005 * estimate.task_count / MAX_TASK_COUNT
+        if count_nodes(strategy) < self._node_count:
+            cost *= IDLE_NODE_PENALTY
+        if estimate.memory_ratio > _MAX_MEMORY_RATIO:
+            cost *= 1 + 200 * (estimate.memory_ratio - _MAX_MEMORY_RATIO)
+        return Candidate(cost, strategy, estimate)
 
     def list_baseline(self, name: BaselineName) -> list[Candidate]:
         """Return the variants of a baseline, best first: token budgets and recomputation."""
@@ -71,7 +78,7 @@ class Enumerator:
         if name == "3d":
             shapes = self._list_uniform_shapes()
         elif name == "tensor":
-            shapes = [(min(node_count, self._get_max_width()), 1, 1)]
+            shapes = [(min(node_count, self._get_max_width(), _MAX_TENSOR_WIDTH), 1, 1)]
         elif name == "pipeline":
             shapes = [(1, min(node_count, self._operator_count), 1)]
         else:
@@ -163,7 +170,7 @@ class Enumerator:
 
     def _get_lower_bound(self, style: Style, tokens: int) -> float:
         """Return the step time with perfect balance and no parameter traffic."""
-        hardware, groups = self._problem.hardware, self._estimator.groups
+        hardware, groups = self._problem.hardware, self._estimator.loads.groups
         speed = sum(map(hardware.get_gflops, range(len(hardware)))) / groups.reference_gflops
         count = get_micro_batch_count(self._problem.job, tokens)
         seconds = self.builder.get_prefix_seconds(style, tokens)[-1]

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from soapstone.planner.assembly import Assembler, Assembly, DoesNotFitError
 from soapstone.planner.enumeration import IDLE_NODE_PENALTY, Candidate, count_nodes
 from soapstone.planner.problem import Problem
-from soapstone.planner.simulator import simulate_step
+from soapstone.planner.simulator import Simulation, simulate_step
 from soapstone.spec.errors import InputError
 from soapstone.spec.plan import Strategy
 from soapstone.spec.units import format_bytes
@@ -14,14 +14,16 @@ from soapstone.spec.units import format_bytes
 _MAX_ESTIMATE_RATIO = 1.3
 """A candidate whose estimate exceeds the best one's by more than this is not simulated."""
 
+_REQUIRED_ESTIMATE_RATIO = 1.1
+_MAX_FINALIST_COUNT = 15
 _MAX_FAILURE_COUNT = 4
 
 
 class Finalist(NamedTuple):
-    """An assembled strategy and its simulated step time."""
+    """An assembled strategy and its simulated step."""
 
     assembly: Assembly
-    step_seconds: float
+    simulation: Simulation
 
 
 def simulate_strategy(
@@ -29,7 +31,7 @@ def simulate_strategy(
 ) -> Finalist:
     """Assemble and simulate `strategy`. Raise DoesNotFitError if it exceeds a limit."""
     assembly = Assembler(problem, strategy).assemble(previous_owners)
-    return Finalist(assembly, simulate_step(problem, assembly).step_seconds)
+    return Finalist(assembly, simulate_step(problem, assembly))
 
 
 def get_effort(problem: Problem, candidate: Candidate) -> float:
@@ -49,42 +51,52 @@ def select_finalist(
     candidates: Sequence[Candidate],
     effort_budget: float,
     previous_owners: Mapping[int, int],
+    required: Sequence[Candidate] = (),
 ) -> Finalist:
     """Simulate `candidates` in order while `effort_budget` lasts, and return the fastest.
 
-    The first one that fits is simulated whatever the budget. If none fits, raise InputError.
+    The budget does not apply until one fits, nor to those of `required` whose estimate is close to
+    the best one's. If nothing fits, raise InputError.
     """
-    best: tuple[float, Candidate, Finalist] | None = None
-    errors: list[DoesNotFitError] = []
-    for candidate in candidates:
-        effort = get_effort(problem, candidate)
-        if best and (effort > effort_budget or candidate.cost > _MAX_ESTIMATE_RATIO * best[1].cost):
-            continue
-        if errors and not best and not _may_fit_better(candidate, errors):
-            continue
-        effort_budget -= effort
+    results: dict[Strategy, tuple[float, float, Finalist]] = {}
+    errors: dict[Strategy, DoesNotFitError] = {}
+
+    def simulate_candidate(candidate: Candidate) -> None:
+        if candidate.strategy in results or candidate.strategy in errors:
+            return
+        nonlocal effort_budget
+        effort_budget -= get_effort(problem, candidate)
         try:
             finalist = simulate_strategy(problem, candidate.strategy, previous_owners)
         except DoesNotFitError as error:
-            errors.append(error)
-            continue
-        is_partial = count_nodes(candidate.strategy) < len(problem.hardware)
-        cost = finalist.step_seconds * (IDLE_NODE_PENALTY if is_partial else 1)
-        if best is None or cost < best[0]:
-            best = (cost, candidate, finalist)
-    if best:
-        return best[2]
-    leanest = min(candidates, key=lambda candidate: candidate.estimate.memory_ratio)
-    try:
-        return simulate_strategy(problem, leanest.strategy, previous_owners)
-    except DoesNotFitError as error:
-        raise build_fit_error(problem, [*errors, error]) from None
+            errors[candidate.strategy] = error
+        else:
+            is_partial = count_nodes(candidate.strategy) < len(problem.hardware)
+            cost = finalist.simulation.step_seconds * (IDLE_NODE_PENALTY if is_partial else 1)
+            results[candidate.strategy] = (cost, candidate.cost, finalist)
+
+    for candidate in candidates:
+        if not results and _may_fit(candidate, len(errors)):
+            simulate_candidate(candidate)
+    if not results:
+        simulate_candidate(min(candidates, key=lambda candidate: candidate.estimate.memory_ratio))
+    if not results:
+        raise build_fit_error(problem, errors.values())
+    (first_cost, first_estimate, _), *_ = results.values()
+    for candidate in required:
+        if candidate.cost < _REQUIRED_ESTIMATE_RATIO * max(first_cost, first_estimate):
+            simulate_candidate(candidate)
+    for candidate in candidates[:_MAX_FINALIST_COUNT]:
+        is_close = candidate.cost < _MAX_ESTIMATE_RATIO * first_estimate
+        if is_close and get_effort(problem, candidate) <= effort_budget:
+            simulate_candidate(candidate)
+    return min(results.values(), key=lambda result: result[0])[2]
 
 
-def _may_fit_better(candidate: Candidate, errors: Sequence[DoesNotFitError]) -> bool:
+def _may_fit(candidate: Candidate, failure_count: int) -> bool:
     """Each failure demands a wider margin of the next attempt."""
-    margin = 1 - 0.07 * (len(errors) - 1)
-    return len(errors) < _MAX_FAILURE_COUNT and candidate.estimate.memory_ratio < margin
+    max_ratio = 1.1 - 0.1 * failure_count
+    return failure_count < _MAX_FAILURE_COUNT and candidate.estimate.memory_ratio < max_ratio
 
 
 def build_fit_error(problem: Problem, errors: Iterable[DoesNotFitError]) -> InputError:

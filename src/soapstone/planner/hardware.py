@@ -76,6 +76,11 @@ class Hardware:
         """Return the matmul rate of all cores of `node`."""
         return self.nodes[node].cores * self.nodes[node].gflops_per_core
 
+    def list_rack_numbers(self) -> tuple[int, ...]:
+        """Return a number for each node's rack."""
+        numbers: dict[str | None, int] = {}
+        return tuple(numbers.setdefault(node.rack, len(numbers)) for node in self.nodes)
+
     def get_fixed_bytes(self, node: int) -> int:
         """Return the memory that `node` needs besides its arena."""
         return PROCESS_BYTES + self.nodes[node].cores * SCRATCH_BYTES_PER_THREAD

@@ -6,9 +6,9 @@ from collections.abc import Sequence
 from itertools import accumulate, pairwise
 from typing import NamedTuple
 
-from soapstone.planner.estimator import Estimator
 from soapstone.planner.node_groups import Replicas
 from soapstone.planner.problem import Problem
+from soapstone.planner.stage_load import StageLoads
 from soapstone.planner.styles import Style, build_splits
 from soapstone.planner.workload import get_fill, get_micro_batch_count
 from soapstone.program.shards import TokenBudget
@@ -42,8 +42,8 @@ def divide_evenly(total: int, part_count: int) -> tuple[int, ...]:
 class LayoutBuilder:
     """Turns layouts into strategies. Replicas are consecutive nodes of `node_order`."""
 
-    def __init__(self, problem: Problem, estimator: Estimator) -> None:
-        self._problem, self._estimator = problem, estimator
+    def __init__(self, problem: Problem, loads: StageLoads) -> None:
+        self._problem, self._loads = problem, loads
         self.node_order = _order_nodes(problem)
         self._splits: dict[tuple[Style, int], tuple[Split, ...]] = {}
         self._prefix_seconds: dict[tuple[Style, int], list[float]] = {}
@@ -62,9 +62,10 @@ class LayoutBuilder:
             costs = self._problem.costs.list_operator_costs(
                 0, self.get_splits(style, tokens), tokens
             )
-            group = self._estimator.groups.get_group((tuple(self.node_order[: style.width]),))
-            seconds = (sum(self._estimator.get_task_seconds(cost, group)) for cost in costs)
-            self._prefix_seconds[style, tokens] = list(accumulate(seconds, initial=0.0))
+            group = self._loads.groups.get_group((tuple(self.node_order[: style.width]),))
+            seconds = (sum(self._loads.get_task_seconds(cost, group)) for cost in costs)
+            prefix = accumulate((value * group.mean_speed for value in seconds), initial=0.0)
+            self._prefix_seconds[style, tokens] = list(prefix)
         return self._prefix_seconds[style, tokens]
 
     def build_strategy(self, layout: Layout) -> Strategy:
@@ -83,7 +84,7 @@ class LayoutBuilder:
         prefix = self.get_prefix_seconds(layout.style, layout.tokens)
         loads: dict[Replicas, float] = defaultdict(float)
         for replicas, (start, stop) in zip(placement, pairwise(cuts), strict=True):
-            speed = self._estimator.groups.get_group(replicas).mean_speed
+            speed = self._loads.groups.get_group(replicas).mean_speed
             loads[replicas] += (prefix[stop] - prefix[start]) / speed
         sizes, seconds = [1] * len(loads), list(loads.values())
         for _ in range(sum(layout.group_sizes) - len(sizes)):
@@ -122,7 +123,7 @@ class LayoutBuilder:
         stages make up for the rounding of its earlier ones.
         """
         problem, count = self._problem, get_micro_batch_count(self._problem.job, tokens)
-        groups = [self._estimator.groups.get_group(replicas) for replicas in placement]
+        groups = [self._loads.groups.get_group(replicas) for replicas in placement]
         stages_left = Counter(groups)
         needs = {group: n / group.get_makespan(count * n) for group, n in stages_left.items()}
         scale = prefix[-1] / sum(needs.values())

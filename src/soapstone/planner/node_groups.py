@@ -16,6 +16,7 @@ class ByteSeconds(NamedTuple):
     between_ranks: float
     between_replicas: float
     between_groups: float
+    through_rack_leaders: float
 
 
 class NodeGroups:
@@ -57,6 +58,7 @@ class NodeGroup:
             max(map(self._get_byte_seconds, replicas)) if len(replicas[0]) > 1 else 0.0,
             self._get_byte_seconds(nodes),
             max(self._get_byte_seconds([node]) for node in nodes),
+            self._get_byte_seconds(nodes, is_relayed=True),
         )
         self.message_seconds = 2 * rates.MESSAGE_SECONDS * self.thread_scale
         self._makespans: dict[int, float] = {}
@@ -75,7 +77,7 @@ class NodeGroup:
             self._makespans[task_count] = ends[remainder - 1] if remainder > 0 else ideal
         return self._makespans[task_count]
 
-    def _get_byte_seconds(self, peers: Sequence[int]) -> float:
+    def _get_byte_seconds(self, peers: Sequence[int], is_relayed: bool = False) -> float:
         """Return the bottleneck of an all-to-all among `peers`, or of one node's remote traffic."""
         hardware = self._groups.hardware
         specs, other_count = [hardware.nodes[node] for node in peers], max(1, len(peers) - 1)
@@ -87,5 +89,6 @@ class NodeGroup:
             seconds = max(seconds, nic_load * hardware.nic_byte_seconds[node])
         for rack, count in racks.items() if len(self._groups.nodes_per_rack) > 1 else ():
             uplink_load = (1 - (count - 1) / other_count) * self._groups.nodes_per_rack[rack]
+            uplink_load /= count if is_relayed else 1
             seconds = max(seconds, uplink_load * hardware.uplink_byte_seconds)
         return seconds

@@ -15,6 +15,8 @@ from soapstone.planner.finalists import (
 )
 from soapstone.planner.problem import Problem
 from soapstone.planner.random_strategy import draw_strategy
+from soapstone.planner.repair import list_remaining_owners, repair_plan
+from soapstone.planner.search import search_strategy
 from soapstone.planner.simulator import simulate_step
 from soapstone.planner.workload import get_disk_bytes_per_element
 from soapstone.program.checker import check_schedule, check_strategy
@@ -42,15 +44,17 @@ def plan_job(
     """
     start_time, problem = time.perf_counter(), Problem(job, cluster)
     _check_totals(problem)
-    owners = _get_remaining_owners(problem, previous) if previous else {}
+    owners = list_remaining_owners(problem, previous) if previous else {}
     if strategy_name == "random":
         finalist = _draw_finalist(problem, Random(search_seed), owners)
     elif strategy_name != "search":
         finalist = select_finalist(
             problem, Enumerator(problem).list_baseline(strategy_name), 0.0, owners
         )
+    elif previous:
+        finalist = repair_plan(problem, previous)
     else:
-        finalist = select_finalist(problem, Enumerator(problem).list_regular(), 0.0, owners)
+        finalist = search_strategy(problem, Random(search_seed))
     return _build_result(problem, finalist, start_time)
 
 
@@ -84,7 +88,16 @@ def adapt_plan(job: Job, cluster: Cluster, plan: Plan) -> Plan:
     Nodes that the cluster has keep their roles by name; the other roles go to its other nodes in
     order. The schedule and the owners are kept if they fit, and are chosen anew otherwise.
     """
-    start_time, problem = time.perf_counter(), Problem(job, select_plan_nodes(cluster, plan))
+    start_time = time.perf_counter()
+    try:
+        return _build_result(*restore_plan(job, cluster, plan), start_time)
+    except DoesNotFitError:
+        return build_plan(job, _select_plan_nodes(cluster, plan), plan.strategy)
+
+
+def restore_plan(job: Job, cluster: Cluster, plan: Plan) -> tuple[Problem, Finalist]:
+    """Validate and simulate `plan` as it is, on its nodes of `cluster`."""
+    problem = Problem(job, _select_plan_nodes(cluster, plan))
     check_strategy(job, problem.graph, plan.strategy, len(plan.nodes))
     check_schedule(plan.strategy, plan.schedule)
     chunk_count = len(problem.chunk_sizes)
@@ -95,15 +108,11 @@ def adapt_plan(job: Job, cluster: Cluster, plan: Plan) -> Plan:
             f"the plan's owners do not give each of {chunk_count} chunks "
             f"one of {len(plan.nodes)} nodes"
         )
-    try:
-        assembly = Assembler(problem, plan.strategy).restore(plan.schedule, plan.list_owners())
-    except DoesNotFitError:
-        return build_plan(job, problem.hardware.cluster, plan.strategy)
-    finalist = Finalist(assembly, simulate_step(problem, assembly).step_seconds)
-    return _build_result(problem, finalist, start_time)
+    assembly = Assembler(problem, plan.strategy).restore(plan.schedule, plan.list_owners())
+    return problem, Finalist(assembly, simulate_step(problem, assembly))
 
 
-def select_plan_nodes(cluster: Cluster, plan: Plan) -> Cluster:
+def _select_plan_nodes(cluster: Cluster, plan: Plan) -> Cluster:
     """Return `cluster` with one node for each of `plan.nodes`, matched by name where possible."""
     if len(plan.nodes) > len(cluster.nodes) or len(set(plan.nodes)) < len(plan.nodes):
         raise InputError(
@@ -143,12 +152,6 @@ def _check_totals(problem: Problem) -> None:
             )
 
 
-def _get_remaining_owners(problem: Problem, previous: Plan) -> dict[int, int]:
-    indices = {node.name: index for index, node in enumerate(problem.hardware.nodes)}
-    names = (previous.nodes[owner] for owner in previous.list_owners())
-    return {chunk: indices[name] for chunk, name in enumerate(names) if name in indices}
-
-
 def _draw_finalist(problem: Problem, random: Random, owners: dict[int, int]) -> Finalist:
     errors = []
     for _ in range(_MAX_RANDOM_DRAWS):
@@ -161,7 +164,7 @@ def _draw_finalist(problem: Problem, random: Random, owners: dict[int, int]) -> 
 
 
 def _build_result(problem: Problem, finalist: Finalist, start_time: float) -> Plan:
-    job, (assembly, step_seconds) = problem.job, finalist
+    job, assembly, step_seconds = problem.job, finalist.assembly, finalist.simulation.step_seconds
     step_count = float(job.last_step - job.start_step)
     if job.validation:
         # Validation is a forward pass, a third of a step's work, on each of its samples.

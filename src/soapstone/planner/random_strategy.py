@@ -3,6 +3,7 @@
 from itertools import pairwise
 from math import prod
 from random import Random
+from typing import Literal
 
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import Operator
@@ -11,10 +12,11 @@ from soapstone.spec.job import Job
 from soapstone.spec.plan import Split, Stage, Strategy
 
 _MAX_WIDTH = 8
+_EXCHANGES: tuple[Literal["direct", "ring", "rack"], ...] = ("direct", "ring", "rack")
 
 
 def draw_strategy(job: Job, graph: Graph, node_count: int, random: Random) -> Strategy:
-    """Return a valid strategy. Any option can take any value, whatever its neighbours have."""
+    """Return a valid strategy. Any option can take any value, whatever its neighbors have."""
     longest = job.data.max_sample_tokens
     tokens = longest * random.randint(1, min(4, job.global_batch_size))
     if job.data.packing == "document":
@@ -33,7 +35,7 @@ def draw_strategy(job: Job, graph: Graph, node_count: int, random: Random) -> St
         stages.append(
             Stage(
                 tuple(
-                    _draw_split(operator, width, block_count, recompute_probability, random)
+                    draw_split(operator, width, block_count, recompute_probability, random)
                     for operator in graph.operators[start:stop]
                 ),
                 tuple(tuple(nodes[i : i + width]) for i in range(0, len(nodes), width)),
@@ -42,12 +44,15 @@ def draw_strategy(job: Job, graph: Graph, node_count: int, random: Random) -> St
                 defer_weight_gradients=random.random() < 0.5,
             )
         )
-    return Strategy(tuple(stages), tokens)
+    exchange = random.choice(_EXCHANGES)
+    racks = tuple(random.choices(range(random.randint(2, 3)), k=node_count))
+    return Strategy(tuple(stages), tokens, exchange, racks if exchange == "rack" else ())
 
 
-def _draw_split(
+def draw_split(
     operator: Operator, width: int, block_count: int, recompute_probability: float, random: Random
 ) -> Split:
+    """Return any degrees for `operator`, on distinct or repeated ranks below `width`."""
     limits = [block_count, *(dimension.max_degree for dimension in operator.dimensions)]
     degrees, max_shard_count = [1] * len(limits), width + random.choice([0, 0, 1, width + 1])
     for axis in random.sample(range(len(limits)), len(limits)):

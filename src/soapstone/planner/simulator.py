@@ -35,9 +35,13 @@ class Span(NamedTuple):
 
 @dataclass(frozen=True)
 class Simulation:
-    """`executor_spans` occupy their nodes' executors, and `background_spans` overlap them."""
+    """`executor_spans` occupy their nodes' executors, and `background_spans` overlap them.
+
+    `busy_seconds` has the time for which each of the hardware's resources is fully used.
+    """
 
     step_seconds: float
+    busy_seconds: list[float]
     graph: ActivityGraph
     timeline: Timeline
     executor_spans: list[Span]
@@ -61,9 +65,10 @@ def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True)
     builder = _StepBuilder(problem, assembly)
     graph = builder.graph
     solve_count = min(3000, 100 + len(graph.loads) // 4)
-    solve_interval = graph.sum_busy_seconds().max() / solve_count
-    timeline = run_activities(graph, solve_interval, contention)
-    return Simulation(max(timeline.ends), graph, timeline, builder.spans, builder.background_spans)
+    busy_seconds = graph.sum_busy_seconds().tolist()
+    timeline = run_activities(graph, max(busy_seconds) / solve_count, contention)
+    spans = builder.spans, builder.background_spans
+    return Simulation(max(timeline.ends), busy_seconds, graph, timeline, *spans)
 
 
 class _StepBuilder:
@@ -72,7 +77,7 @@ class _StepBuilder:
     def __init__(self, problem: Problem, assembly: Assembly) -> None:
         self._problem, self._hardware, self._assembly = problem, problem.hardware, assembly
         self._stages, self._schedule = assembly.strategy.stages, assembly.program.schedule
-        self._exchange = ExchangeModel(problem, assembly.owners)
+        self._exchange = ExchangeModel(problem, assembly.owners, assembly.program.lowering)
         self._batch_tokens = get_step_tokens(problem.job) / self._schedule.micro_batch_count
         self.graph = ActivityGraph(len(self._hardware.resources))
         self.spans: list[Span] = []
@@ -241,8 +246,10 @@ class _StepBuilder:
         return activity
 
     def _add_step_end(self, last_activities: list[int]) -> None:
-        """Add the sum of the gradient norm over a tree of all nodes."""
+        """Add the last relays, then the sum of the gradient norm over a tree of all nodes."""
         hardware = self._hardware
         level_seconds = hardware.round_trip_seconds + 2 * max(hardware.message_seconds)
-        barrier = Load({}, level_seconds * log2(len(hardware)))
+        replica_count = max(len(s.replicas) * s.resident_accumulators for s in self._stages)
+        relay_seconds = self._exchange.get_relay_seconds(replica_count)
+        barrier = Load({}, relay_seconds + level_seconds * log2(len(hardware)))
         self.graph.add_activity(barrier, {*last_activities, *self._last_flows.values()})

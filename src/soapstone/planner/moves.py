@@ -1,0 +1,139 @@
+"""Changes to a strategy, as data. Each keeps stages on the same replicas or on disjoint nodes."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+from itertools import accumulate
+from typing import Literal
+
+from msgspec.structs import replace
+
+from soapstone.planner.node_groups import Replicas
+from soapstone.spec.plan import Split, Stage, Strategy
+
+StageOption = Literal["resident_weights", "resident_accumulators", "defer_weight_gradients"]
+
+
+def list_starts(strategy: Strategy) -> list[int]:
+    """Return the first operator of each stage, and then the number of operators."""
+    return list(accumulate((len(stage.splits) for stage in strategy.stages), initial=0))
+
+
+def _replace_stages(strategy: Strategy, stages: Mapping[int, Stage]) -> Strategy:
+    """Return `strategy` with some stages replaced, and without those that have no operator."""
+    merged = (stages.get(index, stage) for index, stage in enumerate(strategy.stages))
+    return replace(strategy, stages=tuple(stage for stage in merged if stage.splits))
+
+
+@dataclass(frozen=True)
+class SetSplits:
+    """Give the operators at `offsets` in a stage the split `split`."""
+
+    stage: int
+    offsets: tuple[int, ...]
+    split: Split
+
+    def apply(self, strategy: Strategy) -> Strategy:
+        """Return the changed strategy."""
+        splits = list(strategy.stages[self.stage].splits)
+        for offset in self.offsets:
+            splits[offset] = self.split
+        stage = replace(strategy.stages[self.stage], splits=tuple(splits))
+        return _replace_stages(strategy, {self.stage: stage})
+
+
+@dataclass(frozen=True)
+class SetOption:
+    """Set a residency or deferral option of some stages."""
+
+    stages: tuple[int, ...]
+    option: StageOption
+    value: bool
+
+    def apply(self, strategy: Strategy) -> Strategy:
+        """Return the changed strategy."""
+        change = {self.option: self.value}
+        return _replace_stages(
+            strategy, {index: replace(strategy.stages[index], **change) for index in self.stages}
+        )
+
+
+@dataclass(frozen=True)
+class MoveOperators:
+    """Move operators from stage `source` to its neighbor `target`, where they get `splits`."""
+
+    source: int
+    target: int
+    splits: tuple[Split, ...]
+
+    def apply(self, strategy: Strategy) -> Strategy:
+        """Return the changed strategy, without the source stage if nothing is left of it."""
+        source, target = strategy.stages[self.source], strategy.stages[self.target]
+        count = len(self.splits)
+        if self.target < self.source:
+            kept, grown = source.splits[count:], target.splits + self.splits
+        else:
+            kept, grown = source.splits[:-count], self.splits + target.splits
+        stages = {self.source: replace(source, splits=kept)}
+        return _replace_stages(strategy, stages | {self.target: replace(target, splits=grown)})
+
+
+@dataclass(frozen=True)
+class DivideStage:
+    """Cut a stage before the operator at `offset`, and run the second part on `replicas`."""
+
+    stage: int
+    offset: int
+    replicas: Replicas
+
+    def apply(self, strategy: Strategy) -> Strategy:
+        """Return the changed strategy. The stage's old group loses any replicas of `replicas`."""
+        stages, old = list(strategy.stages), strategy.stages[self.stage]
+        kept = tuple(nodes for nodes in old.replicas if nodes not in self.replicas) or old.replicas
+        stages[self.stage] = replace(old, splits=old.splits[: self.offset])
+        stages = [replace(s, replicas=kept) if s.replicas == old.replicas else s for s in stages]
+        second = replace(old, splits=old.splits[self.offset :], replicas=self.replicas)
+        stages.insert(self.stage + 1, second)
+        return replace(strategy, stages=tuple(stages))
+
+
+@dataclass(frozen=True)
+class SetGroups:
+    """Replace each group of replicas in `groups`, and the splits of the stages in `splits`."""
+
+    groups: Mapping[Replicas, Replicas]
+    splits: Mapping[int, tuple[Split, ...]]
+
+    def apply(self, strategy: Strategy) -> Strategy:
+        """Return the changed strategy."""
+        stages = {
+            index: replace(stage, replicas=replicas, splits=self.splits.get(index, stage.splits))
+            for index, stage in enumerate(strategy.stages)
+            if (replicas := self.groups.get(stage.replicas))
+        }
+        return _replace_stages(strategy, stages)
+
+
+@dataclass(frozen=True)
+class SetTokens:
+    """Change the token budget of a micro-batch."""
+
+    tokens: int
+
+    def apply(self, strategy: Strategy) -> Strategy:
+        """Return the changed strategy."""
+        return replace(strategy, micro_batch_tokens=self.tokens)
+
+
+@dataclass(frozen=True)
+class SetRacks:
+    """Relay gradients through one node of each of `racks`, or send them directly if it is empty."""
+
+    racks: tuple[int, ...]
+
+    def apply(self, strategy: Strategy) -> Strategy:
+        """Return the changed strategy."""
+        exchange = "rack" if self.racks else "direct"
+        return replace(strategy, gradient_exchange=exchange, racks=self.racks)
+
+
+Move = SetSplits | SetOption | MoveOperators | DivideStage | SetGroups | SetTokens | SetRacks

@@ -1,0 +1,96 @@
+"""A quick change of the previous plan to the nodes that there are now."""
+
+from collections.abc import Iterator, Mapping
+from itertools import accumulate, pairwise
+
+from msgspec.structs import replace
+
+from soapstone.planner.enumeration import Candidate, Enumerator, sort_candidates
+from soapstone.planner.finalists import Finalist, select_finalist
+from soapstone.planner.moves import SetRacks
+from soapstone.planner.node_groups import Replicas
+from soapstone.planner.problem import Problem
+from soapstone.spec.plan import Plan, Strategy
+
+_TOLERATED_SLOWDOWN = 1.1
+"""A repair within this factor of what the node count allows needs no comparison with others."""
+
+_RESHAPE_PENALTY = 1.05
+"""Owners stay where they are, so a new shape sends more than its estimate assumes."""
+
+
+def list_remaining_owners(problem: Problem, previous: Plan) -> dict[int, int]:
+    """Return the new index of each chunk's previous owner, if that node remains."""
+    indices = _map_nodes(problem, previous)
+    owners = enumerate(previous.list_owners())
+    return {chunk: indices[owner] for chunk, owner in owners if owner in indices}
+
+
+def repair_plan(problem: Problem, previous: Plan) -> Finalist:
+    """Keep the surviving replicas, regroup the other nodes and move the stage cuts.
+
+    If that is much slower than the node count allows, regular strategies compete with it.
+    """
+    enumerator, owners = Enumerator(problem), list_remaining_owners(problem, previous)
+    repairs = sort_candidates(
+        map(enumerator.evaluate_strategy, _list_repairs(problem, enumerator, previous))
+    )
+    expected = previous.predicted.step_seconds * previous.node_count / len(problem.hardware)
+    if not repairs or _is_poor(repairs[0], expected):
+        others = (c._replace(cost=c.cost * _RESHAPE_PENALTY) for c in enumerator.list_regular())
+        repairs = sort_candidates([*others, *repairs])
+    return select_finalist(problem, repairs, 0.0, owners)
+
+
+def _is_poor(candidate: Candidate, expected_seconds: float) -> bool:
+    estimate = candidate.estimate
+    is_slow = estimate.step_seconds > _TOLERATED_SLOWDOWN * expected_seconds
+    return is_slow or estimate.memory_ratio > 0.8
+
+
+def _map_nodes(problem: Problem, previous: Plan) -> dict[int, int]:
+    indices = {node.name: index for index, node in enumerate(problem.hardware.nodes)}
+    return {old: indices[name] for old, name in enumerate(previous.nodes) if name in indices}
+
+
+def _list_repairs(problem: Problem, enumerator: Enumerator, previous: Plan) -> Iterator[Strategy]:
+    """Yield the repaired strategy with its old cuts, and with cuts for the new speeds."""
+    strategy = previous.strategy
+    groups = _repair_groups(enumerator, strategy, _map_nodes(problem, previous))
+    stages = [
+        replace(s, replicas=groups[s.replicas]) for s in strategy.stages if groups[s.replicas]
+    ]
+    if strategy.racks:
+        strategy = SetRacks(problem.hardware.list_rack_numbers()).apply(strategy)
+    if len(stages) == len(strategy.stages):
+        yield replace(strategy, stages=tuple(stages))
+    if stages and len({stage.width for stage in strategy.stages}) == 1:
+        tokens = strategy.micro_batch_tokens
+        splits = tuple(split for stage in strategy.stages for split in stage.splits)
+        costs = problem.costs.list_operator_costs(0, splits, tokens)
+        prefix = list(accumulate((sum(cost[:3]) for cost in costs), initial=0.0))
+        cuts = enumerator.builder.cut_stages([stage.replicas for stage in stages], prefix, tokens)
+        parts = zip(stages, pairwise(cuts), strict=True)
+        recut = tuple(replace(stage, splits=splits[start:stop]) for stage, (start, stop) in parts)
+        yield replace(strategy, stages=recut)
+
+
+def _repair_groups(
+    enumerator: Enumerator, strategy: Strategy, indices: Mapping[int, int]
+) -> dict[Replicas, Replicas]:
+    """Keep whole replicas, and give each new one to the group that has lost the largest part.
+
+    A node that was in several groups, which the estimator does not model, stays in the first.
+    """
+    groups: dict[Replicas, Replicas] = {}
+    used: set[int] = set()
+    for old in dict.fromkeys(stage.replicas for stage in strategy.stages):
+        whole = (tuple(indices[n] for n in nodes) for nodes in old if indices.keys() >= set(nodes))
+        groups[old] = tuple(nodes for nodes in whole if used.isdisjoint(nodes))
+        used.update(node for nodes in groups[old] for node in nodes)
+    free = [node for node in enumerator.builder.node_order if node not in used]
+    while fitting := [old for old in groups if len(old[0]) <= len(free)]:
+        old = min(fitting, key=lambda old: (len(groups[old]) / len(old), -len(old)))
+        groups[old] += (tuple(free[: len(old[0])]),)
+        free = free[len(old[0]) :]
+    return groups

@@ -1,0 +1,84 @@
+"""The tiered search: enumeration, MCMC refinement and simulation of the finalists."""
+
+from collections.abc import Iterable
+from itertools import chain, zip_longest
+from random import Random
+
+from soapstone.planner.enumeration import (
+    BASELINE_NAMES,
+    MAX_TASK_COUNT,
+    Candidate,
+    Enumerator,
+    sort_candidates,
+)
+from soapstone.planner.finalists import Finalist, select_finalist
+from soapstone.planner.mcmc import search_mcmc
+from soapstone.planner.moves import SetRacks
+from soapstone.planner.problem import Problem
+from soapstone.planner.proposer import Proposer
+from soapstone.spec.plan import Strategy
+
+_MIN_EFFORT_SECONDS, _MAX_EFFORT_SECONDS = 0.2, 10.0
+_PROPOSALS_PER_SECOND = 400
+_CHAIN_COUNT = 3
+_FINALIST_COUNT = 12
+
+
+def search_strategy(problem: Problem, random: Random) -> Finalist:
+    """Return the fastest strategy found, or raise InputError if none fits.
+
+    The effort grows with the step time, so that short jobs start at once.
+    """
+    enumerator = Enumerator(problem)
+    baselines = sort_candidates(enumerator.list_baseline(name)[0] for name in BASELINE_NAMES)
+    regular = sort_candidates([*enumerator.list_regular(), *baselines])
+    regular = sort_candidates([*regular, *_list_relayed(problem, enumerator, regular)])
+    effort = min(
+        _MAX_EFFORT_SECONDS, max(_MIN_EFFORT_SECONDS, regular[0].estimate.step_seconds / 2)
+    )
+    shapes = _select_distinct_shapes(regular)
+    proposal_count = int(effort * _PROPOSALS_PER_SECOND / _CHAIN_COUNT)
+    refined = [
+        refine_candidate(problem, enumerator, candidate, proposal_count, random)
+        for candidate in shapes[:_CHAIN_COUNT]
+    ]
+    rounds = zip_longest(sort_candidates(refined), shapes[:_FINALIST_COUNT])
+    finalists = [candidate for candidate in chain(*rounds) if candidate]
+    return select_finalist(problem, [*finalists, *regular], effort, {}, required=baselines)
+
+
+def refine_candidate(
+    problem: Problem, enumerator: Enumerator, start: Candidate, proposal_count: int, random: Random
+) -> Candidate:
+    """Return the best strategy that a Metropolis walk from `start` visits."""
+    max_task_count = max(MAX_TASK_COUNT, start.estimate.task_count)
+
+    def get_cost(strategy: Strategy) -> float:
+        candidate = enumerator.evaluate_strategy(strategy)
+        return candidate.cost * (2 if candidate.estimate.task_count > max_task_count else 1)
+
+    propose = Proposer(problem, enumerator.builder).propose_strategy
+    costs = search_mcmc(start.strategy, propose, get_cost, proposal_count, random)
+    return enumerator.evaluate_strategy(min(costs.items(), key=lambda item: item[1])[0])
+
+
+def _list_relayed(
+    problem: Problem, enumerator: Enumerator, candidates: list[Candidate]
+) -> Iterable[Candidate]:
+    """Yield the rack-aware variants of the best candidates that gain from it."""
+    move = SetRacks(problem.hardware.list_rack_numbers())
+    for candidate in candidates[:100] if problem.hardware.uplink_byte_seconds else ():
+        if (relayed := enumerator.evaluate_strategy(move.apply(candidate.strategy))).cost < (
+            candidate.cost
+        ):
+            yield relayed
+
+
+def _select_distinct_shapes(candidates: list[Candidate]) -> list[Candidate]:
+    """Return the best candidate for each width, stage count and group count, best first."""
+    shapes: dict[tuple[int, int, int], Candidate] = {}
+    for candidate in candidates:
+        stages = candidate.strategy.stages
+        group_count = len({stage.replicas[0] for stage in stages})
+        shapes.setdefault((stages[0].width, len(stages), group_count), candidate)
+    return list(shapes.values())
