@@ -1,0 +1,240 @@
+"""Node processes under a scripted controller: sessions, workers, training and failures."""
+
+import os
+import signal
+from contextlib import closing
+from pathlib import Path
+
+import psutil
+import pytest
+
+from soapstone.optimizer.state import format_digest
+from soapstone.planner.planning import plan_job
+from soapstone.protocol import messages
+from soapstone.protocol.checkpoint import Shard, StateKey, StateLocation
+from soapstone.protocol.encoding import compress_value
+from soapstone.spec.cluster import Cluster
+from tests.support.engines import run_reference
+from tests.support.jobs import build_tiny_job
+from tests.support.scripted_controller import TIMEOUT_SECONDS, ScriptedController
+from tests.support.stores import JOB_ID, wait_until
+
+
+@pytest.fixture
+def controller(tmp_path):
+    with closing(ScriptedController(tmp_path)) as controller:
+        yield controller
+
+
+@pytest.fixture
+def job(tmp_path):
+    return build_tiny_job(tmp_path, validation_token_count=200, validate_every=2)
+
+
+class Generation:
+    """Drives one generation of `job` on `sessions`, in which every node holds every chunk."""
+
+    def __init__(self, sessions, job, number):
+        self.job, self.number = job, number
+        self.plan = plan_job(job, Cluster(tuple(s.join.node for s in sessions)), "fsdp")
+        self.sessions = sorted(sessions, key=lambda session: self.plan.nodes.index(session.name))
+        self.stores = {session.name: session.join.store_address for session in sessions}
+        self.broadcast(messages.Fence)
+        self.inventories = self.collect(messages.Inventory)
+
+    def broadcast(self, message_type, **fields):
+        for session in self.sessions:
+            session.send(message_type(job_id=JOB_ID, generation=self.number, **fields))
+
+    def collect(self, message_type):
+        return [session.receive(message_type) for session in self.sessions]
+
+    def start_workers(self, key=None):
+        shards = (Shard(((0, len(self.plan.list_owners())),), tuple(self.stores)),)
+        source = key and StateLocation(job_id=JOB_ID, key=key, shards=shards, stores=self.stores)
+        for index, session in enumerate(self.sessions):
+            session.send(
+                messages.StartWorker(
+                    job_id=JOB_ID,
+                    generation=self.number,
+                    job=compress_value(self.job),
+                    plan=compress_value(self.plan),
+                    node_index=index,
+                    step=key.step if key else 0,
+                    source=source,
+                    holders=self.stores,
+                )
+            )
+        addresses = tuple(report.address for report in self.collect(messages.WorkerListening))
+        self.broadcast(messages.ConnectMesh, addresses=addresses)
+
+    def run_workers(self, key=None):
+        """Start training, and return the digest of the loaded state."""
+        self.start_workers(key)
+        digest = sum_digests(self.collect(messages.WorkerLoaded))
+        self.broadcast(messages.RunSteps)
+        return digest
+
+    def collect_step(self):
+        reports = self.collect(messages.StepStored)
+        assert all(report.holders == tuple(self.stores) for report in reports)
+        return reports[0].metrics, sum_digests(reports)
+
+
+def sum_digests(reports):
+    return format_digest(sum(int(report.partial_digest, 16) for report in reports))
+
+
+def start_pair(controller, **options):
+    """Return the processes of the nodes a and b, and their sessions, in that order."""
+    processes = [controller.start_nodes("a", **options), controller.start_nodes("b")]
+    return processes, sorted((controller.accept_session() for _ in "ab"), key=lambda s: s.name)
+
+
+def has_ended(process):
+    try:
+        return process.status() == psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return True
+
+
+def test_join_describes_the_node_and_sigterm_ends_it(controller):
+    cpu_id = min(os.sched_getaffinity(0))
+    process = controller.start_nodes("a", cores=(cpu_id,), rack="r", memory_bytes=1 << 30)
+    session = controller.accept_session()
+    node = session.join.node
+    assert (node.name, node.rack, node.cores, node.memory_bytes) == ("a", "r", 1, 1 << 30)
+    assert node.loopback and node.gflops_per_core > 0 and node.disk_write_mb_s > 0
+    heartbeat = session.receive(messages.Heartbeat)
+    assert 10 << 20 < heartbeat.memory_bytes < 1 << 30 and heartbeat.store_error is None
+    (zygote,) = process.children()
+    assert os.getpgid(zygote.pid) == process.pid and zygote.cpu_affinity() == [cpu_id]
+    assert "llvmlite" not in Path(f"/proc/{process.pid}/maps").read_text()
+    process.terminate()
+    assert process.wait(TIMEOUT_SECONDS) == 0 and has_ended(zygote)
+
+
+def test_training_resumes_from_stored_chunks_with_the_reference_digests(controller, job):
+    expected = run_reference(job)
+    _, sessions = start_pair(controller)
+    first = Generation(sessions, job, 1)
+    first.run_workers()
+    for step in (1, 2):
+        assert first.collect_step() == expected[step - 1]
+        first.broadcast(messages.StepCommitted, step=step)
+    first.collect_step()
+    second = Generation(sessions, job, 2)
+    assert [len(inventory.holdings) for inventory in second.inventories] == [3, 3]
+    assert second.run_workers(StateKey(2, 1)) == expected[1][1]
+    assert second.collect_step() == expected[2]
+    second.broadcast(messages.StepCommitted, step=3)
+    assert second.collect_step() == expected[3]
+
+
+def test_update_waits_for_the_commit_of_the_previous_step(controller, job):
+    _, sessions = start_pair(controller)
+    generation = Generation(sessions, job, 1)
+    generation.run_workers()
+    generation.collect_step()
+    for session in sessions:
+        session.receive(messages.Heartbeat, lambda h: h.worker.step == 2 and h.worker.is_waiting)
+    inventories = Generation(sessions, job, 2).inventories
+    assert {holding.key for i in inventories for holding in i.holdings} == {StateKey(1, 1)}
+
+
+def test_killed_worker_is_reported_by_its_agent_and_named_by_its_peer(controller, job):
+    processes, sessions = start_pair(controller)
+    generation = Generation(sessions, job, 1)
+    generation.run_workers()
+    generation.collect_step()
+    processes[0].children()[0].children()[0].kill()
+    failure = sessions[0].receive(messages.WorkerFailed)
+    assert failure.kind == "crash" and "signal 9" in failure.reason
+    generation.broadcast(messages.StepCommitted, step=1)
+    while isinstance(report := sessions[1].receive(messages.JobMessage), messages.StepStored):
+        generation.broadcast(messages.StepCommitted, step=report.metrics.step)
+    assert (report.kind, report.peer) == ("peer", "a")
+
+
+def test_frozen_worker_is_silent_and_dies_with_its_agent(controller, job):
+    processes, sessions = start_pair(controller)
+    generation = Generation(sessions, job, 1)
+    generation.run_workers()
+    generation.collect_step()
+    children = processes[0].children(recursive=True)
+    for child in children:
+        child.send_signal(signal.SIGSTOP)
+    sessions[0].receive(messages.Heartbeat, lambda h: h.worker.silent_seconds > 1)
+    processes[0].kill()
+    wait_until(lambda: len(children) == 2 and all(map(has_ended, children)))
+
+
+def test_worker_over_the_memory_limit_is_killed(controller, job):
+    prelude = (
+        "import soapstone.runtime.worker as worker, time\n"
+        "worker.Engine = lambda *_: (bytearray(b'x') * (600 << 20), time.sleep(3600))"
+    )
+    _, sessions = start_pair(controller, prelude=prelude, memory_bytes=600 << 20)
+    Generation(sessions, job, 1).start_workers()
+    assert sessions[0].receive(messages.WorkerFailed).kind == "memory"
+    assert sessions[0].heartbeat.peak_memory_bytes > 600 << 20
+
+
+def test_missing_chunks_and_missing_data_are_classified(controller, job, tmp_path):
+    _, sessions = start_pair(controller)
+    first = Generation(sessions, job, 1)
+    first.start_workers(StateKey(1, 1))
+    assert {failure.kind for failure in first.collect(messages.WorkerFailed)} == {"load"}
+    (tmp_path / "train.bin").unlink()
+    second = Generation(sessions, job, 2)
+    second.run_workers()
+    kinds = {failure.kind for failure in second.collect(messages.WorkerFailed)}
+    assert kinds == {"data_unavailable"}
+
+
+def test_refused_write_names_the_store(controller, job):
+    _, sessions = start_pair(controller)
+    generation = Generation(sessions, job, 1)
+    controller.start_nodes("unfenced", store_only=True)
+    generation.stores["unfenced"] = controller.accept_session().join.store_address
+    generation.run_workers()
+    for failure in generation.collect(messages.WorkerFailed):
+        assert (failure.kind, failure.peer) == ("store", "unfenced")
+
+
+def test_lost_session_kills_the_worker_and_joins_again(controller, job):
+    processes, sessions = start_pair(controller)
+    Generation(sessions, job, 1).start_workers()
+    (worker,) = processes[0].children()[0].children()
+    sessions[0].connection.close()
+    silent = controller.accept_session(messages.Welcome(heartbeat_seconds=1, timeout_seconds=0.1))
+    assert silent.join.job_ids == (JOB_ID,) and silent.join.disk_id == sessions[0].join.disk_id
+    wait_until(lambda: has_ended(worker))
+    controller.accept_session(messages.Refusal(reason="try again", is_permanent=False))
+    controller.accept_session(messages.Refusal(reason="other version", is_permanent=True))
+    assert processes[0].wait(TIMEOUT_SECONDS) == 1
+
+
+def test_stuck_disk_does_not_stop_heartbeats_or_shutdown(controller):
+    prelude = "import os, time; os.fdatasync = lambda _: time.sleep(3600)"
+    process = controller.start_nodes("a", prelude=prelude, store_only=True, store_timeout_seconds=1)
+    session = controller.accept_session()
+    assert session.join.draining and not process.children()
+    for generation in (1, 2):
+        session.send(messages.Fence(job_id=JOB_ID, generation=generation))
+    assert session.receive(messages.Inventory).store_generation == 1
+    session.receive(messages.Heartbeat, lambda h: "has taken over 1 s" in (h.store_error or ""))
+    process.terminate()
+    assert process.wait(TIMEOUT_SECONDS) == 0
+
+
+def test_nodes_of_a_group_fail_alone_and_stop_together(controller):
+    parent = controller.start_nodes("a", "b", "c")
+    assert {controller.accept_session().name for _ in range(3)} == {"a", "b", "c"}
+    agents, descendants = parent.children(), parent.children(recursive=True)
+    assert [os.getpgid(agent.pid) for agent in agents] == [agent.pid for agent in agents]
+    agents[0].children()[0].kill()
+    wait_until(lambda: has_ended(agents[0]))
+    assert not any(map(has_ended, agents[1:]))
+    parent.terminate()
+    assert parent.wait(TIMEOUT_SECONDS) == 0 and all(map(has_ended, descendants))
