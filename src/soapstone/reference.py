@@ -22,10 +22,10 @@ from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.kernels import pool
 from soapstone.kernels.combine import combine_tree
 from soapstone.models.build import build_graph
-from soapstone.models.weights import load_initial_weights
+from soapstone.models.weights import load_initial_state
 from soapstone.optimizer import adamw
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
-from soapstone.spec.errors import GradientOverflowError
+from soapstone.spec.errors import DataChangedError, GradientOverflowError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Phase
@@ -151,7 +151,7 @@ class _GraphWalker:
 class ReferenceTrainer:
     """Trains `job` on `thread_count` threads.
 
-    It starts from the job's initial weights, or from a copy of `states`, given in chunk order.
+    It starts from the job's initial state, or from a copy of `states`, given in chunk order.
     """
 
     def __init__(
@@ -207,8 +207,14 @@ class ReferenceTrainer:
 
     def _fill_states(self, sources: Iterable[ChunkState] | None) -> None:
         if sources is None:
-            targets = {number: state.weights for number, state in enumerate(self.states)}
-            load_initial_weights(self._job, self.graph, targets)
+            job = self._job
+            load_initial_state(job, self.graph, dict(enumerate(self.states)))
+            backup = job.initial_state
+            if backup and (digest := self.compute_digest(job.start_step)) != backup.digest:
+                raise DataChangedError(
+                    f"the backup with {backup.weights[0].url} has digest {digest}, "
+                    f"expected {backup.digest}"
+                )
             return
         for state, source in zip(self.states, sources, strict=True):
             for target, values in zip(state, source, strict=True):

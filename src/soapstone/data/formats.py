@@ -77,7 +77,7 @@ def _describe_unindexed(file: InputFile, dtype: str | None) -> TokenFile:
 
 
 def _has_zero_upper_halves(tokens: NDArray[np.integer]) -> bool:
-    return not tokens[1::2].any() and np.count_nonzero(tokens) > len(tokens) // 8
+    return not tokens[1::2].any() and int(np.count_nonzero(tokens)) > len(tokens) // 8
 
 
 def _describe_numpy(file: InputFile, header: bytes) -> TokenFile:

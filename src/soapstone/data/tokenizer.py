@@ -16,6 +16,7 @@ BYTES_TOKENIZER = "bytes"
 """The built-in tokenizer: an id is a UTF-8 byte, and the NUL byte ends a document."""
 
 BYTES_EOS_TOKEN_ID = 0
+_END_OF_TEXT = "<|endoftext|>"
 
 TOKENIZER_FILES = (
     "tokenizer.json",
@@ -62,16 +63,22 @@ def write_tokenizer(tokenizer: str, output_directory: Path) -> None:
             (output_directory / name).write_bytes(read_file(f"{tokenizer}/{name}"))
         return
     _build_bytes_tokenizer().save(str(output_directory / "tokenizer.json"))
-    settings = {"tokenizer_class": "PreTrainedTokenizerFast", "eos_token": "<0x00>"}
+    settings = {"tokenizer_class": "PreTrainedTokenizerFast", "eos_token": _END_OF_TEXT}
     (output_directory / "tokenizer_config.json").write_text(json.dumps(settings, indent=2))
 
 
 def _build_bytes_tokenizer() -> Any:
-    from tokenizers import Tokenizer, decoders, models
+    """Return byte-level BPE without merges: the one form that every family's class accepts."""
+    from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
-    vocabulary = {f"<0x{value:02X}>": value for value in range(256)}
-    tokenizer = Tokenizer(models.BPE(vocabulary, [], byte_fallback=True))
-    tokenizer.decoder = decoders.Sequence([decoders.ByteFallback(), decoders.Fuse()])
+    # A printable byte stands for itself; the others take the symbols above U+00FF in order.
+    alphabet = sorted(pre_tokenizers.ByteLevel.alphabet())
+    substitutes = (symbol for symbol in alphabet if ord(symbol) > 255)
+    symbols = [chr(value) if chr(value) in alphabet else next(substitutes) for value in range(256)]
+    symbols[BYTES_EOS_TOKEN_ID] = _END_OF_TEXT
+    tokenizer = Tokenizer(models.BPE({symbol: value for value, symbol in enumerate(symbols)}, []))
+    tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
+    tokenizer.decoder = decoders.ByteLevel()
     return tokenizer
 
 
@@ -107,7 +114,7 @@ def _find_eos_token_id(directory: str, vocabulary: dict[str, int]) -> int | None
     """Return the id of the configured `eos_token`, or else of a conventional one."""
     urls = [f"{directory}/tokenizer_config.json", f"{directory}/special_tokens_map.json"]
     configured = [read_json_object(url).get("eos_token") for url in urls if exists(url)]
-    for entry in (*configured, "<|endoftext|>", "</s>"):
+    for entry in (*configured, _END_OF_TEXT, "</s>"):
         token = entry.get("content") if isinstance(entry, dict) else entry
         if isinstance(token, str) and token in vocabulary:
             return vocabulary[token]

@@ -15,6 +15,7 @@ from soapstone.models.stored_tensors import (
     list_stored_tensors,
 )
 from soapstone.models.tensor_file import FLOAT_DTYPES, FileTensor, list_file_tensors
+from soapstone.optimizer.state import ChunkState
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile, Job
 
@@ -24,14 +25,32 @@ Floats = NDArray[np.float32]
 _BUFFER_SUFFIXES = (".attn.bias", ".attn.masked_bias", ".rotary_emb.inv_freq")
 
 
+def load_initial_state(job: Job, graph: Graph, states: Mapping[int, ChunkState]) -> None:
+    """Fill the zeroed `states`, by chunk number, from `job.initial_state` or with new weights."""
+    backup = job.initial_state
+    if backup is None:
+        load_initial_weights(job, graph, {n: state.weights for n, state in states.items()})
+        return
+    model = parse_architecture(job.model.config)
+    for field in ChunkState._fields:
+        targets = {number: getattr(state, field) for number, state in states.items()}
+        _read_chunks(model, getattr(backup, field), graph, targets)
+
+
 def load_initial_weights(job: Job, graph: Graph, targets: Mapping[int, Floats]) -> None:
     """Fill the flat array of each chunk number in `targets` with the weights before step 1."""
     model = parse_architecture(job.model.config)
-    if not job.model.weights:
+    if job.model.weights:
+        _read_chunks(model, job.model.weights, graph, targets)
+    else:
         _draw_weights(job, graph, targets, model.padding_index)
-        return
+
+
+def _read_chunks(
+    model: Architecture, files: Sequence[InputFile], graph: Graph, targets: Mapping[int, Floats]
+) -> None:
     parameters = {parameter.name: parameter for parameter in graph.parameters}
-    for stored, source in match_tensors(model, job.model.weights):
+    for stored, source in match_tensors(model, files):
         bands, first_row = [], 0
         for parameter in (parameters[name] for name in stored.parameters):
             for number, _, region in graph.chunks_by_parameter[parameter]:

@@ -1,0 +1,98 @@
+"""The reference's bits depend on the job alone."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from soapstone import reference
+from soapstone.kernels import pool
+from soapstone.models.config import read_model
+from soapstone.models.export import write_model
+from soapstone.optimizer.state import ChunkState
+from soapstone.reference import ReferenceTrainer
+from soapstone.spec.errors import DataChangedError, GradientOverflowError
+from soapstone.spec.job import InitialState, Optimizer
+from tests.support.jobs import TINY_CONFIGS, build_tiny_job, compute_reference_digests
+
+
+@pytest.fixture(autouse=True)
+def stop_threads():
+    yield
+    pool.start_threads(1)
+
+
+@pytest.mark.parametrize("precision", ["fp32", "bf16"])
+@pytest.mark.parametrize("family", TINY_CONFIGS)
+def test_digests_ignore_threads_and_micro_batches(tmp_path, monkeypatch, family, precision):
+    # More than 512 tokens a step, so that the loss runs in several tiles.
+    job = build_tiny_job(
+        tmp_path, family, packing="document", global_batch_size=60, precision=precision
+    )
+    expected = compute_reference_digests(job)
+
+    monkeypatch.setattr(reference, "MICRO_BATCH_TOKENS", 45)
+    trainer = ReferenceTrainer(job, thread_count=3)
+    assert [trainer.run_step(step)[1] for step in range(1, 5)] == expected
+    assert len(set(expected)) == 4
+
+
+def test_continues_from_given_states(tmp_path):
+    job = build_tiny_job(tmp_path, "gpt2")
+    first = ReferenceTrainer(job, thread_count=1)
+    digests = [first.run_step(step)[1] for step in (1, 2)]
+
+    second = ReferenceTrainer(job, thread_count=1, states=iter(first.states))
+    assert second.compute_digest(2) == digests[-1]
+    digests += [second.run_step(step)[1] for step in (3, 4)]
+    assert digests == compute_reference_digests(job)
+
+
+def test_continues_from_a_full_state_backup(tmp_path):
+    job = build_tiny_job(tmp_path, "gpt2", last_step=2)
+    first = ReferenceTrainer(job, thread_count=1)
+    _, digest = first.run_step(1)
+    parts = []
+    for index, field in enumerate(ChunkState._fields):
+        arrays = [state[index] for state in first.states]
+        write_model(job, first.graph, lambda chunk, a=arrays: a[chunk.number], tmp_path / field)
+        parts.append(read_model(init_from=str(tmp_path / field)).weights)
+
+    def resume(expected_digest):
+        backup = InitialState(*parts, expected_digest)
+        resumed = msgspec.structs.replace(job, start_step=1, start_position=8, initial_state=backup)
+        return ReferenceTrainer(resumed, thread_count=1)
+
+    assert resume(digest).run_step(2) == first.run_step(2)
+    with pytest.raises(DataChangedError, match=digest):
+        resume("0" * 32)
+
+
+def test_seed_changes_digests_and_validation_does_not(tmp_path):
+    job = build_tiny_job(tmp_path, "gpt2", validation_token_count=500, validate_every=1)
+    digests = compute_reference_digests(job)
+
+    assert compute_reference_digests(msgspec.structs.replace(job, validation=None)) == digests
+    assert not set(compute_reference_digests(msgspec.structs.replace(job, seed=2))) & set(digests)
+
+
+def test_short_last_batch_counts_its_own_targets(tmp_path):
+    trainer = ReferenceTrainer(build_tiny_job(tmp_path, last_step=2, stop_position=11), 1)
+    assert [trainer.run_step(step)[0].target_tokens for step in (1, 2)] == [8 * 32, 3 * 32]
+
+
+@pytest.mark.parametrize("family", TINY_CONFIGS)
+def test_loss_falls_from_uniform(tmp_path, family):
+    job = build_tiny_job(tmp_path, family, last_step=100, optimizer=Optimizer(learning_rate=1e-2))
+    trainer = ReferenceTrainer(job, thread_count=1)
+    losses = [trainer.run_step(step)[0].loss for step in range(1, 101)]
+    assert losses[0] == pytest.approx(np.log(101), rel=0.02)
+    assert np.mean(losses[-10:]) < 2.0
+
+
+def test_non_finite_weights_stop_the_step_before_the_update(tmp_path):
+    trainer = ReferenceTrainer(build_tiny_job(tmp_path), thread_count=1)
+    trainer.states[-1].weights[0] = np.nan
+    digest = trainer.compute_digest(0)
+    with pytest.raises(GradientOverflowError, match="step 1"):
+        trainer.run_step(1)
+    assert trainer.compute_digest(0) == digest
