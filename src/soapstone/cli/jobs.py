@@ -9,11 +9,12 @@ from typing import Annotated, TextIO
 import typer
 from msgspec.structs import replace
 
+from soapstone.atomic_files import write_json
 from soapstone.cli import options
 from soapstone.cli.connection import create_client, is_train_directory, open_job
 from soapstone.client import Client
 from soapstone.jobs.compare import format_changes, list_changes
-from soapstone.outputs.directory import OutputDirectory, write_json
+from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError

@@ -38,9 +38,9 @@ def run_plan(
     """Search for a plan, and explain its stages, time, memory and traffic beside the baselines."""
     from rich.console import Console
 
+    from soapstone.atomic_files import write_json
     from soapstone.jobs.resolve import resolve_job
     from soapstone.node.machine import divide_machine
-    from soapstone.outputs.directory import write_json
     from soapstone.planner.explain import explain_plan
     from soapstone.planner.planning import adapt_plan, plan_job
     from soapstone.planner.rendering import render_explanation

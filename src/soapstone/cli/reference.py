@@ -21,8 +21,9 @@ def run_reference(
     ] = None,
 ) -> None:
     """Train in one process, without checkpoints, and write the same model/ and steps.jsonl."""
+    from soapstone.atomic_files import write_json
     from soapstone.jobs.resolve import resolve_job
-    from soapstone.outputs.directory import OutputDirectory, write_json
+    from soapstone.outputs.directory import OutputDirectory
     from soapstone.outputs.progress import ProgressDisplay
     from soapstone.outputs.step_log import StepLog
 

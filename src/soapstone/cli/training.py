@@ -10,6 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
+from soapstone.atomic_files import write_json
 from soapstone.cli.origin import OriginOptions
 from soapstone.client import Client
 from soapstone.jobs.backup import Backup, read_backup
@@ -17,7 +18,7 @@ from soapstone.jobs.compare import format_changes, list_changes
 from soapstone.jobs.resolve import resolve_job
 from soapstone.node.launcher import EmbeddedCluster
 from soapstone.node.machine import MachineShares
-from soapstone.outputs.directory import OutputDirectory, write_json
+from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.export import PinnedStep
 from soapstone.outputs.follow import JobFollower, check_finished
 from soapstone.outputs.progress import ProgressDisplay

@@ -9,10 +9,10 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from soapstone.atomic_files import write_json
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.models.config import read_model
 from soapstone.models.export import write_model
-from soapstone.outputs.directory import write_json
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InitialState, Job
 

@@ -11,6 +11,7 @@ from typing import Self
 
 from msgspec.structs import replace
 
+from soapstone.atomic_files import write_atomically, write_json
 from soapstone.client import Client, find_channel_address
 from soapstone.control.options import ControllerOptions, EtcdOptions
 from soapstone.node.etcd import build_etcd_command
@@ -18,7 +19,7 @@ from soapstone.node.machine import MachineShares
 from soapstone.node.member import ChildMember, Member, NodeGroup, stop_members
 from soapstone.node.options import NodeOptions
 from soapstone.node.roles import ControllerRole, LocalNode, ProgramRole, Role
-from soapstone.outputs.directory import OutputDirectory, write_atomically, write_json
+from soapstone.outputs.directory import OutputDirectory
 from soapstone.spec.errors import InputError, SoapstoneError
 
 ETCD_MEMBER_COUNT = 3

@@ -84,20 +84,3 @@ def _try_lock(descriptor: int) -> bool:
     except BlockingIOError:
         return False
     return True
-
-
-def write_json(path: Path, value: object, mode: int = 0o666) -> None:
-    """Replace `path` with `value` as indented JSON."""
-    write_atomically(path, msgspec.json.format(msgspec.json.encode(value)) + b"\n", mode)
-
-
-def write_atomically(path: Path, content: bytes, mode: int = 0o666) -> None:
-    """Replace `path`, so that it has its old or its new content after any crash."""
-    temporary_path = path.with_name(f".{path.name}.partial")
-    temporary_path.unlink(missing_ok=True)
-    descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
-    with os.fdopen(descriptor, "wb") as file:
-        file.write(content)
-        file.flush()
-        os.fsync(descriptor)
-    temporary_path.replace(path)

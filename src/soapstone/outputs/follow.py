@@ -5,8 +5,9 @@ import time
 from collections.abc import Callable
 from typing import Self
 
+from soapstone.atomic_files import write_json
 from soapstone.client import Client, ClusterUnavailableError
-from soapstone.outputs.directory import OutputDirectory, write_json
+from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.progress import ProgressDisplay
 from soapstone.outputs.step_log import StepLog
 from soapstone.outputs.summary import build_summary

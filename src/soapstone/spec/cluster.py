@@ -2,6 +2,8 @@
 
 import msgspec
 
+DEFAULT_NETWORK_CPU_SECONDS_PER_GB = 0.35
+
 
 class Node(msgspec.Struct, frozen=True, kw_only=True):
     """One node. Nodes with the same `host` share that host's network interface and disk.
@@ -21,7 +23,7 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     disk_write_mb_s: float
     disk_bytes: int
     loopback: bool = False
-    network_cpu_seconds_per_gb: float = 0.35
+    network_cpu_seconds_per_gb: float = DEFAULT_NETWORK_CPU_SECONDS_PER_GB
 
 
 class Cluster(msgspec.Struct, frozen=True):

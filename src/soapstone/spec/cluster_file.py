@@ -8,7 +8,7 @@ from typing import Annotated
 
 import msgspec
 
-from soapstone.spec.cluster import Cluster, Node
+from soapstone.spec.cluster import DEFAULT_NETWORK_CPU_SECONDS_PER_GB, Cluster, Node
 from soapstone.spec.errors import InputError
 from soapstone.spec.settings import (
     NonNegativeFloat,
@@ -18,6 +18,8 @@ from soapstone.spec.settings import (
     format_setting,
     read_settings,
 )
+
+_RATE_KEYS = ("gflops_per_core", "network_gbit_s", "disk_write_mb_s", "network_cpu_seconds_per_gb")
 
 
 class NodeGroup(msgspec.Struct, frozen=True, kw_only=True):
@@ -32,6 +34,7 @@ class NodeGroup(msgspec.Struct, frozen=True, kw_only=True):
     disk: Size
     nodes_per_rack: PositiveInt | None = None
     nodes_per_host: PositiveInt = 1
+    network_cpu_seconds_per_gb: NonNegativeFloat = DEFAULT_NETWORK_CPU_SECONDS_PER_GB
 
 
 class NetworkTable(msgspec.Struct, frozen=True):
@@ -75,6 +78,7 @@ def _build_node(group: NodeGroup, first_index: int, offset: int) -> Node:
         network_gbit_s=group.network_gbit_s,
         disk_write_mb_s=group.disk_write_mb_s,
         disk_bytes=int(group.disk),
+        network_cpu_seconds_per_gb=group.network_cpu_seconds_per_gb,
     )
 
 
@@ -94,7 +98,7 @@ def format_cluster(cluster: Cluster) -> str:
             "disk": f"{min(node.disk_bytes for node in nodes) >> 20} MiB",
             **{
                 key: round(statistics.median(getattr(node, key) for node in nodes), 3)
-                for key in ("gflops_per_core", "network_gbit_s", "disk_write_mb_s")
+                for key in _RATE_KEYS
             },
             "nodes_per_host": nodes_per_host,
             "nodes_per_rack": None if nodes[0].rack is None else len(nodes),

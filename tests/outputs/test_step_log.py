@@ -1,0 +1,64 @@
+"""The step log is complete and free of repeats after a crash at any byte."""
+
+import pytest
+from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
+
+from soapstone.outputs.directory import OutputDirectory
+from soapstone.outputs.step_log import StepLog
+from soapstone.outputs.summary import build_summary
+from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.spec.metrics import StepMetrics
+from tests.support.commands import read_steps, read_tree
+from tests.support.jobs import build_tiny_job
+
+ROWS = [
+    HistoryRow(
+        metrics=StepMetrics(step, 8 / step, 1.0, 0.5, 100, 3.0 if step == 2 else None),
+        digest=f"{step:032x}",
+        generation=1,
+        node_count=2,
+        committed_at=committed_at,
+        step_seconds=1.0,
+    )
+    for step, committed_at in [(1, 101.0), (2, 102.0), (3, 106.0)]
+]
+
+
+@pytest.fixture
+def job(tmp_path):
+    return build_tiny_job(tmp_path / "data", global_batch_size=2)
+
+
+def complete_log(directory, job):
+    with directory, StepLog(directory, job) as log:
+        log.append_rows(ROWS[log.last_step :])
+
+
+def test_lines_and_events(tmp_path, job):
+    directory = OutputDirectory(tmp_path / "output")
+    complete_log(directory, job)
+    lines = read_steps(directory.path)
+    assert [line.get("validation_loss", "absent") for line in lines] == ["absent", 3.0, "absent"]
+    assert len({tuple(sample) for line in lines for sample in line["samples"]}) == 6
+    events = EventAccumulator(str(directory.events_path)).Reload()
+    assert [(event.step, event.value) for event in events.Scalars("loss")[:2]] == [(1, 8), (2, 4)]
+    assert [(event.step, event.wall_time) for event in events.Scalars("validation_loss")] == [
+        (2, 102)
+    ]
+
+
+@pytest.mark.parametrize("suffix", [b"", b"\0\0\0\n", b"\xff\n"])
+def test_every_truncation_is_repaired(tmp_path, job, suffix):
+    directory = OutputDirectory(tmp_path / "output")
+    complete_log(directory, job)
+    expected = read_tree(directory.path)
+    content = expected[directory.steps_path]
+    for byte_count in range(len(content) + 1):
+        directory.steps_path.write_bytes(content[:byte_count] + suffix)
+        complete_log(directory, job)
+        assert read_tree(directory.path) == expected
+
+
+def test_goodput_includes_recoveries():
+    summary = build_summary(ROWS, peak_memory_bytes=5, recovery_count=1)
+    assert (summary.tokens_per_second, summary.step_seconds) == (300 / 6, 1.0)
