@@ -1,5 +1,6 @@
 """Real node processes, and a controller whose every message is written by the test."""
 
+import select
 import subprocess
 import sys
 import threading
@@ -60,7 +61,6 @@ class ScriptedController:
     def __init__(self, directory):
         self._directory, self._processes, self._sessions = directory, [], []
         self._listener = open_listener("127.0.0.1")
-        self._listener.settimeout(TIMEOUT_SECONDS)
         port = get_listener_address(self._listener)[1]
         status = msgspec.json.encode(ControllerStatus("scripted", True, port, VERSIONS))
 
@@ -88,6 +88,8 @@ class ScriptedController:
 
     def accept_session(self, reply=None):
         """Accept a `Join` and answer it with `reply`, which is by default a `Welcome`."""
+        while not select.select([self._listener], [], [], 0.1)[0]:
+            assert all(process.poll() is None for process in self._processes)
         connection = Connection(self._listener.accept()[0])
         connection.socket.settimeout(TIMEOUT_SECONDS)
         connection.authenticate_as_server(SECRET, messages.CHANNEL_LABEL)
