@@ -89,7 +89,7 @@ class _StepBuilder:
         self._transfer_loads: dict[Hashable, Load] = {}
         self._tasks: dict[Task, Span] = {}
         self._inbound: dict[Task, list[int]] = defaultdict(list)
-        self._outbound: dict[Task, list[int]] = defaultdict(list)
+        self._outbound: dict[tuple[Task, int], int] = {}  # By sending task and receiving stage.
         self._last_flows: dict[tuple[UseKind, int], int] = {}
         order = self._schedule.order
         fetches = self._select_uses(order, UseKind.FETCH)
@@ -208,7 +208,7 @@ class _StepBuilder:
             flow = self.graph.add_activity(load, [span.last], hardware.round_trip_seconds / 2)
             self.graph.add_dependencies([flow], target.first)
             self._inbound[target_task].append(flow)
-            self._outbound[task].append(flow)
+            self._outbound[task, stage] = flow
 
     def _add_node(self, node: int) -> int:
         """Order the node's activities as its program does, and return its last one."""
@@ -221,13 +221,14 @@ class _StepBuilder:
             self.background_spans.append(Span("store state", [node], store, store))
             graph.add_activity(Load({}, rates.COMMIT_SECONDS), [store])
         finished = [update]
-        for kind, task, _, _ in self._assembly.node_programs[node].actions:
+        for kind, task, template, _ in self._assembly.node_programs[node].actions:
             if kind == ActionKind.RUN:
                 span = self._tasks[task]
                 graph.add_dependencies(finished, span.first)
                 finished = [span.last]
             elif kind == ActionKind.CLOSE_OUTBOX:
-                finished += self._outbound[task]
+                stages = {send.peer.stage for send in template.outbox[task.phase]}
+                finished += [self._outbound[task, stage] for stage in stages]
             else:
                 for flow in self._inbound[task]:
                     graph.add_dependencies(finished, flow)
