@@ -6,6 +6,7 @@ import os
 import re
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
+from pathlib import Path
 from typing import Any
 
 import xxhash
@@ -69,12 +70,23 @@ def expand_pattern(pattern: str) -> list[str]:
     has_query = url.startswith("http") and "*" not in url
     if has_query or not glob.has_magic(url) or exists(url):
         return [url]
-    with refuse_unreadable_files(), _open_filesystem(url) as (filesystem, path):
-        matches = filesystem.glob(path, detail=True)
-    names = sorted(name for name, entry in matches.items() if entry["type"] != "directory")
-    if not names:
+    urls = _glob_remote_files(url) if is_url(url) else _glob_local_files(url)
+    if not urls:
         raise InputError(f"no file matches {pattern!r}")
-    return [filesystem.unstrip_protocol(name) if is_url(url) else name for name in names]
+    return sorted(urls)
+
+
+def _glob_local_files(pattern: str) -> list[str]:
+    """Match as a shell does. fsspec's glob would not descend into linked directories."""
+    names = glob.glob(pattern, recursive=True)  # noqa: PTH207
+    return [name for name in names if not Path(name).is_dir()]
+
+
+def _glob_remote_files(pattern: str) -> list[str]:
+    with refuse_unreadable_files(), _open_filesystem(pattern) as (filesystem, path):
+        matches = filesystem.glob(path, detail=True)
+    names = [name for name, entry in matches.items() if entry["type"] != "directory"]
+    return [filesystem.unstrip_protocol(name) for name in names]
 
 
 def read_file(url: str) -> bytes:
@@ -115,7 +127,7 @@ def read_range(url: str, start: int, stop: int) -> bytes:
     if start == stop:
         return b""
     with _open_filesystem(url) as (filesystem, path):
-        content = filesystem.cat_file(path, start, stop)
+        content = filesystem.cat_file(path, start=start, end=stop)
     if len(content) != stop - start:
         raise DataUnavailableError(
             f"cannot read {url}: a request for bytes {start} to {stop} returned {len(content)} "

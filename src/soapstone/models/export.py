@@ -16,7 +16,7 @@ from soapstone.graph.graph import Chunk, Graph
 from soapstone.models.architecture import parse_architecture
 from soapstone.models.config import CONFIG_NAME, WEIGHTS_INDEX_NAME, WEIGHTS_NAME
 from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors
-from soapstone.models.tensor_file import FLOAT_DTYPES, encode_header
+from soapstone.models.tensor_file import encode_header, get_dtype
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 
@@ -83,7 +83,7 @@ def _write_weights(
     dtype_code: str,
     max_shard_bytes: int,
 ) -> None:
-    dtype = FLOAT_DTYPES[dtype_code]
+    dtype = get_dtype(dtype_code)
     tensors = list_stored_tensors(parse_architecture(job.model.config))
     shards = _group_shards(tensors, max_shard_bytes // dtype.itemsize)
     names = [f"model-{n:05}-of-{len(shards):05}.safetensors" for n in range(1, len(shards) + 1)]

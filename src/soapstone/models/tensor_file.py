@@ -7,7 +7,6 @@ import math
 from collections.abc import Mapping
 from typing import Any, NamedTuple
 
-import ml_dtypes
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
@@ -15,16 +14,21 @@ from numpy.typing import NDArray
 from soapstone.data.files import FrozenFile
 from soapstone.spec.errors import InputError
 
-FLOAT_DTYPES: Mapping[str, np.dtype[Any]] = {
-    "F32": np.dtype(np.float32),
-    "BF16": np.dtype(ml_dtypes.bfloat16),
-    "F16": np.dtype(np.float16),
-    "F64": np.dtype(np.float64),
-}
+ELEMENT_BYTES: Mapping[str, int] = {"F32": 4, "BF16": 2, "F16": 2, "F64": 8}
+"""The supported dtype codes, and their sizes."""
 
 _LENGTH_BYTES = 8
 _MAX_HEADER_BYTES = 100_000_000
 _METADATA_KEY = "__metadata__"
+
+
+def get_dtype(dtype_code: str) -> np.dtype[Any]:
+    """Return the NumPy type of a supported dtype code."""
+    if dtype_code != "BF16":
+        return np.dtype(f"<f{ELEMENT_BYTES[dtype_code]}")
+    import ml_dtypes  # The import takes up to a second, which other jobs need not pay.
+
+    return np.dtype(ml_dtypes.bfloat16)
 
 
 class _Entry(msgspec.Struct):
@@ -44,7 +48,7 @@ class FileTensor(NamedTuple):
 
     def read_rows(self, start: int, stop: int) -> NDArray[Any]:
         """Return a range of rows in the stored dtype. A vector has one column."""
-        dtype, column_count = FLOAT_DTYPES[self.dtype_code], math.prod(self.shape[1:])
+        dtype, column_count = get_dtype(self.dtype_code), math.prod(self.shape[1:])
         row_bytes = column_count * dtype.itemsize
         content = self.file.read(self.start + start * row_bytes, self.start + stop * row_bytes)
         return np.frombuffer(content, dtype).reshape(stop - start, column_count)
@@ -65,8 +69,8 @@ def list_file_tensors(file: FrozenFile) -> list[FileTensor]:
         raise InputError(f"{problem}: {error}") from error
     for name, entry in entries.items():
         start, stop = entry.data_offsets
-        dtype = FLOAT_DTYPES.get(entry.dtype)
-        has_wrong_size = dtype and stop - start != math.prod(entry.shape) * dtype.itemsize
+        element_bytes = ELEMENT_BYTES.get(entry.dtype)
+        has_wrong_size = element_bytes and stop - start != math.prod(entry.shape) * element_bytes
         if has_wrong_size or not 0 <= start <= stop <= file.size_bytes - data_start:
             raise InputError(
                 f"{problem}: {name} of shape {list(entry.shape)} has data_offsets "
@@ -83,7 +87,7 @@ def encode_header(shapes: Mapping[str, tuple[int, ...]], dtype_code: str) -> byt
     entries: dict[str, Any] = {_METADATA_KEY: {"format": "pt"}}
     offset = 0
     for name, shape in shapes.items():
-        size_bytes = math.prod(shape) * FLOAT_DTYPES[dtype_code].itemsize
+        size_bytes = math.prod(shape) * ELEMENT_BYTES[dtype_code]
         entries[name] = _Entry(dtype_code, shape, (offset, offset + size_bytes))
         offset += size_bytes
     header = msgspec.json.encode(entries)

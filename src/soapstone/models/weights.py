@@ -14,7 +14,7 @@ from soapstone.models.stored_tensors import (
     get_base_prefix,
     list_stored_tensors,
 )
-from soapstone.models.tensor_file import FLOAT_DTYPES, FileTensor, list_file_tensors
+from soapstone.models.tensor_file import ELEMENT_BYTES, FileTensor, list_file_tensors
 from soapstone.optimizer.state import ChunkState
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile, Job
@@ -131,10 +131,10 @@ def _check_tensor(stored: StoredTensor, source: FileTensor) -> None:
             f"{source.file.url}: {source.name} has shape {list(source.shape)}, but the model "
             f"config needs {list(stored.shape)}"
         )
-    if source.dtype_code not in FLOAT_DTYPES:
+    if source.dtype_code not in ELEMENT_BYTES:
         raise InputError(
             f"{source.file.url}: {source.name} has dtype {source.dtype_code}; "
-            f"supported: {', '.join(FLOAT_DTYPES)}"
+            f"supported: {', '.join(ELEMENT_BYTES)}"
         )
 
 

@@ -1,0 +1,146 @@
+"""Token files and weights on HTTP and S3 servers, which run on loopback."""
+
+import asyncio
+import threading
+from types import SimpleNamespace
+
+import fsspec
+import msgspec
+import numpy as np
+import pytest
+from aiohttp import web
+from moto.server import ThreadedMotoServer
+
+from soapstone.data.reader import SampleReader
+from soapstone.models.build import build_graph
+from soapstone.models.config import read_model
+from soapstone.models.export import write_model
+from soapstone.models.weights import load_initial_weights
+from soapstone.spec.errors import DataChangedError, DataUnavailableError, InputError
+from tests.support.jobs import build_tiny_job
+from tests.support.token_files import (
+    freeze_paths,
+    generate_documents,
+    list_expected_samples,
+    read_samples,
+    write_megatron,
+    write_numpy,
+)
+
+DOCUMENTS = generate_documents(12)
+
+
+@pytest.fixture
+def http_server(tmp_path):
+    """Serves `tmp_path`. `failure_status` makes it fail, and `ignores_ranges` send whole files."""
+    server = SimpleNamespace(failure_status=None, ignores_ranges=False, upload=lambda: None)
+
+    @web.middleware
+    async def inject_faults(request, handler):
+        if server.failure_status:
+            return web.Response(status=server.failure_status)
+        if server.ignores_ranges and "Range" in request.headers:
+            return web.Response(body=(tmp_path / request.path[1:]).read_bytes())
+        return await handler(request)
+
+    application = web.Application(middlewares=[inject_faults])
+    application.router.add_static("/", tmp_path, show_index=True)
+    loop, runner = asyncio.new_event_loop(), web.AppRunner(application)
+    loop.run_until_complete(runner.setup())
+    loop.run_until_complete(web.TCPSite(runner, "127.0.0.1", 0).start())
+    thread = threading.Thread(target=loop.run_forever)
+    thread.start()
+    server.url = f"http://127.0.0.1:{runner.addresses[0][1]}"
+    yield server
+    asyncio.run_coroutine_threadsafe(runner.cleanup(), loop).result()
+    loop.call_soon_threadsafe(loop.stop)
+    thread.join()
+    loop.close()
+
+
+@pytest.fixture
+def s3_server(tmp_path, monkeypatch):
+    """A bucket, to which `upload` copies `tmp_path`."""
+    moto = ThreadedMotoServer("127.0.0.1", port=0, verbose=False)
+    moto.start()
+    settings = {
+        "endpoint_url": f"http://127.0.0.1:{moto.get_host_and_port()[1]}",
+        "key": "test",
+        "secret": "test",
+        "client_kwargs": {"region_name": "us-east-1"},
+    }
+    monkeypatch.setitem(fsspec.config.conf, "s3", settings)
+    monkeypatch.setenv("AWS_EC2_METADATA_DISABLED", "true")
+    filesystem = fsspec.filesystem("s3")
+    filesystem.call_s3("create_bucket", Bucket="corpus")
+
+    def upload():
+        for path in filter(lambda path: path.is_file(), tmp_path.rglob("*")):
+            filesystem.pipe(f"corpus/{path.relative_to(tmp_path)}", path.read_bytes())
+
+    yield SimpleNamespace(url="s3://corpus", upload=upload)
+    filesystem.rm(filesystem.find("corpus"))
+    moto.stop()
+
+
+@pytest.fixture(params=["http_server", "s3_server"])
+def server(request):
+    return request.getfixturevalue(request.param)
+
+
+@pytest.mark.parametrize("packing", ["concatenate", "document"])
+def test_reads_the_files_of_a_glob(tmp_path, server, packing):
+    write_megatron(tmp_path / "a.bin", DOCUMENTS[:5])
+    write_numpy(tmp_path / "b.bin", DOCUMENTS[5:])
+    server.upload()
+    dataset = freeze_paths(f"{server.url}/*.bin", packing=packing, eos_token_id=0)
+    assert [f.file.url for f in dataset.files] == [f"{server.url}/a.bin", f"{server.url}/b.bin"]
+    assert read_samples(dataset) == list_expected_samples(DOCUMENTS, packing=packing)
+
+
+def test_detects_changed_and_absent_files(tmp_path, server):
+    write_numpy(tmp_path / "a.npy", DOCUMENTS)
+    server.upload()
+    reader = SampleReader(freeze_paths(f"{server.url}/a.npy"))
+    reader.read_tokens(0)
+    write_numpy(tmp_path / "a.npy", DOCUMENTS[::-1])
+    server.upload()
+    with pytest.raises(DataChangedError):
+        reader.read_tokens(0)
+    with pytest.raises(InputError, match=r"b\.npy"):
+        freeze_paths(f"{server.url}/b.npy")
+
+
+def test_imports_weights(tmp_path, server):
+    job = build_tiny_job(tmp_path, "gpt2", config={"n_layer": 1})
+    graph, generator = build_graph(job), np.random.default_rng(0)
+    expected = {c.number: generator.random(c.region.element_count, "f4") for c in graph.chunks}
+    write_model(job, graph, lambda c: expected[c.number], tmp_path / "m", max_shard_bytes=70_000)
+    server.upload()
+    job = msgspec.structs.replace(job, model=read_model(init_from=f"{server.url}/m"))
+    actual = {number: np.zeros_like(values) for number, values in expected.items()}
+    load_initial_weights(job, graph, actual)
+    np.testing.assert_equal(actual, expected)
+
+
+def test_a_failing_server_is_unavailable_until_it_recovers(tmp_path, http_server):
+    write_numpy(tmp_path / "a.npy", DOCUMENTS)
+    reader = SampleReader(freeze_paths(f"{http_server.url}/a.npy?signature=1"))
+    for status in (503, 404):
+        http_server.failure_status = status
+        with pytest.raises(DataUnavailableError, match=str(status)):
+            reader.read_tokens(1)
+        http_server.failure_status = None
+        assert reader.read_tokens(1).tolist() == list_expected_samples(DOCUMENTS)[1]
+
+
+def test_refuses_a_server_without_range_requests(tmp_path, http_server):
+    write_numpy(tmp_path / "a.npy", DOCUMENTS)
+    http_server.ignores_ranges = True
+    with pytest.raises(InputError, match="range requests"):
+        freeze_paths(f"{http_server.url}/a.npy")
+
+
+def test_refuses_an_unknown_protocol():
+    with pytest.raises(InputError, match=r"nosuch://a\.bin"):
+        freeze_paths("nosuch://a.bin")

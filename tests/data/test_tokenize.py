@@ -1,0 +1,122 @@
+"""Text and JSON Lines become token files that a job reads without further settings."""
+
+import json
+import random
+
+import pytest
+from tokenizers import Tokenizer, models, normalizers, pre_tokenizers, trainers
+
+from soapstone.data import text as text_module
+from soapstone.data import tokenize as tokenize_module
+from soapstone.data.tokenize import tokenize_files
+from soapstone.spec.errors import InputError
+from tests.support.token_files import freeze_paths, read_samples
+
+WORDS = ["the", "a", "naïve", "東京", "stone,", "soap.\n", " ", "\n\n", "42", "\u2028", "it's"]
+TEXT = " ".join(random.Random(0).choices(WORDS, k=3000))
+
+
+@pytest.fixture(autouse=True)
+def use_small_blocks(monkeypatch):
+    monkeypatch.setattr(text_module, "PIECE_CHARACTERS", 40)
+    monkeypatch.setattr(text_module, "_READ_BYTES", 101)
+    monkeypatch.setattr(tokenize_module, "_BATCH_CHARACTERS", 300)
+
+
+def tokenize_documents(directory, pattern, tokenizer="bytes", **options):
+    result = tokenize_files([str(directory / pattern)], tokenizer, directory / "o/t.bin", **options)
+    size = result.vocabulary_size
+    dataset = freeze_paths(result.path, length=10**6, packing="document", vocabulary_size=size)
+    documents = read_samples(dataset)
+    assert (result.document_count, result.token_count) == (len(documents), sum(map(len, documents)))
+    return documents
+
+
+@pytest.mark.parametrize("encoding", ["utf-8", "utf-8-sig", "utf-16"])
+@pytest.mark.parametrize("newline", ["\n", "\r\n"])
+def test_each_text_file_is_one_document(tmp_path, encoding, newline):
+    texts = [TEXT, "", "x" * 1000, "short"]
+    for number, text in enumerate(texts):
+        (tmp_path / f"{number}.txt").write_text(text, encoding, newline=newline)
+    assert tokenize_documents(tmp_path, "*.txt") == [[*t.encode(), 0] for t in texts if t]
+
+
+@pytest.mark.parametrize(("encoding", "newline"), [("utf-8", "\n"), ("utf-8-sig", "\r\n")])
+def test_each_json_line_is_one_document(tmp_path, encoding, newline):
+    texts = ["one", TEXT, "", "two\r\nlines"]
+    lines = [json.dumps({"id": 1, "body": text}, ensure_ascii=False) for text in texts]
+    (tmp_path / "a.jsonl").write_text("\n\n".join(lines), encoding, newline=newline)
+    progress = []
+    documents = tokenize_documents(
+        tmp_path, "a.jsonl", text_key="body", report_progress=lambda *pair: progress.append(pair)
+    )
+    assert documents == [[*text.encode(), 0] for text in texts if text]
+    size = (tmp_path / "a.jsonl").stat().st_size
+    assert progress == sorted(progress) and progress[-1] == (size, size)
+
+
+@pytest.mark.parametrize("style", ["byte-level", "metaspace", "prepend"])
+def test_pieces_give_the_ids_of_the_whole_text(tmp_path, style):
+    tokenizer = Tokenizer(models.BPE())
+    is_byte_level = style == "byte-level"
+    tokenizer.pre_tokenizer = (
+        pre_tokenizers.ByteLevel() if is_byte_level else pre_tokenizers.Metaspace()
+    )
+    trainer = trainers.BpeTrainer(special_tokens=["<pad>", "<end>"], show_progress=False)
+    tokenizer.train_from_iterator([TEXT], trainer)
+    if style == "prepend":
+        tokenizer.pre_tokenizer = None
+        steps = [normalizers.Prepend("▁"), normalizers.Replace(" ", "▁")]
+        tokenizer.normalizer = normalizers.Sequence(steps)
+    expected = [*tokenizer.encode(TEXT).ids, 1]
+    tokenizer.enable_truncation(5)
+    tokenizer.save(str(tmp_path / "tokenizer.json"))
+    (tmp_path / "tokenizer_config.json").write_text('{"eos_token": {"content": "<end>"}}')
+    (tmp_path / "a.txt").write_text(TEXT, "utf-8")
+    assert tokenize_documents(tmp_path, "a.txt", str(tmp_path)) == [expected]
+
+
+def test_ids_above_65535_are_kept(tmp_path):
+    content = json.loads(Tokenizer(models.WordLevel({"a": 0}, unk_token="a")).to_str())
+    content["model"]["vocab"]["big"] = 70_000
+    content["pre_tokenizer"] = {"type": "Whitespace"}
+    (tmp_path / "tokenizer.json").write_text(json.dumps(content))
+    (tmp_path / "a.txt").write_text("big a big")
+    documents = tokenize_documents(tmp_path, "a.txt", str(tmp_path / "tokenizer.json"))
+    assert documents == [[70_000, 0, 70_000]]
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "message"),
+    [
+        ("b.txt", b"x" * 150 + b"\xe9 ", r"b\.txt is not UTF-8 text: .* at byte 150"),
+        ("b.jsonl", b'{"text": "a"}\n\n{"text": ', r"b\.jsonl, line 3 is not a JSON object"),
+        ("b.jsonl", b'{"content": "a"}', r"line 1 has no key 'text'; its keys are \['content'\]"),
+        ("b.jsonl", b'{"text": 1}', "line 1 .* with a string at 'text'"),
+        ("b.jsonl", b'{"text": "\\ud800"}', "line 1"),
+        ("b.parquet", b"PAR1", "not supported"),
+        ("b.txt", b"", "no text"),
+    ],
+)
+def test_bad_input_leaves_the_previous_output(tmp_path, name, content, message):
+    (tmp_path / "a.txt").write_text("previous")
+    tokenize_documents(tmp_path, "a.txt")
+    before = {path: path.read_bytes() for path in (tmp_path / "o").iterdir()}
+    (tmp_path / name).write_bytes(content)
+    with pytest.raises(InputError, match=message):
+        tokenize_documents(tmp_path, name)
+    assert {path: path.read_bytes() for path in (tmp_path / "o").iterdir()} == before
+
+
+def test_refuses_bad_arguments(tmp_path):
+    path = tmp_path / "a.txt"
+    path.write_text("text")
+    with pytest.raises(InputError, match="an input"):
+        tokenize_files([str(path)], "bytes", path)
+    with pytest.raises(InputError, match=r"absent\.txt"):
+        tokenize_documents(tmp_path, "absent.txt")
+    with pytest.raises(InputError, match="no tokenizer files"):
+        tokenize_documents(tmp_path, "a.txt", str(tmp_path))
+    (tmp_path / "tokenizer.json").write_text("{}")
+    with pytest.raises(InputError, match="is not a tokenizer"):
+        tokenize_documents(tmp_path, "a.txt", str(tmp_path))
