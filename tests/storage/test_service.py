@@ -42,7 +42,7 @@ def test_copy_combines_two_damaged_sources(open_store, states):
     flip_bit(sources[1].list_files()[0], 100_000)
     replies = queue.Queue()
     with start_service(open_store("c", 2)) as service:
-        service.start_copy(build_copy(sources, states), replies.put)
+        service.start_copy(copy_chunks, build_copy(sources, states), replies.put)
         reply = replies.get(timeout=TIMEOUT_SECONDS)
     assert (reply.copy_id, reply.error) == (9, None)
     assert_readable([open_store("c")], KEY, states)

@@ -52,14 +52,16 @@ def test_worker_without_chunks_needs_no_store():
     assert write_states([], KEY, {}) == ("0" * 32, ())
 
 
-def test_weights_only_reads_give_the_state_digest(open_store, states):
+def test_reads_of_parts_give_the_state_digest(open_store, states):
     store = open_store("a", 1)
     write_states([store], KEY, states)
     with StateReader(build_location([store], KEY, states), SECRET) as reader:
         for number, state in states.items():
             region = SimpleNamespace(element_count=len(state.weights))
-            weights = reader.read_weights(SimpleNamespace(number=number, region=region))
-            assert np.array_equal(weights, state.weights)
+            chunk = SimpleNamespace(number=number, region=region)
+            assert np.array_equal(reader.read_weights(chunk), state.weights)
+            for name, expected in state._asdict().items():
+                assert np.array_equal(reader.read_part(chunk, name), expected)
     assert reader.compute_digest() == compute_digest(states, 1)
 
 

@@ -5,11 +5,13 @@ import logging
 from contextlib import suppress
 from dataclasses import dataclass
 
+from soapstone.node.backups import back_up_state
 from soapstone.node.memory import MemoryMeter
 from soapstone.node.supervisor import Supervisor
 from soapstone.protocol import messages
 from soapstone.protocol.worker_messages import WorkerSettings
 from soapstone.spec.errors import SoapstoneError
+from soapstone.storage.copying import copy_chunks
 from soapstone.storage.service import StoreService
 from soapstone.transport.channel import Channel
 
@@ -80,7 +82,9 @@ class Session:
                 self.supervisor.stop_job_worker(message.job_id)
                 self.service.submit_request(message, self.send_from_thread)
             case messages.CopyChunks():
-                self.service.start_copy(message, self.send_from_thread)
+                self.service.start_copy(copy_chunks, message, self.send_from_thread)
+            case messages.WriteBackup():
+                self.service.start_copy(back_up_state, message, self.send_from_thread)
             case messages.StartWorker():
                 self._has_stored_step = False
                 self.supervisor.start_worker(message, self.worker_settings, self._send_report)

@@ -178,8 +178,22 @@ class CopyChunks(JobMessage, frozen=True, kw_only=True):
     source: StateLocation
 
 
+class WriteBackup(JobMessage, frozen=True, kw_only=True):
+    """Write the full state of `source`, which has all chunks, to the directory `url`, and answer.
+
+    `job` is a compressed `Job`, and `digest` the committed one. `store_progress_count` rises
+    meanwhile. A complete backup with that digest at `url` is left as it is.
+    """
+
+    copy_id: int
+    source: StateLocation
+    job: bytes
+    digest: str
+    url: str
+
+
 class CopyFinished(JobMessage, frozen=True, kw_only=True):
-    """Answers `CopyChunks`. Without an `error`, all of its chunks are fsynced."""
+    """Answers `CopyChunks` or `WriteBackup`. Without an `error`, all chunks are durable."""
 
     copy_id: int
     error: str | None = None
@@ -295,6 +309,7 @@ ToAgent = (
     | Fence
     | Retain
     | CopyChunks
+    | WriteBackup
     | DeleteJob
     | StartWorker
     | StopWorker

@@ -14,7 +14,7 @@ from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.protocol.checkpoint import StateLocation
 from soapstone.protocol.ranges import build_ranges, format_ranges, iterate_chunks
 from soapstone.storage import messages
-from soapstone.storage.errors import ChunksUnavailableError
+from soapstone.storage.errors import ChunksUnavailableError, CorruptDataError
 from soapstone.transport.connection import Connection, open_connection
 from soapstone.transport.frames import FrameError
 
@@ -60,27 +60,40 @@ class StateReader:
         """Return the digest of the chunks read so far, which is the state's once all are read."""
         return format_digest(sum(int(digest, 16) for digest in self.digests.values()))
 
+    def check_digest(self, expected_digest: str) -> None:
+        """Raise CorruptDataError unless the chunks read so far have `expected_digest`."""
+        if (digest := self.compute_digest()) != expected_digest:
+            raise CorruptDataError(
+                f"the stored chunks of step {self._location.key.step} of job"
+                f" {self._location.job_id} have digest {digest}, expected {expected_digest}"
+            )
+
     def read_weights(self, chunk: Chunk) -> NDArray[np.float32]:
         """Return the weights of `chunk` as a flat array."""
-        weights = np.empty(chunk.region.element_count, np.float32)
-        self._read_rounds([chunk.number], _build_receiver({chunk.number: [weights]}), True, 1)
-        return weights
+        return self.read_part(chunk, "weights")
+
+    def read_part(self, chunk: Chunk, name: str) -> NDArray[np.float32]:
+        """Return the field `name` of the `ChunkState` of `chunk`."""
+        values = np.empty(chunk.region.element_count, np.float32)
+        receiver = _build_receiver({chunk.number: [values]})
+        self._read_rounds([chunk.number], receiver, ChunkState._fields.index(name), 1)
+        return values
 
     def read_states(self, states: Mapping[int, ChunkState]) -> None:
         """Fill `states`, by chunk number, from several holders in parallel."""
-        self._read_rounds(sorted(states), _build_receiver(states), False, _PARALLEL_HOLDER_COUNT)
+        self._read_rounds(sorted(states), _build_receiver(states), None, _PARALLEL_HOLDER_COUNT)
 
     def read_chunks(self, numbers: Sequence[int], receive_chunk: ChunkReceiver) -> None:
         """Pass the whole state of the chunks `numbers` to `receive_chunk`, one at a time."""
-        self._read_rounds(numbers, receive_chunk, False, 1)
+        self._read_rounds(numbers, receive_chunk, None, 1)
 
     def _read_rounds(
-        self, numbers: Sequence[int], receiver: ChunkReceiver, weights_only: bool, thread_count: int
+        self, numbers: Sequence[int], receiver: ChunkReceiver, part: int | None, thread_count: int
     ) -> None:
         failures: dict[int, dict[str, str]] = {number: {} for number in numbers}
 
         def read_group(holder: str, group: list[int]) -> None:
-            for number, failure in self._read_from(holder, group, receiver, weights_only):
+            for number, failure in self._read_from(holder, group, receiver, part):
                 if failure is None:
                     del failures[number]
                 else:
@@ -115,7 +128,7 @@ class StateReader:
         return groups
 
     def _read_from(
-        self, holder: str, numbers: list[int], receiver: ChunkReceiver, weights_only: bool
+        self, holder: str, numbers: list[int], receiver: ChunkReceiver, part: int | None
     ) -> Iterator[tuple[int, str | None]]:
         """Yield each of `numbers` with the reason why `holder` did not serve it, or None."""
         location, done_count = self._location, 0
@@ -125,10 +138,10 @@ class StateReader:
                 location.stores[holder], self._secret, messages.STORE_LABEL, self._timeout_seconds
             )
             connection.send(
-                messages.ReadChunks(location.job_id, location.key, tuple(numbers), weights_only)
+                messages.ReadChunks(location.job_id, location.key, tuple(numbers), part)
             )
             for number in numbers:
-                yield number, self._receive_chunk(connection, number, receiver, weights_only)
+                yield number, self._receive_chunk(connection, number, receiver, part)
                 done_count += 1
             self._connections[holder], connection = connection, None
         except OSError as error:
@@ -139,21 +152,21 @@ class StateReader:
                 connection.close()
 
     def _receive_chunk(
-        self, connection: Connection, number: int, receiver: ChunkReceiver, weights_only: bool
+        self, connection: Connection, number: int, receiver: ChunkReceiver, part: int | None
     ) -> str | None:
         start = connection.receive(messages.ChunkStart | messages.Failure)
         if isinstance(start, messages.Failure):
             return start.reason
         pieces = receiver(number, start.byte_count, connection.receive_into)
-        if weights_only:
-            (weights,) = pieces
-            checksum = xxhash.xxh3_64_intdigest(weights)
+        received_hash: int | str
+        if part is None:
+            received_hash = format_digest(hash_chunk(number, self._location.key.step, pieces))
         else:
-            digest = format_digest(hash_chunk(number, self._location.key.step, pieces))
+            received_hash = xxhash.xxh3_64_intdigest(*pieces)
         end = connection.receive(messages.ChunkEnd | messages.Failure)
         if isinstance(end, messages.Failure):
             return end.reason
-        if checksum != end.weights_checksum if weights_only else digest != end.digest:
+        if received_hash != (end.digest if part is None else end.part_checksum):
             return f"chunk {number} changed in transit"
         self.digests[number] = end.digest
         return None

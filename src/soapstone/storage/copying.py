@@ -20,7 +20,10 @@ def copy_chunks(
 
     def has_valid_copy(number: int) -> bool:
         chunk = store.find_chunk(job_id, key, number)
-        return chunk is not None and store.verify_chunk(chunk)
+        if chunk is None:
+            return False
+        store.disk.transferred_bytes += chunk.entry.byte_count
+        return store.verify_chunk(chunk)
 
     def receive_chunk(number: int, byte_count: int, fill: Callable[[Any], None]) -> Iterator[Any]:
         if is_cancelled.is_set():

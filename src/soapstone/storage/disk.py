@@ -4,6 +4,7 @@ import fcntl
 import mmap
 import os
 import shutil
+import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -67,6 +68,8 @@ class Disk:
     def __init__(self, directory: Path, timeout_seconds: float) -> None:
         self.directory = directory
         self.timeout_seconds = timeout_seconds
+        self._temporary_directory = directory / "temporary"
+        shutil.rmtree(self._temporary_directory, ignore_errors=True)
         self.free_bytes = shutil.disk_usage(directory).free
         self.transferred_bytes = 0
         self._error: str | None = None
@@ -112,6 +115,13 @@ class Disk:
             if self._error is not None and self.free_bytes >= self._required_bytes:
                 replace_file(self.directory / "probe", bytes(BLOCK_BYTES))
                 self._error, self._required_bytes = None, 0
+
+    @contextmanager
+    def create_temporary_directory(self) -> Iterator[Path]:
+        """Yield an empty directory that is deleted afterwards, or after a crash at start-up."""
+        self._temporary_directory.mkdir(exist_ok=True)
+        with tempfile.TemporaryDirectory(dir=self._temporary_directory) as name:
+            yield Path(name)
 
     @contextmanager
     def borrow_buffer(self) -> Iterator[memoryview]:

@@ -11,6 +11,8 @@ Reading::
                 <- for each chunk: Failure, or ChunkStart, its bytes, and ChunkEnd or Failure
 """
 
+from typing import Annotated
+
 import msgspec
 
 from soapstone.protocol.checkpoint import StateKey
@@ -45,12 +47,12 @@ class SegmentStored(StoreMessage, frozen=True):
 
 
 class ReadChunks(StoreMessage, frozen=True):
-    """Send the chunks `numbers` of the state `key`; with `weights_only`, their first thirds."""
+    """Send the chunks `numbers` of the state `key`; with `part`, only that third of each."""
 
     job_id: str
     key: StateKey
     numbers: tuple[NonNegativeInt, ...]
-    weights_only: bool = False
+    part: Annotated[int, msgspec.Meta(ge=0, le=2)] | None = None
 
 
 class ChunkStart(StoreMessage, frozen=True):
@@ -60,10 +62,10 @@ class ChunkStart(StoreMessage, frozen=True):
 
 
 class ChunkEnd(StoreMessage, frozen=True):
-    """The chunk on disk matched `digest`. `weights_checksum` is the XXH3-64 of a partial read."""
+    """The chunk on disk matched `digest`. `part_checksum` is the XXH3-64 of a requested part."""
 
     digest: str
-    weights_checksum: int | None = None
+    part_checksum: int | None = None
 
 
 class Failure(StoreMessage, frozen=True):

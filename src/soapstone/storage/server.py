@@ -9,7 +9,7 @@ from contextlib import closing, suppress
 
 import xxhash
 
-from soapstone.optimizer.state import format_digest, hash_chunk
+from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.storage import messages
 from soapstone.storage.errors import StoreError
 from soapstone.storage.segment import PIECE_BYTES, ChunkEntry
@@ -77,7 +77,7 @@ class StoreServer:
             return
         for number in request.numbers:
             if chunk := self._store.find_chunk(request.job_id, request.key, number):
-                self._send_chunk(connection, chunk, request.weights_only)
+                self._send_chunk(connection, chunk, request.part)
             else:
                 connection.send(messages.Failure(f"no valid copy of chunk {number} is stored"))
 
@@ -97,14 +97,18 @@ class StoreServer:
             writer.finish(job_id, key, entries)
         connection.send(messages.SegmentStored(self._store.identity.name))
 
-    def _send_chunk(self, connection: Connection, chunk: StoredChunk, weights_only: bool) -> None:
-        remaining_bytes = chunk.entry.byte_count // (3 if weights_only else 1)
-        hasher = xxhash.xxh3_64() if weights_only else None
+    def _send_chunk(self, connection: Connection, chunk: StoredChunk, part: int | None) -> None:
+        remaining_bytes, skipped_bytes, hasher = chunk.entry.byte_count, 0, None
+        if part is not None:
+            remaining_bytes //= len(ChunkState._fields)
+            skipped_bytes, hasher = part * remaining_bytes, xxhash.xxh3_64()
         connection.send(messages.ChunkStart(remaining_bytes))
 
         def send_piece(piece: memoryview) -> None:
-            nonlocal remaining_bytes
-            piece = piece[:remaining_bytes]
+            nonlocal remaining_bytes, skipped_bytes
+            start = min(skipped_bytes, len(piece))
+            piece = piece[start : start + remaining_bytes]
+            skipped_bytes -= start
             connection.send_buffers([piece])
             remaining_bytes -= len(piece)
             self._store.disk.transferred_bytes += len(piece)

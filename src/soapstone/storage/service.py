@@ -5,6 +5,7 @@ import queue
 import socket
 import threading
 from collections.abc import Callable
+from typing import TypeVar
 
 from soapstone.protocol.messages import (
     CopyChunks,
@@ -13,9 +14,9 @@ from soapstone.protocol.messages import (
     Fence,
     Retain,
     ToController,
+    WriteBackup,
 )
-from soapstone.storage.copying import copy_chunks
-from soapstone.storage.errors import StoreError
+from soapstone.spec.errors import SoapstoneError
 from soapstone.storage.server import StoreServer
 from soapstone.storage.store import ChunkStore
 
@@ -26,6 +27,9 @@ MAX_CONCURRENT_COPIES = 4
 SCRUB_BYTES_PER_SECOND = 32 << 20
 
 Reply = Callable[[ToController], None]
+Request = TypeVar("Request", CopyChunks, WriteBackup)
+CopyFunction = Callable[[ChunkStore, Request, str, threading.Event], None]
+"""Takes the store, the request, the cluster secret and an event that cancels it."""
 
 
 class StoreService:
@@ -57,10 +61,24 @@ class StoreService:
             self._latest_retains[request.job_id] = request
         self._requests.put((request, reply))
 
-    def start_copy(self, request: CopyChunks, reply: Reply) -> None:
-        """Run `request` on a thread of its own, which calls `reply` with the result."""
-        arguments = (request, reply, self._are_copies_cancelled)
-        threading.Thread(target=self._run_copy, args=arguments, name="copy", daemon=True).start()
+    def start_copy(self, function: CopyFunction[Request], request: Request, reply: Reply) -> None:
+        """Run `function` for `request` on a thread of its own, which replies with the result."""
+        is_cancelled = self._are_copies_cancelled
+
+        def run_copy() -> None:
+            failure = None
+            try:
+                with self._copy_slots:
+                    function(self.store, request, self._secret, is_cancelled)
+            except Exception as error:  # Each fsspec backend raises its own exceptions.
+                failure = str(error) if isinstance(error, SoapstoneError) else repr(error)
+                logger.warning("%s of job %s: %s", function.__name__, request.job_id, failure)
+            job_id, generation, copy_id = request.job_id, request.generation, request.copy_id
+            reply(
+                CopyFinished(job_id=job_id, generation=generation, copy_id=copy_id, error=failure)
+            )
+
+        threading.Thread(target=run_copy, name="copy", daemon=True).start()
 
     def cancel_copies(self) -> None:
         """Make the copies started so far fail at their next chunk."""
@@ -87,22 +105,6 @@ class StoreService:
                     self.store.apply_retain(request)
             except Exception:
                 logger.exception("the store failed to apply %r", request)
-
-    def _run_copy(self, request: CopyChunks, reply: Reply, is_cancelled: threading.Event) -> None:
-        failure = None
-        try:
-            with self._copy_slots:
-                copy_chunks(self.store, request, self._secret, is_cancelled)
-        except StoreError as error:
-            failure = str(error)
-        reply(
-            CopyFinished(
-                job_id=request.job_id,
-                generation=request.generation,
-                copy_id=request.copy_id,
-                error=failure,
-            )
-        )
 
     def _check_health(self) -> None:
         while not self._is_closed.wait(HEALTH_INTERVAL_SECONDS):

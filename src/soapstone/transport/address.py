@@ -1,4 +1,4 @@
-"""TCP endpoints and listening sockets."""
+"""TCP endpoints, listening sockets and socket options."""
 
 import socket
 
@@ -14,3 +14,14 @@ def open_listener(host: str, port: int = 0) -> socket.socket:
 def get_listener_address(listener: socket.socket) -> Address:
     """Return the host and port that `listener` is bound to."""
     return listener.getsockname()[:2]
+
+
+def configure_socket(stream: socket.socket) -> None:
+    """Set the options of a connected TCP socket.
+
+    Within one machine nothing is lost, and the pacing of BBR, which may be the default, only costs
+    CPU time (journal/transport.md). Reno is the algorithm that every user may select.
+    """
+    stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+    if stream.getsockname()[0] == stream.getpeername()[0]:
+        stream.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")

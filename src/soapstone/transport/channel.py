@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 
 from soapstone.transport import frames, handshake
-from soapstone.transport.address import Address
+from soapstone.transport.address import Address, configure_socket
 
 logger = logging.getLogger(__name__)
 
@@ -111,7 +111,7 @@ async def serve_channels(
     async def accept_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         channel = Channel(reader, writer, message_type)
         try:
-            writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            configure_socket(writer.get_extra_info("socket"))
             await channel.authenticate_as_server(secret, label)
             await handle_channel(channel)
         except OSError as error:

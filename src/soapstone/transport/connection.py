@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from soapstone.transport import frames, handshake
-from soapstone.transport.address import Address
+from soapstone.transport.address import Address, configure_socket
 
 
 class Connection:
@@ -53,7 +53,7 @@ class Connection:
 
     def authenticate_as_client(self, secret: str, label: str) -> None:
         """Run the client's side of the handshake."""
-        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        configure_socket(self.socket)
         client = handshake.ClientHandshake(secret, label)
         self.socket.sendall(client.hello)
         challenge = bytes(self._read_exactly(handshake.CHALLENGE_BYTES))
@@ -61,7 +61,7 @@ class Connection:
 
     def authenticate_as_server(self, secret: str, label: str) -> None:
         """Run the server's side of the handshake."""
-        self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        configure_socket(self.socket)
         hello = bytes(self._read_exactly(handshake.HELLO_BYTES))
         server = handshake.ServerHandshake(secret, label, hello)
         self.socket.sendall(server.challenge)

@@ -203,7 +203,6 @@ class Mesh:
 
     def _register_stream(self, stream: Stream, connection: socket.socket) -> None:
         connection.setblocking(False)
-        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         self._poller.register(connection, select.EPOLLIN)
         self._streams[connection.fileno()] = stream
 

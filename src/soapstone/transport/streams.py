@@ -13,6 +13,7 @@ from collections.abc import Callable, Sequence
 from typing import Protocol
 
 from soapstone.transport import handshake
+from soapstone.transport.address import configure_socket
 from soapstone.transport.frames import MAX_IO_VECTORS, FrameError, advance_buffers, cast_to_bytes
 
 LANE_COUNT = 2
@@ -94,6 +95,7 @@ class OutboundStream:
             raise ConnectionResetError("the peer closed the connection")
         self._challenge += data
         if len(self._challenge) == handshake.CHALLENGE_BYTES:
+            configure_socket(self.socket)
             self.socket.send(self._client.answer_challenge(self._challenge))
             self.is_authenticated = True
 

@@ -1,0 +1,92 @@
+"""Periodic backups: a node writes the format of `export --full-state` to a path or URL."""
+
+import posixpath
+import threading
+from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.data.files import exists, is_url, read_file
+from soapstone.graph.graph import Chunk
+from soapstone.jobs.backup import MANIFEST_NAME, Manifest, write_backup
+from soapstone.models.build import build_graph
+from soapstone.protocol.encoding import decompress_value
+from soapstone.protocol.messages import WriteBackup
+from soapstone.spec.job import Job
+from soapstone.storage.client import StateReader
+from soapstone.storage.disk import BUFFER_BYTES
+from soapstone.storage.errors import StoreError
+from soapstone.storage.store import ChunkStore
+
+
+def back_up_state(
+    store: ChunkStore, request: WriteBackup, secret: str, is_cancelled: threading.Event
+) -> None:
+    """Return once `request.url` holds a complete backup. A URL's is staged on the node's disk."""
+
+    def record_progress(byte_count: int) -> None:
+        if is_cancelled.is_set():
+            raise StoreError(f"the backup to {request.url} was cancelled")
+        store.disk.transferred_bytes += byte_count
+
+    if _is_complete(request):
+        return
+    if not is_url(request.url):
+        _write_directory(store, request, secret, Path(request.url), record_progress)
+        return
+    with store.disk.create_temporary_directory() as staging_directory:
+        _write_directory(store, request, secret, staging_directory, record_progress)
+        _upload_directory(staging_directory, request.url, record_progress)
+
+
+def _is_complete(request: WriteBackup) -> bool:
+    manifest_url = f"{request.url}/{MANIFEST_NAME}"
+    with suppress(msgspec.DecodeError):
+        if exists(manifest_url):
+            return (
+                msgspec.json.decode(read_file(manifest_url), type=Manifest).digest == request.digest
+            )
+    return False
+
+
+def _write_directory(
+    store: ChunkStore,
+    request: WriteBackup,
+    secret: str,
+    directory: Path,
+    record_progress: Callable[[int], None],
+) -> None:
+    job, step = decompress_value(request.job, Job), request.source.key.step
+    graph = build_graph(job)
+
+    def read_part(chunk: Chunk, name: str) -> NDArray[np.float32]:
+        is_new = chunk.number not in reader.digests
+        values = reader.read_part(chunk, name)
+        record_progress(values.nbytes)
+        if is_new and len(reader.digests) == len(graph.chunks):
+            reader.check_digest(request.digest)
+        return values
+
+    with StateReader(request.source, secret, store.disk.timeout_seconds) as reader:
+        write_backup(Manifest(step, request.digest, job), graph, read_part, directory)
+
+
+def _upload_directory(directory: Path, url: str, record_progress: Callable[[int], None]) -> None:
+    """Upload the manifest last, because it marks the backup as complete."""
+    from fsspec.core import url_to_fs
+
+    filesystem, root = url_to_fs(url, use_listings_cache=False)
+    if filesystem.exists(f"{root}/{MANIFEST_NAME}"):
+        filesystem.rm_file(f"{root}/{MANIFEST_NAME}")
+    paths = [path for path in directory.rglob("*") if path.is_file()]
+    for path in sorted(paths, key=lambda path: path.name == MANIFEST_NAME):
+        target = f"{root}/{path.relative_to(directory)}"
+        filesystem.makedirs(posixpath.dirname(target), exist_ok=True)
+        with path.open("rb") as source, filesystem.open(target, "wb") as destination:
+            while data := source.read(BUFFER_BYTES):
+                destination.write(data)
+                record_progress(len(data))

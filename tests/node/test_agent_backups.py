@@ -1,0 +1,86 @@
+"""Backups that a node writes from stored chunks."""
+
+import threading
+from contextlib import closing
+
+import fsspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from soapstone.jobs.backup import MANIFEST_NAME, read_backup
+from soapstone.models.build import build_graph
+from soapstone.models.weights import load_initial_state
+from soapstone.node.backups import back_up_state
+from soapstone.optimizer.state import ChunkState
+from soapstone.protocol.checkpoint import StateKey
+from soapstone.protocol.encoding import compress_value
+from soapstone.protocol.messages import WriteBackup
+from soapstone.storage.errors import StoreError
+from tests.support import stores
+from tests.support.jobs import build_tiny_job
+
+KEY = StateKey(3, 1)
+
+
+@pytest.fixture
+def store(tmp_path):
+    with closing(stores.ServedStore(tmp_path / "node")) as store:
+        store.apply_fence(1)
+        yield store
+
+
+@pytest.fixture
+def backup_request(store, tmp_path):
+    job = build_tiny_job(tmp_path, "gpt2")
+    sizes = {chunk.number: chunk.region.element_count for chunk in build_graph(job).chunks}
+    digest, _ = stores.write_states([store], KEY, stores.generate_states(sizes))
+    return WriteBackup(
+        job_id=stores.JOB_ID,
+        generation=1,
+        copy_id=1,
+        source=stores.build_location([store], KEY, sizes),
+        job=compress_value(job),
+        digest=digest,
+        url=str(tmp_path / "backups/step-3"),
+    )
+
+
+def run_backup(store, request, is_cancelled=None):
+    back_up_state(store.store, request, stores.SECRET, is_cancelled or threading.Event())
+
+
+def compute_backup_digest(directory):
+    job, step, state = read_backup(directory)
+    graph = build_graph(job)
+    states = {
+        chunk.number: ChunkState(*np.zeros((3, chunk.region.element_count), np.float32))
+        for chunk in graph.chunks
+    }
+    load_initial_state(replace(job, initial_state=state, start_step=step), graph, states)
+    return stores.compute_digest(states, step)
+
+
+def test_backup_to_a_path_restores_the_digest_and_is_written_once(store, backup_request, tmp_path):
+    run_backup(store, backup_request)
+    store.store.delete_job(stores.JOB_ID)
+    run_backup(store, backup_request)
+    assert compute_backup_digest(tmp_path / "backups/step-3") == backup_request.digest
+
+
+def test_backup_to_a_url_leaves_no_staged_files(store, backup_request, tmp_path):
+    url = f"memory://{tmp_path}/step-3"
+    run_backup(store, replace(backup_request, url=url))
+    fsspec.filesystem("memory").get(url, str(tmp_path / "download"), recursive=True)
+    assert compute_backup_digest(tmp_path / "download") == backup_request.digest
+    assert not list((store.directory / "temporary").iterdir())
+
+
+def test_cancelled_or_mismatched_backup_has_no_manifest(store, backup_request, tmp_path):
+    with pytest.raises(StoreError, match=f"expected {'0' * 32}"):
+        run_backup(store, replace(backup_request, digest="0" * 32))
+    is_cancelled = threading.Event()
+    is_cancelled.set()
+    with pytest.raises(StoreError, match="cancelled"):
+        run_backup(store, backup_request, is_cancelled)
+    assert not list(tmp_path.rglob(MANIFEST_NAME))
