@@ -39,7 +39,7 @@ def inline_function(function: Callable[..., Any]) -> Any:
 
 def native_function(function: Callable[..., Any]) -> Any:
     """Decorate a function that only compiled code calls, leaving inlining to LLVM."""
-    return numba.njit(function, no_cpython_wrapper=True, **_OPTIONS)
+    return numba.njit(function, forceinline=False, no_cpython_wrapper=True, **_OPTIONS)
 
 
 def shared_function(function: Callable[..., Any]) -> Any:

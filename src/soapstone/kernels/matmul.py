@@ -9,8 +9,12 @@ import numpy as np
 
 from soapstone.kernels import pool
 from soapstone.kernels.compiler import Float32Matrix, Int64Array, Int64Matrix
-from soapstone.kernels.matmul_kernel import multiply_item
-from soapstone.kernels.matmul_schedule import Schedule, build_schedule, choose_partition
+from soapstone.kernels.matmul_kernel import multiply_queues
+from soapstone.kernels.matmul_partition import build_partition
+from soapstone.kernels.matmul_schedule import Schedule, build_schedule
+
+_NO_OUTPUT = np.empty((0, 0), np.float32)
+_NO_ACCUMULATOR = np.empty((0, 0), np.int64)
 
 
 def multiply(
@@ -96,25 +100,24 @@ def _run_schedule(
 ) -> bool:
     if output.size == 0:
         return False
-    row_parts, column_parts, block_panels = choose_partition(
-        (*output.shape, sum_length),
-        schedule.group_words,
-        schedule.block_stack_depth,
-        pool.get_thread_count(),
-    )
-    return multiply_item.run(
-        row_parts * column_parts,
-        output.ctypes.data,
-        output.strides[0],
-        *output.shape,
-        left,
-        right,
-        transpose_right,
-        accumulate,
-        limit,
-        bfloat16,
-        *schedule,
-        row_parts,
-        column_parts,
-        block_panels,
-    )
+    with pool.get_lock():
+        threads = pool.get_pool()
+        partition = build_partition(
+            (*output.shape, sum_length),
+            (len(schedule.groups), schedule.group_words, schedule.block_stack_depth),
+            threads.thread_count,
+        )
+        arguments = (
+            _NO_OUTPUT if accumulate else output,
+            output if accumulate else _NO_ACCUMULATOR,
+            left,
+            right,
+            transpose_right,
+            limit,
+            bfloat16,
+            *schedule,
+            partition.segments,
+            partition.queues.copy(),
+            threads.scratch,
+        )
+        return multiply_queues.run_on(threads, len(partition.queues), arguments)

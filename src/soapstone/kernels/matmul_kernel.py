@@ -1,333 +1,307 @@
-"""The one kernel behind all matrix products: packing, the register tile, the stack and epilogues.
+"""The one kernel behind all matrix products: its queues and its software pipeline.
 
-A work item is a rectangle of the output. For each block of its columns and each group of steps, it
-packs the right operand into the L2 cache and sweeps strips of the left operand over it. While a
-tile multiplies, it prefetches a queue of addresses: its own output and its share of the next
-operands to be packed.
+A thread claims the units of its own queue and then helps with the fullest other queues. While a
+tile multiplies, it prefetches its own output and a share of the operands of the next unit and the
+next phase; after the tile, that share is packed into the spare buffers.
 """
 
 from typing import Any, NamedTuple
 
 import numpy as np
 
-from soapstone.kernels import matmul_schedule as layout
+from soapstone.kernels import matmul_partition as partition
+from soapstone.kernels import matmul_schedule as schedule
 from soapstone.kernels import simd
-from soapstone.kernels.compiler import (
-    Float32Matrix,
-    Int64Array,
-    Int64Matrix,
-    inline_function,
-    native_function,
+from soapstone.kernels.compiler import Float32Matrix, Int64Matrix, inline_function, native_function
+from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
+from soapstone.kernels.matmul_packing import (
+    PANEL_ROW_BYTES,
+    Block,
+    Operand,
+    Region,
+    get_region,
+    list_cache_lines,
+    pack_rows,
 )
-from soapstone.kernels.matmul_schedule import (
-    DESTINATION,
-    IS_RESUMED,
-    LEVEL,
-    LOCAL_LEVEL,
-    MERGE_COUNT,
-    START,
-    STOP,
-    STRIP_ROWS,
-    WORD_COUNT,
-    WORD_START,
-)
+from soapstone.kernels.matmul_partition import STRIP_ROWS
+from soapstone.kernels.matmul_tile import multiply_tile
 from soapstone.kernels.pool import kernel
-from soapstone.kernels.simd import tile as tiles
-from soapstone.kernels.simd.tile import HAS_BFLOAT16_PAIRS, TILE_BYTES, TILE_COLUMNS, TILE_ROWS
+from soapstone.kernels.simd import system
+from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
 
-_PANEL_ROW_BYTES = 4 * TILE_COLUMNS
-_PACKED_LEFT_STRIDE = 4 * (layout.MAX_GROUP_WORDS + 16)
-
-
-class _Operand(NamedTuple):
-    """A float32 matrix indexed by an output index and the summed index, with strides in bytes."""
-
-    address: int
-    stride: int
-    is_sum_contiguous: bool
+_MIN_UNITS_PER_HELPER = 3
+"""A helper first packs the right operand, which takes about as long as two units."""
 
 
-class _Region(NamedTuple):
-    """Rows of memory: of an operand to prefetch, or of the output."""
+class _Product(NamedTuple):
+    """The arguments that all units share."""
 
-    address: int
-    stride: int
+    output_address: int
+    output_stride: int
+    left: Operand
+    right: Operand
+    accumulate: bool
+    limit: float
+    steps: Any
+    groups: Any
+    segments: Any
+    stack_depth: int
+
+
+class _Unit(NamedTuple):
+    """A strip of the output, the units of its phase, and the operands that it multiplies."""
+
+    row: int
     row_count: int
-    row_bytes: int
+    column: int
+    column_count: int
+    group: int
+    phase_start: int
+    phase_stop: int
+    left: Block
+    right: Block
 
 
-@inline_function
-def _get_region(operand: _Operand, index: int, count: int, start: int, stop: int) -> _Region:
-    """Return the memory of `count` output indices from `index`, and summed indices start..stop."""
-    address, stride, is_sum_contiguous = operand
-    if is_sum_contiguous:
-        return _Region(address + index * stride + 4 * start, stride, count, 4 * (stop - start))
-    return _Region(address + start * stride + 4 * index, stride, stop - start, 4 * count)
+class _Pipeline(NamedTuple):
+    """The buffer with an operand's `current` block, and the progress of the `upcoming` one."""
+
+    buffer: int
+    current: Block
+    spare_buffer: int
+    upcoming: Block
+    finished_rows: int
 
 
 @native_function
-def _pack_region(target: int, size: int, region: _Region, operand: _Operand, flags: Any) -> None:
-    """Pack one step of the right operand into panels of `size` bytes, or of the left into rows."""
-    is_right, bfloat16 = flags
-    is_contiguous = operand.is_sum_contiguous
-    shift = 1 if bfloat16 and HAS_BFLOAT16_PAIRS else 0
-    stride, column_count = region.stride, region.row_bytes // 4
-    pitch = _PANEL_ROW_BYTES if is_right else size
-    for row in range(0, region.row_count, 16 if is_contiguous else 16 << shift):
-        for column in range(0, column_count, 16 << shift if is_contiguous else 16):
-            index, word = (row, column >> shift) if is_contiguous else (column, row >> shift)
-            if is_right:
-                offset = index // TILE_COLUMNS * size + word * pitch + 4 * (index % TILE_COLUMNS)
-            else:
-                offset = index * pitch + 4 * word
-            block, source = target + offset, region.address + row * stride + 4 * column
-            rows, columns = region.row_count - row, column_count - column
-            transpose = is_contiguous == is_right
-            if not bfloat16 and transpose:
-                tiles.pack_block(block, pitch, source, stride, rows, columns, True, True, False)
-            elif not bfloat16:
-                tiles.pack_block(block, pitch, source, stride, rows, columns, True, False, False)
-            elif is_contiguous and transpose:
-                tiles.pack_block(block, pitch, source, stride, rows, columns, True, True, True)
-            elif is_contiguous:
-                tiles.pack_block(block, pitch, source, stride, rows, columns, True, False, True)
-            elif transpose:
-                tiles.pack_block(block, pitch, source, stride, rows, columns, False, True, True)
-            else:
-                tiles.pack_block(block, pitch, source, stride, rows, columns, False, False, True)
+def _locate_unit(product: _Product, index: int) -> _Unit:
+    segments, groups = product.segments, product.groups
+    low, high = 0, len(segments) - 1
+    while high - low > 1:
+        middle = (low + high) >> 1
+        low, high = (
+            (middle, high) if segments[middle, partition.FIRST_UNIT] <= index else (low, middle)
+        )
+    first_row, stop_row = segments[low, partition.FIRST_ROW], segments[low, partition.STOP_ROW]
+    column = segments[low, partition.FIRST_COLUMN]
+    column_count = segments[low, partition.STOP_COLUMN] - column
+    strip_count = (stop_row - first_row + STRIP_ROWS - 1) // STRIP_ROWS
+    group, strip = divmod(index - segments[low, partition.FIRST_UNIT], strip_count)
+    row = first_row + strip * STRIP_ROWS
+    row_count = min(STRIP_ROWS, stop_row - row)
+    start, stop = groups[group, schedule.START], groups[group, schedule.STOP]
+    first_step, stop_step = groups[group, schedule.FIRST_STEP], groups[group, schedule.STOP_STEP]
+    left = Block(get_region(product.left, row, row_count, start, stop), first_step, stop_step)
+    right = Block(
+        get_region(product.right, column, column_count, start, stop), first_step, stop_step
+    )
+    phase_start = index - strip
+    phase_stop = phase_start + strip_count
+    return _Unit(row, row_count, column, column_count, group, phase_start, phase_stop, left, right)
 
 
 @inline_function
-def _enqueue_rows(end: int, limit: int, region: _Region, first_row: int, row_count: int) -> int:
-    """Append the cache lines of some rows of `region` to the queue; return its new end."""
-    offsets = simd.get_lane_indices(np.int64) * 64
-    for row in range(first_row, min(first_row + row_count, region.row_count)):
-        address = region.address + row * region.stride
-        line, stop = address & -64, address + region.row_bytes
-        while line < stop and end < limit:
-            simd.store(end, offsets + line)
-            end += 8 * min(16, (stop - line + 63) >> 6)
-            line += 1024
-    return end
+def _is_packed(operand: Operand, block: Block) -> bool:
+    """Return False for a left operand that the tile can read where it is."""
+    is_readable = operand.is_sum_contiguous and block.region.row_count % TILE_ROWS == 0
+    return operand.is_right or operand.bfloat16 or not is_readable
 
 
 @inline_function
-def _prefetch_queued(cursor: int, end: int) -> int:
-    """Prefetch two addresses of the queue and return the next cursor."""
-    simd.prefetch(simd.load_scalar(np.int64, cursor))
-    simd.prefetch(simd.load_scalar(np.int64, cursor + 8))
-    return min(cursor + 16, end)
+def _pack_upcoming(pipeline: _Pipeline, operand: Operand, steps: Any, stop_row: int) -> _Pipeline:
+    """Pack the upcoming block up to the source row `stop_row`."""
+    buffer, current, spare_buffer, upcoming, finished_rows = pipeline
+    if finished_rows < upcoming.region.row_count and _is_packed(operand, upcoming):
+        pack_rows(spare_buffer, operand, upcoming, steps, finished_rows, stop_row)
+    return _Pipeline(buffer, current, spare_buffer, upcoming, stop_row)
+
+
+@native_function
+def _advance_pipeline(
+    pipeline: _Pipeline, operand: Operand, steps: Any, block: Block, upcoming: Block
+) -> _Pipeline:
+    """Make `block` the current one, packing what is missing, and start on `upcoming`."""
+    buffer, current, spare_buffer, expected, finished_rows = pipeline
+    if block != current:
+        pipeline = _Pipeline(
+            buffer, current, spare_buffer, block, finished_rows * (block == expected)
+        )
+        _pack_upcoming(pipeline, operand, steps, block.region.row_count)
+        buffer, spare_buffer, expected, finished_rows = spare_buffer, buffer, current, 0
+    if upcoming == block:
+        upcoming = _get_empty_block()
+    return _Pipeline(buffer, block, spare_buffer, upcoming, finished_rows * (upcoming == expected))
 
 
 @inline_function
-def _write_output(output: _Region, source: int, accumulate: bool, limit: float) -> bool:
-    """Copy a stored tile to the output, or add it in fixed point; return the overflow flag."""
+def _get_empty_block() -> Block:
+    return Block(Region(0, 0, 0, 0), 0, 0)
+
+
+@inline_function
+def _get_share(pipeline: _Pipeline, tile_count: int) -> int:
+    """Return the source rows per tile that finish the upcoming block in `tile_count` tiles."""
+    return -(-max(pipeline.upcoming.region.row_count - pipeline.finished_rows, 0) // tile_count)
+
+
+@inline_function
+def _run_unit(
+    product: _Product, unit: _Unit, index: int, scratch: int, stack: int, pipelines: Any
+) -> tuple[bool, Any]:
+    """Multiply the tiles of a unit; return the overflow flag and the advanced pipelines."""
+    left, right = pipelines
+    group, steps = product.groups[unit.group], product.steps
+    panel_count = (unit.column_count + TILE_COLUMNS - 1) // TILE_COLUMNS
+    strip_tiles = panel_count * (STRIP_ROWS // TILE_ROWS)
+    tile_count = panel_count * ((unit.row_count + TILE_ROWS - 1) // TILE_ROWS)
+    left_share = _get_share(left, tile_count)
+    right_share = _get_share(right, tile_count + strip_tiles * max(unit.phase_stop - index - 2, 0))
+    stack += (index - unit.phase_start) * strip_tiles * product.stack_depth * TILE_BYTES
+    stack_offset = group[schedule.FIRST_LEVEL] * TILE_BYTES
+    stack_bytes = group[schedule.STOP_LEVEL] * TILE_BYTES - stack_offset
+    is_left_packed = _is_packed(product.left, unit.left)
+    left_address, left_stride = left.buffer, partition.PACKED_LEFT_STRIDE
+    if not is_left_packed:
+        left_stride = product.left.stride
+        left_address = product.left.address + unit.row * left_stride
+    element_bytes = 8 if product.accumulate else 4
+    list_start = scratch + partition.PREFETCH_LIST
+    list_limit = list_start + partition.PREFETCH_LIST_BYTES
     is_flagged = False
-    column_count = output.row_bytes >> (3 if accumulate else 2)
-    for row in range(output.row_count):
-        address = output.address + row * output.stride
-        for column in range(0, TILE_COLUMNS, 16):
-            values = simd.load(np.float32, source + row * _PANEL_ROW_BYTES + 4 * column)
-            count = column_count - column
-            if accumulate:
-                is_flagged |= simd.accumulate_fixed_point(
-                    address + 8 * column, values, limit, count
-                )
-            else:
-                simd.store_masked(address + 4 * column, values, count)
+    for row in range(0, unit.row_count, TILE_ROWS):
+        row_address = product.output_address + (unit.row + row) * product.output_stride
+        for panel in range(panel_count):
+            output = Region(
+                row_address + (unit.column + panel * TILE_COLUMNS) * element_bytes,
+                product.output_stride,
+                min(TILE_ROWS, unit.row_count - row),
+                min(TILE_COLUMNS, unit.column_count - panel * TILE_COLUMNS) * element_bytes,
+            )
+            left_stop, right_stop = (
+                left.finished_rows + left_share,
+                right.finished_rows + right_share,
+            )
+            end = list_cache_lines(
+                list_start, list_limit, Region(stack + stack_offset, 0, 1, stack_bytes), 0, 1
+            )
+            end = list_cache_lines(
+                end, list_limit, output, 0, TILE_ROWS * group[schedule.HAS_OUTPUT]
+            )
+            end = list_cache_lines(
+                end, list_limit, left.upcoming.region, left.finished_rows, left_stop
+            )
+            end = list_cache_lines(
+                end, list_limit, right.upcoming.region, right.finished_rows, right_stop
+            )
+            simd.store(end, simd.broadcast(np.int64, list_start))
+            is_flagged |= multiply_tile(
+                scratch,
+                steps[unit.left.first_step : unit.left.stop_step],
+                (left_address + row * left_stride, left_stride, is_left_packed),
+                right.buffer + panel * product.right.panel_bytes,
+                stack,
+                output,
+                end,
+                (product.accumulate, product.limit, product.left.bfloat16),
+            )
+            left = _pack_upcoming(left, product.left, steps, left_stop)
+            right = _pack_upcoming(right, product.right, steps, right_stop)
+            stack += product.stack_depth * TILE_BYTES
+    return is_flagged, (left, right)
+
+
+@inline_function
+def _drain_queue(product: _Product, queue: int, scratch: int, stack: int) -> bool:
+    """Claim and run units of the queue table's row at the address `queue` until none is left."""
+    empty = _get_empty_block()
+    buffer = scratch + partition.PACKED_LEFT
+    left = _Pipeline(buffer, empty, buffer + partition.PACKED_LEFT_BYTES, empty, 0)
+    buffer = scratch + partition.PACKED_RIGHT
+    right = _Pipeline(buffer, empty, buffer + partition.PACKED_RIGHT_BYTES, empty, 0)
+    stop = simd.load_scalar(np.int64, queue + 8 * partition.STOP_UNIT)
+    finished = queue + 8 * partition.FINISHED_UNIT
+    is_flagged = False
+    index = system.atomic_add(queue + 8 * partition.NEXT_UNIT, 1)
+    while index < stop:
+        unit = _locate_unit(product, index)
+        next_left = _locate_unit(product, min(index + 1, stop - 1)).left
+        next_right = _locate_unit(product, min(unit.phase_stop, stop - 1)).right
+        right = _advance_pipeline(right, product.right, product.steps, unit.right, next_right)
+        left = _advance_pipeline(left, product.left, product.steps, unit.left, next_left)
+        # Phases share the block stack or the accumulator, so a phase waits for the earlier ones.
+        while len(product.groups) > 1 and system.atomic_load(finished) < unit.phase_start:
+            system.yield_cpu()
+        flag, (left, right) = _run_unit(product, unit, index, scratch, stack, (left, right))
+        is_flagged |= flag
+        system.atomic_add(finished, 1)
+        index = system.atomic_add(queue + 8 * partition.NEXT_UNIT, 1)
     return is_flagged
 
 
 @inline_function
-def _run_steps(
-    scratch: int,
-    steps: Any,
-    left: Any,
-    panel: int,
-    block_stack: int,
-    output: _Region,
-    queue_end: int,
-    options: Any,
-) -> bool:
-    """Run one group's steps for one tile of the output."""
-    left_address, left_stride, is_left_packed = left
-    accumulate, limit, bfloat16 = options
-    local_stack, cursor = scratch + layout.LOCAL_STACK, scratch + layout.PREFETCH_QUEUE
-    is_flagged = False
-    for index in range(len(steps)):
-        level, local_level = steps[index, LEVEL], steps[index, LOCAL_LEVEL]
-        top = level + steps[index, MERGE_COUNT]
-        if steps[index, IS_RESUMED]:
-            stack = block_stack if top < local_level else local_stack
-            tile = tiles.load_tile(stack + top * TILE_BYTES)
-        else:
-            tile = tiles.get_zero_tile()
-        words = left_address + 4 * steps[index, WORD_START if is_left_packed else START]
-        right = panel + steps[index, WORD_START] * _PANEL_ROW_BYTES
-        stop = words + 4 * steps[index, WORD_COUNT]
-        if bfloat16 and HAS_BFLOAT16_PAIRS:
-            while words + 16 <= stop:
-                cursor = _prefetch_queued(_prefetch_queued(cursor, queue_end), queue_end)
-                tile = tiles.update_tile(tile, words, left_stride, right, 4, True)
-                words, right = words + 16, right + 4 * _PANEL_ROW_BYTES
-            while words < stop:
-                tile = tiles.update_tile(tile, words, left_stride, right, 1, True)
-                words, right = words + 4, right + _PANEL_ROW_BYTES
-        else:
-            while words + 16 <= stop:
-                cursor = _prefetch_queued(cursor, queue_end)
-                tile = tiles.update_tile(tile, words, left_stride, right, 4, False)
-                words, right = words + 16, right + 4 * _PANEL_ROW_BYTES
-            while words < stop:
-                tile = tiles.update_tile(tile, words, left_stride, right, 1, False)
-                words, right = words + 4, right + _PANEL_ROW_BYTES
-        while top > level:
-            top -= 1
-            stack = block_stack if top < local_level else local_stack
-            tile = tiles.add_tile(stack + top * TILE_BYTES, tile)
-        destination = steps[index, DESTINATION]
-        stack = block_stack if destination == layout.TO_BLOCK_STACK else local_stack
-        is_whole = output.row_count == TILE_ROWS and output.row_bytes == _PANEL_ROW_BYTES
-        if destination == layout.TO_OUTPUT and is_whole and not accumulate:
-            tiles.store_tile(output.address, output.stride, tile)
-        else:
-            tiles.store_tile(stack + level * TILE_BYTES, _PANEL_ROW_BYTES, tile)
-            if destination == layout.TO_OUTPUT:
-                is_flagged |= _write_output(output, stack + level * TILE_BYTES, accumulate, limit)
-    return is_flagged
-
-
-@inline_function
-def _pack_group(
-    target: int, size: int, operand: _Operand, index: int, count: int, steps: Any, flags: Any
-) -> None:
-    word_bytes = _PANEL_ROW_BYTES if flags[0] else 4
-    for step in range(len(steps)):
-        region = _get_region(operand, index, count, steps[step, START], steps[step, STOP])
-        _pack_region(target + word_bytes * steps[step, WORD_START], size, region, operand, flags)
-
-
-@inline_function
-def _get_part(count: int, unit: int, part: int, part_count: int) -> tuple[int, int]:
-    """Return the bounds of one of `part_count` near-equal parts, cut at multiples of `unit`."""
-    unit_count = (count + unit - 1) // unit
-    stop = unit_count * (part + 1) // part_count * unit
-    return unit_count * part // part_count * unit, min(stop, count)
+def _find_fullest_queue(queues: Any) -> tuple[int, bool]:
+    """Return the queue with the most units for one more helper, and whether they are enough."""
+    best_queue, best_units = 0, 0
+    for index in range(len(queues)):
+        queue = simd.get_row_address(queues, index)
+        next_unit = system.atomic_load(queue + 8 * partition.NEXT_UNIT)
+        helper_count = system.atomic_load(queue + 8 * partition.HELPER_COUNT)
+        units = (queues[index, partition.STOP_UNIT] - next_unit) // (helper_count + 1)
+        if units > best_units:
+            best_queue, best_units = index, units
+    return best_queue, best_units >= _MIN_UNITS_PER_HELPER
 
 
 @kernel
-def multiply_item(
+def multiply_queues(
     item: int,
     scratch: int,
-    output_address: int,
-    output_stride: int,
-    row_count: int,
-    column_count: int,
-    left_matrix: Float32Matrix,
-    right_matrix: Float32Matrix,
+    output: Float32Matrix,
+    accumulator: Int64Matrix,
+    left: Float32Matrix,
+    right: Float32Matrix,
     transpose_right: bool,
-    accumulate: bool,
     limit: float,
     bfloat16: bool,
-    all_steps: Int64Matrix,
-    groups: Int64Array,
+    steps: Int64Matrix,
+    groups: Int64Matrix,
     group_words: int,
     stack_depth: int,
-    row_parts: int,
-    column_parts: int,
-    block_panels: int,
+    segments: Int64Matrix,
+    queues: Int64Matrix,
+    pool_scratch: int,
 ) -> bool:
-    """Compute one rectangle of the output. With `accumulate`, the left operand is transposed."""
-    left = _Operand(simd.get_address(left_matrix), left_matrix.strides[0], not accumulate)
-    right = _Operand(simd.get_address(right_matrix), right_matrix.strides[0], transpose_right)
-    first_row, last_row = _get_part(row_count, TILE_ROWS, item % row_parts, row_parts)
-    first_column, last_column = _get_part(
-        column_count, TILE_COLUMNS, item // row_parts, column_parts
-    )
-    item_width = last_column - first_column
-    block_count = -(-item_width // (block_panels * TILE_COLUMNS))
-    element_bytes = 8 if accumulate else 4
-    panel_bytes = group_words * _PANEL_ROW_BYTES
-    group_count = len(groups) - 1
-    queue = scratch + layout.PREFETCH_QUEUE
-    queue_limit = queue + layout.PREFETCH_QUEUE_BYTES
-    is_flagged = False
-    for index in range(block_count * group_count):
-        block, group = divmod(index, group_count)
-        steps = all_steps[groups[group] : groups[group + 1]]
-        start, stop = _get_part(item_width, TILE_COLUMNS, block, block_count)
-        column, width = first_column + start, stop - start
-        _pack_group(scratch, panel_bytes, right, column, width, steps, (True, bfloat16))
+    """Drain the queue `item`, then help with others.
 
-        next_block, next_group = divmod(index + 1, group_count)
-        next_start = all_steps[groups[next_group], START]
-        next_stop = all_steps[groups[next_group + 1] - 1, STOP]
-        start, stop = _get_part(item_width, TILE_COLUMNS, next_block, block_count)
-        count = max(stop - start, 0)
-        next_right = _get_region(right, first_column + start, count, next_start, next_stop)
-        panel_count = -(-width // TILE_COLUMNS)
-        tile_count = panel_count * -(-(last_row - first_row) // TILE_ROWS)
-        right_share = -(-next_right.row_count // tile_count)
-        stack_start, stack_stop = stack_depth, 0
-        for step in range(len(steps)):
-            level = steps[step, LEVEL]
-            stack_start = min(stack_start, level)
-            stack_stop = max(
-                stack_stop, steps[step, LOCAL_LEVEL] * (level < steps[step, LOCAL_LEVEL])
-            )
-            if steps[step, DESTINATION] == layout.TO_BLOCK_STACK:
-                stack_stop = max(stack_stop, level + 1)
-        has_output = accumulate or group == group_count - 1
-        tile_index = 0
-        for strip in range(first_row, last_row, STRIP_ROWS):
-            strip_rows = min(STRIP_ROWS, last_row - strip)
-            is_left_packed = accumulate or bfloat16 or strip_rows % TILE_ROWS != 0
-            if is_left_packed:
-                strip_address, left_stride = scratch + layout.PACKED_LEFT, _PACKED_LEFT_STRIDE
-                flags = (False, bfloat16)
-                _pack_group(strip_address, left_stride, left, strip, strip_rows, steps, flags)
-            else:
-                strip_address, left_stride = left.address + strip * left.stride, left.stride
-            if strip + STRIP_ROWS < last_row:
-                count = min(STRIP_ROWS, last_row - strip - STRIP_ROWS)
-                start, stop = steps[0, START], steps[len(steps) - 1, STOP]
-                next_left = _get_region(left, strip + STRIP_ROWS, count, start, stop)
-            else:
-                count = min(STRIP_ROWS, last_row - first_row)
-                next_left = _get_region(left, first_row, count, next_start, next_stop)
-            left_share = -(-next_left.row_count // (panel_count * -(-strip_rows // TILE_ROWS)))
-            left_row = 0
-            for row in range(0, strip_rows, TILE_ROWS):
-                for panel in range(panel_count):
-                    output = _Region(
-                        output_address
-                        + (strip + row) * output_stride
-                        + (column + panel * TILE_COLUMNS) * element_bytes,
-                        output_stride,
-                        min(TILE_ROWS, strip_rows - row),
-                        min(TILE_COLUMNS, width - panel * TILE_COLUMNS) * element_bytes,
-                    )
-                    tile_slot = (strip + row - first_row) // TILE_ROWS * panel_count + panel
-                    stack = scratch + layout.BLOCK_STACK + tile_slot * stack_depth * TILE_BYTES
-                    stack_bytes = (stack_stop - stack_start) * TILE_BYTES
-                    used = _Region(stack + stack_start * TILE_BYTES, 0, 1, stack_bytes)
-                    end = _enqueue_rows(queue, queue_limit, used, 0, 1)
-                    end = _enqueue_rows(end, queue_limit, output, 0, TILE_ROWS * has_output)
-                    end = _enqueue_rows(end, queue_limit, next_left, left_row, left_share)
-                    end = _enqueue_rows(
-                        end, queue_limit, next_right, tile_index * right_share, right_share
-                    )
-                    simd.store(end, simd.broadcast(np.int64, queue))
-                    is_flagged |= _run_steps(
-                        scratch,
-                        steps,
-                        (strip_address + row * left_stride, left_stride, is_left_packed),
-                        scratch + panel * panel_bytes,
-                        stack,
-                        output,
-                        end,
-                        (accumulate, limit, bfloat16),
-                    )
-                    left_row += left_share
-                    tile_index += 1
+    Queue i's block stack is in the scratch memory of thread i, whichever threads drain it.
+    If `accumulator` is not empty, it takes the place of `output` and `left` is transposed.
+    """
+    accumulate = len(accumulator) > 0
+    panel_bytes, edge = group_words * PANEL_ROW_BYTES, scratch + partition.EDGE_BUFFER
+    product = _Product(
+        simd.get_address(accumulator) if accumulate else simd.get_address(output),
+        accumulator.strides[0] if accumulate else output.strides[0],
+        Operand(simd.get_address(left), left.strides[0], not accumulate, False, bfloat16, 0, edge),
+        Operand(
+            simd.get_address(right),
+            right.strides[0],
+            transpose_right,
+            True,
+            bfloat16,
+            panel_bytes,
+            edge,
+        ),
+        accumulate,
+        limit,
+        steps,
+        groups,
+        segments,
+        stack_depth,
+    )
+    is_flagged, index, has_work = False, item, True
+    while has_work:
+        queue = simd.get_row_address(queues, index)
+        system.atomic_add(queue + 8 * partition.HELPER_COUNT, index != item)
+        stack = pool_scratch + index * SCRATCH_BYTES_PER_THREAD + partition.BLOCK_STACK
+        is_flagged |= _drain_queue(product, queue, scratch, stack)
+        index, has_work = _find_fullest_queue(queues)
     return is_flagged

@@ -1,56 +1,40 @@
-"""How a matrix product is cut into steps, cache blocks and work items. No choice alters a bit.
+"""How the sum of a matrix product is cut into steps and groups. No choice alters a bit.
 
-A *step* is a run of one FMA chain: a leaf or token block, or a segment of one that is too long for
+A *step* is a run of one FMA chain: a leaf or token block, or a part of one that is too long for
 the cache. A *group* is a run of steps whose part of the right operand is packed at once. Partial
 sums lie on a stack: in a buffer of one tile if their own group consumes them, otherwise in a buffer
-that covers a work item's rows and one block of columns.
+that covers a segment of the output.
 """
 
 import functools
 import itertools
-import math
 from typing import NamedTuple
 
 import numpy as np
 
-from soapstone.kernels.compiler import Int64Array, Int64Matrix
-from soapstone.kernels.constants import LANE_COUNT, SCRATCH_BYTES_PER_THREAD
-from soapstone.kernels.simd.tile import HAS_BFLOAT16_PAIRS, TILE_BYTES, TILE_COLUMNS, TILE_ROWS
+from soapstone.kernels.compiler import Int64Matrix
+from soapstone.kernels.constants import LANE_COUNT
+from soapstone.kernels.simd.tile import HAS_BFLOAT16_PAIRS
 
 # Columns of the step table. A step resumes the stack's top entry if IS_RESUMED, adds MERGE_COUNT
 # entries, and pushes the sum at LEVEL. Earlier groups pushed the entries below LOCAL_LEVEL.
 START, STOP, WORD_START, WORD_COUNT = range(4)
 IS_RESUMED, MERGE_COUNT, LEVEL, LOCAL_LEVEL, DESTINATION = range(4, 9)
 TO_LOCAL_STACK, TO_BLOCK_STACK, TO_OUTPUT = range(3)
+# Columns of the group table, after START and STOP. The group accesses the block stack's levels
+# FIRST_LEVEL..STOP_LEVEL.
+FIRST_STEP, STOP_STEP, FIRST_LEVEL, STOP_LEVEL, HAS_OUTPUT = range(2, 7)
 
 MAX_STACK_DEPTH = 64
-MAX_SEGMENT_LENGTH = 512
+MAX_STEP_LENGTH = 512
 MAX_GROUP_WORDS = 640
-STRIP_ROWS = 48
-"""Rows of the left operand that are packed at once: a multiple of TILE_ROWS and LANE_COUNT."""
-PACKED_RIGHT_BYTES = 512 * 1024
-
-# Byte offsets in a thread's scratch memory.
-PACKED_RIGHT = 0
-PACKED_LEFT = PACKED_RIGHT + PACKED_RIGHT_BYTES
-LOCAL_STACK = PACKED_LEFT + 4 * STRIP_ROWS * (MAX_GROUP_WORDS + LANE_COUNT)
-PREFETCH_QUEUE = LOCAL_STACK + MAX_STACK_DEPTH * TILE_BYTES
-PREFETCH_QUEUE_BYTES = 4096
-BLOCK_STACK = PREFETCH_QUEUE + 2 * PREFETCH_QUEUE_BYTES
-
-# The cost of packing an operand, as the rows or columns of a product that take as long.
-_RIGHT_PACKING_ROWS = 24
-_LEFT_PACKING_COLUMNS = 8
-_MAX_ITEM_ROWS = 1100
-_MIN_ITEM_PRODUCTS = 2**19
-_LARGE_ITEM_PRODUCTS = 2**27
 
 
 class Schedule(NamedTuple):
-    """The step table, the first step of each group and the end, and the buffers' dimensions."""
+    """The step table, the group table, and the buffers' dimensions."""
 
     steps: Int64Matrix
-    groups: Int64Array
+    groups: Int64Matrix
     group_words: int
     block_stack_depth: int
 
@@ -67,7 +51,7 @@ def _split_leaves(boundaries: list[int], merge_counts: list[int] | None) -> list
     for leaf, (start, stop) in enumerate(itertools.pairwise(boundaries)):
         if stop < start:
             raise ValueError(f"boundaries must not decrease, got {start} and then {stop}")
-        cuts = [start, *range(start + MAX_SEGMENT_LENGTH, stop, MAX_SEGMENT_LENGTH), stop]
+        cuts = [start, *range(start + MAX_STEP_LENGTH, stop, MAX_STEP_LENGTH), stop]
         for first, last in itertools.pairwise(cuts):
             steps.append([first, last, 0, 0, first > start, 0, 0, 0, TO_LOCAL_STACK])
         if merge_counts is None:
@@ -76,6 +60,16 @@ def _split_leaves(boundaries: list[int], merge_counts: list[int] | None) -> list
             steps[-1][MERGE_COUNT] = merge_counts[leaf]
     steps[-1][DESTINATION] = TO_OUTPUT
     return steps
+
+
+def _describe_group(steps: list[list[int]], first: int, stop: int) -> list[int]:
+    """Return the group table's row for the steps `first`..`stop`."""
+    members = steps[first:stop]
+    first_level = min(step[LEVEL] for step in members)
+    written = [step[LEVEL] + 1 for step in members if step[DESTINATION] == TO_BLOCK_STACK]
+    stop_level = max([members[0][LOCAL_LEVEL], *written])
+    has_output = any(step[DESTINATION] == TO_OUTPUT for step in members)
+    return [members[0][START], members[-1][STOP], first, stop, first_level, stop_level, has_output]
 
 
 @functools.lru_cache(maxsize=1024)
@@ -108,46 +102,10 @@ def build_schedule(boundaries: bytes, merge_counts: bytes | None, bfloat16: bool
         group_words = max(group_words, word_start)
     if stack:
         raise ValueError(f"merge_counts {merges} leaves {len(stack) + 1} sums instead of 1")
+    group_bounds = itertools.pairwise([*groups, len(steps)])
     return Schedule(
         np.array(steps, np.int64),
-        np.array([*groups, len(steps)], np.int64),
+        np.array([_describe_group(steps, *bounds) for bounds in group_bounds], np.int64),
         max(group_words, LANE_COUNT),
         block_stack_depth,
     )
-
-
-@functools.lru_cache(maxsize=4096)
-def choose_partition(
-    shape: tuple[int, int, int], group_words: int, block_stack_depth: int, thread_count: int
-) -> tuple[int, int, int]:
-    """Return the work items' row parts and column parts, and the most panels of a column block.
-
-    `shape` is the rows and columns of the output and the length of the sum. A panel is
-    `TILE_COLUMNS` columns. The choice minimizes the estimated time of the busiest thread.
-    """
-    row_count, column_count, sum_length = shape
-    row_tiles, panels = -(-row_count // TILE_ROWS), -(-column_count // TILE_COLUMNS)
-    stack_tiles = (SCRATCH_BYTES_PER_THREAD - BLOCK_STACK) // TILE_BYTES
-    stack_tiles //= max(block_stack_depth, 1)
-    block_panels = PACKED_RIGHT_BYTES // (4 * TILE_COLUMNS * group_words)
-    block_panels = min(block_panels, panels, stack_tiles)
-    max_item_tiles = min(stack_tiles // block_panels, _MAX_ITEM_ROWS // TILE_ROWS)
-    min_row_parts = -(-row_tiles // max_item_tiles)
-
-    def estimate_time(parts: tuple[int, int]) -> float:
-        item_rows = -(-row_tiles // parts[0]) * TILE_ROWS
-        item_panels = -(-panels // parts[1])
-        left_packing = _LEFT_PACKING_COLUMNS * -(-item_panels // block_panels)
-        columns = item_panels * TILE_COLUMNS + left_packing
-        products = (item_rows + _RIGHT_PACKING_ROWS) * columns * sum_length
-        rounds = -(-parts[0] * parts[1] // thread_count)
-        # Among long items, more of them let fast threads take over from slow ones.
-        imbalance = 0.1 * max(products - _LARGE_ITEM_PRODUCTS, 0) * (thread_count > 1)
-        return rounds * (products + _MIN_ITEM_PRODUCTS) + imbalance
-
-    candidates = {
-        (row_parts, min(panels, max(1, rounds * thread_count // row_parts)))
-        for row_parts in range(min_row_parts, min(row_tiles, min_row_parts + 2 * thread_count) + 1)
-        for rounds in {1, 2, 3, 4, 8, 16, math.ceil(row_parts / thread_count)}
-    }
-    return (*min(sorted(candidates), key=estimate_time), block_panels)

@@ -65,7 +65,7 @@ def load_pool() -> None:
         _compile_native(function)
 
 
-class _Pool:
+class Pool:
     """A control block, scratch memory and `thread_count - 1` threads that assist the caller."""
 
     def __init__(self, thread_count: int, cores: Sequence[int] | None = None) -> None:
@@ -96,6 +96,7 @@ class _Pool:
         return thread
 
     def stop_threads(self) -> None:
+        """Make the threads return and wait for them."""
         if self._threads:
             _compile_native(dispatch.request_stop).entry_point(self.control)
         for thread in self._threads:
@@ -106,13 +107,13 @@ class _State:
     """The process's pool, the lock that admits one job to it, and each thread's serial pool."""
 
     def __init__(self) -> None:
-        self.pool: _Pool | None = None
+        self.pool: Pool | None = None
         self.lock = threading.Lock()
         self.local = threading.local()
 
-    def get_serial_pool(self) -> _Pool:
+    def get_serial_pool(self) -> Pool:
         if not hasattr(self.local, "pool"):
-            self.local.pool = _Pool(1)
+            self.local.pool = Pool(1)
         return self.local.pool
 
 
@@ -128,7 +129,7 @@ def start_threads(thread_count: int, cores: Sequence[int] | None = None) -> None
     """
     if thread_count < 1:
         raise ValueError(f"thread_count must be at least 1, got {thread_count}")
-    pool = _Pool(thread_count, cores) if thread_count > 1 else None
+    pool = Pool(thread_count, cores) if thread_count > 1 else None
     with _state.lock:
         previous, _state.pool = _state.pool, pool
     if previous:
@@ -142,6 +143,16 @@ def get_thread_count() -> int:
     """Return the number of threads that run a kernel, the caller included."""
     pool = _state.pool
     return pool.thread_count if pool else 1
+
+
+def get_lock() -> threading.Lock:
+    """Return the lock that admits one job at a time to the pool."""
+    return _state.lock
+
+
+def get_pool() -> Pool:
+    """Return the pool, for a kernel whose items share scratch memory. Hold `get_lock()`."""
+    return _state.pool or _state.get_serial_pool()
 
 
 class Kernel:
@@ -174,17 +185,17 @@ class Kernel:
 
     def run(self, item_count: int, *arguments: Any) -> bool:
         """Run items 0 to `item_count` - 1 on the pool; return whether any of them returned True."""
-        if item_count > 1:
-            with _state.lock:
-                if _state.pool:
-                    return self._run_on(_state.pool, item_count, arguments)
+        if item_count > 1 and _state.pool:
+            with get_lock():
+                return self.run_on(get_pool(), item_count, arguments)
         return self.run_serial(item_count, *arguments)
 
     def run_serial(self, item_count: int, *arguments: Any) -> bool:
         """Like `run`, in order on the calling thread. Safe on any thread while the pool is busy."""
-        return self._run_on(_state.get_serial_pool(), item_count, arguments)
+        return self.run_on(_state.get_serial_pool(), item_count, arguments)
 
-    def _run_on(self, pool: _Pool, item_count: int, arguments: tuple[Any, ...]) -> bool:
+    def run_on(self, pool: Pool, item_count: int, arguments: tuple[Any, ...]) -> bool:
+        """Like `run`, on the result of `get_pool`."""
         self._check_arrays(arguments)
         if item_count <= 0:
             return False

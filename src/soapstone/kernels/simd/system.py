@@ -124,6 +124,16 @@ def exchange_float_mode(typing: Any, mode: Any) -> Any:
 
 
 @intrinsic
+def prevent_inlining(typing: Any) -> Any:
+    """Keep the calling function out of line, so that its loops have all registers to themselves."""
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> None:
+        builder.function.attributes.add("noinline")
+
+    return types.none(), lower
+
+
+@intrinsic
 def store_on_stack(typing: Any, value: Any) -> Any:
     """Return the address of a copy of `value` that lives until the calling function returns."""
 

@@ -5,6 +5,7 @@ bfloat16 operand is packed as rounded float32 words with each pair swapped, so t
 adds the products in that instruction's order: the odd element, then the even one.
 """
 
+import functools
 from typing import Any
 
 from llvmlite import ir
@@ -14,13 +15,14 @@ from numba.extending import intrinsic
 
 from soapstone.kernels.cache import has_cpu_feature
 from soapstone.kernels.constants import LANE_COUNT
+from soapstone.kernels.simd.arithmetic import emit_fixed_point
 from soapstone.kernels.simd.codegen import (
     FLOAT32_VECTOR,
     INT32,
     INT64,
+    emit_any,
     emit_broadcast,
     emit_call,
-    emit_lane_mask,
     emit_load,
     emit_math,
     emit_shuffle,
@@ -96,6 +98,25 @@ def store_tile(typing: Any, address: Any, row_stride: Any, tile: Any) -> Any:
             emit_store(builder, builder.add(address, INT64(64 * column)), vector)
 
     return types.none(types.int64, types.int64, _TILE), lower
+
+
+@intrinsic
+def accumulate_tile(typing: Any, address: Any, row_stride: Any, tile: Any, limit: Any) -> Any:
+    """Like `accumulate_fixed_point`, for a tile of int64 rows that are `row_stride` bytes apart."""
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        masks = []
+        for index, vector in enumerate(cgutils.unpack_tuple(builder, values[2])):
+            row, column = divmod(index, TILE_VECTORS)
+            address = _emit_offset(builder, values[0], row, values[1])
+            address = builder.add(address, INT64(128 * column))
+            integers, is_flagged = emit_fixed_point(builder, vector, values[3])
+            total = builder.add(emit_load(builder, integers.type, address), integers)
+            emit_store(builder, address, total)
+            masks.append(is_flagged)
+        return emit_any(builder, functools.reduce(builder.or_, masks))
+
+    return types.boolean(types.int64, types.int64, _TILE, types.float64), lower
 
 
 def _emit_pair_product(builder: Any, left: Any, right: Any, addend: Any) -> Any:
@@ -196,43 +217,28 @@ def _emit_words(builder: Any, load: Any, row: int, is_sum_contiguous: bool, bflo
 
 @intrinsic(prefer_literal=True)
 def pack_block(
-    typing: Any,
-    target: Any,
-    target_stride: Any,
-    source: Any,
-    source_stride: Any,
-    row_count: Any,
-    column_count: Any,
-    is_sum_contiguous: Any,
-    transpose: Any,
-    bfloat16: Any,
+    typing: Any, addresses: Any, is_sum_contiguous: Any, transpose: Any, bfloat16: Any
 ) -> Any:
     """Write 16 x 16 words, transposed or not, from float32 values. The three flags are literals.
 
-    `is_sum_contiguous` says that the summed index runs along the rows of `source`. Values beyond
-    `row_count` and `column_count` are taken as zero. Strides are in bytes.
+    `addresses` holds the target, its stride, the source and its stride, in bytes.
+    `is_sum_contiguous` says that the summed index runs along the rows of the source.
     """
-    flags = is_sum_contiguous, transpose, bfloat16
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> None:
-        target, target_stride, source, source_stride, row_count, column_count = values[:6]
+        target, target_stride, source, source_stride = cgutils.unpack_tuple(builder, values[0])
 
         def load(row: int, vector: int) -> Any:
-            count = builder.sub(column_count, INT64(LANE_COUNT * vector))
-            mask = emit_lane_mask(builder, count)
-            is_valid = builder.icmp_signed("<", INT64(row), row_count)
             address = _emit_offset(builder, source, row, source_stride)
-            address = builder.add(address, INT64(64 * vector))
-            mask = builder.select(is_valid, mask, mask.type(None))
-            return emit_load(builder, _FLOATS, address, mask)
+            return emit_load(builder, _FLOATS, builder.add(address, INT64(64 * vector)))
 
         rows = [
             _emit_words(builder, load, row, is_sum_contiguous.literal_value, bfloat16.literal_value)
             for row in range(LANE_COUNT)
         ]
-        for row, words in enumerate(
-            emit_transpose(builder, rows) if transpose.literal_value else rows
-        ):
+        if transpose.literal_value:
+            rows = emit_transpose(builder, rows)
+        for row, words in enumerate(rows):
             emit_store(builder, _emit_offset(builder, target, row, target_stride), words)
 
-    return types.none(*[types.int64] * 6, *flags), lower
+    return types.none(types.UniTuple(types.int64, 4), is_sum_contiguous, transpose, bfloat16), lower
