@@ -1,0 +1,1 @@
+"""The PyTorch baseline that `benchmarks/torch_baseline.py` launches."""
