@@ -1,16 +1,16 @@
 """The completion of a strategy: its schedule, its owners and the exact memory of each node."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from itertools import accumulate
 
 import numpy as np
 
 from soapstone.graph.graph import Chunk
-from soapstone.planner.hardware import Hardware
+from soapstone.planner.fit import find_excess
 from soapstone.planner.problem import Problem
-from soapstone.planner.stage_profile import PhaseProfile, get_traffic_usage
+from soapstone.planner.stage_profile import PhaseProfile
+from soapstone.planner.task_times import list_stage_timings, list_useful_in_flight
 from soapstone.planner.workload import get_disk_bytes_per_element, get_fill, get_micro_batch_count
 from soapstone.program.arena_layout import ArenaLayout
 from soapstone.program.instructions import Pool, Template
@@ -18,27 +18,17 @@ from soapstone.program.lowering import lower_strategy
 from soapstone.program.node_program import NodeProgram, Program
 from soapstone.program.ownership import OwnerLimits, assign_owners, list_chunk_users
 from soapstone.program.schedule import (
-    Routes,
-    StageTiming,
     assign_routes,
-    get_useful_in_flight,
     order_tasks,
 )
-from soapstone.spec.errors import InputError
 from soapstone.spec.plan import Phase, Schedule, Strategy
-from soapstone.spec.units import format_bytes
 
 _FRAME_POOLS = (Pool.FRAME, Pool.FORWARD_INBOX, Pool.GRADIENT_INBOX)
-_MEMORY_FRACTIONS = (0.95, 0.75, 0.45, 0.0)
+_RESERVED_FRACTION = 0.07
+"""The part of a node's memory that is used to fit a plan, but never to speed it up."""
+
+_MEMORY_FRACTIONS = (1.0, 0.75, 0.45, 0.0)
 """The parts of the free memory that successive attempts give to in-flight micro-batches."""
-
-
-class DoesNotFitError(InputError):
-    """A node's memory or disk is too small, by the factor `ratio`."""
-
-    def __init__(self, message: str, ratio: float) -> None:
-        super().__init__(message)
-        self.ratio = ratio
 
 
 @dataclass(frozen=True)
@@ -85,10 +75,10 @@ class Assembler:
     def assemble(self, previous_owners: Mapping[int, int]) -> Assembly:
         """Choose a schedule and owners. Raise DoesNotFitError if even the leanest do not fit."""
         stages, problem = self._strategy.stages, self._problem
-        timings = [self._get_timing(stage) for stage in range(len(stages))]
+        timings = list_stage_timings(self._hardware, stages, self._profiles)
         count = get_micro_batch_count(problem.job, self._strategy.micro_batch_tokens)
         routes = assign_routes(stages, timings, count)
-        useful = _list_useful_in_flight(self._strategy, timings, routes)
+        useful = list_useful_in_flight(stages, timings, routes)
         users = list_chunk_users(problem.graph, self._lowering, len(self._hardware))
 
         def choose_owners(task_bytes: Sequence[int]) -> list[int]:
@@ -96,7 +86,10 @@ class Assembler:
             return assign_owners(problem.chunk_sizes, users, limits, previous_owners)
 
         least_bytes = self._estimate_task_bytes([[1] * len(limits) for limits in useful])
-        free_bytes = self._free_bytes - least_bytes
+        reserved_bytes = [
+            int(node.memory_bytes * _RESERVED_FRACTION) for node in problem.hardware.nodes
+        ]
+        free_bytes = self._free_bytes - least_bytes - reserved_bytes
         for chunk, owner in enumerate(choose_owners(least_bytes)):
             free_bytes[owner] -= problem.chunk_sizes[chunk] * users[chunk].element_bytes[owner]
         attempts = [self._limit_in_flight(useful, free_bytes * f) for f in _MEMORY_FRACTIONS]
@@ -104,7 +97,9 @@ class Assembler:
             schedule = Schedule(routes, order_tasks(stages, timings, routes, limits))
             program, node_programs, task_bytes = self._expand_nodes(schedule)
             assembly = self._measure(program, node_programs, task_bytes, choose_owners(task_bytes))
-            if (error := _find_excess(self._hardware, assembly)) is None:
+            if (
+                error := find_excess(self._hardware, assembly.memory_bytes, assembly.disk_bytes)
+            ) is None:
                 return assembly
         assert error is not None
         raise error
@@ -112,25 +107,9 @@ class Assembler:
     def restore(self, schedule: Schedule, owners: list[int]) -> Assembly:
         """Measure a given schedule and owners. Raise DoesNotFitError if they do not fit."""
         assembly = self._measure(*self._expand_nodes(schedule), owners)
-        if error := _find_excess(self._hardware, assembly):
+        if error := find_excess(self._hardware, assembly.memory_bytes, assembly.disk_bytes):
             raise error
         return assembly
-
-    def _get_timing(self, index: int) -> StageTiming:
-        hardware, stages = self._hardware, self._strategy.stages
-        task_seconds = [
-            [sum(profile.get_seconds(hardware, nodes)) for profile in self._profiles[index]]
-            for nodes in stages[index].replicas
-        ]
-        if not stages[index].defer_weight_gradients:
-            task_seconds = [seconds[:2] for seconds in task_seconds]
-        transfer_seconds = hardware.round_trip_seconds
-        for source in range(index):
-            if traffic := self._profiles[source][Phase.FORWARD].outbound.get(index):
-                ends = stages[source].replicas[0], stages[index].replicas[0]
-                usage = get_traffic_usage(hardware, traffic, *ends)
-                transfer_seconds += max(usage.values(), default=0.0)
-        return StageTiming(task_seconds, transfer_seconds)
 
     def _estimate_task_bytes(self, limits: Sequence[Sequence[int]]) -> list[int]:
         """Return about how much task memory each node needs with these in-flight limits."""
@@ -193,40 +172,6 @@ class Assembler:
         )
 
 
-def _list_useful_in_flight(
-    strategy: Strategy, timings: Sequence[StageTiming], routes: Routes
-) -> list[list[int]]:
-    """Return for each replica of each stage the most micro-batches that are worth holding."""
-    counts = [Counter(route) for route in routes]
-    busy_seconds: dict[int, float] = defaultdict(float)
-    stage_counts, latencies = Counter[int](), []
-    for stage, timing, stage_shares in zip(strategy.stages, timings, counts, strict=True):
-        for replica, nodes in enumerate(stage.replicas):
-            stage_counts.update(nodes)
-            for node in nodes:
-                busy_seconds[node] += stage_shares[replica] * sum(timing.task_seconds[replica])
-        latencies.append(max(sum(timing.task_seconds[replica][:2]) for replica in stage_shares))
-    transfers = [2 * timing.transfer_seconds for timing in timings[1:]]
-    round_trips = list(
-        accumulate(map(sum, zip(latencies[::-1], [0.0, *transfers[::-1]], strict=True)))
-    )
-    step_seconds = max(busy_seconds.values())
-    return [
-        [
-            get_useful_in_flight(
-                round_trip if len(routes) > 1 else 0.0,
-                step_seconds / max(1, shares[replica]),
-                shares[replica],
-                stage.defer_weight_gradients or stage_counts[nodes[0]] > 1,
-            )
-            for replica, nodes in enumerate(stage.replicas)
-        ]
-        for stage, shares, round_trip in zip(
-            strategy.stages, counts, round_trips[::-1], strict=True
-        )
-    ]
-
-
 def _get_owner_limits(problem: Problem, free_bytes: np.ndarray) -> OwnerLimits:
     """An owner's speed is that of its slowest part, so a slow link or disk owns less."""
     hardware = problem.hardware
@@ -234,21 +179,3 @@ def _get_owner_limits(problem: Problem, free_bytes: np.ndarray) -> OwnerLimits:
     rates = np.array([(node.network_gbit_s, node.disk_write_mb_s) for node in hardware.nodes])
     speeds = np.minimum(1.0, (rates / np.median(rates, axis=0)).min(axis=1) * 1.5)
     return OwnerLimits(free_bytes, disk_bytes // get_disk_bytes_per_element(problem.job), speeds)
-
-
-def _find_excess(hardware: Hardware, assembly: Assembly) -> DoesNotFitError | None:
-    """Return the error for the limit that is exceeded most, if any is."""
-    needs = [
-        (needed / max(1, limit), kind, node.name, needed, limit)
-        for index, node in enumerate(hardware.nodes)
-        for kind, needed, limit in (
-            ("memory", assembly.memory_bytes[index], node.memory_bytes),
-            ("disk", assembly.disk_bytes[index], hardware.get_disk_limit(index)),
-        )
-        if needed > limit
-    ]
-    if not needs:
-        return None
-    ratio, kind, name, needed, limit = max(needs)
-    message = f"{name} needs {format_bytes(needed)} of {kind} and has {format_bytes(limit)}"
-    return DoesNotFitError(message, ratio)

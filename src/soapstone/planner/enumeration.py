@@ -1,7 +1,7 @@
 """The first tier of the search: regular layouts, of which the named baselines are subsets."""
 
 from collections.abc import Iterable, Iterator
-from itertools import accumulate, pairwise
+from itertools import accumulate, groupby, pairwise
 from typing import Literal, NamedTuple
 
 from soapstone.planner.estimator import Estimate, Estimator
@@ -21,7 +21,8 @@ MAX_TASK_COUNT = 160_000
 """Longer schedules take too long to order, simulate and distribute."""
 
 _MAX_WIDTH = 16
-_MAX_TENSOR_WIDTH = 64
+_MAX_DEPTH = 48
+MAX_TENSOR_WIDTH = 64
 _MAX_BUDGET_COUNT = 4
 _MAX_MEMORY_RATIO = 0.97
 _RECOMPUTATIONS: tuple[Recomputation, ...] = ("none", "rowwise", "blocks")
@@ -55,6 +56,9 @@ class Enumerator:
         self.builder = LayoutBuilder(problem, self._estimator.loads)
         self._node_count, self._operator_count = len(problem.hardware), len(problem.graph.operators)
         self._budgets = list_token_budgets(problem.job)
+        gflops = sorted(map(problem.hardware.get_gflops, range(self._node_count)), reverse=True)
+        speeds = (value / self._estimator.loads.groups.reference_gflops for value in gflops)
+        self._cumulative_speeds = list(accumulate(speeds, initial=0.0))
         self._candidates: dict[Layout, Candidate] = {}
 
     def evaluate_strategy(self, strategy: Strategy) -> Candidate:
@@ -78,33 +82,58 @@ class Enumerator:
         if name == "3d":
             shapes = self._list_uniform_shapes()
         elif name == "tensor":
-            shapes = [(min(node_count, self._get_max_width(), _MAX_TENSOR_WIDTH), 1, 1)]
+            shapes = [(min(node_count, self._get_max_width(), MAX_TENSOR_WIDTH), 1, 1)]
         elif name == "pipeline":
             shapes = [(1, min(node_count, self._operator_count), 1)]
         else:
             shapes = [(1, 1, min(node_count, sample_count))]
-        is_resident = name != "fsdp"
-        return sort_candidates(
-            candidate
+        layouts = (
+            Layout(Style(1, width), tokens, (replica_count,) * depth, is_uniform=True)
             for width, depth, replica_count in shapes
             for tokens in self._select_budgets(replica_count)
-            for candidate in self._relieve_memory(
-                Layout(Style(1, width), tokens, (replica_count,) * depth, 1, *[is_resident] * 2),
-                may_change_residency=False,
-            )
         )
+        if name == "fsdp":
+            layouts = (
+                layout._replace(resident_weights=False, resident_accumulators=False)
+                for layout in layouts
+            )
+        return self._evaluate_layouts(layouts, may_change_residency=False)
 
     def list_regular(self) -> list[Candidate]:
         """Return regular strategies of every shape that could be the fastest, best first."""
+        layouts = (
+            layout
+            for style in self._list_styles()
+            for tokens in self._select_budgets(1, self._node_count // style.width)
+            for layout in self._list_layouts(style, tokens)
+        )
+        return self._evaluate_layouts(layouts, may_change_residency=True)
+
+    def _evaluate_layouts(
+        self, layouts: Iterable[Layout], may_change_residency: bool
+    ) -> list[Candidate]:
+        """Estimate `layouts`, which ascend in width, except those that cannot be the best.
+
+        Transfers grow with the width, so the widths after two hopeless ones are skipped too.
+        """
         candidates: list[Candidate] = []
-        best_cost = float("inf")
-        for style in self._list_styles():
-            for tokens in self._select_budgets(1, self._node_count // style.width):
-                if self._get_lower_bound(style, tokens) < best_cost:
-                    for layout in self._list_layouts(style, tokens):
-                        candidates += self._relieve_memory(layout, may_change_residency=True)
-                    best_cost = min(candidate.cost for candidate in candidates)
+        best_cost, hopeless_count = float("inf"), 0
+        for _, same_width in groupby(layouts, lambda layout: layout.style.width):
+            hopeless_count += 1
+            for layout in same_width:
+                if self._get_lower_bound(layout) < best_cost:
+                    variants = list(self._list_variants(layout, may_change_residency))
+                    best_cost, hopeless_count = min(best_cost, *(v.cost for v in variants)), 0
+                    candidates += variants
+            if hopeless_count == 2:
+                break
         return sort_candidates(candidates)
+
+    def _list_variants(self, layout: Layout, may_change_residency: bool) -> Iterator[Candidate]:
+        yield from self._relieve_memory(layout, may_change_residency)
+        if not layout.is_uniform and len(layout.group_sizes) > 1 and layout.stages_per_group == 1:
+            resized = self.builder.resize_groups(layout)
+            yield from self._relieve_memory(resized, may_change_residency)
 
     def _evaluate_layout(self, layout: Layout) -> Candidate:
         if layout not in self._candidates:
@@ -141,7 +170,7 @@ class Enumerator:
         shapes = [
             (width, depth, min(sample_count, node_count // (width * depth)))
             for width in (1, 2, 3, 4, 6, 8, _MAX_WIDTH)
-            for depth in range(1, min(self._operator_count, node_count // width, 64) + 1)
+            for depth in range(1, min(self._operator_count, node_count // width, _MAX_DEPTH) + 1)
             if width <= self._get_max_width()
         ]
         used_counts = [width * depth * count for width, depth, count in shapes]
@@ -168,13 +197,13 @@ class Enumerator:
                 degrees = {1, width, *([2] if width % 2 == 0 else [])}
                 yield from (Style(width // degree, degree) for degree in sorted(degrees))
 
-    def _get_lower_bound(self, style: Style, tokens: int) -> float:
-        """Return the step time with perfect balance and no parameter traffic."""
-        hardware, groups = self._problem.hardware, self._estimator.loads.groups
-        speed = sum(map(hardware.get_gflops, range(len(hardware)))) / groups.reference_gflops
-        count = get_micro_batch_count(self._problem.job, tokens)
-        seconds = self.builder.get_prefix_seconds(style, tokens)[-1]
-        return seconds * max(count * style.width / speed, len(hardware) / speed)
+    def _get_lower_bound(self, layout: Layout) -> float:
+        """Return the step time with perfect balance, and no traffic between the replicas."""
+        count = get_micro_batch_count(self._problem.job, layout.tokens)
+        replica_count = min(sum(layout.group_sizes), count * len(layout.group_sizes))
+        speed = self._cumulative_speeds[replica_count * layout.style.width] / layout.style.width
+        seconds = self.builder.get_prefix_seconds(layout.style, layout.tokens)[-1]
+        return seconds * max(count / speed, 1 / self._cumulative_speeds[1])
 
     def _list_layouts(self, style: Style, tokens: int) -> Iterator[Layout]:
         count = get_micro_batch_count(self._problem.job, tokens)
@@ -190,16 +219,13 @@ class Enumerator:
                     and stage_count * count * (2 + is_deferred) <= MAX_TASK_COUNT
                 )
                 if is_short:
-                    layout = Layout(style, tokens, sizes, stages_per_group, True, True, is_deferred)
-                    yield layout
-                    if depth > 1 and stages_per_group == 1:
-                        yield self.builder.resize_groups(layout)
+                    yield Layout(style, tokens, sizes, stages_per_group, True, True, is_deferred)
 
     def _list_group_sizes(self, width: int, micro_batch_count: int) -> list[tuple[int, ...]]:
         """Return even divisions of the replicas, and divisions at rack boundaries."""
         replica_count = self._node_count // width
-        max_depth = min(replica_count, self._operator_count, 64)
-        depths = [d for d in (1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 24, 32, 48) if d < max_depth]
+        max_depth = min(replica_count, self._operator_count, _MAX_DEPTH)
+        depths = [d for d in (1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 24, 32) if d < max_depth]
         divisions = [divide_evenly(replica_count, depth) for depth in (*depths, max_depth)]
         divisions += [(count,) for count in (1, replica_count // 2) if count and width == 1]
         racks = self.builder.list_rack_sizes(width)

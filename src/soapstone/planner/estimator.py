@@ -18,6 +18,12 @@ from soapstone.program.arena_layout import RECEIVE_BUFFER_COUNT, SEND_BUFFER_COU
 from soapstone.program.schedule import get_useful_in_flight
 from soapstone.spec.plan import Strategy
 
+_QUEUEING_FRACTION = 0.5
+"""How much longer a micro-batch takes through stages that are busy with others."""
+
+_FILL_LOSS_FRACTION = 0.3
+"""Time lost to the granularity of tasks while a pipeline fills and drains, per round trip."""
+
 
 class Estimate(NamedTuple):
     """`memory_ratio` is the least possible arena over the limit, on the tightest node.
@@ -89,16 +95,16 @@ class Estimator:
         share, owned = ceil(count / len(group.replicas)), sum(load.owned_elements for load in loads)
         least_bytes = self._buffer_bytes + max(load.scratch_bytes for load in loads)
         least_bytes += sum(load.state_bytes + load.frame_bytes for load in loads)
-        stalled_seconds, is_bound = _get_stalled_seconds(
-            positions, share, busy_seconds, group.arena_bytes - least_bytes
-        )
+        spare_bytes = group.arena_bytes - least_bytes
+        limits, is_bound = _limit_in_flight(positions, share, busy_seconds, spare_bytes)
+        stalled_seconds = _get_stalled_seconds(positions, share, limits)
         state_bytes = owned * rates.STATE_BYTES_PER_ELEMENT
         store_seconds = 2 * state_bytes * rates.STORE_SECONDS_PER_BYTE * group.thread_scale
         store_seconds += 2 * state_bytes * group.io_byte_seconds + rates.COMMIT_CPU_SECONDS
         byte_seconds = max(2 * group.disk_byte_seconds, group.byte_seconds.between_groups)
         busy = _get_busy_seconds(positions, count) + store_seconds * group.core_share
         seconds = max(
-            max(busy + _get_idle_seconds(positions, share), stalled_seconds)
+            max(busy + _get_idle_seconds(positions, limits), stalled_seconds)
             + first.start_seconds
             + _get_exchange_seconds(positions),
             share * sum(load.link_seconds for load in loads),
@@ -135,39 +141,48 @@ def _get_busy_seconds(positions: list[_Position], count: int) -> float:
     return seconds * group.get_makespan(count * stage_count) / stage_count
 
 
-def _get_stalled_seconds(
+def _limit_in_flight(
     positions: list[_Position], share: int, busy_seconds: float, spare_bytes: float
-) -> tuple[float, bool]:
-    """Return the time that in-flight limits allow at best, and whether memory lowers them."""
+) -> tuple[list[int], bool]:
+    """Return the in-flight limit of each stage, and whether they are below those of 1F1B."""
     useful = [
         get_useful_in_flight(
-            round_trip, busy_seconds / share, share, len(positions) > 1 or load.deferred_seconds > 0
+            round_trip - load.forward_seconds - load.backward_seconds,
+            return_seconds * load.stage.defer_weight_gradients,
+            busy_seconds,
+            share,
         )
-        for load, _, _, round_trip in positions
+        for load, _, return_seconds, round_trip in positions
     ]
     needed = sum((n - 1) * p.load.frame_bytes for n, p in zip(useful, positions, strict=True))
     scale = min(1.0, max(0.0, spare_bytes) / needed) if needed else 1.0
-    # Tasks queue behind those of the node's other stages and behind weight gradients.
-    delay = 1 + 0.5 * (scale < 1 and (len(positions) > 1 or positions[0].load.deferred_seconds > 0))
-    seconds = max(
-        max(1.0, share / (1 + int((limit - 1) * scale))) * round_trip * delay
-        + load.deferred_seconds
-        for limit, (load, _, _, round_trip) in zip(useful, positions, strict=True)
-    )
-    return seconds + positions[0].return_seconds, scale < 1
+    return [1 + int((limit - 1) * scale) for limit in useful], scale < 0.4
 
 
-def _get_idle_seconds(positions: list[_Position], share: int) -> float:
+def _get_stalled_seconds(positions: list[_Position], share: int, limits: list[int]) -> float:
+    """Return the time that the in-flight limits allow, when tasks queue in the later stages."""
+    seconds = 0.0
+    for limit, (load, _, _, round_trip) in zip(limits, positions, strict=True):
+        absent = round_trip - load.forward_seconds - load.backward_seconds
+        queueing = _QUEUEING_FRACTION * absent * (limit - 1) / limit
+        seconds = max(seconds, share / limit * (load.task_seconds + absent + queueing))
+    return seconds + positions[0].return_seconds
+
+
+def _get_idle_seconds(positions: list[_Position], limits: list[int]) -> float:
     """Return the waits for the first gradient to return, and for earlier stages to finish."""
     first, last = positions[0], positions[-1]
-    forward = sum(position.load.forward_seconds for position in positions)
-    backward = sum(position.load.backward_seconds for position in positions)
-    deferred = sum(position.load.deferred_seconds for position in positions)
+    forward = deferred = own = 0.0
+    for (load, *_), limit in zip(positions, limits, strict=True):
+        forward += (limit - 1) * load.forward_seconds
+        deferred += limit * load.deferred_seconds
+        own += load.forward_seconds + load.backward_seconds
     turn_seconds = last.round_trip_seconds - last.load.forward_seconds - last.load.backward_seconds
-    lap_seconds = first.round_trip_seconds - forward - backward - turn_seconds
-    waits = max(0.0, turn_seconds - (share - 1) * forward)
-    waits += max(0.0, lap_seconds - (share - 1) * (first.load.forward_seconds + backward))
-    return waits + max(0.0, first.return_seconds - deferred * share / 2)
+    lap_seconds = first.round_trip_seconds - own - turn_seconds
+    waits = _FILL_LOSS_FRACTION * (first.round_trip_seconds - own) * (limits[0] > 1)
+    waits += max(0.0, turn_seconds - forward)
+    waits += max(0.0, lap_seconds / 2 - (limits[0] - 1) * first.load.forward_seconds)
+    return waits + max(0.0, first.return_seconds + lap_seconds / 2 - deferred)
 
 
 def _get_exchange_seconds(positions: list[_Position]) -> float:

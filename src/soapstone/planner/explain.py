@@ -12,7 +12,7 @@ from soapstone.planner.enumeration import BASELINE_NAMES, BaselineName, Enumerat
 from soapstone.planner.finalists import get_effort, select_finalist
 from soapstone.planner.hardware import LINK_KINDS
 from soapstone.planner.moves import list_starts
-from soapstone.planner.planning import restore_plan
+from soapstone.planner.planning import SimulatedPlan, pause_collector, simulate_plan
 from soapstone.planner.problem import Problem
 from soapstone.planner.simulator import Simulation
 from soapstone.planner.workload import get_step_tokens
@@ -89,7 +89,7 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     job_name: str
     parameter_count: int
     node_count: int
-    cluster_node_count: int
+    worker_count: int
     micro_batch_count: int
     micro_batch_tokens: int
     gradient_exchange: str
@@ -106,13 +106,19 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
 
 def explain_plan(job: Job, cluster: Cluster, plan: Plan) -> Explanation:
     """Simulate `plan` on its nodes of `cluster`, and compare it with the baselines."""
-    problem, (assembly, simulation) = restore_plan(job, cluster, plan)
-    enumerator = Enumerator(problem)
+    return explain_simulated_plan(simulate_plan(job, cluster, plan))
+
+
+@pause_collector()
+def explain_simulated_plan(simulated: SimulatedPlan) -> Explanation:
+    """Return the explanation of a plan that is already simulated."""
+    plan, problem, assembly, simulation = simulated
+    job, enumerator = problem.job, Enumerator(problem)
     return Explanation(
         job_name=job.name,
         parameter_count=problem.graph.parameter_count,
         node_count=plan.node_count,
-        cluster_node_count=len(cluster.nodes),
+        worker_count=len(plan.nodes),
         micro_batch_count=plan.schedule.micro_batch_count,
         micro_batch_tokens=plan.strategy.micro_batch_tokens,
         gradient_exchange=plan.strategy.gradient_exchange,

@@ -1,15 +1,14 @@
 """The last tier of the search: candidates are lowered, checked exactly and simulated."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
-from soapstone.planner.assembly import Assembler, Assembly, DoesNotFitError
+from soapstone.planner.assembly import Assembler, Assembly
 from soapstone.planner.enumeration import IDLE_NODE_PENALTY, Candidate, count_nodes
+from soapstone.planner.fit import DoesNotFitError, build_fit_error
 from soapstone.planner.problem import Problem
 from soapstone.planner.simulator import Simulation, simulate_step
-from soapstone.spec.errors import InputError
 from soapstone.spec.plan import Strategy
-from soapstone.spec.units import format_bytes
 
 _MAX_ESTIMATE_RATIO = 1.3
 """A candidate whose estimate exceeds the best one's by more than this is not simulated."""
@@ -97,14 +96,3 @@ def _may_fit(candidate: Candidate, failure_count: int) -> bool:
     """Each failure demands a wider margin of the next attempt."""
     max_ratio = 1.1 - 0.1 * failure_count
     return failure_count < _MAX_FAILURE_COUNT and candidate.estimate.memory_ratio < max_ratio
-
-
-def build_fit_error(problem: Problem, errors: Iterable[DoesNotFitError]) -> InputError:
-    """Return the error for the user, with the figures of the plan that came closest."""
-    nodes, closest = problem.hardware.nodes, min(errors, key=lambda error: error.ratio)
-    total = format_bytes(sum(node.memory_bytes for node in nodes))
-    return InputError(
-        f"job {problem.job.name!r} ({problem.graph.parameter_count:,} parameters) does not fit on "
-        f"{len(nodes)} nodes with {total} of memory in all: in the closest plan, {closest}. "
-        "Use more nodes or larger ones"
-    )

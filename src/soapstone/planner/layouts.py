@@ -22,7 +22,8 @@ class Layout(NamedTuple):
     """Groups of `group_sizes` replicas, each with `stages_per_group` stages.
 
     The model runs through the groups forth and back, so that with two stages a group the first
-    group has both ends of the model, and tied embeddings stay on it.
+    group has both ends of the model, and tied embeddings stay on it. With `is_uniform`, neither
+    placement nor cuts consider the nodes' speeds.
     """
 
     style: Style
@@ -32,6 +33,7 @@ class Layout(NamedTuple):
     resident_weights: bool = True
     resident_accumulators: bool = True
     defer_weight_gradients: bool = False
+    is_uniform: bool = False
 
 
 def divide_evenly(total: int, part_count: int) -> tuple[int, ...]:
@@ -44,7 +46,8 @@ class LayoutBuilder:
 
     def __init__(self, problem: Problem, loads: StageLoads) -> None:
         self._problem, self._loads = problem, loads
-        self.node_order = _order_nodes(problem)
+        self.node_order = _order_nodes(problem, by_speed=True)
+        self._uniform_order = _order_nodes(problem, by_speed=False)
         self._splits: dict[tuple[Style, int], tuple[Split, ...]] = {}
         self._prefix_seconds: dict[tuple[Style, int], list[float]] = {}
         self._strategies: dict[Layout, tuple[list[Replicas], list[int]]] = {}
@@ -73,7 +76,7 @@ class LayoutBuilder:
         placement, cuts = self._place_stages(layout)
         splits = self.get_splits(layout.style, layout.tokens)
         stages = tuple(
-            Stage(splits[start:stop], replicas, *layout[4:])
+            Stage(splits[start:stop], replicas, *layout[4:7])
             for replicas, (start, stop) in zip(placement, pairwise(cuts), strict=True)
         )
         return Strategy(stages, layout.tokens)
@@ -99,9 +102,10 @@ class LayoutBuilder:
 
     def _place_stages(self, layout: Layout) -> tuple[list[Replicas], list[int]]:
         """Return the replicas of each stage, and the operator numbers that bound the stages."""
-        key = Layout(*layout[:4])
+        key = Layout(*layout[:4], is_uniform=layout.is_uniform)
         if key not in self._strategies:
-            width, order = layout.style.width, self.node_order
+            width = layout.style.width
+            order = self._uniform_order if layout.is_uniform else self.node_order
             groups = [
                 tuple(tuple(order[i * width : (i + 1) * width]) for i in range(start, stop))
                 for start, stop in pairwise(accumulate(layout.group_sizes, initial=0))
@@ -109,15 +113,22 @@ class LayoutBuilder:
             laps = (groups[:: -1 if lap % 2 else 1] for lap in range(layout.stages_per_group))
             placement = [replicas for lap in laps for replicas in lap]
             cuts = self.cut_stages(
-                placement, self.get_prefix_seconds(layout.style, layout.tokens), layout.tokens
+                placement,
+                self.get_prefix_seconds(layout.style, layout.tokens),
+                layout.tokens,
+                layout.is_uniform,
             )
             self._strategies[key] = placement, cuts
         return self._strategies[key]
 
     def cut_stages(
-        self, placement: Sequence[Replicas], prefix: Sequence[float], tokens: int
+        self,
+        placement: Sequence[Replicas],
+        prefix: Sequence[float],
+        tokens: int,
+        is_uniform: bool = False,
     ) -> list[int]:
-        """Return cuts that give each group work in proportion to its throughput.
+        """Return cuts that give each group work in proportion to its throughput, or equal work.
 
         Stages are cut from the last, whose loss operator may exceed a share. A group's later
         stages make up for the rounding of its earlier ones.
@@ -126,6 +137,7 @@ class LayoutBuilder:
         groups = [self._loads.groups.get_group(replicas) for replicas in placement]
         stages_left = Counter(groups)
         needs = {group: n / group.get_makespan(count * n) for group, n in stages_left.items()}
+        needs = dict.fromkeys(needs, 1.0) if is_uniform else needs
         scale = prefix[-1] / sum(needs.values())
         needs = {group: need * scale for group, need in needs.items()}
         live, cuts = problem.structure.live_features, [len(prefix) - 1]
@@ -150,14 +162,14 @@ class LayoutBuilder:
         return [0, *reversed(cuts)]
 
 
-def _order_nodes(problem: Problem) -> list[int]:
-    """Order nodes by rack, then by speed, keeping the nodes of a host together."""
+def _order_nodes(problem: Problem, by_speed: bool) -> list[int]:
+    """Order nodes by rack, then optionally by speed, keeping the nodes of a host together."""
     hardware = problem.hardware
     racks: dict[str | None, int] = {}
     hosts: dict[str, tuple[float, int]] = {}
     for index, node in enumerate(hardware.nodes):
         racks.setdefault(node.rack, index)
-        hosts.setdefault(node.host, (-hardware.get_gflops(index), index))
+        hosts.setdefault(node.host, (-hardware.get_gflops(index) * by_speed, index))
     return sorted(
         range(len(hardware)),
         key=lambda i: (racks[hardware.nodes[i].rack], hosts[hardware.nodes[i].host], i),

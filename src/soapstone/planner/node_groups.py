@@ -26,6 +26,14 @@ class NodeGroups:
         self.hardware, self.reference_gflops = hardware, reference_gflops
         self.nodes_per_host = Counter(node.host for node in hardware.nodes)
         self.nodes_per_rack = Counter(node.rack for node in hardware.nodes)
+        uplink_seconds = hardware.uplink_byte_seconds * (len(self.nodes_per_rack) > 1)
+        self.remote_byte_seconds = [
+            max(
+                self.nodes_per_host[node.host] * nic,
+                self.nodes_per_rack[node.rack] * uplink_seconds,
+            )
+            for node, nic in zip(hardware.nodes, hardware.nic_byte_seconds, strict=True)
+        ]
         self._groups: dict[Replicas, NodeGroup] = {}
 
     def get_group(self, replicas: Replicas) -> "NodeGroup":
@@ -57,7 +65,7 @@ class NodeGroup:
         self.byte_seconds = ByteSeconds(
             max(map(self._get_byte_seconds, replicas)) if len(replicas[0]) > 1 else 0.0,
             self._get_byte_seconds(nodes),
-            max(self._get_byte_seconds([node]) for node in nodes),
+            max(2 * self.io_byte_seconds, *(groups.remote_byte_seconds[node] for node in nodes)),
             self._get_byte_seconds(nodes, is_relayed=True),
         )
         self.message_seconds = 2 * rates.MESSAGE_SECONDS * self.thread_scale
@@ -78,7 +86,7 @@ class NodeGroup:
         return self._makespans[task_count]
 
     def _get_byte_seconds(self, peers: Sequence[int], is_relayed: bool = False) -> float:
-        """Return the bottleneck of an all-to-all among `peers`, or of one node's remote traffic."""
+        """Return the bottleneck of an all-to-all among `peers`."""
         hardware = self._groups.hardware
         specs, other_count = [hardware.nodes[node] for node in peers], max(1, len(peers) - 1)
         hosts, racks = Counter(s.host for s in specs), Counter(s.rack for s in specs)

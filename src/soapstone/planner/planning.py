@@ -1,34 +1,52 @@
 """The planner's entry points: from a job and a cluster to a plan."""
 
+import gc
 import time
+from collections.abc import Iterator
+from contextlib import contextmanager
 from random import Random
+from typing import NamedTuple
 
 import msgspec
 
-from soapstone.planner.assembly import Assembler, DoesNotFitError
+from soapstone.planner.assembly import Assembler, Assembly
 from soapstone.planner.enumeration import Enumerator
-from soapstone.planner.finalists import (
-    Finalist,
-    build_fit_error,
-    select_finalist,
-    simulate_strategy,
-)
+from soapstone.planner.finalists import Finalist, select_finalist, simulate_strategy
+from soapstone.planner.fit import DoesNotFitError, build_fit_error, check_totals
 from soapstone.planner.problem import Problem
 from soapstone.planner.random_strategy import draw_strategy
 from soapstone.planner.repair import list_remaining_owners, repair_plan
 from soapstone.planner.search import search_strategy
-from soapstone.planner.simulator import simulate_step
-from soapstone.planner.workload import get_disk_bytes_per_element
+from soapstone.planner.simulator import Simulation, simulate_step
 from soapstone.program.checker import check_schedule, check_strategy
 from soapstone.program.ownership import encode_runs
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 from soapstone.spec.plan import Plan, Prediction, Strategy, StrategyName
-from soapstone.spec.units import format_bytes
 
 _MAX_RANDOM_DRAWS = 20
-_OWNER_BYTES_PER_ELEMENT = 24
+
+
+class SimulatedPlan(NamedTuple):
+    """A plan with the programs and the simulation that its predictions come from."""
+
+    plan: Plan
+    problem: Problem
+    assembly: Assembly
+    simulation: Simulation
+
+
+@contextmanager
+def pause_collector() -> Iterator[None]:
+    """Pause the cyclic garbage collector, which would traverse millions of live objects often."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 def plan_job(
@@ -42,44 +60,58 @@ def plan_job(
 
     With `previous`, chunks stay with the owners that remain, and `search` only repairs that plan.
     """
+    return find_plan(job, cluster, strategy_name, search_seed, previous).plan
+
+
+@pause_collector()
+def find_plan(
+    job: Job,
+    cluster: Cluster,
+    strategy_name: StrategyName = "search",
+    search_seed: int = 0,
+    previous: Plan | None = None,
+) -> SimulatedPlan:
+    """Return the plan of `plan_job` with its simulation."""
     start_time, problem = time.perf_counter(), Problem(job, cluster)
-    _check_totals(problem)
+    check_totals(problem)
     owners = list_remaining_owners(problem, previous) if previous else {}
     if strategy_name == "random":
         finalist = _draw_finalist(problem, Random(search_seed), owners)
     elif strategy_name != "search":
-        finalist = select_finalist(
-            problem, Enumerator(problem).list_baseline(strategy_name), 0.0, owners
-        )
+        candidates = Enumerator(problem).list_baseline(strategy_name)
+        finalist = select_finalist(problem, candidates, 0.0, owners)
     elif previous:
         finalist = repair_plan(problem, previous)
     else:
         finalist = search_strategy(problem, Random(search_seed))
-    return _build_result(problem, finalist, start_time)
+    return _build_result(problem, finalist, time.perf_counter() - start_time)
 
 
+@pause_collector()
 def check_fit(job: Job, cluster: Cluster, strategy_name: StrategyName = "search") -> None:
     """Raise the InputError that `plan_job` would raise, in less time than a search takes."""
     problem = Problem(job, cluster)
-    _check_totals(problem)
+    check_totals(problem)
     if strategy_name == "random":
         return
     enumerator = Enumerator(problem)
     if strategy_name != "search":
         candidates = enumerator.list_baseline(strategy_name)
-    elif (candidates := enumerator.list_baseline("data"))[0].estimate.memory_ratio > 0.5:
+    elif (candidates := enumerator.list_baseline("fsdp"))[0].estimate.memory_ratio > 0.7:
         candidates = enumerator.list_regular()
     select_finalist(problem, candidates, 0.0, {})
 
 
+@pause_collector()
 def build_plan(job: Job, cluster: Cluster, strategy: Strategy) -> Plan:
     """Return the plan that runs `strategy`, whose node indices refer to `cluster.nodes`."""
     start_time, problem = time.perf_counter(), Problem(job, cluster)
     check_strategy(job, problem.graph, strategy, len(cluster.nodes))
     try:
-        return _build_result(problem, simulate_strategy(problem, strategy, {}), start_time)
+        finalist = simulate_strategy(problem, strategy, {})
     except DoesNotFitError as error:
         raise build_fit_error(problem, [error]) from None
+    return _build_result(problem, finalist, time.perf_counter() - start_time).plan
 
 
 def adapt_plan(job: Job, cluster: Cluster, plan: Plan) -> Plan:
@@ -88,14 +120,14 @@ def adapt_plan(job: Job, cluster: Cluster, plan: Plan) -> Plan:
     Nodes that the cluster has keep their roles by name; the other roles go to its other nodes in
     order. The schedule and the owners are kept if they fit, and are chosen anew otherwise.
     """
-    start_time = time.perf_counter()
     try:
-        return _build_result(*restore_plan(job, cluster, plan), start_time)
+        return simulate_plan(job, cluster, plan).plan
     except DoesNotFitError:
         return build_plan(job, _select_plan_nodes(cluster, plan), plan.strategy)
 
 
-def restore_plan(job: Job, cluster: Cluster, plan: Plan) -> tuple[Problem, Finalist]:
+@pause_collector()
+def simulate_plan(job: Job, cluster: Cluster, plan: Plan, contention: bool = True) -> SimulatedPlan:
     """Validate and simulate `plan` as it is, on its nodes of `cluster`."""
     problem = Problem(job, _select_plan_nodes(cluster, plan))
     check_strategy(job, problem.graph, plan.strategy, len(plan.nodes))
@@ -109,7 +141,8 @@ def restore_plan(job: Job, cluster: Cluster, plan: Plan) -> tuple[Problem, Final
             f"one of {len(plan.nodes)} nodes"
         )
     assembly = Assembler(problem, plan.strategy).restore(plan.schedule, plan.list_owners())
-    return problem, Finalist(assembly, simulate_step(problem, assembly))
+    finalist = Finalist(assembly, simulate_step(problem, assembly, contention))
+    return _build_result(problem, finalist, plan.search_seconds)
 
 
 def _select_plan_nodes(cluster: Cluster, plan: Plan) -> Cluster:
@@ -125,33 +158,6 @@ def _select_plan_nodes(cluster: Cluster, plan: Plan) -> Cluster:
     return msgspec.structs.replace(cluster, nodes=nodes)
 
 
-def _check_totals(problem: Problem) -> None:
-    """Raise InputError if the state alone exceeds all nodes' memory or disks together."""
-    hardware, count = problem.hardware, problem.graph.parameter_count
-    nodes = range(len(hardware))
-    if not nodes:
-        raise InputError("the cluster has no nodes")
-    process_bytes = sum(map(hardware.get_fixed_bytes, nodes))
-    for kind, needed, available in (
-        (
-            "memory",
-            count * _OWNER_BYTES_PER_ELEMENT + process_bytes,
-            sum(node.memory_bytes for node in hardware.nodes),
-        ),
-        (
-            "disk",
-            count * get_disk_bytes_per_element(problem.job),
-            sum(map(hardware.get_disk_limit, nodes)),
-        ),
-    ):
-        if needed > available:
-            raise InputError(
-                f"job {problem.job.name!r} ({count:,} parameters) does not fit: it needs at least "
-                f"{format_bytes(needed)} of {kind}, and {len(nodes)} nodes have "
-                f"{format_bytes(available)}. Use more nodes or larger ones"
-            )
-
-
 def _draw_finalist(problem: Problem, random: Random, owners: dict[int, int]) -> Finalist:
     errors = []
     for _ in range(_MAX_RANDOM_DRAWS):
@@ -163,19 +169,20 @@ def _draw_finalist(problem: Problem, random: Random, owners: dict[int, int]) -> 
     raise build_fit_error(problem, errors)
 
 
-def _build_result(problem: Problem, finalist: Finalist, start_time: float) -> Plan:
+def _build_result(problem: Problem, finalist: Finalist, search_seconds: float) -> SimulatedPlan:
     job, assembly, step_seconds = problem.job, finalist.assembly, finalist.simulation.step_seconds
     step_count = float(job.last_step - job.start_step)
     if job.validation:
         # Validation is a forward pass, a third of a step's work, on each of its samples.
         run_count = step_count // job.validate_every + 1 if job.validate_every else 1
         step_count += run_count * job.validation.sample_count / job.global_batch_size / 3
-    return Plan(
+    plan = Plan(
         nodes=tuple(node.name for node in problem.hardware.nodes),
         node_count=sum(bool(program.actions) for program in assembly.node_programs),
         strategy=assembly.strategy,
         schedule=assembly.program.schedule,
         owners=encode_runs(assembly.owners),
         predicted=Prediction(step_seconds, max(assembly.memory_bytes), step_seconds * step_count),
-        search_seconds=time.perf_counter() - start_time,
+        search_seconds=search_seconds,
     )
+    return SimulatedPlan(plan, problem, *finalist)

@@ -34,7 +34,7 @@ def render_explanation(explanation: Explanation) -> RenderableType:
 
 def _list_summary_rows(explanation: Explanation) -> Iterator[tuple[str, str]]:
     nodes, link = explanation.nodes, explanation.busiest_link
-    yield "Nodes", f"{explanation.node_count} of {explanation.cluster_node_count} compute"
+    yield "Nodes", f"{explanation.node_count} of {explanation.worker_count} compute"
     step, rate = format_seconds(explanation.step_seconds), explanation.tokens_per_second
     yield "Step", f"{step}, {rate:,.0f} tokens/s"
     yield "Job duration", format_seconds(explanation.job_seconds)

@@ -7,6 +7,7 @@ from random import Random
 from soapstone.planner.enumeration import (
     BASELINE_NAMES,
     MAX_TASK_COUNT,
+    MAX_TENSOR_WIDTH,
     Candidate,
     Enumerator,
     sort_candidates,
@@ -30,7 +31,9 @@ def search_strategy(problem: Problem, random: Random) -> Finalist:
     The effort grows with the step time, so that short jobs start at once.
     """
     enumerator = Enumerator(problem)
-    baselines = sort_candidates(enumerator.list_baseline(name)[0] for name in BASELINE_NAMES)
+    is_small = len(problem.hardware) <= MAX_TENSOR_WIDTH
+    names = [name for name in BASELINE_NAMES if is_small or name in ("data", "fsdp", "3d")]
+    baselines = sort_candidates(enumerator.list_baseline(name)[0] for name in names)
     regular = sort_candidates([*enumerator.list_regular(), *baselines])
     regular = sort_candidates([*regular, *_list_relayed(problem, enumerator, regular)])
     effort = min(

@@ -18,8 +18,8 @@ from soapstone.planner.workload import get_step_tokens
 from soapstone.program.node_program import ActionKind
 from soapstone.spec.plan import Task
 
-_SEGMENT_COUNT = 8
-"""A task that fetches or flushes resident shards runs in this many parts, each with its flow."""
+_MAX_SEGMENT_COUNT = 8
+"""A task that fetches or flushes resident shards runs in several parts, each with its flow."""
 
 _JITTER_COUNT = 1021
 
@@ -64,7 +64,7 @@ def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True)
     """
     builder = _StepBuilder(problem, assembly)
     graph = builder.graph
-    solve_count = min(3000, 100 + len(graph.loads) // 4)
+    solve_count = min(1500, 100 + len(graph.loads) // 4)
     busy_seconds = graph.sum_busy_seconds().tolist()
     timeline = run_activities(graph, max(busy_seconds) / solve_count, contention)
     spans = builder.spans, builder.background_spans
@@ -164,7 +164,7 @@ class _StepBuilder:
         self, task: Task, loads: _TaskLoads, jitter: float, previous: int, uses: list[ShardUse]
     ) -> int:
         """Add the task in parts, with fetches before and flushes after the parts that use them."""
-        count = _SEGMENT_COUNT if uses else 1
+        count = self._count_segments(task, uses)
         groups: dict[tuple[int, UseKind], list[ShardUse]] = defaultdict(list)
         for use in uses:
             groups[min(count - 1, int(use.fraction * count)), use.kind].append(use)
@@ -178,6 +178,16 @@ class _StepBuilder:
             if flushes := groups.get((segment, UseKind.LAST_FLUSH)):
                 self._add_flow(task, flushes, [previous])
         return previous
+
+    def _count_segments(self, task: Task, uses: list[ShardUse]) -> int:
+        """Give each segment a few chunks of every owner, since all owners send at once."""
+        graph, stage = self._problem.graph, self._stages[task.stage]
+        element_count = sum(use.shard.region.element_count for use in uses)
+        chunk_count = element_count * len(graph.chunks) / graph.parameter_count
+        if len(stage.replicas) == 1 or not uses:
+            return 1 + bool(uses)
+        owner_count = len(stage.replicas) * stage.width
+        return min(_MAX_SEGMENT_COUNT, max(2, round(chunk_count / owner_count / 2)))
 
     def _add_flow(self, task: Task, uses: list[ShardUse], predecessors: list[int]) -> int:
         """Add a fetch or a flush of resident shards, after the nodes' earlier ones."""

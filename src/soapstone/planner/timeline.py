@@ -2,20 +2,18 @@
 
 from typing import Any
 
-from soapstone.planner.planning import restore_plan
-from soapstone.spec.cluster import Cluster
-from soapstone.spec.job import Job
-from soapstone.spec.plan import Plan, Task
+from soapstone.planner.planning import SimulatedPlan
+from soapstone.spec.plan import Task
 
 _EXECUTOR = "executor"
 
 
-def build_predicted_trace(job: Job, cluster: Cluster, plan: Plan) -> dict[str, Any]:
+def build_predicted_trace(simulated: SimulatedPlan) -> dict[str, Any]:
     """Return the JSON object of a trace with one process for each node.
 
     A node has a track for its executor, and one for each kind of background work.
     """
-    _, (_, simulation) = restore_plan(job, cluster, plan)
+    plan, simulation = simulated.plan, simulated.simulation
     starts, ends = simulation.timeline
     spans = [(_EXECUTOR, span) for span in simulation.executor_spans]
     spans += [(str(span.label), span) for span in simulation.background_spans]

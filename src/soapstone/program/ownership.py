@@ -14,8 +14,11 @@ from soapstone.program.layout import align_size
 from soapstone.program.lowering import Lowering
 from soapstone.spec.plan import Phase
 
-STRIPE_COUNT = 512
-"""Runs have about this fraction of the model, so that any part of it has many owners."""
+OWNER_BYTES_PER_ELEMENT = 24
+"""Weights, two moments, the gradient and its int64 sum."""
+
+_RUNS_PER_NODE = 64
+"""Shards are fetched and flushed in model order, so every part of it needs many owners."""
 
 _KEPT_LOAD_FACTOR = 1.3
 """A previous owner keeps chunks up to this multiple of its fair share."""
@@ -62,11 +65,16 @@ def _list_weight_shards(template: Template) -> set[ParameterShard]:
 def _build_users(
     lowering: Lowering, roles: dict[tuple[int, int], int], node_count: int
 ) -> ChunkUsers:
-    """An owner needs 24 bytes per element, less whatever lies inside its resident shards."""
-    element_bytes, is_user = np.full(node_count, 24), np.zeros(node_count, bool)
+    """Weights and sums that lie inside a resident shard cost their owner nothing more."""
+    element_bytes, is_user = (
+        np.full(node_count, OWNER_BYTES_PER_ELEMENT),
+        np.zeros(node_count, bool),
+    )
     for (stage, rank), saved_bytes in roles.items():
         nodes = [replica[rank] for replica in lowering.strategy.stages[stage].replicas]
-        element_bytes[nodes] = np.minimum(element_bytes[nodes], 24 - saved_bytes)
+        element_bytes[nodes] = np.minimum(
+            element_bytes[nodes], OWNER_BYTES_PER_ELEMENT - saved_bytes
+        )
         is_user[nodes] = True
     return ChunkUsers(np.flatnonzero(is_user), element_bytes)
 
@@ -91,7 +99,7 @@ def assign_owners(
     for chunk, node in previous_owners.items():
         if loads.elements[node] <= kept_limits[node] and loads.has_space(chunk, node):
             loads.add_chunk(chunk, node)
-    stripe_elements, run_elements, owner = sum(sizes) // STRIPE_COUNT, 0, None
+    stripe_elements, run_elements, owner = sum(sizes) // (_RUNS_PER_NODE * len(fair_loads)), 0, None
     for chunk, size in enumerate(sizes):
         if chunk in loads.owners:
             continue
@@ -135,7 +143,7 @@ class _Loads:
 
     def find_most_space(self) -> int:
         free_elements = self._limits.disk_elements - self.elements
-        return int(np.minimum(free_elements, self._free_bytes // 24).argmax())
+        return int(np.minimum(free_elements, self._free_bytes // OWNER_BYTES_PER_ELEMENT).argmax())
 
     def add_chunk(self, chunk: int, node: int) -> None:
         self.owners[chunk] = node

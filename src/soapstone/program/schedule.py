@@ -48,16 +48,16 @@ def assign_routes(
 
 
 def get_useful_in_flight(
-    round_trip_seconds: float, period_seconds: float, micro_batch_count: int, has_backlog: bool
+    absent_seconds: float, drain_seconds: float, step_seconds: float, micro_batch_count: int
 ) -> int:
-    """Return how many in-flight micro-batches keep a replica busy, by Little's law.
+    """Return how many in-flight micro-batches leave a replica no idle time.
 
-    A micro-batch is in flight from its forward task to its last task, `round_trip_seconds` later
-    at best, and the replica starts one every `period_seconds`. With `has_backlog`, its tasks also
-    queue behind deferred weight gradients or the node's other stages.
+    It needs forward tasks for the `absent_seconds` that its first micro-batch spends in later
+    stages, and deferred weight gradients for the `drain_seconds` that its last one spends in
+    earlier stages. Each such task is about a third of a micro-batch's part of `step_seconds`.
     """
-    count = round_trip_seconds / period_seconds * (2 if has_backlog else 1)
-    return max(1, min(micro_batch_count, ceil(count - 1e-6)))
+    task_count = 3 * micro_batch_count * (absent_seconds + drain_seconds) / step_seconds
+    return max(1, min(micro_batch_count, 1 + ceil(task_count - 1e-6)))
 
 
 @dataclass(eq=False, slots=True)
