@@ -1,0 +1,65 @@
+"""Trains 600 steps for every node count, strategy and target, and compares with the reference.
+
+Run from the repository root: python -m benchmarks.equality_matrix [--parallel N]
+Model families and thread counts rotate through the cases, so that each strategy meets all of them.
+"""
+
+import argparse
+import itertools
+import shutil
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from tests.support.equality import Case, check_case, prepare_family
+
+FAMILIES = ("gpt2", "llama", "mistral", "qwen2")
+NODE_COUNTS = (2, 3, 5, 8)
+STRATEGIES = ("data", "fsdp", "pipeline", "tensor", "search")
+
+
+def list_cases() -> list[Case]:
+    """Return the matrix of 40 cases."""
+    axes = itertools.product(enumerate(NODE_COUNTS), enumerate(STRATEGIES), (False, True))
+    return [
+        Case(
+            FAMILIES[(row + column + 2 * is_avx2) % len(FAMILIES)],
+            node_count,
+            strategy,
+            1 + (row + column + is_avx2) % 3,
+            is_avx2,
+        )
+        for (row, node_count), (column, strategy), is_avx2 in axes
+    ]
+
+
+def run_case(case: Case, job_path: Path) -> bool:
+    """Run one case, print its result, and return whether it equals the reference."""
+    output, start_time = job_path.parent / str(case), time.monotonic()
+    try:
+        check_case(case, job_path, output)
+    except AssertionError as error:
+        print(f"{case}: FAILED {error}", flush=True)
+        return False
+    print(f"{case}: equal, {time.monotonic() - start_time:.0f} s", flush=True)
+    shutil.rmtree(output)
+    return True
+
+
+def main() -> None:
+    """Run the matrix, and exit with status 1 if any case fails."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--parallel", type=int, default=1, help="cases that run at the same time")
+    parallel_count = parser.parse_args().parallel
+    with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(parallel_count) as executor:
+        paths = executor.map(lambda name: prepare_family(Path(directory, name), name), FAMILIES)
+        job_paths = dict(zip(FAMILIES, paths, strict=True))
+        results = list(executor.map(lambda c: run_case(c, job_paths[c.family]), list_cases()))
+    print(f"{sum(results)} of {len(results)} cases equal the reference")
+    sys.exit(0 if all(results) else 1)
+
+
+if __name__ == "__main__":
+    main()

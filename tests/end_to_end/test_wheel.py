@@ -1,0 +1,72 @@
+"""A built wheel trains outside the checkout, with nothing but its declared dependencies."""
+
+import shutil
+import subprocess
+import sys
+import sysconfig
+import tomllib
+import venv
+from importlib.metadata import distribution
+from pathlib import Path
+
+from packaging.requirements import Requirement
+from packaging.utils import canonicalize_name
+
+from tests.support.commands import read_steps, run_command
+
+ROOT = Path(__file__).parents[2]
+PIP = (sys.executable, "-m", "pip", "--quiet", "--disable-pip-version-check")
+
+
+def list_dependencies(requirements, names=None) -> set[str]:
+    """Return the names of the distributions that `requirements` need, directly or not."""
+    names = set() if names is None else names
+    for requirement in map(Requirement, requirements):
+        name = canonicalize_name(requirement.name)
+        if name not in names and (not requirement.marker or requirement.marker.evaluate()):
+            names.add(name)
+            list_dependencies(distribution(name).requires or [], names)
+    return names
+
+
+def link_dependencies(site_directory):
+    """Link the installed runtime dependencies into `site_directory`, which needs no network."""
+    project = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
+    links = {
+        file.parts[0]: distribution(name).locate_file(file.parts[0])
+        for name in list_dependencies(project["dependencies"])
+        for file in distribution(name).files
+        if file.parts[0] not in ("..", "__pycache__")
+    }
+    for name, target in links.items():
+        (site_directory / name).symlink_to(target)
+
+
+def test_wheel_runs_the_example_without_pytorch(tmp_path, monkeypatch):
+    source, environment = tmp_path / "source", tmp_path / "environment"
+    shutil.copytree(ROOT / "src", source / "src", ignore=shutil.ignore_patterns("*.egg-info"))
+    for name in ("pyproject.toml", "README.md", "LICENSE"):
+        shutil.copy(ROOT / name, source)
+    monkeypatch.delenv("PYTHONPATH", raising=False)
+    monkeypatch.chdir(shutil.copytree(ROOT / "examples/demo", tmp_path / "demo"))
+    offline = ("--no-deps", "--no-index")
+    subprocess.run([*PIP, "wheel", *offline, "--no-build-isolation", source], check=True)
+    shutil.rmtree(source)
+    venv.create(environment, symlinks=True)
+    python, command = environment / "bin/python", [environment / "bin/soapstone"]
+    subprocess.run(
+        [*PIP, "--python", python, "install", *offline, *Path().glob("*.whl")], check=True
+    )
+    link_dependencies(Path(sysconfig.get_path("purelib", vars={"base": environment})))
+    assert subprocess.run([python, "-c", "import torch"], capture_output=True).returncode == 1
+
+    Path("text.txt").write_text("The same bits on every plan. " * 200)
+    tokenize = ("tokenize", "text.txt", "--tokenizer", "bytes", "--output", "tokens.bin")
+    run_command(*tokenize, command=command)
+    train = ("train", "job.toml", "--output", "output", "--set", "steps=5", "--cores-per-node", 1)
+    run_command(*train, command=command)
+    losses = [row["loss"] for row in read_steps("output")]
+    assert len(losses) == 5
+    assert losses[-1] < losses[0]
+    assert Path("output/model/tokenizer.json").exists()
+    assert run_command("plan", "job.toml", command=command).stdout
