@@ -175,7 +175,7 @@ class Assembler:
 def _get_owner_limits(problem: Problem, free_bytes: np.ndarray) -> OwnerLimits:
     """An owner's speed is that of its slowest part, so a slow link or disk owns less."""
     hardware = problem.hardware
-    disk_bytes = np.array([hardware.get_disk_limit(node) for node in range(len(hardware))])
-    rates = np.array([(node.network_gbit_s, node.disk_write_mb_s) for node in hardware.nodes])
+    disk_bytes = np.array([node.disk_bytes for node in hardware.nodes])
+    rates = 1 / np.array([hardware.nic_byte_seconds, hardware.disk_byte_seconds]).T
     speeds = np.minimum(1.0, (rates / np.median(rates, axis=0)).min(axis=1) * 1.5)
     return OwnerLimits(free_bytes, disk_bytes // get_disk_bytes_per_element(problem.job), speeds)

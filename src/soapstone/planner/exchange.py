@@ -77,7 +77,7 @@ class ExchangeModel:
         thread_seconds = 0.0
         for holder in {node, partner}:
             resources, spec = hardware.node_resources[holder], hardware.nodes[holder]
-            usage[resources.disk] += byte_count / (spec.disk_write_mb_s * 1e6)
+            usage[resources.disk] += byte_count * hardware.disk_byte_seconds[holder]
             seconds = hardware.scale_seconds(holder, byte_count * rates.STORE_SECONDS_PER_BYTE)
             seconds += hardware.scale_seconds(holder, rates.COMMIT_CPU_SECONDS / 2)
             usage[resources.cores] += seconds / spec.cores

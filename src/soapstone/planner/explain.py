@@ -207,7 +207,7 @@ def _summarize_nodes(
             assembly.memory_bytes[index],
             node.memory_bytes,
             assembly.disk_bytes[index],
-            problem.hardware.get_disk_limit(index),
+            node.disk_bytes,
             assembly.owned_elements[index] * daily_bytes,
         )
         for index, node in enumerate(problem.hardware.nodes)

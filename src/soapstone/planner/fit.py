@@ -30,7 +30,7 @@ def check_totals(problem: Problem) -> None:
     disk_bytes = count * get_disk_bytes_per_element(problem.job)
     for kind, needed, available in (
         ("memory", memory_bytes, sum(node.memory_bytes for node in hardware.nodes)),
-        ("disk", disk_bytes, sum(map(hardware.get_disk_limit, nodes))),
+        ("disk", disk_bytes, sum(node.disk_bytes for node in hardware.nodes)),
     ):
         if needed > available:
             raise InputError(
@@ -48,7 +48,7 @@ def find_excess(
         for index, node in enumerate(hardware.nodes)
         for kind, needed, limit in (
             ("memory", memory_bytes[index], node.memory_bytes),
-            ("disk", disk_bytes[index], hardware.get_disk_limit(index)),
+            ("disk", disk_bytes[index], node.disk_bytes),
         )
         if needed > limit
     ]

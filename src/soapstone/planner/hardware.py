@@ -1,6 +1,6 @@
 """A cluster as shared resources: cores, threads, network links and disks."""
 
-from collections import Counter, defaultdict
+from collections import defaultdict
 from typing import Literal, NamedTuple
 
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
@@ -58,8 +58,12 @@ class Hardware:
         self.uplink_byte_seconds = 8e-9 / uplink if uplink else 0.0
         self.nic_byte_seconds = [8e-9 / node.network_gbit_s for node in self.nodes]
         self.message_seconds = [self.scale_seconds(i, MESSAGE_SECONDS) for i in range(len(self))]
-        disk_counts = Counter(resources.disk for resources in self.node_resources)
-        self.nodes_per_disk = [disk_counts[resources.disk] for resources in self.node_resources]
+        disk_rates: dict[int, list[float]] = defaultdict(list)
+        for node, resources in zip(self.nodes, self.node_resources, strict=True):
+            disk_rates[resources.disk].append(node.disk_write_mb_s)
+        # Nodes that share a disk may have measured it at the same time, so the best rate counts.
+        self.disk_byte_seconds = [1e-6 / max(disk_rates[r.disk]) for r in self.node_resources]
+        self.nodes_per_disk = [len(disk_rates[r.disk]) for r in self.node_resources]
 
     def __len__(self) -> int:
         return len(self.nodes)
@@ -88,10 +92,6 @@ class Hardware:
     def get_arena_limit(self, node: int) -> int:
         """Return the size of the largest arena that `node` can allocate."""
         return self.nodes[node].memory_bytes - self.get_fixed_bytes(node)
-
-    def get_disk_limit(self, node: int) -> int:
-        """Return the disk space of `node`: an equal part of a disk that it shares."""
-        return self.nodes[node].disk_bytes // self.nodes_per_disk[node]
 
     def add_thread_time(self, usage: Usage, node: int, thread: int, seconds: float) -> None:
         """Charge `seconds` of a background thread, which takes one core from the executor."""

@@ -59,8 +59,7 @@ class NodeGroup:
         self.thread_scale = max(hardware.scale_seconds(node, 1.0) for node in nodes)
         self.io_byte_seconds = max(node.network_cpu_seconds_per_gb for node in specs) * 1e-9
         self.disk_byte_seconds = max(
-            hardware.nodes_per_disk[node] / (hardware.nodes[node].disk_write_mb_s * 1e6)
-            for node in nodes
+            hardware.nodes_per_disk[node] * hardware.disk_byte_seconds[node] for node in nodes
         )
         self.byte_seconds = ByteSeconds(
             max(map(self._get_byte_seconds, replicas)) if len(replicas[0]) > 1 else 0.0,
