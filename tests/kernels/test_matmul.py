@@ -7,9 +7,11 @@ import numpy as np
 import pytest
 
 from soapstone.kernels import pool
+from soapstone.kernels.constants import FIXED_POINT_BITS
 from soapstone.kernels.matmul import accumulate_product, multiply
 
 LIMIT = 2.0**60
+SCALE = 2**FIXED_POINT_BITS
 
 
 @pytest.fixture(autouse=True)
@@ -161,7 +163,7 @@ def test_accumulate_product_equals_the_model(shape, block_lengths, thread_count,
     expected = padded.copy()
     for start, stop in itertools.pairwise(boundaries):
         product = model_chain(left[start:stop].T, right[start:stop], bfloat16)
-        expected[:-1, :-1] += np.rint(product * 2**28).astype(np.int64)
+        expected[:-1, :-1] += np.rint(product * SCALE).astype(np.int64)
     accumulator = padded[:-1, :-1]
     assert not accumulate_product(accumulator, left, right, boundaries, LIMIT, bfloat16=bfloat16)
     np.testing.assert_array_equal(padded, expected)
@@ -172,7 +174,7 @@ def test_accumulate_product_is_close_to_float64():
     accumulator = np.zeros((1300, 600), np.int64)
     accumulate_product(accumulator, left, right, np.array([0, 512, 1024, 1100]), LIMIT)
     expected = left.T.astype(np.float64) @ right
-    assert np.linalg.norm(accumulator / 2**28 - expected) < 1e-6 * np.linalg.norm(expected)
+    assert np.linalg.norm(accumulator / SCALE - expected) < 1e-6 * np.linalg.norm(expected)
 
 
 @pytest.mark.parametrize("bfloat16", [False, True])
@@ -186,9 +188,9 @@ def test_values_at_the_limit_are_flagged(value, is_flagged, position, bfloat16):
     left[1, position[0]], right[1, position[1]] = value, 1
     accumulator = np.zeros((13, 130), np.int64)
     boundaries = np.array([0, 2, 3])
-    result = accumulate_product(accumulator, left, right, boundaries, 2.0**30, bfloat16=bfloat16)
+    result = accumulate_product(accumulator, left, right, boundaries, 4 * SCALE, bfloat16=bfloat16)
     assert result == is_flagged
-    assert accumulator.sum() == (0 if is_flagged else 3 * 2**28)
+    assert accumulator.sum() == (0 if is_flagged else 3 * SCALE)
 
 
 @pytest.mark.parametrize(

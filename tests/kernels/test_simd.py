@@ -5,6 +5,7 @@ import pytest
 
 from soapstone.kernels import simd
 from soapstone.kernels.compiler import Float32Array, Float32Matrix, Int64Array, Int64Matrix
+from soapstone.kernels.constants import FIXED_POINT_BITS
 from soapstone.kernels.pool import kernel
 
 
@@ -115,7 +116,7 @@ def accumulate(item: int, scratch: int, totals: Int64Array, source: Float32Array
 
 
 def test_fixed_point_rounds_ties_to_even_and_ignores_masked_lanes():
-    source = np.float32([0.5, 1.5, -2.5, 2.0**40, *[np.nan] * 12]) / 2**28
+    source = np.float32([0.5, 1.5, -2.5, 2.0**40, *[np.nan] * 12]) / 2**FIXED_POINT_BITS
     totals = np.full(16, 10)
     assert not accumulate.run(1, totals[:4], source, 2.0**40 + 1)
     assert totals.tolist() == [10, 12, 8, 2**40 + 10, *[10] * 12]
@@ -123,7 +124,7 @@ def test_fixed_point_rounds_ties_to_even_and_ignores_masked_lanes():
 
 @pytest.mark.parametrize(
     ("value", "limit"),
-    [(np.nan, 1e9), (np.inf, np.inf), (-4.0, 2.0**30), (2.0**35, 1e30), (3e38, 1e9)],
+    [(np.nan, 1e9), (np.inf, np.inf), (-1.0, 2.0**FIXED_POINT_BITS), (2.0**35, 1e30), (3e38, 1e9)],
 )
 def test_fixed_point_flags_values_beyond_the_limit(value, limit):
     totals = np.zeros(16, np.int64)

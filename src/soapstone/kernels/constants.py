@@ -3,7 +3,7 @@
 ARITHMETIC_VERSION = 1
 """Incremented by every change that alters a bit of any kernel's result."""
 
-FIXED_POINT_BITS = 28
+FIXED_POINT_BITS = 30
 """Sums over tokens are int64 sums of values scaled by 2 ** FIXED_POINT_BITS."""
 
 LANE_COUNT = 16

@@ -51,7 +51,7 @@ def accumulate_product(
     *,
     bfloat16: bool = False,
 ) -> bool:
-    """Add `round_half_even(2 ** 28 * left[block].T @ right[block])` for each block of rows.
+    """Add `left[block].T @ right[block]` in fixed point, rounded half to even, for each row block.
 
     Each block's sum is one FMA chain from +0 in increasing row order. Return True if any scaled
     value is not finite or has a magnitude of at least `limit`; such a value adds zero.

@@ -5,7 +5,25 @@ from collections.abc import Callable
 import numpy as np
 import xxhash
 
-from soapstone.kernels import matmul
+from soapstone.kernels import (
+    activation,
+    adamw,
+    attention,
+    combine,
+    cross_entropy,
+    dropout,
+    embedding,
+    integers,
+    matmul,
+    norm,
+    normal,
+    rotary,
+)
+from soapstone.kernels.constants import get_max_packed_bytes
+
+_LIMIT = 2.0**50
+_BLOCKS = np.array([0, 3, 40])
+_TREE = np.array([0, 21, 40, 75]), np.array([0, 0, 2])
 
 
 class KernelMismatchError(RuntimeError):
@@ -35,14 +53,109 @@ def _run_matmul(bfloat16: bool) -> list[np.ndarray]:
         )
     accumulator = np.zeros((55, 150), np.int64)
     matmul.accumulate_product(
-        accumulator, left.T.copy(), right, boundaries, 2.0**50, bfloat16=bfloat16
+        accumulator, left.T.copy(), right, boundaries, _LIMIT, bfloat16=bfloat16
     )
     return [outputs, accumulator]
 
 
+def _run_attention() -> list[np.ndarray]:
+    query, gradient = _create_matrix(1, 150, 48), _create_matrix(2, 150, 48)
+    key, value = _create_matrix(3, 150, 24), _create_matrix(4, 150, 24)
+    output, query_gradient = np.zeros((2, 150, 48), np.float32)
+    key_gradient, value_gradient = np.zeros((2, 150, 24), np.float32)
+    log_sums, deltas = np.zeros((2, 150, 2), np.float32)
+    problem = attention.AttentionProblem(np.array([0, 9, 150]), range(150), 24, 0.25, 100)
+    attention.compute_attention(problem, query, key, value, output, log_sums)
+    attention.compute_deltas(output, gradient, deltas)
+    gradients = query_gradient, key_gradient, value_gradient
+    attention.compute_attention_gradients(
+        problem, np.array([0, 1]), query, key, value, gradient, log_sums, deltas, *gradients
+    )
+    return [output, *gradients]
+
+
+def _run_rotary() -> list[np.ndarray]:
+    table = rotary.build_rotation_table(abs(_create_matrix(1, 1, 12)[0]), 40)
+    output = np.zeros((40, 48), np.float32)
+    rotary.rotate_heads(output, _create_matrix(2, 40, 48), np.arange(40), table, inverse=False)
+    return [table, output]
+
+
+def _run_cross_entropy() -> list[np.ndarray]:
+    logits, targets = _create_matrix(1, 40, 75) * 4, np.arange(40)
+    maxima, sums = np.zeros((40, 1), np.float32), np.zeros((40, 2), np.float32)
+    cross_entropy.compute_row_maxima(maxima, logits)
+    cross_entropy.sum_exponentials(sums, logits, maxima, targets, *_TREE)
+    loss, _ = cross_entropy.sum_losses(maxima, sums, _BLOCKS, _LIMIT)
+    cross_entropy.convert_logits_to_gradient(logits, maxima, sums, targets)
+    return [np.array(loss), logits]
+
+
+def _run_norm() -> list[np.ndarray]:
+    source, gradient = _create_matrix(1, 40, 75), _create_matrix(2, 40, 75)
+    parameters = [_create_matrix(3, 75, 1), _create_matrix(4, 75, 1)]
+    results: list[np.ndarray] = []
+    for parameter_count in (1, 2):
+        output, source_gradient = np.zeros((2, 40, 75), np.float32)
+        sums = list(np.zeros((parameter_count, 75, 1), np.int64))
+        norm.normalize_rows(output, source, parameters[:parameter_count], _TREE, 1e-5)
+        norm.compute_norm_gradients(
+            source_gradient, sums, gradient, source, parameters[0], _TREE, 1e-5, _BLOCKS, _LIMIT
+        )
+        results += [output, source_gradient, *sums]
+    return results
+
+
+def _run_activation() -> list[np.ndarray]:
+    inputs = [_create_matrix(1, 40, 75) * 4, _create_matrix(2, 40, 75)]
+    results: list[np.ndarray] = []
+    for function in ("silu", "gelu", "gelu_tanh", "relu"):
+        output, *gradients = np.zeros((3, 40, 75), np.float32)
+        activation.apply_activation(function, output, inputs)
+        activation.compute_activation_gradients(function, gradients, output, inputs)
+        results += [output, *gradients]
+    return results
+
+
+def _run_random() -> list[np.ndarray]:
+    weights, dropped = np.zeros((2, 40, 75), np.float32)
+    normal.fill_normal(weights, 12345, 7, 0.0, 0.02)
+    indices = np.arange(40)
+    dropout.apply_dropout(dropped, weights, 0.25, 6789, (indices // 32, indices // 8, indices), 5)
+    return [weights, dropped]
+
+
+def _run_sums() -> list[np.ndarray]:
+    total, indices = np.zeros((40, 75), np.float32), np.arange(40) % 7
+    sources = [_create_matrix(seed, 40, 75) for seed in range(3)]
+    embedding.gather_rows(sources[0], sources[1], indices, 0)
+    combine.combine_tree(total, sources, _TREE[1], "sum")
+    sums, received = np.zeros((2, 9, 75), np.int64)
+    embedding.accumulate_rows(sums, total, indices, 0, _LIMIT)
+    packed = np.zeros(get_max_packed_bytes(*sums.shape), np.uint8)
+    integers.add_packed_integers(received, packed[: integers.pack_integers(packed, sums)])
+    return [total, received]
+
+
+def _run_adamw() -> list[np.ndarray]:
+    weights, first_moment, second_moment, gradient = abs(_create_matrix(1, 4, 5000))
+    square_sums = adamw.convert_fixed_point(gradient, (gradient * 2**30).astype(np.int64), 1e-10)
+    coefficients = adamw.Coefficients(0.7, 0.9, 0.1, 0.95, 0.05, 0.999, 3e-3, 1.1, 1e-8)
+    adamw.apply_adamw(weights, first_moment, second_moment, gradient, coefficients)
+    return [np.array(square_sums), weights, first_moment, second_moment]
+
+
 _KNOWN_ANSWERS: dict[str, tuple[Callable[[], list[np.ndarray]], str]] = {
-    "matmul": (lambda: _run_matmul(bfloat16=False), "8949433abb3205dd"),
-    "matmul in bfloat16": (lambda: _run_matmul(bfloat16=True), "507013a024f40d3d"),
+    "matmul": (lambda: _run_matmul(bfloat16=False), "fb05343e94c6f597"),
+    "matmul in bfloat16": (lambda: _run_matmul(bfloat16=True), "017f9b708c20487b"),
+    "attention": (_run_attention, "40134e8d6f88cafd"),
+    "rotary": (_run_rotary, "855fdf787ac45f00"),
+    "cross-entropy": (_run_cross_entropy, "0b70b58d5c8d392d"),
+    "norm": (_run_norm, "06a210d222a3a5be"),
+    "activation": (_run_activation, "a1ea2c05ec63764d"),
+    "initialization and dropout": (_run_random, "e9d4d71ab407d1fb"),
+    "embedding, tree and integer sums": (_run_sums, "cbbd72399796b6f2"),
+    "AdamW": (_run_adamw, "820f2b940eca7570"),
 }
 
 

@@ -20,12 +20,12 @@ from tests.support.rowwise import CASE_NAMES, build_case, generate_matrix, run_c
 # A change of these digests requires a new ARITHMETIC_VERSION.
 EXPECTED_DIGESTS = {
     "add": "f995d7feb993bcb0",
-    "bias": "bb4abb2588c6dd36",
-    "rms_norm": "248088827d76e2f3",
-    "layer_norm": "44c88b23ced6215e",
+    "bias": "6873d57cfc65388f",
+    "rms_norm": "ba56ef2a64b7b545",
+    "layer_norm": "69d91c03c11e9f56",
     "dropout": "005eda29fa2b9192",
-    "inputs": "ca922be88b9a0508",
-    "positions": "6781002eef505798",
+    "inputs": "b75231a867f35977",
+    "positions": "36e0bf48c84992f3",
     "silu": "4d2160d3895b6cfb",
     "gelu": "e6f446fc675eb532",
     "gelu_tanh": "ae10d7bc6c598152",

@@ -144,7 +144,7 @@ def emit_fixed_point(builder: Any, vector: Any, limit: Any) -> tuple[Any, Any]:
 
 @intrinsic
 def accumulate_fixed_point(typing: Any, address: Any, vector: Any, limit: Any, count: Any) -> Any:
-    """Add round_half_even(vector * 2 ** 28) to the int64 values at `address`, lanes below `count`.
+    """Add the lanes below `count`, scaled to fixed point and rounded, to the int64s at `address`.
 
     Return True if any of these scaled lanes is not finite or has a magnitude of at least `limit`
     (float64, positive). Such a lane adds zero.
