@@ -15,14 +15,15 @@ from soapstone.kernels import simd
 from soapstone.kernels.attention_backward import differentiate_key_block
 from soapstone.kernels.attention_dropout import NO_DROPOUT, WeightDropout
 from soapstone.kernels.attention_forward import attend_query_block
-from soapstone.kernels.attention_tiles import TILE_SIZE, get_element_address, get_head_stride
+from soapstone.kernels.attention_tiles import TILE_SIZE, get_head_stride, get_rows
+from soapstone.kernels.combine import combine_tree
 from soapstone.kernels.compiler import Float32Matrix, Int64Array, Int64Matrix
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
 from soapstone.kernels.pool import get_thread_count, kernel
 from soapstone.kernels.rows import count_row_items, get_item_rows, load_columns
 
-_MAX_BLOCK_TILES = 4
-_MIN_ITEMS_PER_THREAD = 5
+_MAX_BLOCK_BYTES = 600 * 2**10
+_MIN_ITEMS_PER_THREAD = 4
 
 
 class AttentionProblem(NamedTuple):
@@ -71,30 +72,34 @@ def compute_attention_gradients(
 
     `arrays` are query, key, value, output gradient, log sums and deltas, then the three gradients.
     The query-side inputs extend to the end of the last sample. `merge_counts` is the sum tree over
-    the heads of one key-value group.
+    the heads of one key-value group. If it has several leaves, `arrays` ends with two work arrays
+    of the query gradient's shape, for each head's term in the key and value gradients.
     """
-    group_count = arrays[1].shape[1] // problem.head_size
-    stack_depth = int(np.cumsum(1 - merge_counts).max()) + 1
-    block_size = _choose_block_size(problem, group_count, tiles_per_panel=3 + 2 * stack_depth)
+    head_count, group_heads = arrays[4].shape[1], len(merge_counts)
+    gradients = arrays[7:9]
+    terms = arrays[9:] if group_heads > 1 else gradients
+    block_size = _choose_block_size(problem, head_count, tiles_per_panel=5)
     boundaries = tuple(problem.sample_boundaries.tolist())
     blocks = _list_key_blocks(boundaries, problem.rows, problem.window, block_size)
-    progress = np.zeros((len(blocks) * group_count, 16), np.int64)  # Two cache lines per item.
+    progress = np.zeros((len(blocks) * head_count, 16), np.int64)  # Two cache lines per item.
     settings = (problem.rows.start, problem.window, problem.scale, *problem.dropout)
-    differentiate_key_block.run(len(progress), blocks, progress, merge_counts, *settings, *arrays)
+    differentiate_key_block.run(len(progress), blocks, progress, *settings, *arrays[:7], *terms)
+    if group_heads > 1:
+        for gradient, head_terms in zip(gradients, terms, strict=True):
+            width = gradient.shape[1]
+            sources = [head_terms[:, i * width : (i + 1) * width] for i in range(group_heads)]
+            combine_tree(gradient, sources, merge_counts, "sum")
 
 
-def _choose_block_size(
-    problem: AttentionProblem, items_per_block: int, tiles_per_panel: int
-) -> int:
-    """Return the most rows per item that leave enough items and fit the scratch memory."""
+def _choose_block_size(problem: AttentionProblem, head_count: int, tiles_per_panel: int) -> int:
+    """Return the most rows per item that leave enough items and keep an item's tiles in cache."""
     tile_bytes = TILE_SIZE * get_head_stride.py_func(problem.head_size)
     # Five head tiles' worth of memory covers the tiles that all panels of an item share.
-    max_tiles = (SCRATCH_BYTES_PER_THREAD // tile_bytes - 5) // tiles_per_panel
-    if max_tiles < 1:
+    if (5 + tiles_per_panel) * tile_bytes > SCRATCH_BYTES_PER_THREAD:
         raise ValueError(f"head_size={problem.head_size} exceeds the scratch memory of a thread")
     min_item_count = _MIN_ITEMS_PER_THREAD * get_thread_count()
-    tile_count = len(problem.rows) * items_per_block // (TILE_SIZE * min_item_count)
-    return TILE_SIZE * max(1, min(tile_count, max_tiles, _MAX_BLOCK_TILES))
+    tile_count = len(problem.rows) * head_count // (TILE_SIZE * min_item_count)
+    return TILE_SIZE * max(1, min(tile_count, _MAX_BLOCK_BYTES // (tiles_per_panel * tile_bytes)))
 
 
 def _list_samples(boundaries: tuple[int, ...], rows: range) -> Iterator[tuple[range, range]]:
@@ -150,8 +155,8 @@ def _compute_delta_rows(
     head_size = output.shape[1] // deltas.shape[1]
     for row in get_item_rows(item, output.shape):
         for head in range(deltas.shape[1]):
-            left = get_element_address(output, row, head * head_size)
-            right = get_element_address(gradient, row, head * head_size)
+            left = get_rows(output, row, head * head_size)[0]
+            right = get_rows(gradient, row, head * head_size)[0]
             sums = simd.broadcast(np.float32, 0.0)
             for feature in range(0, head_size, simd.LANE_COUNT):
                 outputs = load_columns(left, feature, head_size)

@@ -1,11 +1,12 @@
 """The backward pass of attention: five tile products for each query tile and key tile.
 
-A query's gradient is one FMA chain over its keys, and one head's term in a key's or value's
-gradient is one FMA chain over its queries. Masked pairs add zero, so no bit depends on the tiling.
+A query's gradient is one FMA chain over its keys, first to last. One head's term in a key's or
+value's gradient is one FMA chain over its queries, last to first. Masked pairs add zero, so no bit
+depends on the tiling.
 
-A work item is a block of keys of one key-value group, in panels with one column per key. It
-continues the query gradients that the previous block of the sample stored, and waits for each tile
-of them. The pool starts items in order, so the awaited item is always running or finished.
+A work item is a block of keys for one head, in panels with one column per key. It continues the
+query gradients that the sample's previous block stored, and waits for each tile of them. The pool
+starts items in order, so the awaited item is always running or finished.
 """
 
 from typing import NamedTuple
@@ -24,12 +25,14 @@ from soapstone.kernels.attention_tiles import (
     SCORE_BYTES,
     TILE_SIZE,
     VECTOR_BYTES,
+    Rows,
     copy_rows,
     fill_vectors,
-    get_element_address,
     get_head_stride,
+    get_rows,
     mask_scores,
     multiply_tiles,
+    skip_rows,
     transpose_rows,
 )
 from soapstone.kernels.compiler import (
@@ -46,17 +49,24 @@ from soapstone.kernels.simd import system
 _PAUSE_ROUNDS = 200
 
 
-class _Scratch(NamedTuple):
-    """The addresses of an item's tiles. Key panel i is `i * tile_bytes` after the first.
+class _QueryOperands(NamedTuple):
+    """One head of the arrays that have a row for each query."""
 
-    `stack` holds the pending subtrees of the sum over heads. An entry is the key gradient's panels,
-    then the value gradient's.
+    queries: Rows
+    output_gradients: Rows
+    query_gradients: Rows
+    log_sums: Rows
+    deltas: Rows
+
+
+class _Tiles(NamedTuple):
+    """An item's scratch memory. `stride` is the row stride of a head tile.
+
+    The last five fields are for the whole block: the tile of key `k` is `k * stride` bytes further.
     """
 
     head_size: int
     stride: int
-    tile_bytes: int
-    block_bytes: int
     weights: int
     score_gradients: int
     statistics: int
@@ -67,62 +77,73 @@ class _Scratch(NamedTuple):
     keys: int
     transposed_keys: int
     transposed_values: int
-    stack: int
+    key_gradients: int
+    value_gradients: int
 
 
 @inline_function
-def _divide_scratch(address: int, head_size: int, key_count: int) -> _Scratch:
+def _divide_scratch(address: int, head_size: int, key_count: int) -> _Tiles:
     stride = get_head_stride(head_size)
     tile_bytes = TILE_SIZE * stride
-    block_bytes = -(-key_count // TILE_SIZE) * tile_bytes
+    size = -(-key_count // TILE_SIZE) * tile_bytes
     statistics = address + 2 * SCORE_BYTES
     streams = statistics + 2 * PANEL_ROW_BYTES
     queries = streams + STREAM_BYTES
     keys = queries + 3 * tile_bytes
-    sizes = (head_size, stride, tile_bytes, block_bytes)
-    scores = (address, address + SCORE_BYTES, statistics, streams)
+    scores = (head_size, stride, address, address + SCORE_BYTES, statistics, streams)
     query_tiles = (queries, queries + tile_bytes, queries + 2 * tile_bytes)
-    key_blocks = (keys, keys + block_bytes, keys + 2 * block_bytes, keys + 3 * block_bytes)
-    return _Scratch(*(sizes + scores + query_tiles + key_blocks))
+    key_blocks = (keys, keys + size, keys + 2 * size, keys + 3 * size, keys + 4 * size)
+    return _Tiles(*(scores + query_tiles + key_blocks))
 
 
 @native_function
-def _pack_transposed(
-    tiles: _Scratch, target: int, source: tuple[int, int], key_count: int, factor: float
-) -> None:
-    """Write `source` times `factor` to consecutive panels. Overwrites the query tile."""
+def _pack_panels(tiles: _Tiles, target: int, source: Rows, key_count: int, factor: float) -> None:
+    """Write `source` times `factor` to the panels at `target`. Overwrites the query tile."""
     buffer = tiles.queries, tiles.stride
     for key in range(0, key_count, TILE_SIZE):
         count, panel = min(TILE_SIZE, key_count - key), target + key * tiles.stride
-        copy_rows(buffer, (source[0] + key * source[1], source[1]), count, tiles.head_size, factor)
+        copy_rows(buffer, skip_rows(source, key), count, tiles.head_size, factor)
         transpose_rows((panel, PANEL_ROW_BYTES), buffer, count, tiles.head_size)
 
 
 @native_function
-def _unpack_transposed(
-    tiles: _Scratch, target: tuple[int, int], source: int, key_count: int
-) -> None:
-    """Write consecutive panels to the rows of `target`. Overwrites the query tile."""
+def _unpack_panels(tiles: _Tiles, target: Rows, source: int, key_count: int) -> None:
+    """Write the panels at `source` to `target`. Overwrites the query tile."""
     buffer = tiles.queries, tiles.stride
     for key in range(0, key_count, TILE_SIZE):
         count, panel = min(TILE_SIZE, key_count - key), source + key * tiles.stride
         transpose_rows(buffer, (panel, PANEL_ROW_BYTES), tiles.head_size, count)
-        copy_rows((target[0] + key * target[1], target[1]), buffer, count, tiles.head_size, 1.0)
+        copy_rows(skip_rows(target, key), buffer, count, tiles.head_size, 1.0)
+
+
+@inline_function
+def _load_queries(
+    tiles: _Tiles, operands: _QueryOperands, row: int, count: int, scale: float
+) -> None:
+    """Copy the queries, output gradients, log sums and scaled deltas of `count` rows."""
+    size, stride = tiles.head_size, tiles.stride
+    copy_rows((tiles.queries, stride), skip_rows(operands.queries, row), count, size, 1.0)
+    gradients = skip_rows(operands.output_gradients, row)
+    copy_rows((tiles.output_gradients, stride), gradients, count, size, 1.0)
+    for index in range(count):
+        log_sum = simd.load_scalar(np.float32, skip_rows(operands.log_sums, row + index)[0])
+        delta = simd.load_scalar(np.float32, skip_rows(operands.deltas, row + index)[0])
+        simd.store(tiles.statistics + 4 * index, log_sum)
+        simd.store(tiles.statistics + PANEL_ROW_BYTES + 4 * index, delta * np.float32(scale))
 
 
 @native_function
 def _differentiate_softmax(
-    tiles: _Scratch, query_count: int, key_position: int, dropout: WeightDropout
+    tiles: _Tiles, query_count: int, key_position: int, dropout: WeightDropout
 ) -> None:
-    """Replace the scores by their softmax, and the softmax's gradient by that of the scores."""
+    """Replace the scores by the weights, and the weights' gradients by those of the scores."""
     for query in range(query_count):
         log_sum = simd.load_scalar(np.float32, tiles.statistics + 4 * query)
         delta = simd.load_scalar(np.float32, tiles.statistics + PANEL_ROW_BYTES + 4 * query)
         for column in range(0, PANEL_ROW_BYTES, VECTOR_BYTES):
             offset = query * PANEL_ROW_BYTES + column
-            weights = exp2(simd.load(np.float32, tiles.weights + offset) - log_sum)
+            kept_weights = weights = exp2(simd.load(np.float32, tiles.weights + offset) - log_sum)
             gradients = simd.load(np.float32, tiles.score_gradients + offset)
-            kept_weights = weights
             if dropout.threshold:
                 streams, position = tiles.streams + 4 * query, key_position + column // 4
                 mask = get_dropped_keys(streams, position, dropout.threshold)
@@ -133,44 +154,35 @@ def _differentiate_softmax(
 
 
 @inline_function
-def _compute_scores(
-    tiles: _Scratch, panel: int, query_count: int, distance: int, window: int
+def _multiply_by_panel(
+    tiles: _Tiles, target: int, left: int, panel: int, query_count: int, upcoming: Rows
 ) -> None:
-    """Compute the scores and the weights' gradients. `distance` is query row minus key row."""
-    size, stride = tiles.head_size, tiles.stride
-    weights, gradients = (tiles.weights, PANEL_ROW_BYTES), (tiles.score_gradients, PANEL_ROW_BYTES)
-    keys = tiles.transposed_keys + panel, PANEL_ROW_BYTES
-    values = tiles.transposed_values + panel, PANEL_ROW_BYTES
-    multiply_tiles(weights, (tiles.queries, stride, 4), keys, query_count, size, False)
-    mask_scores(tiles.weights, query_count, distance - window + 1, window)
-    multiply_tiles(gradients, (tiles.output_gradients, stride, 4), values, query_count, size, False)
+    """Write the product of the head tile `left` and a panel of transposed keys or values."""
+    scores, right = (target, PANEL_ROW_BYTES), (panel, PANEL_ROW_BYTES)
+    shape, operand = (query_count, tiles.head_size), (left, tiles.stride)
+    multiply_tiles(scores, operand, 4, right, shape, False, upcoming, 4 * tiles.head_size)
 
 
 @inline_function
-def _add_key_gradients(tiles: _Scratch, panel_address: int, query_count: int) -> None:
-    size, stride = tiles.head_size, tiles.stride
-    weights, gradients = (tiles.weights, PANEL_ROW_BYTES), (tiles.score_gradients, PANEL_ROW_BYTES)
-    keys = panel_address, PANEL_ROW_BYTES
-    values = panel_address + tiles.block_bytes, PANEL_ROW_BYTES
-    multiply_tiles(values, (tiles.output_gradients, 4, stride), weights, size, query_count, True)
-    multiply_tiles(keys, (tiles.queries, 4, stride), gradients, size, query_count, True)
+def _add_to_panel(
+    tiles: _Tiles, panel: int, left: int, scores: int, query_count: int, upcoming: Rows
+) -> None:
+    """Add the product of the transposed head tile `left` and `scores`, last query first."""
+    last, shape = query_count - 1, (tiles.head_size, query_count)
+    operand = left + last * tiles.stride, 4
+    right = scores + last * PANEL_ROW_BYTES, -PANEL_ROW_BYTES
+    target = panel, PANEL_ROW_BYTES
+    multiply_tiles(target, operand, -tiles.stride, right, shape, True, upcoming, 4)
 
 
 @inline_function
-def _add_query_gradients(tiles: _Scratch, panel: int, query_count: int, key_count: int) -> None:
-    gradients = tiles.score_gradients, PANEL_ROW_BYTES, 4
-    for column in range(0, 4 * tiles.head_size, PANEL_ROW_BYTES):
+def _add_query_gradients(tiles: _Tiles, keys: int, shape: tuple[int, int], upcoming: Rows) -> None:
+    gradients, row_bytes = (tiles.score_gradients, PANEL_ROW_BYTES), 4 * tiles.head_size
+    for column in range(0, row_bytes, PANEL_ROW_BYTES):
         target = tiles.query_gradients + column, tiles.stride
-        keys = tiles.keys + panel + column, tiles.stride
-        multiply_tiles(target, gradients, keys, query_count, key_count, True)
-
-
-@inline_function
-def _merge_entries(left: int, entry_bytes: int) -> None:
-    """Add the stack entry after `left` to it."""
-    for address in range(left, left + entry_bytes, VECTOR_BYTES):
-        right = simd.load(np.float32, address + entry_bytes)
-        simd.store(address, simd.load(np.float32, address) + right)
+        right = keys + column, tiles.stride
+        multiply_tiles(target, gradients, 4, right, shape, True, upcoming, row_bytes)
+        row_bytes = 0
 
 
 @inline_function
@@ -184,13 +196,50 @@ def _wait_for_progress(address: int, minimum: int) -> None:
             system.yield_cpu()
 
 
+@native_function
+def _process_query_tile(
+    tiles: _Tiles,
+    operands: _QueryOperands,
+    queries: tuple[int, int, int],
+    keys: tuple[int, int, int],
+    window: int,
+    dropout: WeightDropout,
+) -> None:
+    """Add the terms of the loaded queries and the block's keys to all three gradients.
+
+    `queries` is (row, count, count of own rows), and `keys` is (row, count, first position).
+    """
+    (row, query_count, own_count), (key_row, key_count, key_position) = queries, keys
+    weights, gradients = tiles.weights, tiles.score_gradients
+    for key in range(0, min(key_count, row + query_count - key_row), TILE_SIZE):
+        count, distance = min(TILE_SIZE, key_count - key), row - key_row - key
+        if distance - (count - 1) >= window:
+            continue
+        offset = key * tiles.stride
+        # Each product of the last panel prefetches one operand of the next query tile.
+        ahead = row - TILE_SIZE if key + count == key_count else row
+        panel, upcoming = tiles.transposed_keys + offset, skip_rows(operands.queries, ahead)
+        _multiply_by_panel(tiles, weights, tiles.queries, panel, query_count, upcoming)
+        mask_scores(weights, query_count, distance - window + 1, window)
+        panel = tiles.transposed_values + offset
+        upcoming = skip_rows(operands.output_gradients, ahead)
+        _multiply_by_panel(tiles, gradients, tiles.output_gradients, panel, query_count, upcoming)
+        _differentiate_softmax(tiles, query_count, key_position + key, dropout)
+        upcoming = skip_rows(operands.query_gradients, ahead)
+        _add_query_gradients(tiles, tiles.keys + offset, (own_count, count), upcoming)
+        if key_row >= 0:
+            panel, upcoming = tiles.value_gradients + offset, skip_rows(operands.log_sums, ahead)
+            _add_to_panel(tiles, panel, tiles.output_gradients, weights, query_count, upcoming)
+            panel, upcoming = tiles.key_gradients + offset, skip_rows(operands.deltas, ahead)
+            _add_to_panel(tiles, panel, tiles.queries, gradients, query_count, upcoming)
+
+
 @kernel
 def differentiate_key_block(
     item: int,
     scratch: int,
     blocks: Int64Matrix,
     progress: Int64Matrix,
-    merge_counts: Int64Array,
     first_row: int,
     window: int,
     scale: float,
@@ -205,78 +254,59 @@ def differentiate_key_block(
     log_sums: Float32Matrix,
     deltas: Float32Matrix,
     query_gradient: Float32Matrix,
-    key_gradient: Float32Matrix,
-    value_gradient: Float32Matrix,
+    key_terms: Float32Matrix,
+    value_terms: Float32Matrix,
 ) -> None:
-    """Process one group of a block of keys.
+    """Process one head of a block of keys. The terms' columns are (head in group, group, feature).
 
     A block is (first key, key stop, query stop, stored stop, first key's position, previous block).
     The previous block stores the query gradients of the rows below the stored stop. Column 0 of
-    `progress` has, for each item, head * row count + the number of rows that it has stored.
+    `progress` has, for each item, the distance from its last stored row to the end of the shard.
     """
-    group_heads, size = len(merge_counts), query.shape[1] // log_sums.shape[1]
-    group_count, own_stop = key.shape[1] // size, len(query_gradient)
-    block, group = item // group_count, item % group_count
+    head_count, own_stop = log_sums.shape[1], len(query_gradient)
+    block, head, size = item // head_count, item % head_count, query.shape[1] // head_count
+    group_heads, column = query.shape[1] // key.shape[1], head * size
     # Rows are relative to `first_row` from here on, so keys of earlier shards have negative rows.
-    key_start, key_count = blocks[block, 0] - first_row, blocks[block, 1] - blocks[block, 0]
+    key_row, key_count = blocks[block, 0] - first_row, blocks[block, 1] - blocks[block, 0]
     query_stop, stored_stop = blocks[block, 2] - first_row, blocks[block, 3] - first_row
-    previous_progress = simd.get_row_address(progress, blocks[block, 5] * group_count + group)
-    key_position = blocks[block, 4]
+    previous_progress = simd.get_row_address(progress, blocks[block, 5] * head_count + head)
     dropout = WeightDropout(token_keys, first_head, drop_threshold, kept_factor)
-    tiles = _divide_scratch(scratch, size, key_count)
-    stride, entry_bytes, entry = tiles.stride, 2 * tiles.block_bytes, tiles.stack
+    tiles, key_column = _divide_scratch(scratch, size, key_count), head // group_heads * size
+    operands = _QueryOperands(
+        get_rows(query, 0, column),
+        get_rows(output_gradient, 0, column),
+        get_rows(query_gradient, 0, column),
+        get_rows(log_sums, 0, head),
+        get_rows(deltas, 0, head),
+    )
 
-    source = get_element_address(key, blocks[block, 0], group * size), key.strides[0]
-    copy_rows((tiles.keys, stride), source, key_count, size, 1.0)
-    _pack_transposed(tiles, tiles.transposed_keys, source, key_count, scale * LOG2_E)
-    source = get_element_address(value, blocks[block, 0], group * size), value.strides[0]
-    _pack_transposed(tiles, tiles.transposed_values, source, key_count, scale)
+    source = get_rows(key, blocks[block, 0], key_column)
+    copy_rows((tiles.keys, tiles.stride), source, key_count, size, 1.0)
+    _pack_panels(tiles, tiles.transposed_keys, source, key_count, scale * LOG2_E)
+    source = get_rows(value, blocks[block, 0], key_column)
+    _pack_panels(tiles, tiles.transposed_values, source, key_count, scale)
+    fill_vectors(tiles.key_gradients, 2 * (tiles.value_gradients - tiles.key_gradients), 0.0)
 
-    for head in range(group * group_heads, (group + 1) * group_heads):
-        fill_vectors(entry, entry_bytes, 0.0)
-        for row in range(max(0, key_start), query_stop, TILE_SIZE):
-            query_count = min(TILE_SIZE, query_stop - row)
-            own_count = max(0, min(query_count, own_stop - row))
-            stored_count = max(0, min(own_count, stored_stop - row))
-            source = get_element_address(query, row, head * size), query.strides[0]
-            copy_rows((tiles.queries, stride), source, query_count, size, 1.0)
-            address = get_element_address(output_gradient, row, head * size)
-            source = address, output_gradient.strides[0]
-            copy_rows((tiles.output_gradients, stride), source, query_count, size, 1.0)
-            store_streams(tiles.streams, dropout, row, query_count, head)
-            for index in range(query_count):
-                address = tiles.statistics + 4 * index
-                simd.store(address, log_sums[row + index, head])
-                simd.store(address + PANEL_ROW_BYTES, deltas[row + index, head] * np.float32(scale))
-            address = get_element_address(query_gradient, row, head * size)
-            stored = address, query_gradient.strides[0]
-            if stored_count:
-                _wait_for_progress(previous_progress, head * own_stop + row + stored_count)
-                copy_rows((tiles.query_gradients, stride), stored, stored_count, size, 1.0)
-            address = tiles.query_gradients + stored_count * stride
-            fill_vectors(address, (own_count - stored_count) * stride, 0.0)
+    start, buffer = max(0, key_row), (tiles.query_gradients, tiles.stride)
+    for row in range(query_stop - 1 - (query_stop - 1 - start) % TILE_SIZE, start - 1, -TILE_SIZE):
+        count, stored = min(TILE_SIZE, query_stop - row), skip_rows(operands.query_gradients, row)
+        own_count = max(0, min(count, own_stop - row))
+        stored_count = max(0, min(own_count, stored_stop - row))
+        _load_queries(tiles, operands, row, count, scale)
+        store_streams(tiles.streams, dropout, row, count, head)
+        if stored_count:
+            _wait_for_progress(previous_progress, own_stop - row)
+            copy_rows(buffer, stored, stored_count, size, 1.0)
+        new_bytes = (own_count - stored_count) * tiles.stride
+        fill_vectors(skip_rows(buffer, stored_count)[0], new_bytes, 0.0)
+        keys = key_row, key_count, blocks[block, 4]
+        _process_query_tile(tiles, operands, (row, count, own_count), keys, window, dropout)
+        if own_count:
+            copy_rows(stored, buffer, own_count, size, 1.0)
+            system.atomic_exchange(simd.get_row_address(progress, item), own_stop - row)
 
-            for offset in range(0, min(key_count, row + query_count - key_start), TILE_SIZE):
-                count, distance = min(TILE_SIZE, key_count - offset), row - key_start - offset
-                if distance - (count - 1) < window:
-                    _compute_scores(tiles, offset * stride, query_count, distance, window)
-                    _differentiate_softmax(tiles, query_count, key_position + offset, dropout)
-                    _add_query_gradients(tiles, offset * stride, own_count, count)
-                    if key_start >= 0:
-                        _add_key_gradients(tiles, entry + offset * stride, query_count)
-
-            if own_count:
-                copy_rows(stored, (tiles.query_gradients, stride), own_count, size, 1.0)
-                own_progress = simd.get_row_address(progress, item)
-                system.atomic_exchange(own_progress, head * own_stop + row + own_count)
-        for _ in range(merge_counts[head % group_heads]):
-            entry -= entry_bytes
-            _merge_entries(entry, entry_bytes)
-        entry += entry_bytes
-
-    if key_start >= 0:
-        target = get_element_address(key_gradient, key_start, group * size), key_gradient.strides[0]
-        _unpack_transposed(tiles, target, tiles.stack, key_count)
-        address = get_element_address(value_gradient, key_start, group * size)
-        target = address, value_gradient.strides[0]
-        _unpack_transposed(tiles, target, tiles.stack + tiles.block_bytes, key_count)
+    if key_row >= 0:
+        column = head % group_heads * key.shape[1] + key_column
+        _unpack_panels(tiles, get_rows(key_terms, key_row, column), tiles.key_gradients, key_count)
+        target = get_rows(value_terms, key_row, column)
+        _unpack_panels(tiles, target, tiles.value_gradients, key_count)

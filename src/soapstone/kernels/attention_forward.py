@@ -23,10 +23,11 @@ from soapstone.kernels.attention_tiles import (
     VECTOR_BYTES,
     copy_rows,
     fill_vectors,
-    get_element_address,
     get_head_stride,
+    get_rows,
     mask_scores,
     multiply_tiles,
+    skip_rows,
     transpose_rows,
 )
 from soapstone.kernels.compiler import (
@@ -133,13 +134,13 @@ def attend_query_block(
     key_column = head // (query.shape[1] // key.shape[1]) * head_size
     sample_start, start, stop = blocks[block, 0], blocks[block, 1], blocks[block, 2]
     stride, scores = get_head_stride(head_size), scratch
-    keys, values = scores + SCORE_BYTES, scores + SCORE_BYTES + TILE_SIZE * stride
-    panels = values + TILE_SIZE * stride
+    weights, keys = (scores, PANEL_ROW_BYTES), (scores + SCORE_BYTES, stride)
+    values, panels = skip_rows(keys, TILE_SIZE), skip_rows(keys, 2 * TILE_SIZE)[0]
     dropout = WeightDropout(token_keys, first_head, drop_threshold, kept_factor)
 
     for row in range(start, stop, TILE_SIZE):
         panel = _get_panel(panels, (row - start) // TILE_SIZE, head_size)
-        source = get_element_address(query, row - first_row, head * head_size), query.strides[0]
+        source = get_rows(query, row - first_row, head * head_size)
         query_count = min(TILE_SIZE, stop - row)
         transpose_rows((panel.queries, PANEL_ROW_BYTES), source, query_count, head_size)
         store_streams(panel.streams, dropout, row - first_row, query_count, head)
@@ -150,30 +151,37 @@ def attend_query_block(
     skipped_tiles = max(0, start - window + 1 - sample_start) // TILE_SIZE
     for key_row in range(sample_start + skipped_tiles * TILE_SIZE, stop, TILE_SIZE):
         key_count = min(TILE_SIZE, stop - key_row)
-        source = get_element_address(key, key_row, key_column), key.strides[0]
-        copy_rows((keys, stride), source, key_count, head_size, scale * LOG2_E)
-        source = get_element_address(value, key_row, key_column), value.strides[0]
-        copy_rows((values, stride), source, key_count, head_size, 1.0)
+        key_rows, value_rows = (
+            get_rows(key, key_row, key_column),
+            get_rows(value, key_row, key_column),
+        )
+        copy_rows(keys, key_rows, key_count, head_size, scale * LOG2_E)
+        copy_rows(values, value_rows, key_count, head_size, 1.0)
+        upcoming_bytes = 4 * head_size  # The first panel prefetches the next key tile.
         for row in range(start, min(stop, key_row + key_count - 1 + window), TILE_SIZE):
             count = min(key_count, row + TILE_SIZE - key_row)
-            if count > 0:
-                panel = _get_panel(panels, (row - start) // TILE_SIZE, head_size)
-                weights, queries = (scores, PANEL_ROW_BYTES), (panel.queries, PANEL_ROW_BYTES)
-                multiply_tiles(weights, (keys, stride, 4), queries, count, head_size, False)
-                mask_scores(scores, count, key_row - row, window)
-                _update_softmax(panel, scores, count, head_size)
-                if drop_threshold:
-                    _drop_weights(panel, scores, count, key_row - sample_start, dropout)
-                outputs = panel.outputs, PANEL_ROW_BYTES
-                multiply_tiles(outputs, (values, 4, stride), weights, head_size, count, True)
+            if count <= 0:
+                continue
+            panel = _get_panel(panels, (row - start) // TILE_SIZE, head_size)
+            queries, outputs = (panel.queries, PANEL_ROW_BYTES), (panel.outputs, PANEL_ROW_BYTES)
+            shape, upcoming = (count, head_size), skip_rows(key_rows, TILE_SIZE)
+            multiply_tiles(weights, keys, 4, queries, shape, False, upcoming, upcoming_bytes)
+            mask_scores(scores, count, key_row - row, window)
+            _update_softmax(panel, scores, count, head_size)
+            if drop_threshold:
+                _drop_weights(panel, scores, count, key_row - sample_start, dropout)
+            shape, upcoming = (head_size, count), skip_rows(value_rows, TILE_SIZE)
+            left = values[0], 4
+            multiply_tiles(outputs, left, stride, weights, shape, True, upcoming, upcoming_bytes)
+            upcoming_bytes = 0
 
     for row in range(start, stop, TILE_SIZE):
         panel = _get_panel(panels, (row - start) // TILE_SIZE, head_size)
         query_count = min(TILE_SIZE, stop - row)
         _finish_softmax(panel, head_size)
-        transpose_rows((keys, stride), (panel.outputs, PANEL_ROW_BYTES), head_size, query_count)
-        target = get_element_address(output, row - first_row, head * head_size), output.strides[0]
-        copy_rows(target, (keys, stride), query_count, head_size, 1.0)
+        transpose_rows(keys, (panel.outputs, PANEL_ROW_BYTES), head_size, query_count)
+        target = get_rows(output, row - first_row, head * head_size)
+        copy_rows(target, keys, query_count, head_size, 1.0)
         for index in range(query_count):
             log_sum = simd.load_scalar(np.float32, panel.sums + 4 * index)
             log_sums[row - first_row + index, head] = log_sum

@@ -12,7 +12,10 @@ import numpy as np
 
 from soapstone.kernels import simd
 from soapstone.kernels.cache import has_cpu_feature
-from soapstone.kernels.compiler import Float32Matrix, inline_function, native_function
+from soapstone.kernels.compiler import Float32Matrix, inline_function, unspecialized_function
+
+Rows = tuple[int, int]
+"""A matrix in memory: its address and row stride."""
 
 TILE_SIZE = 64
 """Tokens per tile. The bits of the forward pass depend on it."""
@@ -33,9 +36,15 @@ def get_head_stride(head_size: int) -> int:
 
 
 @inline_function
-def get_element_address(matrix: Float32Matrix, row: int, column: int) -> int:
-    """Return the address of `matrix[row, column]`."""
-    return simd.get_row_address(matrix, row) + 4 * column
+def get_rows(matrix: Float32Matrix, row: int, column: int) -> Rows:
+    """Return the part of `matrix` that starts at `row` and `column`."""
+    return simd.get_row_address(matrix, row) + 4 * column, matrix.strides[0]
+
+
+@inline_function
+def skip_rows(rows: Rows, row_count: int) -> Rows:
+    """Return the part of `rows` after the first `row_count`."""
+    return rows[0] + row_count * rows[1], rows[1]
 
 
 @inline_function
@@ -68,31 +77,42 @@ def _add_scaled_row(sums: Any, row: Any, factor_address: int) -> Any:
     )
 
 
-@native_function
-def multiply_tiles(
-    target: tuple[int, int],
-    left: tuple[int, int, int],
-    right: tuple[int, int],
-    row_count: int,
-    depth: int,
-    accumulate: bool,
-) -> None:
-    """Compute 64 columns of `left` * `right`, each element as one FMA chain over `depth`.
+@inline_function
+def _prefetch_four_rows(rows: Rows, row_bytes: int) -> None:
+    for offset in range(0, row_bytes, VECTOR_BYTES):
+        for row in range(4):
+            simd.prefetch(rows[0] + row * rows[1] + offset)
 
-    Operands are (address, row stride), and `left` also has a column stride. With `accumulate`, the
-    chains continue from `target`. `row_count` is rounded up to a multiple of 4.
+
+@unspecialized_function
+def multiply_tiles(
+    target: Rows,
+    left: Rows,
+    left_column_stride: int,
+    right: Rows,
+    shape: tuple[int, int],
+    accumulate: bool,
+    upcoming: Rows,
+    upcoming_row_bytes: int,
+) -> None:
+    """Compute 64 columns of `left` * `right`, each element as one FMA chain.
+
+    `shape` is that of `left`; its row count is rounded up to a multiple of 4. With `accumulate`,
+    the chains continue from `target`. The tile `upcoming` is prefetched meanwhile.
     """
     stride, zero = target[1], simd.broadcast(np.float32, 0.0)
     for column in range(0, PANEL_ROW_BYTES, _REGISTER_ROW_BYTES):
-        for row in range(0, row_count, 4):
+        for row in range(0, shape[0], 4):
+            if column == 0 and row < TILE_SIZE:
+                _prefetch_four_rows(skip_rows(upcoming, row), upcoming_row_bytes)
             address = target[0] + row * stride + column
             first = second = third = fourth = (zero, zero, zero, zero)
             if accumulate:
                 first, second = _load_row(address), _load_row(address + stride)
                 third, fourth = _load_row(address + 2 * stride), _load_row(address + 3 * stride)
-            for step in range(depth):
+            for step in range(shape[1]):
                 values = _load_row(right[0] + step * right[1] + column)
-                factors = left[0] + row * left[1] + step * left[2]
+                factors = left[0] + row * left[1] + step * left_column_stride
                 first = _add_scaled_row(first, values, factors)
                 second = _add_scaled_row(second, values, factors + left[1])
                 third = _add_scaled_row(third, values, factors + 2 * left[1])
@@ -103,15 +123,9 @@ def multiply_tiles(
             _store_row(address + 3 * stride, fourth)
 
 
-@native_function
-def copy_rows(
-    target: tuple[int, int],
-    source: tuple[int, int],
-    row_count: int,
-    column_count: int,
-    factor: float,
-) -> None:
-    """Copy `source` times `factor`, and turn -0 into +0. Operands are (address, row stride)."""
+@unspecialized_function
+def copy_rows(target: Rows, source: Rows, row_count: int, column_count: int, factor: float) -> None:
+    """Copy `source` times `factor`, and turn -0 into +0."""
     remainder = column_count % simd.LANE_COUNT
     whole_bytes = 4 * (column_count - remainder)
     for row in range(row_count):
@@ -123,10 +137,8 @@ def copy_rows(
             simd.store_masked(new + whole_bytes, simd.fma(values, factor, 0.0), remainder)
 
 
-@native_function
-def transpose_rows(
-    target: tuple[int, int], source: tuple[int, int], row_count: int, column_count: int
-) -> None:
+@unspecialized_function
+def transpose_rows(target: Rows, source: Rows, row_count: int, column_count: int) -> None:
     """Write the transpose of `source`, padded with zeros to multiples of 16 rows and columns."""
     for row in range(0, row_count, simd.LANE_COUNT):
         for column in range(0, column_count, simd.LANE_COUNT):
@@ -137,14 +149,14 @@ def transpose_rows(
             )
 
 
-@native_function
+@unspecialized_function
 def fill_vectors(address: int, byte_count: int, value: float) -> None:
     """Set `byte_count` bytes, a multiple of `VECTOR_BYTES`, to the float32 `value`."""
     for offset in range(0, byte_count, VECTOR_BYTES):
         simd.store(address + offset, simd.broadcast(np.float32, value))
 
 
-@native_function
+@unspecialized_function
 def mask_scores(scores: int, row_count: int, lowest_diagonal: int, window: int) -> None:
     """Set to -inf the scores whose column - row - `lowest_diagonal` is outside [0, `window`)."""
     if lowest_diagonal <= 1 - row_count and lowest_diagonal + window >= TILE_SIZE:

@@ -42,6 +42,24 @@ def native_function(function: Callable[..., Any]) -> Any:
     return numba.njit(function, forceinline=False, no_cpython_wrapper=True, **_OPTIONS)
 
 
+def unspecialized_function(function: Callable[..., Any]) -> Any:
+    """Like `native_function`, but not compiled again for each constant argument."""
+    dispatcher = native_function(function)
+    get_call_template = dispatcher.get_call_template
+
+    def get_general_template(arguments: Any, keywords: Any) -> Any:
+        return get_call_template(tuple(map(_remove_literals, arguments)), keywords)
+
+    dispatcher.get_call_template = get_general_template
+    return dispatcher
+
+
+def _remove_literals(argument: Any) -> Any:
+    if isinstance(argument, types.BaseAnonymousTuple):
+        return types.Tuple([types.unliteral(member) for member in argument])
+    return types.unliteral(argument)
+
+
 def shared_function(function: Callable[..., Any]) -> Any:
     """Decorate a scalar function of this package that both Python and compiled code call."""
     dispatcher = numba.njit(function, **_OPTIONS)

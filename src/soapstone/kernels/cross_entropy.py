@@ -9,7 +9,7 @@ import math
 import numpy as np
 
 from soapstone.kernels import simd
-from soapstone.kernels.compiler import Float32Matrix, Int64Array, inline_function
+from soapstone.kernels.compiler import Float32Matrix, Int64Array, inline_function, native_function
 from soapstone.kernels.elementary import exp, log
 from soapstone.kernels.pool import kernel
 
@@ -47,6 +47,24 @@ def convert_logits_to_gradient(
 ) -> None:
     """Replace `logits` by the gradient of the summed loss: the softmax, minus 1 at the target."""
     _convert_row.run(len(logits), logits, maxima, sums, targets)
+
+
+def compute_softmax(
+    maxima: Float32Matrix,
+    sums: Float32Matrix,
+    logits: Float32Matrix,
+    targets: Int64Array,
+    boundaries: Int64Array,
+    merge_counts: Int64Array,
+    *,
+    convert: bool,
+) -> None:
+    """Run the passes above for the whole vocabulary, on each row while it is in the cache.
+
+    With `convert`, this includes `convert_logits_to_gradient`.
+    """
+    tree = boundaries, merge_counts
+    _run_fused_row.run(len(logits), maxima, sums, logits, targets, *tree, convert)
 
 
 @kernel
@@ -135,3 +153,27 @@ def _convert_row(
     simd.store_masked(stop, exp(values - maximum) * factor, remainder)
     if 0 <= targets[row] < count:
         logits[row, targets[row]] -= np.float32(1)
+
+
+_find_maximum, _sum_exponentials, _convert_logits = (
+    native_function(row_kernel.function)
+    for row_kernel in (_find_row_maximum, _sum_row, _convert_row)
+)
+
+
+@kernel
+def _run_fused_row(
+    row: int,
+    scratch: int,
+    maxima: Float32Matrix,
+    sums: Float32Matrix,
+    logits: Float32Matrix,
+    targets: Int64Array,
+    boundaries: Int64Array,
+    merge_counts: Int64Array,
+    convert: bool,
+) -> None:
+    _find_maximum(row, scratch, maxima, logits)
+    _sum_exponentials(row, scratch, sums, logits, maxima, targets, boundaries, merge_counts)
+    if convert:
+        _convert_logits(row, scratch, logits, maxima, sums, targets)

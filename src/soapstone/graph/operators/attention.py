@@ -46,6 +46,9 @@ class Attention(Operator):
         heads = build_head_dimension(f"{name}.heads", group_count, self._group_size // head_size, 1)
         self._log_sums = Tensor(f"{name}.log_sum_exp", heads)
         self._deltas = Tensor(f"{name}.delta", heads)
+        # The backward pass's work arrays, for each head's term in the key and value gradients.
+        labels = ("key", "value") if self._group_size > head_size else ()
+        self._terms = [Tensor(f"{name}.{label}_terms", query.features) for label in labels]
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the forward pass, the row sums of output * gradient, and the backward pass."""
@@ -132,6 +135,7 @@ class Attention(Operator):
                 build_access(query.gradient, tokens, heads),
                 self._build_group_access(key.gradient, tokens, heads)._replace(path=path),
                 self._build_group_access(value.gradient, tokens, heads)._replace(path=path),
+                *(build_access(terms, tokens, heads) for terms in self._terms),
             ),
             is_gradient=True,
         )

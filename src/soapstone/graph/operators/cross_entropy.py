@@ -51,6 +51,7 @@ class LinearCrossEntropy(Operator):
 
     def _list_softmax_passes(self, shard: Shard) -> list[Pass]:
         (vocabulary,), tokens = shard.features, shard.tokens
+        tree = vocabulary.boundaries, vocabulary.merge_counts
 
         def get_targets(context: PassContext) -> Indices:
             return context.batch.targets[context.batch.get_rows(tokens)] - vocabulary.start
@@ -63,7 +64,6 @@ class LinearCrossEntropy(Operator):
         def run_sums(context: PassContext, logits: Matrix, maxima: Matrix, sums: Matrix) -> None:
             from soapstone.kernels.cross_entropy import sum_exponentials
 
-            tree = vocabulary.boundaries, vocabulary.merge_counts
             sum_exponentials(sums, logits, maxima, get_targets(context), *tree)
 
         def run_loss(context: PassContext, maxima: Matrix, sums: Matrix) -> None:
@@ -82,6 +82,12 @@ class LinearCrossEntropy(Operator):
 
             convert_logits_to_gradient(logits, maxima, sums, get_targets(context))
 
+        def run_fused(context: PassContext, logits: Matrix, maxima: Matrix, sums: Matrix) -> None:
+            from soapstone.kernels.cross_entropy import compute_softmax
+
+            targets = get_targets(context)
+            compute_softmax(maxima, sums, logits, targets, *tree, convert=context.training)
+
         def build_cost(flops_per_logit: float, bytes_per_logit: float) -> Cost:
             logit_count = len(tokens) * vocabulary.size
             return Cost("rowwise", flops_per_logit * logit_count, bytes_per_logit * logit_count)
@@ -91,10 +97,14 @@ class LinearCrossEntropy(Operator):
         partial_maxima, partial_sums = (a._replace(path=vocabulary.path) for a in (maxima, sums))
         loss_cost = Cost("rowwise", 40.0 * len(tokens), 12.0 * len(tokens))
         forward = Phase.FORWARD
+        loss = Pass(forward, run_loss, loss_cost, (maxima, sums))
+        if not vocabulary.path:  # Nothing is exchanged, so the logits need only be read once.
+            fused = Pass(forward, run_fused, build_cost(40, 8), (logits,), writes=(maxima, sums))
+            return [fused, loss]
         return [
             Pass(forward, run_maxima, build_cost(1, 4), (logits,), writes=(partial_maxima,)),
             Pass(forward, run_sums, build_cost(20, 4), (logits, maxima), writes=(partial_sums,)),
-            Pass(forward, run_loss, loss_cost, (maxima, sums)),
+            loss,
             Pass(
                 forward, run_gradient, build_cost(20, 8), (logits, maxima, sums), is_gradient=True
             ),
