@@ -32,7 +32,6 @@ VECTOR_CASES = {
     "exp": (np.exp, -87, 88, {0: 1, -88: 0, -INF: 0, 89: INF, 1e30: INF, INF: INF}),
     "exp2": (np.exp2, -125, 127, {0: 1, 10: 1024, -127: 0, -1e30: 0, -INF: 0}),
     "log": (np.log, 1e-30, 1e30, {1: 0, 0: -INF, 1e-40: -INF, -1: NAN, -INF: NAN, INF: INF}),
-    "tanh": (np.tanh, -12, 12, {0: 0, 1e30: 1, INF: 1, -INF: -1}),
     "erf": (np.vectorize(math.erf), -6, 6, {0: 0, 1e30: 1, INF: 1, -INF: -1}),
 }
 

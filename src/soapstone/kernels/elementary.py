@@ -1,6 +1,6 @@
 """Elementary functions built from IEEE operations only, so every CPU returns the same bits.
 
-`exp`, `exp2`, `log`, `tanh` and `erf` take float32 vectors, inside kernels, and propagate NaN.
+`exp`, `exp2`, `log` and `erf` take float32 vectors, inside kernels, and propagate NaN.
 Their polynomials are minimax fits, listed from the highest power down. The `compute_*` functions
 take float64 scalars, inside kernels or from Python, and use truncated Taylor series.
 """
@@ -34,7 +34,6 @@ _HALF_PI = (1.5707963267948966, 6.123233995736766e-17, -1.4973849048591698e-33)
 
 _EXP2 = (0.0001532931, 0.001339097, 0.009618499, 0.055503596, 0.24022648, 0.6931472, 1.0)
 _EXP = (0.0013820743, 0.008368676, 0.041668266, 0.16666521, 0.49999994, 1.0, 1.0)
-_TANH = (-0.005716203, 0.020649709, -0.053743172, 0.13331486, -0.33333284)
 _ERF = (7.920368e-05, -0.00080307614, 0.005190734, -0.026855126, 0.11283618, -0.3761263, 0.12837917)
 _LOG2_ERFC = (
     *(0.00020959914, -0.0024130412, 0.0139767295, -0.059708573),
@@ -91,15 +90,6 @@ def log(x: Any) -> Any:
     result = fma(exponent, _LN_2_FLOAT32[0], fraction + low)
     result = select(x < 0.0, math.nan, select(x < math.inf, result, x))
     return select(abs(x) < 2.0**-126, -math.inf, result)
-
-
-@inline_function
-def tanh(x: Any) -> Any:
-    """Return the hyperbolic tangent."""
-    square = x * x
-    small = fma(evaluate_polynomial(_TANH, square) * square, x, x)
-    large = 1.0 - 2.0 / (exp2(minimum(10.0, abs(x)) * (2 * LOG2_E)) + 1.0)
-    return select(abs(x) < 0.625, small, select(x < 0.0, -large, large))
 
 
 @inline_function

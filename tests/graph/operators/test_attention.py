@@ -1,62 +1,18 @@
 """Attention against float64 PyTorch, and its bits under every kind of cut."""
 
-from dataclasses import dataclass, replace
+from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
 import pytest
 import torch
 
-from soapstone.graph.batch import PassContext
-from soapstone.graph.dimension import build_head_dimension
-from soapstone.graph.operators.attention import Attention
-from soapstone.graph.tensor import Tensor
-from tests.support.rowwise import generate_matrix
+from tests.support.attention import CASES, DROPOUT_CASE, Case
 from tests.support.sharding import (
-    build_batch,
     get_relative_error,
     hash_arrays,
-    run_shards,
     use_threads,
 )
-
-
-@dataclass(frozen=True)
-class Case:
-    lengths: tuple[int, ...]
-    group_count: int
-    group_heads: int
-    head_size: int
-    window: int | None = None
-    dropout: float = 0.0
-    magnitude: float = 2.0
-
-    def generate_inputs(self):
-        """Return the query, key, value and output gradient."""
-        heads = (self.group_heads, 1, 1, self.group_heads)
-        widths = [self.group_count * count * self.head_size for count in heads]
-        shapes = enumerate((sum(self.lengths), width) for width in widths)
-        return [generate_matrix(seed, shape, self.magnitude) for seed, shape in shapes]
-
-    def run(self, token_cuts=(), degree=1, inputs=None, training=True, seed=3):
-        """Return the output, and in training the gradients of the query, key and value."""
-        queries = build_head_dimension("q", self.group_count, self.group_heads, self.head_size)
-        keys = build_head_dimension("kv", self.group_count, 1, self.head_size)
-        tensors = Tensor("query", queries), Tensor("key", keys), Tensor("value", keys)
-        operator = Attention(
-            "attention",
-            *tensors,
-            head_size=self.head_size,
-            sliding_window=self.window,
-            dropout=self.dropout,
-            scale=self.head_size**-0.5,
-            mean_sample_tokens=100,
-        )
-        sources = (*tensors, operator.output.gradient)
-        values = dict(zip(sources, inputs or self.generate_inputs(), strict=True))
-        context = PassContext(build_batch(self.lengths), seed, training, 2.0**50)
-        arrays = run_shards(operator, context, values, token_cuts, degree)
-        return [arrays[operator.output], *(arrays[t.gradient] for t in tensors if training)]
 
 
 def compute_expected(case, kept=None):
@@ -78,19 +34,6 @@ def compute_expected(case, kept=None):
     output = torch.cat(outputs, 1).transpose(0, 1).flatten(1)
     output.backward(gradient)
     return [output.detach().numpy(), *(x.grad.numpy() for x in inputs)]
-
-
-CASES = {
-    "grouped": Case((300, 1, 64, 65, 7), 3, 3, 64),
-    "one_group": Case((700,), 1, 5, 128),
-    "window": Case((450, 130), 2, 2, 32, window=100),
-    "window_of_one": Case((140,), 2, 1, 16, window=1),
-    "window_of_one_tile": Case((333,), 1, 2, 24, window=64),
-    "smallest_heads": Case((129, 3), 5, 1, 2),
-    "uneven_heads": Case((200, 63), 1, 7, 82),
-    "large_heads": Case((150,), 1, 2, 256, window=10_000),
-}
-DROPOUT_CASE = Case((270, 90), 2, 3, 20, window=150, dropout=0.2)
 
 
 @pytest.mark.parametrize("name", CASES)

@@ -4,38 +4,13 @@ import numpy as np
 import pytest
 import torch
 
-from soapstone.graph.batch import PassContext
-from soapstone.graph.dimension import build_dimension
-from soapstone.graph.operators.cross_entropy import LinearCrossEntropy
-from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.kernels.constants import FIXED_POINT_BITS
-from tests.support.rowwise import generate_matrix
+from tests.support.attention import generate_loss_inputs, run_loss
 from tests.support.sharding import (
-    build_batch,
     get_relative_error,
     hash_arrays,
-    run_shards,
     use_threads,
 )
-
-LENGTHS, HIDDEN_SIZE, TOKEN_BLOCK = (70, 1, 33), 72, 16
-
-
-def generate_inputs(vocabulary_size=1003, magnitude=1.0):
-    source = generate_matrix(0, (sum(LENGTHS), HIDDEN_SIZE), magnitude)
-    return source, generate_matrix(1, (vocabulary_size, HIDDEN_SIZE), 1.0)
-
-
-def run_loss(inputs, token_cuts=(), degree=1, *, training=True, limit=2.0**55, bfloat16=False):
-    """Return the context, the source's gradient and the weight's accumulator."""
-    source = Tensor("source", build_dimension("hidden", HIDDEN_SIZE, 64))
-    vocabulary = build_dimension("vocabulary", len(inputs[1]), 64)
-    weight = Parameter("weight", vocabulary, source.features, 0.0, 1.0)
-    operator = LinearCrossEntropy("a", source, weight, token_block=TOKEN_BLOCK, bfloat16=bfloat16)
-    context = PassContext(build_batch(LENGTHS, TOKEN_BLOCK, vocabulary.size), 0, training, limit)
-    values = dict(zip((source, weight), inputs, strict=True))
-    arrays = run_shards(operator, context, values, token_cuts, degree)
-    return context, arrays.get(source.gradient), arrays[weight]
 
 
 @pytest.mark.parametrize(
@@ -43,7 +18,7 @@ def run_loss(inputs, token_cuts=(), degree=1, *, training=True, limit=2.0**55, b
     [(1003, 1.0, 2e-6), (5, 1.0, 2e-6), (512, 50.0, 1e-4)],
 )
 def test_results_match_float64(vocabulary_size, magnitude, tolerance):
-    inputs = generate_inputs(vocabulary_size, magnitude)
+    inputs = generate_loss_inputs(vocabulary_size, magnitude)
     context, gradient, accumulator = run_loss(inputs)
     source, weight = (torch.tensor(x, dtype=torch.float64, requires_grad=True) for x in inputs)
     targets = torch.tensor(context.batch.targets)
@@ -61,27 +36,29 @@ def test_results_match_float64(vocabulary_size, magnitude, tolerance):
     [((), 2, 1), ((16, 71), 1, 3), ((40,), 3, 2), ((), 7, 4), (range(16, 104, 16), 16, 1)],
 )
 def test_bits_do_not_depend_on_cuts_or_threads(token_cuts, degree, thread_count, bfloat16):
-    expected_context, *expected = run_loss(generate_inputs(), bfloat16=bfloat16)
+    expected_context, *expected = run_loss(generate_loss_inputs(), bfloat16=bfloat16)
     with use_threads(thread_count):
-        context, *arrays = run_loss(generate_inputs(), token_cuts, degree, bfloat16=bfloat16)
+        context, *arrays = run_loss(generate_loss_inputs(), token_cuts, degree, bfloat16=bfloat16)
     assert context.loss_sum == expected_context.loss_sum
     assert hash_arrays(arrays) == hash_arrays(expected)
 
 
 @pytest.mark.parametrize("degree", [1, 3])
 def test_validation_computes_only_the_loss(degree):
-    context, gradient, accumulator = run_loss(generate_inputs(), degree=degree, training=False)
-    assert context.loss_sum == run_loss(generate_inputs())[0].loss_sum
+    context, gradient, accumulator = run_loss(generate_loss_inputs(), degree=degree, training=False)
+    assert context.loss_sum == run_loss(generate_loss_inputs())[0].loss_sum
     assert gradient is None and not accumulator.any()
 
 
 @pytest.mark.parametrize("degree", [1, 3])
 @pytest.mark.parametrize("value", [np.nan, np.inf])
 def test_non_finite_logit_is_flagged(value, degree):
-    source, weight = generate_inputs()
+    source, weight = generate_loss_inputs()
     weight[1001, 5] = value
     assert run_loss((source, weight), degree=degree, training=False)[0].overflow
 
 
 def test_block_loss_above_the_limit_is_flagged():
-    assert run_loss(generate_inputs(), training=False, limit=2.0**FIXED_POINT_BITS * 50)[0].overflow
+    assert run_loss(generate_loss_inputs(), training=False, limit=2.0**FIXED_POINT_BITS * 50)[
+        0
+    ].overflow

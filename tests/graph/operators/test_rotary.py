@@ -6,34 +6,16 @@ import torch
 from transformers import LlamaConfig
 from transformers.models.llama.modeling_llama import LlamaRotaryEmbedding, rotate_half
 
-from soapstone.graph.batch import PassContext
-from soapstone.graph.dimension import build_head_dimension
-from soapstone.graph.operators.rotary import Rotary, RotarySettings, compute_frequencies
-from soapstone.graph.tensor import Tensor
-from tests.support.rowwise import generate_matrix
-from tests.support.sharding import build_batch, hash_arrays, run_shards, use_threads
-
-LENGTHS = (5000, 1, 77)
-SETTINGS = RotarySettings(10_000.0, 5000)
-
-
-def run_rotary(head_size, settings=SETTINGS, token_cuts=(), degree=1):
-    """Return the source, the output gradient, the output and the source gradient."""
-    source = Tensor("source", build_head_dimension("heads", 1, 3, head_size))
-    operator = Rotary("rotary", source, head_size=head_size, settings=settings)
-    tensors = (source, operator.output.gradient, operator.output, source.gradient)
-    shape = (sum(LENGTHS), 3 * head_size)
-    inputs = {tensor: generate_matrix(seed, shape) for seed, tensor in enumerate(tensors[:2])}
-    context = PassContext(build_batch(LENGTHS), 0, True, 2.0**50)
-    arrays = run_shards(operator, context, inputs, token_cuts, degree)
-    return [arrays[tensor] for tensor in tensors]
+from soapstone.graph.operators.rotary import RotarySettings, compute_frequencies
+from tests.support.attention import ROTARY_LENGTHS, ROTARY_SETTINGS, run_rotary
+from tests.support.sharding import build_batch, hash_arrays, use_threads
 
 
 @pytest.mark.parametrize("head_size", [2, 40, 64])
 def test_results_match_float64(head_size):
     source, gradient, output, source_gradient = run_rotary(head_size)
-    positions = build_batch(LENGTHS).positions.astype(np.float32)
-    angles = positions[:, None, None] * np.tile(compute_frequencies(SETTINGS, head_size), 2)
+    positions = build_batch(ROTARY_LENGTHS).positions.astype(np.float32)
+    angles = positions[:, None, None] * np.tile(compute_frequencies(ROTARY_SETTINGS, head_size), 2)
     angles = torch.tensor(angles, dtype=torch.float64)
     leaf = torch.tensor(source, dtype=torch.float64, requires_grad=True)
     heads = leaf.unflatten(1, (3, head_size))
