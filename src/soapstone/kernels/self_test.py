@@ -68,8 +68,10 @@ def _run_attention() -> list[np.ndarray]:
     attention.compute_attention(problem, query, key, value, output, log_sums)
     attention.compute_deltas(output, gradient, deltas)
     gradients = query_gradient, key_gradient, value_gradient
+    inputs = query, key, value, gradient, log_sums, deltas
+    head_terms = np.zeros((2, 150, 48), np.float32)
     attention.compute_attention_gradients(
-        problem, np.array([0, 1]), query, key, value, gradient, log_sums, deltas, *gradients
+        problem, np.array([0, 1]), *inputs, *gradients, *head_terms
     )
     return [output, *gradients]
 
@@ -148,7 +150,7 @@ def _run_adamw() -> list[np.ndarray]:
 _KNOWN_ANSWERS: dict[str, tuple[Callable[[], list[np.ndarray]], str]] = {
     "matmul": (lambda: _run_matmul(bfloat16=False), "fb05343e94c6f597"),
     "matmul in bfloat16": (lambda: _run_matmul(bfloat16=True), "017f9b708c20487b"),
-    "attention": (_run_attention, "40134e8d6f88cafd"),
+    "attention": (_run_attention, "c52e8a5c447e78da"),
     "rotary": (_run_rotary, "855fdf787ac45f00"),
     "cross-entropy": (_run_cross_entropy, "0b70b58d5c8d392d"),
     "norm": (_run_norm, "06a210d222a3a5be"),

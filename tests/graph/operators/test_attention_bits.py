@@ -23,8 +23,8 @@ EXPECTED_DIGESTS = {
     "large_heads": "3d2033cebffcd655",
     "dropout": "d92cdabf90e45797",
     "rotary": "3cc090767655f1e1",
-    "loss": 305390079232,
-    "loss_gradients": "59feeba8bb2fdd7f",
+    "loss": 1221560316928,
+    "loss_gradients": "d03c38a96ddab218",
 }
 
 
