@@ -14,6 +14,18 @@ from soapstone.spec.errors import DataChangedError, GradientOverflowError
 from soapstone.spec.job import InitialState, Optimizer
 from tests.support.jobs import TINY_CONFIGS, build_tiny_job, compute_reference_digests
 
+STORED_DIGESTS = {
+    ("gpt2", "fp32"): "597cc3323f14cef7ac2e1a1fad6ba0da",
+    ("gpt2", "bf16"): "8f3ff1cb0b27d206bd944938083bb8d3",
+    ("llama", "fp32"): "974e1dbb88c6ffc04e672482cf3bb8f3",
+    ("llama", "bf16"): "b4a45e0fb5d17417341c3a02318fcd9c",
+    ("mistral", "fp32"): "7ab67346f441a2c5b7db2bd944dd6ef0",
+    ("mistral", "bf16"): "1986ea670bbe802917174ab7c5dcee36",
+    ("qwen2", "fp32"): "aa4d34ff6a95004495bac06d4987e40a",
+    ("qwen2", "bf16"): "1f60742f0a1dd775afa077bd4a37896b",
+}
+"""The digests after 4 steps. Once released, they change only with ARITHMETIC_VERSION."""
+
 
 @pytest.fixture(autouse=True)
 def stop_threads():
@@ -34,6 +46,14 @@ def test_digests_ignore_threads_and_micro_batches(tmp_path, monkeypatch, family,
     trainer = ReferenceTrainer(job, thread_count=3)
     assert [trainer.run_step(step)[1] for step in range(1, 5)] == expected
     assert len(set(expected)) == 4
+
+
+@pytest.mark.parametrize(("family", "precision"), STORED_DIGESTS)
+def test_digests_equal_the_stored_ones(tmp_path, family, precision):
+    job = build_tiny_job(
+        tmp_path, family, packing="document", precision=precision, sequence_length=100
+    )
+    assert compute_reference_digests(job)[-1] == STORED_DIGESTS[family, precision]
 
 
 def test_continues_from_given_states(tmp_path):

@@ -168,6 +168,8 @@ def test_an_id_outside_the_vocabulary_is_refused_at_the_latest_when_read(
     assert reader.read_tokens(499).tolist() == [1] * 9
     with pytest.raises(InputError, match=message):
         reader.read_tokens(500)
+    with pytest.raises(InputError, match="at token offset 1 "):
+        freeze_paths(write_numpy(path, [tokens[4000:]], "int32"))
 
 
 def test_reads_beyond_32_bit_offsets_in_a_sparse_corpus(tmp_path):

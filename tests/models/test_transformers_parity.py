@@ -97,6 +97,8 @@ VARIANTS = {
         LONG,
     ),
 }
+# At 1e-3, PyTorch's own float32 and float64 runs of the wide model already differ by 5e-6.
+LEARNING_RATES = {"gpt2": 3e-3, "llama": 3e-3, "mistral": 3e-3, "qwen2": 3e-3, "llama-wide": 3e-4}
 
 
 def create_pair(directory, family, config, **options):
@@ -111,9 +113,7 @@ def create_pair(directory, family, config, **options):
 @pytest.mark.parametrize("variant", VARIANTS)
 def test_ten_steps_stay_within_1e_5(tmp_path, record_property, variant):
     family, config, options = VARIANTS[variant]
-    # At 1e-3, PyTorch's own float32 and float64 runs of the wide model differ by 5e-6.
-    learning_rate = 3e-4 if variant == "llama-wide" else 1e-3
-    optimizer = Optimizer(learning_rate=learning_rate, schedule="constant")
+    optimizer = Optimizer(learning_rate=LEARNING_RATES.get(variant, 1e-3), schedule="constant")
     job, model = create_pair(tmp_path, family, config, last_step=10, optimizer=optimizer, **options)
     trainer = ReferenceTrainer(job, thread_count=1)
     for step, (loss, gradient_norm) in enumerate(peer.train_peer(model, job), start=1):

@@ -218,3 +218,24 @@ def test_export_has_a_tokenizer_that_init_from_inherits(tmp_path, family):
     assert tokenizer.encode(text) == list(text.encode())
     assert tokenizer.decode(list(text.encode())) == text
     assert tokenizer.eos_token_id == 0
+
+
+def test_a_hub_id_downloads_only_the_files_that_it_needs(checkpoint, tmp_path, monkeypatch):
+    cache = tmp_path / "cache"
+    cache.mkdir()
+    (checkpoint / "consolidated.safetensors").write_text("unused")
+
+    def download_snapshot(name, allow_patterns):
+        if name != "lab/tiny":
+            raise OSError("404 Not Found\nDetails")
+        for path in checkpoint.iterdir():
+            if path.name in allow_patterns:
+                (cache / path.name).write_bytes(path.read_bytes())
+        return str(cache)
+
+    monkeypatch.setattr("huggingface_hub.snapshot_download", download_snapshot)
+    model = read_model(init_from="lab/tiny")
+    assert [file.url for file in model.weights] == [str(cache / "model.safetensors")]
+    assert sorted(path.name for path in cache.iterdir()) == ["config.json", "model.safetensors"]
+    with pytest.raises(InputError, match=r"init_from = 'lab/absent' .*: 404 Not Found$"):
+        read_model(init_from="lab/absent")

@@ -8,7 +8,13 @@ import msgspec
 import numpy as np
 
 from soapstone.data.documents import summarize_documents
-from soapstone.data.files import expand_pattern, get_size, is_url, refuse_unreadable_files
+from soapstone.data.files import (
+    expand_pattern,
+    get_size,
+    is_url,
+    read_range,
+    refuse_unreadable_files,
+)
 from soapstone.data.formats import TOKEN_DTYPES, freeze_token_file
 from soapstone.data.token_source import TokenSource
 from soapstone.spec.errors import InputError
@@ -20,7 +26,7 @@ FULL_SCAN_BYTES = 1 << 28
 MAX_EOS_SCAN_BYTES = 1 << 35
 """Above this size, document packing needs indexes: finding one sample would read over 4 MiB."""
 
-_PROBE_TOKENS = 1024
+_PROBE_BYTES = 4096
 _MIN_SEGMENT_TOKENS = 1 << 18
 _MAX_SEGMENT_COUNT = 1 << 13
 _REMOTE_THREAD_COUNT = 32
@@ -96,9 +102,12 @@ def _open_checked_source(
     token_file = freeze_token_file(url, dtype, is_full)
     _check_dtype(token_file, vocabulary_size)
     source = TokenSource(token_file, vocabulary_size)
-    stop = token_file.token_count if is_full else min(token_file.token_count, _PROBE_TOKENS)
-    for _ in source.scan_tokens(0, stop):
-        pass
+    if is_full:
+        for _ in source.scan_tokens(0, token_file.token_count):
+            pass
+    else:
+        stop = min(token_file.header_bytes + _PROBE_BYTES, token_file.file.size_bytes)
+        source.decode_tokens(read_range(url, token_file.header_bytes, stop), 0)
     return source
 
 

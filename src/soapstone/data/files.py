@@ -1,5 +1,6 @@
 """Range reads of local files and fsspec URLs, and fingerprints that detect changed content."""
 
+import functools
 import glob
 import json
 import os
@@ -19,6 +20,7 @@ BLOCK_BYTES = 1 << 23
 
 _PROBE_BYTES = 4096
 _PROBE_COUNT = 5
+_MAX_READ_ATTEMPTS = 20
 _VERSION_KEYS = ("size", "mtime", "created", "ino", "ETag", "Last-Modified")
 
 
@@ -33,15 +35,28 @@ def get_absolute_url(name: str) -> str:
     return name if is_url(name) else os.path.abspath(name)  # noqa: PTH100
 
 
-@contextmanager
-def _open_filesystem(url: str) -> Iterator[tuple[Any, str]]:
-    """Yield the filesystem of `url` and the path in it. Failures become DataUnavailableError."""
+@functools.cache
+def _get_local_filesystem() -> Any:
+    from fsspec.implementations.local import LocalFileSystem
+
+    return LocalFileSystem()
+
+
+def _find_filesystem(url: str) -> tuple[Any, str]:
+    if not is_url(url):
+        return _get_local_filesystem(), url
     from fsspec.core import url_to_fs
 
     try:
-        filesystem, path = url_to_fs(url, use_listings_cache=False)
+        return url_to_fs(url, use_listings_cache=False)
     except (ImportError, ValueError) as error:
         raise InputError(f"{url}: {error}") from error
+
+
+@contextmanager
+def _open_filesystem(url: str) -> Iterator[tuple[Any, str]]:
+    """Yield the filesystem of `url` and the path in it. Failures become DataUnavailableError."""
+    filesystem, path = _find_filesystem(url)
     try:
         yield filesystem, path
     except Exception as error:  # Each fsspec backend raises the exceptions of its own client.
@@ -167,7 +182,7 @@ class FrozenFile:
 
     def read(self, start: int, stop: int) -> bytes:
         """Return the bytes from `start` to `stop`, read while the file had a verified version."""
-        while True:
+        for _ in range(_MAX_READ_ATTEMPTS):
             if self._verified_version is None:
                 self._verify()
             try:
@@ -178,6 +193,7 @@ class FrozenFile:
             if _read_version(self.url) == self._verified_version:
                 return content
             self._verified_version = None
+        raise DataUnavailableError(f"cannot read {self.url}: it is being written")
 
     def _verify(self) -> None:
         version = _read_version(self.url)

@@ -35,6 +35,10 @@ class TokenSource:
         content = self._file.read(
             header_bytes + start * token_bytes, header_bytes + stop * token_bytes
         )
+        return self.decode_tokens(content, start)
+
+    def decode_tokens(self, content: bytes, start: int) -> Tokens:
+        """Return the tokens in `content`, which was read from the token offset `start`."""
         tokens = np.frombuffer(content, self._dtype)
         if len(tokens) and not 0 <= int(tokens.min()) <= int(tokens.max()) < self._vocabulary_size:
             offset = int(np.argmax((tokens < 0) | (tokens >= self._vocabulary_size)))

@@ -54,7 +54,7 @@ class _MegatronWriter:
         offsets = (self.token_count + np.cumsum(lengths) - lengths) * self._dtype.itemsize
         boundaries = self._sequence_count + 1 + np.flatnonzero(ends_document)
         self._tokens.write(np.concatenate(sequences).astype(self._dtype).tobytes())
-        arrays = (lengths.astype(np.int32), offsets, boundaries)
+        arrays: tuple[Tokens, ...] = (lengths.astype(np.int32), offsets, boundaries)
         for spool, values in zip(self._spools, arrays, strict=True):
             spool.write(values.tobytes())
         self.token_count += int(lengths.sum())

@@ -31,7 +31,7 @@ _CLASS_NAMES = {
     "mistral": "MistralForCausalLM",
     "qwen2": "Qwen2ForCausalLM",
 }
-_TRANSPOSE_ROWS = 64
+_TRANSPOSE_ROWS = 16
 
 
 def write_model(

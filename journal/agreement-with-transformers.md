@@ -1,0 +1,63 @@
+# Agreement with Transformers
+
+## Problem
+
+Plans are compared with the reference bit by bit, but both use the same kernels. Only an independent
+implementation shows that the mathematics is right: 10 AdamW steps within 1e-5 (relative L2 over all
+parameters) of Transformers.
+
+## The fixed-point scale: 2^28 was too coarse
+
+The first run, at learning rate 3e-3, failed for 5 of 16 tiny variants, although every parameter's
+first gradient agreed. I suspected ordinary float32 noise, and trained PyTorch in float64 as a third
+party. For three GPT-2 variants the error was ours, and largest in `c_attn.bias`.
+
+Softmax ignores a constant added to all keys, so without RoPE the key bias has a true gradient of 0.
+Adam divides what remains by `epsilon` = 1e-8, and our remainder is the rounding of each token block
+to fixed point. Small batches of small blocks (here 256 tokens in blocks of 8) are the worst case.
+
+| Variant, learning rate 3e-3 | 2^28 | 2^30 | 2^32 | PyTorch float32 against float64 |
+|---|---|---|---|---|
+| gpt2 | 1.7e-5 | 5.3e-6 | 4.0e-6 | 2.9e-6 |
+| gpt2, untied, documents | 2.2e-5 | 4.8e-6 | 2.6e-6 | 1.3e-6 |
+| gpt2, ReLU, odd head size | 1.9e-5 | 4.9e-6 | 1.3e-6 | 4.9e-7 |
+| llama | 2.2e-6 | 2.2e-6 | 2.2e-6 | 1.1e-6 |
+| llama, llama3 RoPE, 200 tokens | 5.6e-6 | 5.6e-6 | 5.7e-6 | 1.1e-6 |
+| llama, hidden size 192 | 3.1e-4 | 3.1e-4 | 2.9e-4 | 7.3e-5 |
+
+The scale is now 2^30. Each further bit halves the overflow limit and adds a bit to each packed
+gradient. At 4M tokens a step, 2^30 leaves 2^18 for a block and 512 for one token's embedding
+gradient; 2^32 would leave 128. Dropping the key bias's gradient would be exact too, but needs a
+parameter that no pass accumulates into, so I did not build it.
+
+The two other failures were the last two rows, where a step's gradient norm differed by over 1e-4.
+The scale does not change their error, and the last one misses 1e-5 in PyTorch against itself. The
+test therefore runs the four plain families at 3e-3, the wide model at 3e-4 and the other variants at
+1e-3.
+
+## Ten steps alone are a weak test
+
+Initial weights of deviation 0.02 make attention almost uniform, and Adam ignores a gradient's scale.
+A second test therefore compares each parameter's gradient, with weights of deviation 0.15. Both sides
+parse the same raw config file, so a misread key cannot cancel out.
+
+## Pretrained models: the peer was the less accurate one
+
+On SmolLM2-135M the first loss was 3.557542 against Transformers' 3.557534, and the gradient norms
+differed by 1.3e-4. I expected a fault in our loss kernel. Transformers in float64 gave 3.557542; our
+gradient was within 8.3e-6 of that run's, and PyTorch's float32 gradient within 1.3e-4. GPT-2 gave
+4.7e-6 and 1.3e-4. After 3 steps at 1e-4 the weights differed from PyTorch's by 1.2e-6 and 4.8e-6, and
+both exports generated text. These runs used the scale 2^28.
+
+## Config keys: an allowlist
+
+A list of keys to refuse would silently train another model when a new key appears, or when
+`num_hiden_layers` falls back to 32 layers. The parser records each key that it reads and refuses the
+rest, except listed metadata and neutral values. The cost is that a harmless unknown key must be
+deleted by hand. The published configs of SmolLM2-135M, GPT-2 and DistilGPT-2 pass unchanged.
+
+## The reference's overhead
+
+A step of the 1.1B model on 512 tokens and 2 threads took 15.3 s: 14.1 s in kernels, 0.8 s hashing and
+0.4 s in the interpreter, with a peak of 26.2 GiB. The first step took 70 s, which includes the first
+touch of most of that memory and any compilation. It has not been timed on 32 threads.
