@@ -217,7 +217,7 @@ def test_lost_session_kills_the_worker_and_joins_again(controller, job):
 
 def test_stuck_disk_does_not_stop_heartbeats_or_shutdown(controller):
     prelude = "import os, time; os.fdatasync = lambda _: time.sleep(3600)"
-    process = controller.start_nodes("a", prelude=prelude, store_only=True, store_timeout_seconds=1)
+    process = controller.start_nodes("a", prelude=prelude, store_only=True, io_timeout_seconds=1)
     session = controller.accept_session()
     assert session.join.draining and not process.children()
     for generation in (1, 2):

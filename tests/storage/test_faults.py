@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 import threading
+from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
@@ -12,10 +13,19 @@ import pytest
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.messages import ChunksLost, Holding
 from soapstone.storage.disk import BLOCK_BYTES
-from soapstone.storage.errors import ChunksUnavailableError, CorruptDataError, StoreWriteError
+from soapstone.storage.errors import (
+    ChunksUnavailableError,
+    CorruptDataError,
+    DiskError,
+    StoreWriteError,
+)
+from soapstone.storage.messages import STORE_LABEL, WriteSegment
 from soapstone.storage.segment import read_index
+from soapstone.transport.connection import open_connection
 from tests.support.stores import (
     JOB_ID,
+    SECRET,
+    TIMEOUT_SECONDS,
     assert_readable,
     build_retain,
     flip_bit,
@@ -177,3 +187,25 @@ def test_mutated_segment_is_rejected_or_unchanged(open_store, tmp_path):
         except CorruptDataError:
             error_count += 1
     assert error_count > 2000
+
+
+def test_new_directory_on_a_failing_disk_is_one_message(open_store, tmp_path, monkeypatch):
+    with (
+        monkeypatch.context() as patch,
+        pytest.raises(DiskError, match="cannot open node directory"),
+    ):
+        fail_call(patch, "fsync", errno.EIO, skip_count=1)
+        open_store("a")
+    assert open_store("a", 1).apply_fence(1).store_generation == 1
+
+
+def test_owner_that_disconnects_in_a_segment_leaves_no_file(open_store):
+    store = open_store("a", 1)
+    with closing(
+        open_connection(store.address, SECRET, STORE_LABEL, TIMEOUT_SECONDS)
+    ) as connection:
+        connection.send(WriteSegment(JOB_ID, KEY, ((0, 1 << 30),)))
+        connection.send_buffers([bytes(5 << 20)])
+        wait_until(lambda: store.list_files("*.partial"))
+    wait_until(lambda: not store.list_files("1-*"))
+    assert store.get_holdings() == {} and store.store.disk.get_error() is None

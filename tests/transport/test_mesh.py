@@ -160,3 +160,34 @@ def test_invalid_arguments_raise(start_mesh):
     for arguments in [(0, 0, b""), (2, 0, b""), (1, 2, b""), (1, 0, bytes(MAX_HEADER_BYTES + 1))]:
         with pytest.raises(ValueError):
             mesh.send(*arguments)
+
+
+def test_peer_that_accepts_no_bytes_is_reported(start_mesh):
+    is_released = threading.Event()
+
+    class BlockedHandler(RecordingHandler):
+        def handle_message(self, peer, header):
+            is_released.wait()
+
+    first, second = create_mesh_factories(2)
+    mesh, handler = start_mesh(lambda handler: first(handler, timeout_seconds=1))
+    start_mesh(second, BlockedHandler())
+    try:
+        mesh.send(1, 1, b"blocks the receiver")
+        mesh.send(1, 1, b"bulk", [memoryview(bytes(64 << 20))])
+        peer, error = handler.errors.get(timeout=TIMEOUT)
+    finally:
+        is_released.set()
+    assert peer == 1 and isinstance(error, TimeoutError)
+
+
+def test_one_node_exchanges_messages_with_many_peers(start_mesh):
+    nodes = [start_mesh(factory) for factory in create_mesh_factories(60)]
+    for peer, (mesh, _) in enumerate(nodes[1:], start=1):
+        nodes[0][0].send(peer, peer % 2, b"down")
+        mesh.send(0, peer % 2, b"up", [memoryview(bytes([peer]) * 50_000)])
+    received = sorted(nodes[0][1].messages.get(timeout=TIMEOUT) for _ in nodes[1:])
+    assert received == [(peer, b"up", bytes([peer]) * 50_000) for peer in range(1, 60)]
+    assert {handler.messages.get(timeout=TIMEOUT) for _, handler in nodes[1:]} == {
+        (0, b"down", b"")
+    }

@@ -63,7 +63,7 @@ class _Agent:
         self._options, self._zygote = options, zygote
         self._session: Session | None = None
         self._store = ChunkStore(
-            Path(options.directory), options.name, options.store_timeout_seconds, self._report_loss
+            Path(options.directory), options.name, options.io_timeout_seconds, self._report_loss
         )
         self._service = StoreService(self._store, options.secret, options.scrub_interval_seconds)
         self._meter = MemoryMeter([os.getpid(), *([zygote.process_id] if zygote else [])])
@@ -141,7 +141,7 @@ class _Agent:
             advertise_host=options.advertise_host or listening_host,
             thread_count=get_core_count(options),
             cpu_ids=options.cores if isinstance(options.cores, tuple) else None,
-            store_timeout_seconds=options.store_timeout_seconds,
+            peer_timeout_seconds=options.io_timeout_seconds,
         )
 
     def _start_store_server(self, bind_host: str) -> int:

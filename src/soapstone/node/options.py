@@ -26,7 +26,7 @@ class NodeOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         advertise_host: Where other nodes connect. Defaults to the listening address.
         port: The store's port, or 0 for any. Workers listen on any port.
         store_only: Serve the stored chunks, and run no worker.
-        store_timeout_seconds: A disk or a store that makes no progress for this long has failed.
+        io_timeout_seconds: A disk, store or connection without progress for this long has failed.
         scrub_interval_seconds: The pause between two verifications of all stored chunks.
     """
 
@@ -45,5 +45,5 @@ class NodeOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     advertise_host: str | None = None
     port: int = 0
     store_only: bool = False
-    store_timeout_seconds: float = 20.0
+    io_timeout_seconds: float = 20.0
     scrub_interval_seconds: float = 600.0

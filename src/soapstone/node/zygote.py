@@ -122,4 +122,5 @@ def _run_worker(zygote_socket: socket.socket, worker_socket: socket.socket) -> N
     from soapstone.runtime.worker import run_worker
 
     zygote_socket.close()
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
     run_worker(worker_socket)

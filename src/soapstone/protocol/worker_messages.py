@@ -11,7 +11,7 @@ class WorkerSettings(Message, frozen=True, kw_only=True):
     advertise_host: str
     thread_count: int
     cpu_ids: tuple[int, ...] | None
-    store_timeout_seconds: float
+    peer_timeout_seconds: float
 
 
 class ProgressReport(Message, frozen=True, kw_only=True):

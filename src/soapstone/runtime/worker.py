@@ -90,7 +90,7 @@ class _Worker:
             engine.states,
             start.holders,
             settings.secret,
-            settings.store_timeout_seconds,
+            settings.peer_timeout_seconds,
         )
         engine.start(start.step)
         self._link.send_report(messages.WorkerLoaded, partial_digest=partial_digest)
@@ -133,11 +133,18 @@ class _Worker:
         )
 
     def _create_mesh(self, handler: MeshHandler) -> Mesh:
-        start, secret = self._start, self._settings.secret
+        start, settings = self._start, self._settings
         addresses = self._link.wait_for_addresses()
-        label = f"mesh {start.job_id} {start.generation}"
         self._recorder = _PeerRecorder(handler)
-        return Mesh(self._listener, addresses, start.node_index, secret, label, self._recorder)
+        return Mesh(
+            self._listener,
+            addresses,
+            start.node_index,
+            settings.secret,
+            f"mesh {start.job_id} {start.generation}",
+            self._recorder,
+            settings.peer_timeout_seconds,
+        )
 
     def _load_state(self, job: Job, engine: Engine) -> str:
         """Fill the owned chunks, and return their partial digest."""
@@ -147,7 +154,7 @@ class _Worker:
             return format_digest(
                 sum(hash_chunk(n, start.step, s) for n, s in engine.states.items())
             )
-        self._reader = StateReader(start.source, settings.secret, settings.store_timeout_seconds)
+        self._reader = StateReader(start.source, settings.secret, settings.peer_timeout_seconds)
         with self._reader as reader:
             reader.read_states(engine.states)
             return reader.compute_digest()

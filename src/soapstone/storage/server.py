@@ -15,6 +15,7 @@ from soapstone.storage.errors import StoreError
 from soapstone.storage.segment import PIECE_BYTES, ChunkEntry
 from soapstone.storage.store import ChunkStore, StoredChunk
 from soapstone.transport.connection import Connection
+from soapstone.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS
 
 logger = logging.getLogger(__name__)
 
@@ -48,21 +49,22 @@ class StoreServer:
         while not self._is_closed:
             try:
                 connection = Connection(self._listener.accept()[0])
-            except OSError as error:
+                threading.Thread(
+                    target=self._serve_connection, args=[connection], daemon=True
+                ).start()
+            except (OSError, RuntimeError) as error:  # The latter: no thread can be started.
                 if not self._is_closed:
                     logger.warning("the store cannot accept a connection: %s", error)
                     time.sleep(_ACCEPT_RETRY_SECONDS)
-                continue
-            self._connections.add(connection)
-            threading.Thread(target=self._serve_connection, args=(connection,), daemon=True).start()
 
     def _serve_connection(self, connection: Connection) -> None:
+        self._connections.add(connection)
         with closing(connection), suppress(OSError):
-            connection.socket.settimeout(self._timeout_seconds)
+            connection.socket.settimeout(HANDSHAKE_TIMEOUT_SECONDS)
             connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
             connection.authenticate_as_server(self._secret, messages.STORE_LABEL)
             try:
-                while True:
+                while not self._is_closed:
                     self._serve_request(connection)
             except StoreError as error:
                 connection.send(messages.Failure(str(error)))

@@ -87,16 +87,16 @@ class ChunkStore:
         timeout_seconds: float,
         on_loss: Callable[[ChunksLost], None],
     ) -> None:
+        self._jobs_directory = directory / "jobs"
         with ExitStack() as stack:
             self._lock_file = stack.enter_context(lock_directory(directory))
-            self.identity = load_identity(directory, name)
-            self._jobs_directory = directory / "jobs"
-            if not self._jobs_directory.exists():
-                create_directory(self._jobs_directory)
-            paths = [p for p in self._jobs_directory.iterdir() if _JOB_ID.fullmatch(p.name)]
-            self._jobs = {path.name: _JobFiles(path) for path in paths if path.is_dir()}
+            try:
+                self.identity = load_identity(directory, name)
+                self._jobs = self._open_jobs()
+                self.disk = Disk(directory, timeout_seconds)
+            except OSError as error:
+                raise DiskError(f"cannot open node directory {directory}: {error}") from error
             stack.pop_all()
-        self.disk = Disk(directory, timeout_seconds)
         self._on_loss = on_loss
         self._lock = threading.Lock()
         self._read_slots = threading.Semaphore(MAX_CONCURRENT_READS)
@@ -222,6 +222,12 @@ class ChunkStore:
         except StoreError:
             return False
         return True
+
+    def _open_jobs(self) -> dict[str, _JobFiles]:
+        if not self._jobs_directory.exists():
+            create_directory(self._jobs_directory)
+        paths = [path for path in self._jobs_directory.iterdir() if _JOB_ID.fullmatch(path.name)]
+        return {path.name: _JobFiles(path) for path in paths if path.is_dir()}
 
     def _set_validity(self, chunk: StoredChunk, is_valid: bool) -> bool:
         with self._lock:

@@ -32,7 +32,8 @@ class Mesh:
 
     Only meshes with the same `secret` and `label` connect. A peer must listen before anything is
     sent to it, but may create its Mesh at any later time. `handler` gets one error for each failed
-    peer; messages for a failed connection are dropped.
+    peer; messages for a failed connection are dropped. A connection fails when the peer's machine
+    accepts none of its pending bytes for `timeout_seconds`.
     """
 
     def __init__(
@@ -43,7 +44,9 @@ class Mesh:
         secret: str,
         label: str,
         handler: MeshHandler,
+        timeout_seconds: float = 60.0,
     ) -> None:
+        self._timeout_milliseconds = int(1000 * timeout_seconds)
         self._listener, self._addresses, self._node_index = listener, addresses, node_index
         self._secret, self._label, self._handler = secret, label, handler
         self._outbound: dict[tuple[int, int], OutboundStream] = {}
@@ -184,6 +187,8 @@ class Mesh:
         family, kind, _, _, endpoint = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)[0]
         stream.socket = socket.socket(family, kind)
         self._register_stream(stream, stream.socket)
+        timeout = self._timeout_milliseconds
+        stream.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout)
         code = stream.socket.connect_ex(endpoint)
         if code not in (0, errno.EINPROGRESS):
             raise OSError(code, os.strerror(code))
