@@ -47,6 +47,7 @@ class ActiveController:
         planners: Planners,
         term: Term,
         nodes: list[Node],
+        is_failover: bool,
     ) -> None:
         self.metadata = metadata
         self.options = options
@@ -59,7 +60,9 @@ class ActiveController:
         self._has_event = asyncio.Event()
         self._has_advanced = asyncio.Event()
         self._executor = ThreadPoolExecutor(WRITER_THREAD_COUNT, "metadata")
-        membership = Membership(self, options.timeouts, nodes, options.expected_node_count)
+        membership = Membership(
+            self, options.timeouts, nodes, options.expected_node_count, is_failover
+        )
         network = Cluster((), options.rack_uplink_gbit_s, options.round_trip_ms)
         self.coordinator = Coordinator(term.controller, self, options.timeouts, membership, network)
 

@@ -29,6 +29,7 @@ class Controller:
         self.active: ActiveController | None = None
         self._metadata = metadata
         self._planners = planners
+        self._has_seen_active = False
 
     async def run(self) -> None:
         """Alternate between standby and active until cancelled."""
@@ -53,6 +54,7 @@ class Controller:
         while True:
             leadership = await asyncio.to_thread(self._metadata.read_leadership)
             if leadership != observed:
+                self._has_seen_active |= observed is not None
                 observed, changed_at = leadership, time.monotonic()
             is_vacant = leadership.term is None or leadership.term.controller == self.name
             is_silent = time.monotonic() - changed_at > timeouts.silence_seconds
@@ -71,7 +73,10 @@ class Controller:
             await asyncio.to_thread(self._metadata.write_pulse, term)
         jobs = loading.result()
         logger.info("controller %s is active in term %d", self.name, term.number)
-        self.active = ActiveController(self.options, self._metadata, self._planners, term, nodes)
+        self.active = ActiveController(
+            self.options, self._metadata, self._planners, term, nodes, self._has_seen_active
+        )
+        self._has_seen_active = True
         try:
             await self.active.run(jobs)
         finally:

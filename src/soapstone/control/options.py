@@ -28,7 +28,7 @@ class ControllerOptions:
     `secret` and clients with `token`. Port 0 selects a free port; once the controller listens, it
     writes its URL to the file `address` in `directory`. A `host` other than loopback requires
     `etcd`, `certificate_file` and `key_file`. A controller that has just started plans no job
-    until `expected_node_count` nodes have joined, or `timeouts.startup_seconds` have passed.
+    until `expected_node_count` nodes have joined, or nodes have stopped joining.
     """
 
     directory: Path

@@ -44,7 +44,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     failed on bad input. `latest` is the history row of `step`. `step_fraction` is the computed
     part of the next step. `plan_id` changes with the plan. `peak_memory_bytes` is measured, on
     the largest node. `copy_count` is the least number of hosts that are known to hold a chunk of
-    `step`, or None while that is unknown.
+    `step`, or None while that is unknown. `pending_backup_step` waits to be written to the job's
+    `backup_url`, and `backup_error` says why the last attempt failed.
     """
 
     job_id: str
@@ -66,6 +67,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     recovery_count: int
     peak_memory_bytes: int
     copy_count: int | None
+    pending_backup_step: int | None = None
+    backup_error: str | None = None
 
     @property
     def is_final(self) -> bool:

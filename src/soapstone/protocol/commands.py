@@ -3,6 +3,8 @@
 A command changes the desired record. It has taken effect once the returned writer confirms it.
 """
 
+import msgspec
+
 from soapstone.protocol import api, retention
 from soapstone.protocol.coordinator import ORIGIN_PIN_PREFIX, Coordinator
 from soapstone.protocol.encoding import compress_value
@@ -34,7 +36,7 @@ def submit_job(coordinator: Coordinator, submission: api.Submission) -> JobMachi
     if job_id in coordinator.deleted:
         raise InputError(f"the job with idempotency_key {submission.idempotency_key!r} was deleted")
     if job_id not in coordinator.jobs:
-        _check_job(job)
+        _check_specification(submission.specification)
         if submission.origin is not None:
             _pin_origin(coordinator, job_id, job, submission.origin)
         elif job.start_step > 0 and job.initial_state is None:
@@ -51,12 +53,15 @@ def submit_job(coordinator: Coordinator, submission: api.Submission) -> JobMachi
             reason="waiting for nodes",
         )
         coordinator.add_job(record, {record.specification_id: blob}, is_new=True)
+    elif (record := coordinator.jobs[job_id].record).origin and record.latest is None:
+        # The first submission's controller may have written the job, and failed before the pin.
+        _pin_origin(coordinator, job_id, coordinator.jobs[job_id].job, record.origin)
     return coordinator.jobs[job_id]
 
 
 def update_job(machine: JobMachine, specification: api.Specification) -> None:
     """Replace the specification by one with the same mathematics, and re-plan if it differs."""
-    _check_job(specification.job)
+    _check_specification(specification)
     if hash_mathematics(specification.job) != machine.job_hash:
         raise InputError(
             f"job {machine.record.job_id}: only the name, resources, checkpoint settings, planning "
@@ -121,8 +126,7 @@ def delete_job(coordinator: Coordinator, job_id: str) -> RecordWriter:
 def pin_step(machine: JobMachine, name: str, request: api.PinRequest) -> None:
     """Keep a stored step under the pin `name`."""
     _check_pin_name(name)
-    if name.startswith(retention.KEPT_PREFIX):
-        raise InputError(f"pin name {name!r} starts with the reserved {retention.KEPT_PREFIX!r}")
+    _check_prefixes(name, retention.KEPT_PREFIX, retention.BACKUP_PREFIX)
     expires_at = None
     if request.lifetime_seconds is not None:
         if request.lifetime_seconds <= 0:
@@ -132,7 +136,7 @@ def pin_step(machine: JobMachine, name: str, request: api.PinRequest) -> None:
 
 
 def unpin_step(machine: JobMachine, name: str) -> None:
-    """Remove the pin `name`, which may be that of a kept checkpoint."""
+    """Remove the pin `name`, which may be that of a kept checkpoint or a pending backup."""
     _check_pin_name(name)
     machine.writer.update(pins=tuple(pin for pin in machine.record.pins if pin.name != name))
 
@@ -140,19 +144,29 @@ def unpin_step(machine: JobMachine, name: str) -> None:
 def _check_pin_name(name: str) -> None:
     if len(name) > MAX_NAME_LENGTH:
         raise InputError(f"a pin name has {len(name)} characters; the limit is {MAX_NAME_LENGTH}")
-    if name.startswith(ORIGIN_PIN_PREFIX):
-        raise InputError(f"pin name {name!r} starts with the reserved {ORIGIN_PIN_PREFIX!r}")
+    _check_prefixes(name, ORIGIN_PIN_PREFIX)
+
+
+def _check_prefixes(name: str, *reserved_prefixes: str) -> None:
+    for prefix in reserved_prefixes:
+        if name.startswith(prefix):
+            raise InputError(f"pin name {name!r} starts with the reserved {prefix!r}")
 
 
 def _queue_again(machine: JobMachine, reason: str) -> None:
     machine.policy.reset()
     machine.plans.forget_failure()
     machine.restart("queued", reason)
-    machine.writer.update(is_held=False, is_input_error=False)
+    machine.writer.update(is_held=False, is_input_error=False, used_seconds=0.0)
 
 
-def _check_job(job: Job) -> None:
+def _check_specification(specification: api.Specification) -> None:
+    job = specification.job
     resources = job.resources
+    try:
+        msgspec.msgpack.encode(specification)
+    except OverflowError:
+        raise InputError("the job has an integer that does not fit in 64 bits") from None
     if job.arithmetic_version != VERSIONS.arithmetic:
         raise InputError(
             f"the job has arithmetic_version {job.arithmetic_version}, but the cluster computes "

@@ -33,7 +33,8 @@ def commit_step(context: JobContext, job: Job, job_hash: str, run: Run, step: St
         holders = [context.membership.members[name] for name in run.holdings]
         has_disk = retention.has_disk_for_checkpoint(holders, run.outline.state_bytes)
         pins = retention.keep_checkpoint(job, pins, latest, has_disk)
-    writer.update(latest=latest, pins=pins)
+    pins = retention.add_backup_pin(job, pins, latest)
+    writer.update(latest=latest, pins=pins, used_seconds=writer.desired.used_seconds + step.seconds)
     writer.append_row(row)
 
 

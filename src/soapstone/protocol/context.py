@@ -1,6 +1,8 @@
 """What the state machines of one job share."""
 
-from dataclasses import dataclass
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import count
 
 from soapstone.protocol.environment import Environment
 from soapstone.protocol.membership import Membership
@@ -17,3 +19,4 @@ class JobContext:
     timeouts: Timeouts
     membership: Membership
     writer: RecordWriter
+    copy_ids: Iterator[int] = field(default_factory=count)

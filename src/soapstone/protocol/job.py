@@ -5,6 +5,7 @@ from collections.abc import Callable
 from soapstone.protocol import messages
 from soapstone.protocol.allocation import Demand
 from soapstone.protocol.api import Specification
+from soapstone.protocol.backups import Backups
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.commit import commit_rebuilt_step, commit_step
 from soapstone.protocol.context import JobContext
@@ -35,9 +36,11 @@ class JobMachine:
     ) -> None:
         self.context = context
         self.writer = context.writer
+        self.created_at = context.environment.get_time()
         self.cluster = Cluster(())
         self.replicas = Replicas(context)
         self.plans = PlanSelector(context)
+        self.backups = Backups(context)
         self.policy = FaultPolicy(context.timeouts)
         self.run: Run | None = None
         self.load_specification()
@@ -84,6 +87,8 @@ class JobMachine:
             self._supervise_run(self.run)
         is_overdue = now - context.membership.departed_at > context.timeouts.repair_seconds
         self.replicas.advance(may_repair=self.run.is_running if self.run else is_overdue)
+        if self.replicas.is_verified:
+            self.backups.advance(self.job, self.replicas.survey)
         if self.run is None and self.is_active and now >= self._retry_at:
             self._try_start()
 
@@ -94,6 +99,7 @@ class JobMachine:
                 self._handle_inventory(name, message)
             case messages.CopyFinished():
                 self.replicas.repair.handle_copy_finished(name, message)
+                self.backups.handle_copy_finished(message)
             case messages.ChunksLost():
                 self._handle_loss(name, message.holding)
             case _ if self.run is not None and isinstance(message, messages.FromWorker):
@@ -103,6 +109,7 @@ class JobMachine:
     def handle_disconnect(self, name: str) -> None:
         """Recover if the job was using node `name`."""
         self.replicas.forget_node(name)
+        self.backups.forget_node(name)
         if self.run is not None and name in self.run.nodes:
             self._handle_fault(Fault("disconnect", f"node {name} disconnected"))
 
@@ -268,8 +275,11 @@ class JobMachine:
         self._show_state("running", None)
         self._record_peak_memory(run)
         step_count = self.record.last_step - self.record.step
+        limit_seconds = self.job.resources.time_limit_seconds
         if step_count == 0:
             self.restart("finished", None)
+        elif limit_seconds is not None and self.record.used_seconds >= limit_seconds:
+            self.restart("cancelled", f"the time limit of {limit_seconds:g} s was reached")
         elif self.plans.switch_to_candidate(
             self.cluster, step_count, 2 * run.start_seconds, self._is_searching()
         ):

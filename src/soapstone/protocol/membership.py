@@ -56,6 +56,7 @@ class Membership:
     """The connected `members`, and the profiles of all nodes that have ever joined (`known`).
 
     `version` rises whenever a member comes, goes, or changes in whether it can be given work.
+    If `is_failover`, the nodes are running already, so one that is late has failed.
     """
 
     def __init__(
@@ -64,6 +65,7 @@ class Membership:
         timeouts: Timeouts,
         known: Iterable[Node] = (),
         expected_node_count: int = 0,
+        is_failover: bool = False,
     ) -> None:
         self.members: dict[str, Member] = {}
         self.known = {node.name: node for node in known}
@@ -71,6 +73,7 @@ class Membership:
         self._environment = environment
         self._timeouts = timeouts
         self._expected_node_count = expected_node_count
+        self._is_failover = is_failover
         self._previous_node_count = len(self.known)
         self._exclusions: dict[str, Exclusion] = {}
         self._excluded: set[str] = set()
@@ -176,18 +179,20 @@ class Membership:
 
     def has_started(self) -> bool:
         """Return whether the nodes have had time to join this controller since it took over."""
-        if not self._has_started:
-            elapsed = self._environment.get_time() - self.started_at
-            count, expected = len(self.members), self._expected_node_count
-            if count < expected:
-                self._has_started = elapsed >= self._timeouts.startup_seconds
-            elif count >= max(expected, self._previous_node_count) > 0:
-                self._has_started = True
-            else:
-                self._has_started = elapsed >= self._timeouts.silence_seconds or (
-                    count > self._previous_node_count // 2 and self.is_settled()
-                )
+        self._has_started = self._has_started or self._check_start()
         return self._has_started
+
+    def _check_start(self) -> bool:
+        now, timeouts, count = self._environment.get_time(), self._timeouts, len(self.members)
+        if count >= (self._expected_node_count or self._previous_node_count) > 0:
+            return True
+        quiet_seconds = now - self._last_join_at
+        if self._expected_node_count and not self._is_failover:
+            has_stopped_growing = count > 0 and quiet_seconds >= timeouts.silence_seconds
+            return has_stopped_growing or now - self.started_at >= timeouts.startup_seconds
+        has_majority = count > self._previous_node_count // 2
+        is_overdue = now - self.started_at >= timeouts.silence_seconds
+        return is_overdue or (has_majority and self.is_settled())
 
     def is_settled(self) -> bool:
         """Return whether the nodes that are joining at about the same time have all joined."""

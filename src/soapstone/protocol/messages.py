@@ -59,7 +59,7 @@ class JobMessage(Message, frozen=True, kw_only=True):
 
 
 class Join(Message, frozen=True, kw_only=True):
-    """The first message of an agent.
+    """The first message of an agent. Every version must decode it, to refuse a node by name.
 
     `disk_id` is random and is created with the node's directory. `job_ids` are the jobs that its
     store has a generation for. A `draining` node gets no worker, and gets chunks only if

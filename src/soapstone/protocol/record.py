@@ -45,6 +45,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     from a user's pause to the resume. `is_input_error` marks a failure caused by bad input.
     While `is_rebuilding`, lost chunks of `latest` are computed again from an earlier state. The
     record of a deleted job stays, so that a node that returns later deletes its chunks too.
+    `used_seconds` is the time of the steps committed since the submission or the last resume.
     """
 
     job_id: str
@@ -67,6 +68,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     pins: tuple[Pin, ...] = ()
     plan_id: str | None = None
     recovery_count: int = 0
+    used_seconds: float = 0.0
     peak_memory_bytes: int = 0
 
     @property

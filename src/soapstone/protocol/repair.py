@@ -1,6 +1,6 @@
 """Restores two copies of every chunk of a job's committed and pinned steps."""
 
-from dataclasses import dataclass
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -13,14 +13,28 @@ from soapstone.protocol.record import StoredCheckpoint
 from soapstone.protocol.survey import Survey
 
 
-@dataclass
-class Copy:
-    """A copy in progress, and when its target's store last made progress."""
+class Transfer:
+    """A copy or a backup that node `target` is working on."""
 
-    target: str
+    def __init__(self, context: JobContext, target: str) -> None:
+        self.target = target
+        self._progress_count = context.membership.members[target].heartbeat.store_progress_count
+        self._progressed_at = context.environment.get_time()
+
+    def has_stalled(self, context: JobContext) -> bool:
+        """Return whether the target's store has made no progress for the stall timeout."""
+        now = context.environment.get_time()
+        count = context.membership.members[self.target].heartbeat.store_progress_count
+        if count != self._progress_count:
+            self._progress_count, self._progressed_at = count, now
+        return now - self._progressed_at > context.timeouts.stall_seconds
+
+
+class Copy(NamedTuple):
+    """A transfer, and what its target will hold after it."""
+
+    transfer: Transfer
     holding: Holding
-    progress_count: int
-    progressed_at: float
 
 
 class Repair:
@@ -30,7 +44,6 @@ class Repair:
         self._context = context
         self._survey = survey
         self._copies: dict[int, Copy] = {}
-        self._next_copy_id = 0
         self._checked_versions: tuple[int, int] | None = None
         self._retry_at = 0.0
 
@@ -51,7 +64,7 @@ class Repair:
     def handle_copy_finished(self, name: str, message: CopyFinished) -> None:
         """Count a successful copy, or schedule another attempt."""
         copy = self._copies.get(message.copy_id)
-        if copy is None or copy.target != name or message.generation != self._survey.generation:
+        if copy is None:
             return
         if message.error is None:
             del self._copies[message.copy_id]
@@ -61,7 +74,9 @@ class Repair:
 
     def forget_node(self, name: str) -> None:
         """Abandon the copies to node `name`, whose session has ended."""
-        self._copies = {key: copy for key, copy in self._copies.items() if copy.target != name}
+        self._copies = {
+            key: copy for key, copy in self._copies.items() if copy.transfer.target != name
+        }
 
     def _start_copies(self, stored: StoredCheckpoint) -> None:
         context, key = self._context, stored.checkpoint.key
@@ -71,28 +86,20 @@ class Repair:
         if not self._survey.fence(copies):
             return
         for target, shards in copies.items():
-            self._next_copy_id += 1
-            self._copies[self._next_copy_id] = Copy(
-                target,
-                Holding(key, merge_ranges(span for shard in shards for span in shard.chunks)),
-                members[target].heartbeat.store_progress_count,
-                context.environment.get_time(),
-            )
+            copy_id = next(context.copy_ids)
+            chunks = merge_ranges(span for shard in shards for span in shard.chunks)
+            self._copies[copy_id] = Copy(Transfer(context, target), Holding(key, chunks))
             message = CopyChunks(
                 job_id=context.job_id,
                 generation=self._survey.generation,
-                copy_id=self._next_copy_id,
+                copy_id=copy_id,
                 source=self._survey.build_location(key, shards),
             )
             context.environment.send([target], message)
 
     def _expire_copies(self) -> None:
-        now = self._context.environment.get_time()
         for copy_id, copy in list(self._copies.items()):
-            count = self._context.membership.members[copy.target].heartbeat.store_progress_count
-            if count != copy.progress_count:
-                copy.progress_count, copy.progressed_at = count, now
-            elif now - copy.progressed_at > self._context.timeouts.stall_seconds:
+            if copy.transfer.has_stalled(self._context):
                 self._abandon_copy(copy_id)
 
     def _abandon_copy(self, copy_id: int) -> None:

@@ -9,6 +9,7 @@ from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 
 KEPT_PREFIX = "kept-"
+BACKUP_PREFIX = "backup-"
 MAX_KEPT_COUNT = 64
 MAX_PIN_COUNT = 100
 DEFAULT_KEPT_COUNT = 3
@@ -48,6 +49,23 @@ def keep_checkpoint(
     kept.append(Pin(f"{KEPT_PREFIX}{stored.step}", stored))
     others = [pin for pin in pins if not pin.name.startswith(KEPT_PREFIX)]
     return (*others, *kept[max(0, len(kept) - count) :])
+
+
+def add_backup_pin(job: Job, pins: tuple[Pin, ...], stored: StoredCheckpoint) -> tuple[Pin, ...]:
+    """Return `pins` with one that keeps `stored` until it is backed up, if a backup is due.
+
+    A periodic backup is skipped while an earlier one is pending. The last step's never is.
+    """
+    interval = job.checkpoint.backup_every or get_kept_interval(job)
+    is_due = stored.step % interval == 0 and find_backup_pin(pins) is None
+    if job.checkpoint.backup_url is None or not (is_due or stored.step == job.last_step):
+        return pins
+    return (*pins, Pin(f"{BACKUP_PREFIX}{stored.step}", stored))
+
+
+def find_backup_pin(pins: tuple[Pin, ...]) -> Pin | None:
+    """Return the pin of the oldest pending backup, if there is one."""
+    return next((pin for pin in pins if pin.name.startswith(BACKUP_PREFIX)), None)
 
 
 def add_pin(

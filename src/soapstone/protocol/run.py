@@ -78,7 +78,6 @@ class Run:
         self._loaded: dict[str, str] = {}
         self._reports: dict[str, messages.StepStored] = {}
         self._progress: dict[str, messages.WorkerProgress] = {}
-        self._store_progress: dict[str, int] = {}
         self._progressed_at = self._phase_started_at = context.environment.get_time()
         self._fault: Fault | None = None
         self._fault_step: int | None = None
@@ -120,11 +119,7 @@ class Run:
         return None
 
     def handle_heartbeat(self, name: str, heartbeat: messages.Heartbeat) -> None:
-        """Track the progress of the worker and the store of node `name`."""
-        count = heartbeat.store_progress_count
-        if self._store_progress.get(name, count) != count:
-            self.note_progress()
-        self._store_progress[name] = count
+        """Track the progress of the worker of node `name`."""
         worker = heartbeat.worker
         if worker is None or worker.job_id != self._context.job_id:
             return

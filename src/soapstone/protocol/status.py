@@ -4,6 +4,7 @@ from soapstone.protocol import api
 from soapstone.protocol.coordinator import Coordinator
 from soapstone.protocol.job import JobMachine
 from soapstone.protocol.record import JobRecord
+from soapstone.protocol.retention import find_backup_pin
 
 
 def is_served(machine: JobMachine) -> bool:
@@ -13,7 +14,7 @@ def is_served(machine: JobMachine) -> bool:
     gives the nodes time to report.
     """
     context = machine.context
-    elapsed_seconds = context.environment.get_time() - context.membership.started_at
+    elapsed_seconds = context.environment.get_time() - machine.created_at
     is_overdue = elapsed_seconds > context.timeouts.silence_seconds
     return machine.replicas.is_verified or (is_overdue and not machine.replicas.is_adopting)
 
@@ -26,6 +27,7 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     row = record.latest.checkpoint.row if record.latest else None
     run, survey, latest = machine.run, machine.replicas.survey, machine.record.latest
     has_rate = row is not None and row.step_seconds > 0
+    backup_pin = find_backup_pin(record.pins)
     return api.JobStatus(
         job_id=record.job_id,
         name=record.name,
@@ -45,6 +47,8 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         else None,
         plan_id=record.plan_id,
         nodes=run.outline.nodes if run else (),
+        pending_backup_step=backup_pin.stored.step if backup_pin else None,
+        backup_error=machine.backups.error,
         recovery_count=record.recovery_count,
         peak_memory_bytes=max(record.peak_memory_bytes, run.peak_memory_bytes if run else 0),
         copy_count=survey.count_copies(latest.checkpoint)

@@ -12,7 +12,7 @@ class Timeouts(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
         stall_seconds: A job whose workers all make no progress for this long is restarted. It
             doubles with each stall until the next commit.
         settle_seconds: Planning waits until no node has joined for this long.
-        startup_seconds: The longest wait for `ControllerOptions.expected_node_count` nodes.
+        startup_seconds: The longest wait for the expected nodes of a cluster that is starting.
         retry_seconds: The first delay before a failed operation is repeated.
         exclusion_seconds: How long a node is avoided after its first fault. It doubles with
             each further one.

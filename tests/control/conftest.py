@@ -1,0 +1,37 @@
+import contextlib
+import dataclasses
+import uuid
+
+import pytest
+
+from soapstone.control.etcd_store import EtcdStore
+from soapstone.control.sqlite_store import SqliteStore
+from tests.support.etcd import EtcdCluster
+
+
+@pytest.fixture(scope="module")
+def shared_etcd(tmp_path_factory):
+    with EtcdCluster(tmp_path_factory.mktemp("etcd")) as cluster:
+        yield cluster
+
+
+@pytest.fixture
+def etcd_options(shared_etcd):
+    """An empty key space in a cluster that no test disturbs."""
+    prefix = f"/{uuid.uuid4().hex}/"
+    return dataclasses.replace(shared_etcd.options, prefix=prefix, timeout_seconds=30.0)
+
+
+@pytest.fixture(params=["sqlite", "etcd"])
+def open_store(request, tmp_path):
+    """Return a function that opens another connection to the same, initially empty store."""
+    options = request.getfixturevalue("etcd_options") if request.param == "etcd" else None
+    with contextlib.ExitStack() as stack:
+        yield lambda: stack.enter_context(
+            contextlib.closing(EtcdStore(options) if options else SqliteStore(tmp_path / "db"))
+        )
+
+
+@pytest.fixture
+def store(open_store):
+    return open_store()

@@ -1,0 +1,73 @@
+"""Endpoint failover, TLS and credentials, against real etcd processes."""
+
+import dataclasses
+import signal
+
+import pytest
+import requests
+
+from soapstone.control.etcd_store import EtcdStore
+from soapstone.control.options import EtcdOptions
+from soapstone.control.store import MetadataUnavailableError, Transaction
+from soapstone.spec.errors import InputError
+from tests.support.etcd import EtcdCluster, call_until_available, write_certificate
+
+
+def test_a_frozen_or_dead_member_is_skipped_and_a_minority_answers_nothing(tmp_path):
+    with EtcdCluster(tmp_path) as cluster:
+        store = EtcdStore(cluster.options)
+        for index, process in enumerate(cluster.processes):
+            process.send_signal(signal.SIGSTOP)
+            call_until_available(store.apply, Transaction(puts={f"key{index}": b"%d" % index}))
+            assert call_until_available(store.read_value, f"key{index}") == b"%d" % index
+            process.send_signal(signal.SIGCONT)
+        cluster.processes[0].kill()
+        assert call_until_available(store.read_value, "key2") == b"2"
+        cluster.processes[1].kill()
+        cluster.processes[1].wait()
+        with pytest.raises(MetadataUnavailableError, match=cluster.options.endpoints[2]):
+            store.read_value("key2")
+
+
+def test_tls_requires_the_authority_and_the_client_certificate(tmp_path):
+    with EtcdCluster(tmp_path, 1, write_certificate(tmp_path)) as cluster:
+        store = EtcdStore(cluster.options)
+        call_until_available(store.apply, Transaction(puts={"key": b"value"}))
+        assert call_until_available(store.read_value, "key") == b"value"
+        for missing in ({"ca_file": None}, {"certificate_file": None, "key_file": None}):
+            with pytest.raises(MetadataUnavailableError):
+                EtcdStore(dataclasses.replace(cluster.options, **missing)).read_value("key")
+
+
+def test_credentials_are_required_and_an_invalidated_token_is_renewed(tmp_path):
+    with EtcdCluster(tmp_path, 1) as cluster, requests.Session() as session:
+        session.trust_env = False
+
+        def post(path, **body):
+            response = session.post(f"{cluster.options.endpoints[0]}/v3/auth/{path}", json=body)
+            response.raise_for_status()
+            return response.json()
+
+        credentials = {"name": "root", "password": "right"}
+        post("user/add", **credentials)
+        post("role/add", name="root")
+        post("user/grant", user="root", role="root")
+        post("enable")
+        options = dataclasses.replace(
+            cluster.options, user="root", password="right", timeout_seconds=30.0
+        )
+        store = EtcdStore(options)
+        store.apply(Transaction(puts={"key": b"value"}))
+        session.headers["Authorization"] = post("authenticate", **credentials)["token"]
+        post("user/changepw", **credentials)
+        assert store.read_value("key") == b"value"
+        for invalid in ({"user": None}, {"password": "wrong"}):
+            with pytest.raises(MetadataUnavailableError) as raised:
+                EtcdStore(dataclasses.replace(options, **invalid)).read_value("key")
+            assert "wrong" not in str(raised.value)
+
+
+@pytest.mark.parametrize("endpoint", ["127.0.0.1:2379", "http://127.0.0.1", "http://127.0.0.1:x"])
+def test_an_invalid_endpoint_is_named(endpoint):
+    with pytest.raises(InputError, match=f"etcd endpoint '{endpoint}'"):
+        EtcdStore(EtcdOptions(endpoints=(endpoint,)))

@@ -1,0 +1,283 @@
+"""Simulated agents and workers, which follow the protocol of `soapstone.protocol.messages`."""
+
+from soapstone.protocol import messages
+from soapstone.protocol.checkpoint import StateKey
+from soapstone.protocol.encoding import decompress_value
+from soapstone.protocol.ranges import iterate_chunks
+from soapstone.protocol.versions import VERSIONS
+from soapstone.spec.job import Job
+from soapstone.spec.metrics import StepMetrics
+from tests.simulation import training
+from tests.simulation.disk import Store
+from tests.simulation.events import Process, Session
+
+COMPUTE_SECONDS = 0.5
+
+
+class Agent(Process):
+    """One run of a node's process on `disk`."""
+
+    def __init__(self, world, node, disk, draining=False):
+        super().__init__(world.queue, node.name)
+        self.world, self.node, self.draining = world, node, draining
+        self.store = Store(world, self, disk)
+        self.session = self.worker = None
+        self._heard_at = 0.0
+        self.schedule(self.queue.draw_delay(0.05), self._run_timer)
+
+    def kill(self, is_silent=False):
+        self.close_session(is_silent)
+        self.is_alive = False
+
+    def close_session(self, is_silent=False):
+        session, self.session = self.session, None
+        self.kill_worker()
+        if session is not None and not is_silent:
+            controller = session.controller
+            self.world.network.transmit(self, controller, controller.handle_close, session)
+
+    def kill_worker(self):
+        if self.worker is not None:
+            self.worker.is_alive, self.worker = False, None
+
+    def send(self, message):
+        if (session := self.session) is not None:
+            controller = session.controller
+            self.world.network.transmit(self, controller, controller.receive, session, message)
+
+    def handle_close(self, session):
+        if session is self.session:
+            self.close_session(is_silent=True)
+
+    def receive(self, session, message):
+        if session is not self.session:
+            return
+        self._heard_at = self.queue.now
+        worker = self.worker
+        is_same_job = worker is not None and worker.job_id == getattr(message, "job_id", None)
+        match message:
+            case messages.Fence():
+                if is_same_job and worker.generation < message.generation:
+                    self.kill_worker()
+                self.send(self.store.fence(message))
+            case messages.Retain():
+                self.store.retain(message)
+            case messages.DeleteJob():
+                self.store.delete_job(message.job_id)
+            case messages.CopyChunks() | messages.WriteBackup():
+                self.schedule(self.queue.draw_delay(0.2), self._copy_chunks, session, message)
+            case messages.StartWorker():
+                if not (is_same_job and worker.generation >= message.generation):
+                    self.kill_worker()
+                    self.worker = Worker(self, message)
+            case messages.StopWorker() if is_same_job and worker.generation <= message.generation:
+                self.kill_worker()
+            case messages.ConnectMesh() | messages.RunSteps() | messages.StepCommitted():
+                if is_same_job and worker.generation == message.generation:
+                    worker.schedule(0.0, worker.receive, message)
+
+    def read_chunks(self, source):
+        """Return the values of all chunks of `source`, or None if one has no valid copy."""
+        values = {}
+        for shard in source.shards:
+            stores = [self.world.find_store(self.name, name) for name in shard.holders]
+            for chunk in iterate_chunks(shard.chunks):
+                reads = (store.read(source.job_id, source.key, chunk) for store in stores if store)
+                values[chunk] = next((value for value in reads if value is not None), None)
+        return None if None in values.values() else values
+
+    def _copy_chunks(self, session, request):
+        def report_result(is_stored):
+            if session is self.session:
+                result = messages.CopyFinished(
+                    job_id=request.job_id,
+                    generation=request.generation,
+                    copy_id=request.copy_id,
+                    error=None if is_stored else "the copy failed",
+                )
+                self.send(result)
+
+        if (values := self.read_chunks(request.source)) is None:
+            report_result(False)
+        elif isinstance(request, messages.WriteBackup):
+            self.world.backups[request.url] = training.compute_digest(
+                values, request.source.key.step
+            )
+            report_result(True)
+        else:
+            key = request.source.key
+            self.store.write(request.job_id, request.generation, key, values, report_result)
+
+    def _run_timer(self):
+        timeouts = self.world.timeouts
+        if self.queue.now - self._heard_at > timeouts.silence_seconds:
+            self.close_session()
+        if self.session is None:
+            self._join_controller()
+        else:
+            heartbeat = messages.Heartbeat(
+                worker=self.worker and self.worker.describe_progress(),
+                free_disk_bytes=self.node.disk_bytes,
+                store_progress_count=self.store.progress_count,
+                store_error="the disk is failing" if self.store.disk.is_failing else None,
+            )
+            self.send(heartbeat)
+        self.schedule(timeouts.heartbeat_seconds, self._run_timer)
+
+    def _join_controller(self):
+        network = self.world.network
+        controllers = [
+            controller
+            for controller in self.world.controllers
+            if controller.is_responsive and network.is_reachable(self.name, controller.name)
+        ]
+        if controllers:
+            self.session = Session(self, self.queue.random.choice(controllers))
+            self._heard_at = self.queue.now
+            join = messages.Join(
+                versions=VERSIONS,
+                node=self.node,
+                disk_id=self.store.disk.disk_id,
+                store_address=(self.name, 1),
+                job_ids=tuple(self.store.disk.records),
+                draining=self.draining,
+            )
+            self.send(join)
+
+
+class Worker(Process):
+    """Computes a step only once all of its peers have applied the one before."""
+
+    def __init__(self, agent, start):
+        super().__init__(agent.queue, agent.name)
+        self.job_id, self.generation = start.job_id, start.generation
+        self.applied_step = None
+        self._agent, self._world, self._start = agent, agent.world, start
+        self._job = decompress_value(start.job, Job)
+        self._peers, owners = decompress_value(start.plan, tuple[list[str], list[int]])
+        self._values = {c: c for c, owner in enumerate(owners) if owner == start.node_index}
+        self._computed_step = self._committed_step = start.step
+        self._received_types = set()
+        self._awaited_holders = set()
+        self._frozen_at = 0.0
+        self._report(messages.WorkerListening, address=(self.name, 2))
+
+    @property
+    def is_responsive(self):
+        return super().is_responsive and self._agent.is_responsive
+
+    def run_event(self, callback, arguments):
+        if not self._agent.is_responsive:
+            self.frozen_until = max(self.frozen_until, self._agent.frozen_until)
+        super().run_event(callback, arguments)
+
+    def freeze(self, seconds):
+        self._frozen_at, self.frozen_until = self.queue.now, self.queue.now + seconds
+
+    def fail(self, kind, reason="simulated", peer=None):
+        self._report(messages.WorkerFailed, kind=kind, reason=reason, peer=peer)
+
+    def describe_progress(self):
+        return messages.WorkerProgress(
+            job_id=self.job_id,
+            generation=self.generation,
+            progress_count=self._computed_step + self._world.count_slow_progress(),
+            step=self._computed_step + 1,
+            is_waiting=True,
+            silent_seconds=0.0 if self.is_responsive else self.queue.now - self._frozen_at,
+        )
+
+    def receive(self, message):
+        is_first = type(message) not in self._received_types
+        self._received_types.add(type(message))
+        if isinstance(message, messages.StepCommitted):
+            self._committed_step = max(self._committed_step, message.step)
+            self._apply_update()
+        elif is_first and isinstance(message, messages.ConnectMesh):
+            self.schedule(self.queue.draw_delay(0.1), self._load_state)
+        elif is_first:
+            self._start_computing()
+
+    def _report(self, message_type, **fields):
+        self._agent.send(message_type(job_id=self.job_id, generation=self.generation, **fields))
+
+    def _load_state(self):
+        if self._start.source is not None:
+            self._values = self._agent.read_chunks(self._start.source)
+        if self._values is None:
+            self.fail("load")
+            return
+        self.applied_step = self._start.step
+        digest = training.compute_digest(self._values, self.applied_step)
+        self._report(messages.WorkerLoaded, partial_digest=digest)
+
+    def _start_computing(self):
+        if self.applied_step < self._job.last_step:
+            seconds = self._world.slow_seconds + self.queue.random.uniform(0.2, COMPUTE_SECONDS)
+            self.schedule(seconds, self._finish_computing)
+
+    def _finish_computing(self):
+        step = self.applied_step + 1
+        for name in self._peers:
+            peer = self._world.agents[name].worker
+            if peer is None or (peer.job_id, peer.generation) != (self.job_id, self.generation):
+                self.fail("peer", peer=name)
+                return
+            is_ready = peer.is_responsive and peer.applied_step >= step - 1
+            if not (is_ready and self._world.network.is_reachable(self.name, name)):
+                self.schedule(COMPUTE_SECONDS / 2, self._finish_computing)
+                return
+        if (kind := self._world.step_errors.get(step)) is not None:
+            self._fail_after_storing(kind)
+            return
+        self._computed_step = step
+        self._apply_update()
+
+    def _fail_after_storing(self, kind):
+        if self._awaited_holders:
+            self.schedule(0.01, self._fail_after_storing, kind)
+        else:
+            self.fail(kind, f"simulated {kind}")
+
+    def _apply_update(self):
+        step = self._computed_step
+        if self.applied_step != step - 1 or self._committed_step < step - 1:
+            return
+        self._values = {
+            chunk: training.update_value(value, self._job, step)
+            for chunk, value in self._values.items()
+        }
+        self.applied_step = step
+        self._store_step(step)
+        self._start_computing()
+
+    def _store_step(self, step):
+        self._awaited_holders = set(self._start.holders)
+        key = StateKey(step, self.generation)
+        for name in self._start.holders:
+            if (store := self._world.find_store(self.name, name)) is None:
+                self.fail("store", peer=name)
+                return
+
+            def receive_result(is_stored, name=name):
+                self.schedule(0.01, self._handle_acknowledgement, step, name, is_stored)
+
+            store.write(self.job_id, self.generation, key, self._values, receive_result)
+        if not self._start.holders:
+            self._report_step(step)
+
+    def _handle_acknowledgement(self, step, name, is_stored):
+        if not is_stored:
+            self.fail("store", peer=name)
+            return
+        self._awaited_holders.remove(name)
+        if not self._awaited_holders:
+            self._report_step(step)
+
+    def _report_step(self, step):
+        self._report(
+            messages.StepStored,
+            metrics=StepMetrics(step, 1 / step, 1.0, 0.001, 32),
+            partial_digest=training.compute_digest(self._values, step),
+            holders=tuple(self._start.holders),
+        )

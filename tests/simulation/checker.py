@@ -1,0 +1,92 @@
+"""Checks the promises against the true contents of the metadata store and the disks."""
+
+from collections import defaultdict
+
+from msgspec.msgpack import decode
+
+from soapstone.control.metadata import Metadata
+from soapstone.protocol.record import JobRecord
+from tests.simulation.events import require
+from tests.simulation.training import CHUNK_COUNT, compute_reference_digest
+
+
+class Checker:
+    """`records` are the job records as of the last transaction that was applied."""
+
+    def __init__(self, world):
+        self.records = {}
+        self._world = world
+        self._fsynced_hosts = defaultdict(set)
+        self._seen_steps = defaultdict(int)
+
+    def note_fsync(self, host, job_id, key, chunks):
+        for chunk in chunks:
+            self._fsynced_hosts[job_id, key, chunk].add(host)
+
+    def check_transaction(self, puts):
+        for key, value in puts.items():
+            if key.startswith("jobs/"):
+                self._check_record(decode(value, type=JobRecord))
+
+    def check_status(self, status):
+        """Calls are in real-time order, across all clients and controllers."""
+        seen_step = self._seen_steps[status.job_id]
+        require(status.step >= seen_step, f"P2: clients saw step {seen_step}, then {status.step}")
+        self._seen_steps[status.job_id] = status.step
+
+    def check_deletion(self, job_id, key):
+        record = self.records[job_id]
+        needed = [stored.checkpoint.key for stored in record.list_checkpoints()]
+        require(key not in needed, f"P1: a store deleted {key}, which the record needs")
+
+    def check_job_deletion(self, job_id):
+        require(self.records[job_id].is_deleted, f"a store deleted the live job {job_id}")
+
+    def check_allocation(self, coordinator):
+        runs = [job.run for job in coordinator.jobs.values() if job.run is not None]
+        names = [name for run in runs for name in run.outline.nodes]
+        require(len(names) == len(set(names)), f"a node serves two jobs: {names}")
+
+    def check_history(self, job_id):
+        record = self.records[job_id]
+        rows = Metadata(self._world.store).read_history(job_id, 0, 1000)
+        steps = range(record.start_step + 1, record.step + 1)
+        require([row.metrics.step for row in rows] == list(steps), "P3: the history has a gap")
+        expected = [compute_reference_digest(self._world.seeds[job_id], step) for step in steps]
+        require([row.digest for row in rows] == expected, "P4: the history has a wrong digest")
+
+    def count_copies(self, job_id, key):
+        """Return the least number of hosts whose disks hold a valid copy of a chunk."""
+        hosts = defaultdict(set)
+        for agent in self._world.agents.values():
+            for chunk in agent.store.disk.list_valid_chunks(job_id, key):
+                hosts[chunk].add(agent.node.host)
+        return min(len(hosts[chunk]) for chunk in range(CHUNK_COUNT))
+
+    def is_disk_redundant(self, name):
+        """Return whether other disks hold every chunk of this one that is or may be committed."""
+        disks = {other: agent.store.disk for other, agent in self._world.agents.items()}
+        disk = disks.pop(name)
+        for job_id, record in self.records.items():
+            needed = [stored.checkpoint.key for stored in record.list_checkpoints()]
+            for key in {segment_id.key for segment_id in disk.segments[job_id]}:
+                chunks = disk.list_valid_chunks(job_id, key)
+                others = [other.list_valid_chunks(job_id, key) for other in disks.values()]
+                if (key in needed or key.step >= record.step) and chunks.difference(*others):
+                    return False
+        return True
+
+    def _check_record(self, record):
+        previous = self.records.get(record.job_id)
+        self.records[record.job_id] = record
+        if record.is_deleted or previous is None:
+            return
+        require(record.step >= previous.step, f"P2: step {previous.step} became {record.step}")
+        if record.latest is None:
+            return
+        key = record.latest.checkpoint.key
+        expected = compute_reference_digest(self._world.seeds[record.job_id], record.step)
+        require(record.latest.checkpoint.row.digest == expected, f"P4: {key} has a wrong digest")
+        for chunk in range(CHUNK_COUNT):
+            hosts = self._fsynced_hosts[record.job_id, key, chunk]
+            require(len(hosts) >= 2, f"P1: chunk {chunk} of {key} was fsynced on {sorted(hosts)}")

@@ -1,0 +1,182 @@
+"""The real coordinator and metadata layer, on a simulated network and metadata store."""
+
+from soapstone.control.metadata import DeposedError, Metadata
+from soapstone.control.store import MetadataUnavailableError, Outcome
+from soapstone.protocol import messages, status
+from soapstone.protocol.coordinator import Coordinator
+from soapstone.protocol.membership import Membership
+from soapstone.spec.cluster import Cluster
+from tests.simulation import training
+from tests.simulation.events import Process
+
+TICK_SECONDS = 0.4
+PULSE_SECONDS = 2.0
+
+
+class MemoryStore:
+    """A linearizable store. With a `queue`, `timeout_rate` of its transactions time out."""
+
+    def __init__(self, queue=None, on_change=lambda puts: None):
+        self.entries = {}
+        self.timeout_rate = 0.0
+        self._queue = queue
+        self.on_change = on_change
+
+    def read_value(self, key):
+        return self.entries.get(key)
+
+    def read_range(self, prefix, after, limit):
+        keys = sorted(key for key in self.entries if key.startswith(prefix) and key > after)
+        return [(key, self.entries[key]) for key in keys[:limit]]
+
+    def apply(self, transaction):
+        """A transaction that times out is applied at once, later or never."""
+        if self._queue is None or self._queue.random.random() >= self.timeout_rate:
+            return self.apply_now(transaction)
+        draw = self._queue.random.random()
+        if draw < 0.4:
+            self.apply_now(transaction)
+        elif draw < 0.8:
+            self._queue.schedule(self._queue.draw_delay(2.0), self.apply_now, transaction)
+        raise MetadataUnavailableError("timed out")
+
+    def apply_now(self, transaction):
+        values = {key: self.entries.get(key) for key in transaction.conditions}
+        if values != transaction.conditions:
+            return Outcome(False, values)
+        if prefixes := transaction.deleted_prefixes:
+            self.entries = {k: v for k, v in self.entries.items() if not k.startswith(prefixes)}
+        self.entries.update(transaction.puts)
+        self.on_change(transaction.puts)
+        return Outcome(True)
+
+    def compact(self):
+        pass
+
+    def close(self):
+        pass
+
+
+class SimulatedController(Process):
+    """One term. It goes on after a takeover until one of its writes shows that it is deposed."""
+
+    def __init__(self, world, term):
+        super().__init__(world.queue, term.controller)
+        self.term = term
+        self.metadata = Metadata(world.store)
+        self._world = world
+        self._sessions = {}
+        self._ended_sessions = set()
+        self._is_advance_due = False
+        known = [agent.node for agent in world.agents.values()] if term.number > 1 else []
+        membership = Membership(self, world.timeouts, known)
+        self.coordinator = Coordinator(self.name, self, world.timeouts, membership, Cluster(()))
+        for record, blobs in self.metadata.load_jobs():
+            self.coordinator.add_job(record, blobs, is_new=False)
+        self.schedule(0.0, self._run_timer)
+        self.schedule(PULSE_SECONDS, self._write_pulse)
+
+    def kill(self, is_silent=False):
+        for name in [] if is_silent else list(self._sessions):
+            self.disconnect(name)
+        self.is_alive = False
+        self._world.controllers.remove(self)
+
+    def read_status(self, job_id):
+        """Answer as the status route does, or return None if the job is not served."""
+        machine = self.coordinator.jobs.get(job_id)
+        if machine is None or not status.is_served(machine):
+            return None
+        record = self.metadata.read_record(job_id)
+        return (
+            None
+            if record is None or record.is_deleted
+            else status.build_job_status(record, machine)
+        )
+
+    def receive(self, session, message):
+        name = session.agent.name
+        if self._sessions.get(name) is session:
+            self.coordinator.handle_message(name, message)
+        elif self._is_valid_join(session, message):
+            self.handle_close(self._sessions.get(name, session))
+            self._sessions[name] = session
+            self.coordinator.handle_join(message)
+        if not isinstance(message, messages.Heartbeat):
+            self.advance_soon()
+
+    def handle_close(self, session):
+        name = session.agent.name
+        if self._sessions.get(name) is session:
+            self.disconnect(name)
+            self.coordinator.handle_disconnect(name)
+            self.advance_soon()
+
+    def advance_soon(self):
+        if not self._is_advance_due:
+            self._is_advance_due = True
+            self.schedule(0.06, self._advance)
+
+    def get_time(self):
+        return self.queue.now
+
+    def get_unix_time(self):
+        return self.queue.now
+
+    def send(self, names, message):
+        for name in names:
+            if (session := self._sessions.get(name)) is not None:
+                agent = session.agent
+                self._world.network.transmit(self, agent, agent.receive, session, message)
+
+    def disconnect(self, name):
+        session = self._sessions.pop(name)
+        self._ended_sessions.add(session)
+        self._world.network.transmit(self, session.agent, session.agent.handle_close, session)
+
+    def write_record(self, write):
+        self.schedule(self.queue.draw_delay(0.03), self._attempt_write, write)
+
+    def request_plan(self, request):
+        result = training.plan_job(request, self.queue.random)
+        self.schedule(self.queue.draw_delay(0.1), self._deliver_plan, request, result)
+
+    def _is_valid_join(self, session, message):
+        is_new = isinstance(message, messages.Join) and session not in self._ended_sessions
+        return is_new and self.coordinator.check_join(message) is None
+
+    def _attempt_write(self, write):
+        try:
+            self.metadata.write_record(self.term, write)
+        except MetadataUnavailableError:
+            self.schedule(self.queue.draw_delay(0.5), self._attempt_write, write)
+        except DeposedError:
+            self.kill()
+        else:
+            self.schedule(self.queue.draw_delay(0.03), self._confirm_write, write.record.job_id)
+
+    def _confirm_write(self, job_id):
+        self.coordinator.handle_written(job_id)
+        self.advance_soon()
+
+    def _deliver_plan(self, request, result):
+        self.coordinator.handle_plan(request, result)
+        self.advance_soon()
+
+    def _advance(self):
+        self._is_advance_due = False
+        self.coordinator.advance()
+        self._world.checker.check_allocation(self.coordinator)
+
+    def _run_timer(self):
+        self.advance_soon()
+        self.schedule(TICK_SECONDS, self._run_timer)
+
+    def _write_pulse(self):
+        self.schedule(PULSE_SECONDS, self._write_pulse)
+        try:
+            self.metadata.write_pulse(self.term)
+        except MetadataUnavailableError:
+            pass
+        except DeposedError:
+            self.kill()

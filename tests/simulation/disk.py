@@ -1,0 +1,103 @@
+"""A node's disk, and a chunk store on it that decides with the real `Ledger`."""
+
+import copy
+from collections import defaultdict
+
+from soapstone.protocol import messages
+from soapstone.protocol.ranges import build_ranges
+from soapstone.storage.ledger import Ledger, SegmentId, StoreRecord
+
+CORRUPT = None
+
+
+class Disk:
+    """Only fsynced data: `segments[job id][segment id][chunk]` is a value, or `CORRUPT`."""
+
+    def __init__(self, disk_id):
+        self.disk_id = disk_id
+        self.records = {}
+        self.segments = defaultdict(dict)
+        self.is_failing = False
+
+    def copy(self):
+        return copy.deepcopy(self)
+
+    def list_valid_chunks(self, job_id, key):
+        return {
+            chunk
+            for segment_id, values in self.segments[job_id].items()
+            for chunk, value in values.items()
+            if segment_id.key == key and value is not CORRUPT
+        }
+
+
+class Store:
+    """Lives as long as its agent. What it has not fsynced is lost with it."""
+
+    def __init__(self, world, agent, disk):
+        self.disk = disk
+        self.progress_count = 0
+        self._world = world
+        self._agent = agent
+        self._cache = {}
+        self._ledgers = {job_id: Ledger(record) for job_id, record in disk.records.items()}
+        for job_id, ledger in self._ledgers.items():
+            for segment_id, values in disk.segments[job_id].items():
+                ledger.add_segment(segment_id, values)
+
+    def fence(self, fence):
+        ledger = self._ledgers.setdefault(fence.job_id, Ledger(StoreRecord()))
+        if (record := ledger.decide_fence(fence)) and not self.disk.is_failing:
+            ledger.record = self.disk.records[fence.job_id] = record
+        return ledger.build_inventory(fence)
+
+    def retain(self, retain):
+        ledger = self._ledgers.get(retain.job_id)
+        if ledger and (record := ledger.decide_retain(retain)) and not self.disk.is_failing:
+            ledger.record = self.disk.records[retain.job_id] = record
+            for segment_id in ledger.remove_obsolete(retain):
+                self._world.checker.check_deletion(retain.job_id, segment_id.key)
+                self.disk.segments[retain.job_id].pop(segment_id, None)
+
+    def delete_job(self, job_id):
+        self._world.checker.check_job_deletion(job_id)
+        for table in (self._ledgers, self.disk.records, self.disk.segments):
+            table.pop(job_id, None)
+
+    def write(self, job_id, generation, key, values, on_result):
+        """Write a segment, and call `on_result` with whether it is acknowledged."""
+        segment_id = SegmentId(key, next(self._world.sequence))
+
+        def finish_write():
+            ledger = self._ledgers.get(job_id)
+            is_accepted = ledger and ledger.accepts_generation(generation)
+            if is_accepted and not self.disk.is_failing:
+                self.progress_count += 1
+                self._cache[segment_id] = dict(values)
+                ledger.add_segment(segment_id, values)
+                self.fsync_segment(job_id, segment_id)
+            on_result(bool(is_accepted) and not self.disk.is_failing)
+
+        self._agent.schedule(self._world.queue.draw_delay(0.1), finish_write)
+
+    def fsync_segment(self, job_id, segment_id):
+        values = self.disk.segments[job_id][segment_id] = self._cache.pop(segment_id)
+        self._world.checker.note_fsync(self._agent.node.host, job_id, segment_id.key, values)
+
+    def read(self, job_id, key, chunk):
+        """Return a verified value, or None."""
+        ledger = self._ledgers.get(job_id)
+        while ledger and (segment_id := ledger.find_segment(key, chunk)):
+            values = self._cache.get(segment_id) or self.disk.segments[job_id][segment_id]
+            if values[chunk] is not CORRUPT:
+                return values[chunk]
+            if ledger.set_validity(segment_id, chunk, False):
+                holding = messages.Holding(key, build_ranges([chunk]))
+                self._agent.send(messages.ChunksLost(job_id=job_id, holding=holding))
+        return None
+
+    def scrub(self):
+        for job_id, segments in list(self.disk.segments.items()):
+            for segment_id, values in segments.items():
+                for chunk in values:
+                    self.read(job_id, segment_id.key, chunk)

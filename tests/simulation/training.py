@@ -1,0 +1,67 @@
+"""A model of training in which a chunk is one integer that depends on every step so far."""
+
+import functools
+
+from soapstone.optimizer.state import format_digest
+from soapstone.protocol.api import Specification
+from soapstone.protocol.encoding import compress_value, decompress_value
+from soapstone.protocol.environment import PlanFailure, PlanOutline
+from soapstone.protocol.ranges import build_ranges
+from soapstone.protocol.versions import VERSIONS
+from soapstone.spec.job import Dataset, Job, Model
+
+CHUNK_COUNT = 12
+
+
+def build_job(last_step=8, **overrides):
+    """Return a job without files. The simulated planner reads `min_plan_nodes` from its config."""
+    fields = {
+        "name": "simulated",
+        "seed": 1,
+        "last_step": last_step,
+        "model": Model({"min_plan_nodes": 1}),
+        "data": Dataset((), 8, "concatenate", None, 100, 1000, 8, 8.0),
+        "global_batch_size": 4,
+        "token_block": 8,
+        "feature_block": 8,
+        "arithmetic_version": VERSIONS.arithmetic,
+    }
+    return Job(**fields | overrides)
+
+
+def update_value(value, job, step):
+    return hash((value, job.seed, job.get_positions(step).start))
+
+
+def compute_digest(values, step):
+    return format_digest(sum(hash((chunk, step, value)) for chunk, value in values.items()))
+
+
+@functools.cache
+def compute_reference_digest(seed, step):
+    job = build_job(seed=seed)
+    values = {chunk: chunk for chunk in range(CHUNK_COUNT)}
+    for number in range(1, step + 1):
+        values = {chunk: update_value(value, job, number) for chunk, value in values.items()}
+    return compute_digest(values, step)
+
+
+def plan_job(request, generator):
+    """Give the chunks to random owners among all offered nodes."""
+    job = decompress_value(request.specification, Specification).job
+    names = tuple(node.name for node in request.cluster.nodes)
+    if len(names) < job.model.config["min_plan_nodes"]:
+        return PlanFailure(f"the model does not fit on {len(names)} nodes", is_input_error=True)
+    owners = [generator.randrange(len(names)) for _ in range(CHUNK_COUNT)]
+    return PlanOutline(
+        plan=compress_value((names, owners)),
+        nodes=names,
+        node_count=len(names),
+        owned_chunks=tuple(
+            build_ranges(chunk for chunk, owner in enumerate(owners) if owner == index)
+            for index in range(len(names))
+        ),
+        chunk_count=CHUNK_COUNT,
+        state_bytes=1000,
+        step_seconds=4 / len(names),
+    )

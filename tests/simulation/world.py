@@ -1,0 +1,128 @@
+"""A simulated cluster, and the operations that tests and fault schedules apply to it."""
+
+import itertools
+
+from soapstone.control.metadata import Metadata
+from soapstone.control.store import MetadataUnavailableError
+from soapstone.protocol import api, commands
+from soapstone.protocol.identity import derive_job_id
+from soapstone.protocol.timeouts import Timeouts
+from soapstone.spec.cluster import Node
+from tests.simulation.agent import Agent
+from tests.simulation.checker import Checker
+from tests.simulation.controller import MemoryStore, SimulatedController
+from tests.simulation.disk import Disk
+from tests.simulation.events import EventQueue, Network, require
+
+TIMEOUTS = Timeouts(
+    heartbeat_seconds=0.8, silence_seconds=3, stall_seconds=4, exclusion_seconds=5, repair_seconds=2
+)
+
+
+def build_node(name, host=None, rack=None):
+    return Node(
+        name=name,
+        host=host or name,
+        rack=rack,
+        cores=1,
+        memory_bytes=2**30,
+        gflops_per_core=100.0,
+        network_gbit_s=10.0,
+        disk_write_mb_s=500.0,
+        disk_bytes=2**30,
+    )
+
+
+class World:
+    """`step_errors` makes workers fail at a step. `slow_seconds` lengthens every step."""
+
+    def __init__(self, seed, node_count=4, nodes_per_host=1, rack_count=1):
+        self.queue = EventQueue(seed)
+        self.network = Network(self.queue)
+        self.timeouts = TIMEOUTS
+        self.checker = Checker(self)
+        self.store = MemoryStore(self.queue, self.checker.check_transaction)
+        self.sequence = itertools.count()
+        self.controllers = []
+        self.agents = {}
+        self.seeds = {}
+        self.backups = {}
+        self.step_errors = {}
+        self.slow_seconds = 0.0
+        for index in range(node_count):
+            host = index // nodes_per_host
+            self.add_node(build_node(f"node{index}", f"host{host}", f"rack{host % rack_count}"))
+        self.take_over()
+        self.queue.schedule(0.0, self._poll_status)
+        self.queue.schedule(0.0, self._watch_leader, 0)
+
+    @property
+    def coordinator(self):
+        return self.controllers[-1].coordinator
+
+    def add_node(self, node, disk=None, draining=False):
+        disk = disk or Disk(f"disk{next(self.sequence)}")
+        self.agents[node.name] = Agent(self, node, disk, draining)
+
+    def restart_node(self, name, disk=None, is_wiped=False, draining=False):
+        agent = self.agents[name]
+        agent.kill()
+        self.add_node(agent.node, None if is_wiped else disk or agent.store.disk, draining)
+
+    def find_store(self, reader, name):
+        agent = self.agents[name]
+        is_reachable = agent.is_responsive and self.network.is_reachable(reader, name)
+        return agent.store if is_reachable else None
+
+    def count_slow_progress(self):
+        return int(self.queue.now) if self.slow_seconds else 0
+
+    def take_over(self):
+        """Begin a term, whether or not the last one's controller is alive."""
+        metadata = Metadata(self.store)
+        try:
+            term = metadata.begin_term(metadata.read_leadership(), f"c{next(self.sequence)}")
+        except MetadataUnavailableError:
+            return
+        self.controllers.append(SimulatedController(self, term))
+
+    def submit_job(self, job, key="job", origin=None):
+        self.seeds[derive_job_id(key)] = job.seed
+        submission = api.Submission(api.Specification(job), key, origin)
+        return commands.submit_job(self.coordinator, submission).record.job_id
+
+    def run_command(self, command, job_id, *arguments):
+        command(commands.find_job(self.coordinator, job_id), *arguments)
+
+    def get_status(self, job_id):
+        return self.controllers[-1].read_status(job_id) if self.controllers else None
+
+    def run_until(self, condition, seconds=60.0, description="the condition"):
+        deadline = self.queue.now + seconds
+        while not condition():
+            states = [(r.state, r.step, r.reason) for r in self.checker.records.values()]
+            require(self.queue.now < deadline, f"hang: {description} in {seconds} s; {states}")
+            self.queue.run_for(0.1)
+
+    def wait_for_status(self, job_id, state=None, min_step=0, seconds=60.0):
+        def has_status():
+            status = self.get_status(job_id)
+            return status and state in (None, status.state) and status.step >= min_step
+
+        self.run_until(has_status, seconds, f"no state {state} at step {min_step}")
+        return self.get_status(job_id)
+
+    def _poll_status(self):
+        for controller in self.controllers:
+            for job_id in controller.coordinator.jobs if controller.is_responsive else ():
+                if (status := controller.read_status(job_id)) is not None:
+                    self.checker.check_status(status)
+        self.queue.schedule(self.queue.draw_delay(0.4), self._poll_status)
+
+    def _watch_leader(self, silent_count):
+        term = Metadata(self.store).read_term()
+        if any(item.term == term and item.is_responsive for item in self.controllers):
+            silent_count = 0
+        elif silent_count > self.timeouts.silence_seconds:
+            self.take_over()
+        self.queue.schedule(1.0, self._watch_leader, silent_count + 1)
