@@ -19,6 +19,7 @@ from soapstone.graph.operators.attention import Attention
 from soapstone.graph.operators.cross_entropy import LinearCrossEntropy
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.kernels import pool
+from soapstone.kernels.peak import measure_fma_peak
 
 # Name: (sample lengths, groups, heads per group, head size, sliding window, dropout).
 ATTENTION_SHAPES = {
@@ -76,7 +77,7 @@ def measure_seconds(passes: list[Callable[[], None]], repeat_count: int) -> list
 
 
 def report_attention(repeat_count: int) -> None:
-    """Print the time and rate of each direction for each shape."""
+    """Print the rate of each direction for each shape, and its share of the FMA peak."""
     for name, (lengths, groups, heads, size, window, dropout) in ATTENTION_SHAPES.items():
         query = Tensor("query", build_head_dimension("query", groups, heads, size))
         keys = build_head_dimension("key", groups, 1, size)
@@ -89,13 +90,19 @@ def report_attention(repeat_count: int) -> None:
             scale=size**-0.5,
             mean_sample_tokens=lengths[0],
         )
-        forward, *backward = measure_seconds(bind_passes(operator, lengths), repeat_count)
+        peaks: list[float] = []
+        passes = [*bind_passes(operator, lengths), partial(record_peak, peaks)]
+        forward, deltas, gradients, _ = measure_seconds(passes, repeat_count)
         pair_count = sum(np.minimum(np.arange(n) + 1, window or n).sum() for n in lengths)
-        gflop = 2e-9 * pair_count * query.features.size / pool.get_thread_count()
-        print(
-            f"{name:26} forward {1e3 * forward:7.2f} ms {2 * gflop / forward:4.0f}, backward "
-            f"{1e3 * sum(backward):7.2f} ms {5 * gflop / sum(backward):4.0f} GFLOP/s per thread"
-        )
+        gflop, peak = 2e-9 * pair_count * query.features.size, statistics.median(peaks)
+        rates = 2 * gflop / forward, 5 * gflop / (deltas + gradients)
+        forward_text, backward_text = (f"{rate:5.0f} GFLOP/s ({rate / peak:.0%})" for rate in rates)
+        print(f"{name:26} forward {forward_text}, backward {backward_text}, FMA peak {peak:.0f}")
+
+
+def record_peak(peaks: list[float]) -> None:
+    """Append the present FMA peak, which varies on a shared machine."""
+    peaks.append(measure_fma_peak(0.02))
 
 
 def report_loss(repeat_count: int, tile_tokens: int | None) -> None:
