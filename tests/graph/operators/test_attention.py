@@ -118,9 +118,9 @@ def test_nan_key_reaches_the_output():
 
 
 def test_largest_head_size_fits_the_scratch_memory():
-    case = Case((300,), 1, 2, 1280)
+    case = Case((300,), 1, 2, 1600)
     with use_threads(2):
         for actual, expected in zip(case.run(), compute_expected(case), strict=True):
             assert get_relative_error(actual, expected) < 1e-5
-    with pytest.raises(ValueError, match="head_size=4096 exceeds"):
-        Case((3,), 1, 1, 4096).run()
+    with pytest.raises(ValueError, match="head_size=1602 exceeds"):
+        Case((3,), 1, 1, 1602).run()

@@ -10,6 +10,7 @@ from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.spec.plan import Phase
 
 _MIN_TILE_TOKENS = 512
+"""Each tile packs the weights again. journal/tiled-loss.md compares sizes."""
 
 
 class LinearCrossEntropy(Operator):
