@@ -2,7 +2,6 @@
 
 import gc
 import socket
-import sys
 import threading
 import time
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
@@ -27,8 +26,6 @@ from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.mesh import Mesh, MeshHandler
 
 PROGRESS_INTERVAL_SECONDS = 0.25
-# The longest that the mesh's I/O thread waits for the GIL while the executor runs Python code.
-SWITCH_INTERVAL_SECONDS = 0.0005
 
 
 def run_worker(agent_socket: socket.socket) -> None:
@@ -36,7 +33,6 @@ def run_worker(agent_socket: socket.socket) -> None:
 
     A failed worker keeps its connections open, so that peers do not report it as a second fault.
     """
-    sys.setswitchinterval(SWITCH_INTERVAL_SECONDS)
     link = AgentLink(agent_socket)
     worker = _Worker(link)
     threading.Thread(target=worker.report_progress, name="progress", daemon=True).start()

@@ -63,9 +63,9 @@ class AgentLink:
         kinds = (kind for base, kind in _FAILURE_KINDS.items() if isinstance(error, base))
         kind = next(kinds, "internal")
         reason = repr(error) if kind == "internal" else str(error) or repr(error)
-        peer = mesh_peer if kind == "peer" else None
-        if isinstance(error, StoreWriteError):
-            peer = error.holder
+        peer = error.holder if isinstance(error, StoreWriteError) else None
+        if kind == "peer" and mesh_peer is not None:
+            peer, reason = mesh_peer, f"{reason} (node {mesh_peer})"
         exc_info = error if kind == "internal" else None
         logger.warning("the worker failed (%s): %s", kind, reason, exc_info=exc_info)
         self.send_report(messages.WorkerFailed, kind=kind, reason=reason, peer=peer)
