@@ -55,6 +55,11 @@ class Graph:
         return tuple(chunks)
 
     @cached_property
+    def chunk_shapes(self) -> set[tuple[int, int]]:
+        """The distinct (row count, column count) pairs of the chunks."""
+        return {(chunk.region.row_count, chunk.region.column_count) for chunk in self.chunks}
+
+    @cached_property
     def chunks_by_parameter(self) -> dict[Parameter, list[Chunk]]:
         """The chunks of each parameter, in row order."""
         chunks: dict[Parameter, list[Chunk]] = {parameter: [] for parameter in self.parameters}

@@ -54,8 +54,7 @@ class ArenaLayout:
                 self._place_chunk(chunk, shard, self.accumulators, 8),
                 shard,
             )
-        shapes = {(chunk.region.row_count, chunk.region.column_count) for chunk in graph.chunks}
-        self.message_bytes = max(get_max_packed_bytes(*shape) for shape in shapes)
+        self.message_bytes = max(get_max_packed_bytes(*shape) for shape in graph.chunk_shapes)
         self.send_buffers = [self._reserve(self.message_bytes) for _ in range(SEND_BUFFER_COUNT)]
         self.receive_buffers = [
             self._reserve(self.message_bytes) for _ in range(RECEIVE_BUFFER_COUNT)

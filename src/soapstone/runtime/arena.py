@@ -7,15 +7,15 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from soapstone.graph.tensor import Region
+from soapstone.kernels.pool import allocate_huge_pages
 
 
 class Arena:
     """Zeroed memory that is resident from the start, so that no later step can run out of it."""
 
     def __init__(self, size_bytes: int) -> None:
-        self._memory = mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE)
-        self._memory.madvise(mmap.MADV_HUGEPAGE)
-        np.frombuffer(self._memory, np.uint8)[:: mmap.PAGESIZE] = 0
+        self._memory = allocate_huge_pages(size_bytes)
+        self._memory[:: mmap.PAGESIZE] = 0
 
     def get_array(self, offset: int, shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
         """Return the contiguous array that starts at `offset` bytes."""
