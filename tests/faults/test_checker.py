@@ -1,0 +1,164 @@
+"""The checker accepts a correct record, and rejects each kind of violation."""
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.protocol.api import JobStatus
+from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.spec.metrics import StepMetrics
+from tests.faults import checker
+from tests.faults.history import (
+    End,
+    Exported,
+    Failure,
+    Fault,
+    RecordWriter,
+    Request,
+    Rows,
+    Start,
+    Statuses,
+    Submitted,
+    read_events,
+)
+from tests.support.jobs import build_tiny_job
+
+LIMIT_SECONDS = 10
+
+
+def build_row(step, target_tokens=64, loss=1.0, **fields):
+    row = HistoryRow(
+        metrics=StepMetrics(step, loss, 1.0, 1.0, target_tokens),
+        digest=f"digest{step}",
+        generation=1,
+        node_count=2,
+        committed_at=step,
+        step_seconds=1.0,
+    )
+    return replace(row, **fields)
+
+
+def build_status(step, state="running", reason=None, **fields):
+    status = JobStatus(
+        **dict.fromkeys(("loss", "tokens_per_second", "plan_id", "copy_count")),
+        **dict.fromkeys(("submitted_at", "start_step", "step_fraction", "peak_memory_bytes"), 0),
+        job_id="a",
+        name="a",
+        state=state,
+        reason=reason,
+        is_input_error=False,
+        generation=1,
+        step=step,
+        last_step=4,
+        latest=build_row(step),
+        nodes=(),
+        recovery_count=0,
+    )
+    return Statuses([replace(status, **fields)])
+
+
+def build_request(sent_at, reply, seconds=0.1):
+    return Request("client", "operation", sent_at, sent_at + seconds, reply)
+
+
+def build_reference():
+    samples = [(epoch, index) for epoch in (0, 1) for index in (2, 0, 3, 1)]
+    return {
+        step: checker.ReferenceStep(
+            build_row(step).metrics, f"digest{step}", samples[2 * step - 2 : 2 * step]
+        )
+        for step in range(1, 5)
+    }
+
+
+@pytest.fixture
+def events(tmp_path):
+    """A correct record, with a slow reply, an unavailable cluster and a long outage."""
+    job = build_tiny_job(tmp_path, token_count=4 * 32 + 1, global_batch_size=2)
+    return {
+        "start": Start(0, job),
+        "submit": build_request(0, Submitted("key", "a")),
+        "slow": build_request(1, build_status(1), seconds=2),
+        "status": build_request(2, build_status(2)),
+        "unavailable": build_request(4, Failure("ClusterUnavailableError", "")),
+        "pause": build_request(6, build_status(2, "paused", "node1 is disconnected")),
+        "outage": Fault("kill", "node1", 5, 50, is_outage=True),
+        "finish": build_request(55, build_status(4, "finished")),
+        "history": build_request(56, Rows("a", 0, [build_row(step) for step in range(1, 5)])),
+        "export": build_request(57, Exported("a", 4, "digest4")),
+        "end": End(58),
+    }
+
+
+def list_broken_promises(events, reference=None):
+    record = checker.Record(list(events))
+    violations = checker.check_record(record, reference or build_reference(), LIMIT_SECONDS)
+    return {violation.promise for violation in violations}
+
+
+def test_correct_record_is_accepted_after_a_round_trip(events, tmp_path):
+    writer = RecordWriter(tmp_path / "record.jsonl")
+    for event in events.values():
+        writer.write_event(event)
+    writer.close()
+    stored = read_events(tmp_path / "record.jsonl")
+    assert list_broken_promises(stored) == set()
+    summary = checker.summarize_record(checker.Record(stored))
+    assert (summary["step_count"], summary["faults"]) == (4, {"kill": 1})
+    assert summary["longest_stall_seconds"] == pytest.approx(5.1)
+
+
+BAD_REPLIES = {
+    "step committed twice": (4, build_status(2, latest=build_row(2, generation=2)), "P1"),
+    "row of another step": (4, build_status(2, latest=build_row(1)), "P1"),
+    "export of mixed steps": (4, Exported("a", 2, "digest1"), "P1"),
+    "stale status": (4, build_status(1), "P2"),
+    "stale history": (4, Rows("a", 0, [build_row(1)]), "P2"),
+    "empty history": (4, Rows("a", 1, []), "P2"),
+    "stale export": (4, Exported("a", 1, "digest1"), "P2"),
+    "skipped step": (4, Rows("a", 0, [build_row(2)]), "P3"),
+    "repeated step": (4, Rows("a", 1, [build_row(2), build_row(2)]), "P3"),
+    "early finish": (4, build_status(2, "finished"), "P3"),
+    "failed job": (4, build_status(2, "failed", "crash"), "P5"),
+    "pause without reason": (4, build_status(2, "paused"), "P5"),
+    "step during outage": (20, build_status(3), "P5"),
+    "key with two jobs": (4, Submitted("key", "b"), "submit"),
+    "job with two keys": (4, Submitted("other", "a"), "submit"),
+    "lost submission": (4, Statuses([], is_listing=True), "submit"),
+    "unknown job": (4, Failure("InputError", "no job a"), "error"),
+}
+
+
+@pytest.mark.parametrize("name", BAD_REPLIES)
+def test_bad_reply_is_rejected(events, name):
+    sent_at, reply, promise = BAD_REPLIES[name]
+    *earlier, end = events.values()
+    assert list_broken_promises([*earlier, build_request(sent_at, reply), end]) == {promise}
+
+
+@pytest.mark.parametrize(
+    ("name", "promise"),
+    [("export", "P1"), ("history", "P3"), ("pause", "P5"), ("outage", "hang"), ("end", "record")],
+)
+def test_missing_event_is_rejected(events, name, promise):
+    del events[name]
+    assert list_broken_promises(events.values()) == {promise}
+
+
+@pytest.mark.parametrize(
+    ("fields", "promise"),
+    [({"digest": "other"}, "P4"), ({"loss": 1.0000001}, "P4"), ({"target_tokens": 96}, "P3")],
+)
+def test_difference_from_the_reference_is_rejected(events, fields, promise):
+    events["history"].reply.rows[2] = build_row(3, **fields)
+    assert list_broken_promises(events.values()) == {promise}
+
+
+@pytest.mark.parametrize("samples", [[(0, 2), (0, 1)], [(0, 3), (0, 4)], [(0, 3), (2, 1)]])
+def test_epoch_that_is_not_a_permutation_is_rejected(events, samples):
+    reference = build_reference()
+    reference[2] = reference[2]._replace(samples=samples)
+    assert list_broken_promises(events.values(), reference) == {"P3"}
+
+
+def test_record_without_steps_is_rejected(events):
+    assert list_broken_promises([events["start"], events["submit"], End(1)]) == {"record"}
