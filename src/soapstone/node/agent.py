@@ -99,6 +99,9 @@ class _Agent:
                 store_address=store_address,
                 job_ids=store.list_job_ids(),
                 draining=options.store_only,
+                needs_link_measurement=not (
+                    node.loopback or node.round_trip_ms or options.network_gbit_s
+                ),
             )
             self._session = Session(channel, join, settings, self._service, supervisor, self._meter)
             try:
@@ -106,6 +109,7 @@ class _Agent:
                     await self._session.run_until_disconnected()
             except OSError as error:
                 logger.warning("node %s lost its controller: %r", node.name, error)
+            node = self._session.node
             await asyncio.sleep(random.uniform(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS / 2))
             channel = await self._connect()
 

@@ -20,7 +20,7 @@ class NodeOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         memory_bytes: Limits all of the node's processes together. Defaults to 90% of the
             machine's memory.
         disk_bytes: The space that plans may use. Defaults to the store's size plus free space.
-        network_gbit_s: Defaults to the speed that the network interface reports.
+        network_gbit_s: Defaults to what the node measures after it has joined.
         bind_host: Where the store and workers listen. Defaults to the address of the interface
             that reaches the controller.
         advertise_host: Where other nodes connect. Defaults to the listening address.

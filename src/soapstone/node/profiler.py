@@ -10,6 +10,7 @@ from pathlib import Path
 
 import psutil
 
+from soapstone.node.link_meter import find_interface
 from soapstone.node.options import NodeOptions
 from soapstone.spec.cluster import Node
 from soapstone.storage.disk import BLOCK_BYTES, Disk, open_direct, write_all
@@ -70,11 +71,9 @@ def profile_node(
 
 
 def _read_link_speed(local_host: str) -> float:
-    statistics = psutil.net_if_stats()
-    for name, addresses in psutil.net_if_addrs().items():
-        if name in statistics and any(address.address == local_host for address in addresses):
-            return statistics[name].speed / 1000 or UNKNOWN_LINK_GBIT_S
-    return UNKNOWN_LINK_GBIT_S
+    """Return the nominal speed, which stands until the node has measured its links."""
+    statistics = psutil.net_if_stats().get(find_interface(local_host) or "")
+    return statistics.speed / 1000 if statistics and statistics.speed else UNKNOWN_LINK_GBIT_S
 
 
 def _read_machine_id() -> str:

@@ -6,6 +6,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 from soapstone.node.backups import back_up_state
+from soapstone.node.link_meter import measure_links
 from soapstone.node.memory import MemoryMeter
 from soapstone.node.supervisor import Supervisor
 from soapstone.protocol import messages
@@ -37,6 +38,7 @@ class Session:
     def __post_init__(self) -> None:
         self._loop = asyncio.get_running_loop()
         self._has_stored_step = False
+        self.node = self.join.node
 
     async def run_until_disconnected(self) -> None:
         """Raise OSError when the connection fails, and SoapstoneError at a permanent refusal."""
@@ -73,6 +75,8 @@ class Session:
         match message:
             case messages.StepCommitted() | messages.ConnectMesh() | messages.RunSteps():
                 self.supervisor.forward_message(message)
+            case messages.MeasureLinks():
+                self._loop.run_in_executor(None, self._measure_links, message)
             case messages.Retain():
                 self.service.submit_request(message, self.send_from_thread)
             case messages.Fence():
@@ -90,6 +94,11 @@ class Session:
                 self.supervisor.start_worker(message, self.worker_settings, self._send_report)
             case messages.StopWorker():
                 self.supervisor.stop_job_worker(message.job_id, message.generation)
+
+    def _measure_links(self, request: messages.MeasureLinks) -> None:
+        if links := measure_links(request.addresses, self.worker_settings.secret, request.seconds):
+            self.node = links.update_node(self.node)
+            self.send_from_thread(links)
 
     def _send_report(self, report: messages.FromWorker) -> None:
         if isinstance(report, messages.StepStored) and not self._has_stored_step:

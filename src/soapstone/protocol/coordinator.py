@@ -1,12 +1,12 @@
 """The active controller's state machine: the nodes, the jobs, and which job gets which nodes."""
 
-from msgspec.structs import replace
 
 from soapstone.protocol import messages
 from soapstone.protocol.allocation import allocate_nodes
 from soapstone.protocol.context import JobContext
 from soapstone.protocol.environment import Environment, PlanFailure, PlanOutline, PlanRequest
 from soapstone.protocol.job import JobMachine
+from soapstone.protocol.links import request_link_measurements
 from soapstone.protocol.membership import Membership
 from soapstone.protocol.record import JobRecord
 from soapstone.protocol.timeouts import Timeouts
@@ -57,7 +57,7 @@ class Coordinator:
 
     def get_cluster(self) -> Cluster:
         """Return the nodes that can run workers."""
-        return replace(self._network, nodes=tuple(self.membership.list_usable()))
+        return self._network.select_nodes(self.membership.list_usable())
 
     def check_join(self, join: messages.Join) -> messages.Refusal | None:
         """Return why the node of `join` may not join, or None."""
@@ -104,6 +104,8 @@ class Coordinator:
             for job in self._running_jobs:
                 if job.run is not None and name in job.run.nodes:
                     job.run.handle_heartbeat(name, message)
+        elif isinstance(message, messages.LinksMeasured):
+            self.membership.record_links(name, message)
         elif not isinstance(message, messages.Join) and message.job_id in self.jobs:
             job = self.jobs[message.job_id]
             job.handle_message(name, message)
@@ -131,10 +133,11 @@ class Coordinator:
             self.environment.disconnect(name)
             self.handle_disconnect(name)
         self.membership.end_exclusions()
+        request_link_measurements(self.environment, self.membership)
         demands = [demand for job in self.jobs.values() if (demand := job.get_demand())]
         allocation = allocate_nodes(demands, self.membership.list_usable()) if demands else {}
         for job_id, job in self.jobs.items():
-            job.cluster = replace(self._network, nodes=tuple(allocation.get(job_id, ())))
+            job.cluster = self._network.select_nodes(allocation.get(job_id, ()))
         # Jobs with workers go first, so that they leave a node before another job takes it.
         for job in sorted(self.jobs.values(), key=lambda job: job.run is None):
             self._release_origins(job)

@@ -3,9 +3,11 @@
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
 from soapstone.protocol.checkpoint import Address
 from soapstone.protocol.environment import Environment
-from soapstone.protocol.messages import Heartbeat, Join
+from soapstone.protocol.messages import Heartbeat, Join, LinksMeasured
 from soapstone.protocol.timeouts import Timeouts
 from soapstone.spec.cluster import Node
 
@@ -30,6 +32,12 @@ class Member:
     heard_at: float
     job_ids: set[str]
     heartbeat: Heartbeat = field(default_factory=Heartbeat)
+    links_due_at: float | None = None
+
+    @property
+    def needs_link_measurement(self) -> bool:
+        """Whether the node has asked to measure its links, and has not been told to yet."""
+        return self.join.needs_link_measurement and self.links_due_at is None
 
     @property
     def node(self) -> Node:
@@ -194,7 +202,24 @@ class Membership:
         is_overdue = now - self.started_at >= timeouts.silence_seconds
         return is_overdue or (has_majority and self.is_settled())
 
+    def await_links(self, name: str, seconds: float) -> None:
+        """Delay planning until node `name` has measured its links, or has failed to."""
+        timeout_seconds = seconds + self._timeouts.silence_seconds
+        self.members[name].links_due_at = self._environment.get_time() + timeout_seconds
+
+    def record_links(self, name: str, links: LinksMeasured) -> None:
+        """Replace the nominal network figures of node `name` by measured ones."""
+        member = self.members[name]
+        member.join = replace(member.join, node=links.update_node(member.node))
+        member.links_due_at, self.known[name] = self._environment.get_time(), member.node
+
     def is_settled(self) -> bool:
+        """Return whether the nodes that are joining have joined and have measured their links."""
+        now = self._environment.get_time()
+        deadlines = (member.links_due_at for member in self.members.values())
+        return self.have_joins_settled() and not any(due and due > now for due in deadlines)
+
+    def have_joins_settled(self) -> bool:
         """Return whether the nodes that are joining at about the same time have all joined."""
         if len(self.members) >= self._expected_node_count > 0:
             return True

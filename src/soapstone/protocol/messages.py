@@ -72,6 +72,7 @@ class Join(Message, frozen=True, kw_only=True):
     store_address: Address
     job_ids: tuple[str, ...] = ()
     draining: bool = False
+    needs_link_measurement: bool = False
 
 
 class Welcome(Message, frozen=True, kw_only=True):
@@ -125,6 +126,25 @@ class Heartbeat(Message, frozen=True, kw_only=True):
 
 class Ping(Message, frozen=True, kw_only=True):
     """The controller's answer to a `Heartbeat`."""
+
+
+class MeasureLinks(Message, frozen=True, kw_only=True):
+    """Download from the stores at `addresses` for `seconds`, and answer if that succeeds."""
+
+    addresses: tuple[Address, ...]
+    seconds: float
+
+
+class LinksMeasured(Message, frozen=True, kw_only=True):
+    """Answers `MeasureLinks` with the figures of the node's host."""
+
+    network_gbit_s: float
+    network_cpu_seconds_per_gb: float
+    round_trip_ms: float
+
+    def update_node(self, node: Node) -> Node:
+        """Return `node` with these figures."""
+        return msgspec.structs.replace(node, **msgspec.structs.asdict(self))
 
 
 class Fence(JobMessage, frozen=True, kw_only=True):
@@ -306,6 +326,7 @@ ToAgent = (
     Welcome
     | Refusal
     | Ping
+    | MeasureLinks
     | Fence
     | Retain
     | CopyChunks
@@ -315,4 +336,4 @@ ToAgent = (
     | StopWorker
     | ToWorker
 )
-ToController = Join | Heartbeat | Inventory | CopyFinished | ChunksLost | FromWorker
+ToController = Join | Heartbeat | LinksMeasured | Inventory | CopyFinished | ChunksLost | FromWorker

@@ -20,6 +20,7 @@ from soapstone.storage.segment import NonNegativeInt
 
 STORE_LABEL = "store"
 DEFAULT_TIMEOUT_SECONDS = 20.0
+MAX_ZERO_BYTES = 1 << 36
 
 
 class StoreMessage(msgspec.Struct, frozen=True, tag=True):
@@ -53,6 +54,12 @@ class ReadChunks(StoreMessage, frozen=True):
     key: StateKey
     numbers: tuple[NonNegativeInt, ...]
     part: Annotated[int, msgspec.Meta(ge=0, le=2)] | None = None
+
+
+class ReadZeros(StoreMessage, frozen=True):
+    """Send `ChunkStart` and `byte_count` zeros, for measuring the network."""
+
+    byte_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_ZERO_BYTES)]
 
 
 class ChunkStart(StoreMessage, frozen=True):

@@ -22,7 +22,7 @@ logger = logging.getLogger(__name__)
 _ACCEPT_RETRY_SECONDS = 0.1
 # Longer than a client's timeout, so that a client which waits for another store blames that one.
 _TIMEOUT_FACTOR = 3
-_Request = messages.WriteSegment | messages.ReadChunks
+_Request = messages.WriteSegment | messages.ReadChunks | messages.ReadZeros
 
 
 class StoreServer:
@@ -77,6 +77,9 @@ class StoreServer:
         if isinstance(request, messages.WriteSegment):
             self._receive_segment(connection, request)
             return
+        if isinstance(request, messages.ReadZeros):
+            _send_zeros(connection, request.byte_count)
+            return
         for number in request.numbers:
             if chunk := self._store.find_chunk(request.job_id, request.key, number):
                 self._send_chunk(connection, chunk, request.part)
@@ -126,6 +129,13 @@ class StoreServer:
         else:
             checksum = None if hasher is None else hasher.intdigest()
             connection.send(messages.ChunkEnd(chunk.entry.digest, checksum))
+
+
+def _send_zeros(connection: Connection, byte_count: int) -> None:
+    connection.send(messages.ChunkStart(byte_count))
+    zeros = memoryview(bytes(min(byte_count, PIECE_BYTES)))
+    for offset in range(0, byte_count, PIECE_BYTES):
+        connection.send_buffers([zeros[: byte_count - offset]])
 
 
 class _PieceStream:
