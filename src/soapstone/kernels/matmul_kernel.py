@@ -22,6 +22,7 @@ from soapstone.kernels.matmul_packing import (
     get_region,
     list_cache_lines,
     pack_rows,
+    prefetch_output,
 )
 from soapstone.kernels.matmul_partition import STRIP_ROWS
 from soapstone.kernels.matmul_tile import multiply_tile
@@ -29,8 +30,8 @@ from soapstone.kernels.pool import kernel
 from soapstone.kernels.simd import system
 from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
 
-_MIN_UNITS_PER_HELPER = 3
-"""A helper first packs the right operand, which takes about as long as two units."""
+_MIN_UNITS_PER_HELPER = 2
+"""A helper first packs the right operand, which takes one or two units' time."""
 
 
 class _Product(NamedTuple):
@@ -183,9 +184,8 @@ def _run_unit(
             end = list_cache_lines(
                 list_start, list_limit, Region(stack + stack_offset, 0, 1, stack_bytes), 0, 1
             )
-            end = list_cache_lines(
-                end, list_limit, output, 0, TILE_ROWS * group[schedule.HAS_OUTPUT]
-            )
+            if group[schedule.HAS_OUTPUT]:
+                prefetch_output(output)
             end = list_cache_lines(
                 end, list_limit, left.upcoming.region, left.finished_rows, left_stop
             )
@@ -238,6 +238,15 @@ def _drain_queue(product: _Product, queue: int, scratch: int, stack: int) -> boo
 
 
 @inline_function
+def _claim_queue(queues: Any, thread: int) -> int:
+    """Return a queue without an owner: if possible the one whose stack is in `thread`'s cache."""
+    index = thread % len(queues)
+    while system.atomic_exchange(simd.get_row_address(queues, index) + 8 * partition.IS_OWNED, 1):
+        index = (index + 1) % len(queues)
+    return index
+
+
+@inline_function
 def _find_fullest_queue(queues: Any) -> tuple[int, bool]:
     """Return the queue with the most units for one more helper, and whether they are enough."""
     best_queue, best_units = 0, 0
@@ -270,7 +279,7 @@ def multiply_queues(
     queues: Int64Matrix,
     pool_scratch: int,
 ) -> bool:
-    """Drain the queue `item`, then help with others.
+    """Drain one queue, then help with others.
 
     Queue i's block stack is in the scratch memory of thread i, whichever threads drain it.
     If `accumulator` is not empty, it takes the place of `output` and `left` is transposed.
@@ -297,10 +306,11 @@ def multiply_queues(
         segments,
         stack_depth,
     )
-    is_flagged, index, has_work = False, item, True
+    own_index = _claim_queue(queues, (scratch - pool_scratch) // SCRATCH_BYTES_PER_THREAD)
+    is_flagged, index, has_work = False, own_index, True
     while has_work:
         queue = simd.get_row_address(queues, index)
-        system.atomic_add(queue + 8 * partition.HELPER_COUNT, index != item)
+        system.atomic_add(queue + 8 * partition.HELPER_COUNT, index != own_index)
         stack = pool_scratch + index * SCRATCH_BYTES_PER_THREAD + partition.BLOCK_STACK
         is_flagged |= _drain_queue(product, queue, scratch, stack)
         index, has_work = _find_fullest_queue(queues)

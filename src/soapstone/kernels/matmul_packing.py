@@ -158,3 +158,11 @@ def list_cache_lines(end: int, limit: int, region: Region, first_row: int, stop_
             end += 8 * min(16, (stop - line + 63) >> 6)
             line += 1024
     return end
+
+
+@inline_function
+def prefetch_output(region: Region) -> None:
+    """Start to load all lines of `region` for writing."""
+    for row in range(region.row_count):
+        for offset in range(0, region.row_bytes, 64):
+            simd.prefetch_for_write(region.address + row * region.stride + offset)

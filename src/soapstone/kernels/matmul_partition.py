@@ -18,9 +18,9 @@ from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
 
 # Columns of the segment table, whose last row holds only the unit count.
 FIRST_UNIT, FIRST_ROW, STOP_ROW, FIRST_COLUMN, STOP_COLUMN = range(5)
-# Columns of the queue table. Threads update the last three; padding keeps queues' lines apart.
-STOP_UNIT, NEXT_UNIT, FINISHED_UNIT, HELPER_COUNT = range(4)
-_QUEUE_PADDING = 12
+# Columns of the queue table. Threads update the last four; padding keeps queues' lines apart.
+STOP_UNIT, NEXT_UNIT, FINISHED_UNIT, HELPER_COUNT, IS_OWNED = range(5)
+_QUEUE_PADDING = 11
 
 STRIP_ROWS = 48
 """Rows of a unit: a multiple of TILE_ROWS and LANE_COUNT."""
@@ -126,6 +126,6 @@ def build_partition(
                 rows = first * TILE_ROWS, min(stop * TILE_ROWS, row_count)
                 segments.append((unit, *rows, *columns))
                 unit += group_count * -(-(rows[1] - rows[0]) // STRIP_ROWS)
-        queues.append((unit, first_unit, first_unit, 0, *[0] * _QUEUE_PADDING))
+        queues.append((unit, first_unit, first_unit, 0, False, *[0] * _QUEUE_PADDING))
     segments.append((unit, 0, 0, 0, 0))
     return Partition(np.array(segments, np.int64), np.array(queues, np.int64))

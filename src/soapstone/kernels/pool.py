@@ -19,6 +19,7 @@ allocate. Claiming an item costs about 0.1 us with contention, so an item should
 
 import atexit
 import contextlib
+import ctypes
 import functools
 import mmap
 import os
@@ -36,11 +37,13 @@ from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
 from soapstone.kernels.simd.system import EXCEPTION_STATUS
 
 _HUGE_PAGE_BYTES = 2 * 2**20
+_get_current_core = ctypes.PyDLL(None).sched_getcpu
 
 
 def allocate_huge_pages(byte_count: int) -> np.ndarray:
     """Return zeroed uint8 memory that is aligned to huge pages and uses them if Linux can."""
-    mapping = mmap.mmap(-1, byte_count + _HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE)
+    page_count = -(-byte_count // _HUGE_PAGE_BYTES) + 1
+    mapping = mmap.mmap(-1, page_count * _HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE)
     with contextlib.suppress(OSError):  # Linux may be built without transparent huge pages.
         mapping.madvise(mmap.MADV_HUGEPAGE)
     memory = np.frombuffer(mapping, np.uint8)
@@ -70,6 +73,7 @@ class Pool:
 
     def __init__(self, thread_count: int, cores: Sequence[int] | None = None) -> None:
         self.thread_count = thread_count
+        self._caller_core = cores[0] if cores else None
         self._scratch_memory = allocate_huge_pages(thread_count * SCRATCH_BYTES_PER_THREAD)
         self._control_memory = np.frombuffer(
             mmap.mmap(-1, dispatch.CONTROL_BYTES, flags=mmap.MAP_PRIVATE), np.uint8
@@ -78,6 +82,7 @@ class Pool:
         self.control = self._control_memory.ctypes.data
         self._threads = [self._start_thread(index) for index in range(1, thread_count)]
         try:
+            self.move_caller()
             for index, thread in enumerate(self._threads if cores else [], start=1):
                 assert cores and thread.native_id
                 os.sched_setaffinity(thread.native_id, {cores[index % len(cores)]})
@@ -94,6 +99,16 @@ class Pool:
         )
         thread.start()
         return thread
+
+    def move_caller(self) -> None:
+        """Move the calling thread to its core, without pinning it or the threads that it starts.
+
+        Linux can leave it for seconds on the core of a pinned thread while its own core is idle.
+        """
+        if self._caller_core is not None and _get_current_core() != self._caller_core:
+            allowed_cores = os.sched_getaffinity(0)
+            os.sched_setaffinity(0, {self._caller_core})
+            os.sched_setaffinity(0, allowed_cores)
 
     def stop_threads(self) -> None:
         """Make the threads return and wait for them."""
@@ -125,7 +140,7 @@ def start_threads(thread_count: int, cores: Sequence[int] | None = None) -> None
     """Run kernels on `thread_count` threads, the caller included. Call again to resize.
 
     With `cores`, pool thread i is pinned to `cores[i % len(cores)]`, for i from 1; the calling
-    thread is not pinned. A forked child starts without a pool.
+    thread runs kernels on `cores[0]`. A forked child starts without a pool.
     """
     if thread_count < 1:
         raise ValueError(f"thread_count must be at least 1, got {thread_count}")
@@ -199,6 +214,7 @@ class Kernel:
         self._check_arrays(arguments)
         if item_count <= 0:
             return False
+        pool.move_caller()
         status = self.load()(pool.control, pool.scratch, item_count, arguments)
         if status & EXCEPTION_STATUS:
             raise RuntimeError(f"a work item of {self.name} raised an exception")

@@ -43,6 +43,7 @@ from soapstone.kernels.simd.memory import (
     load_masked,
     load_scalar,
     prefetch,
+    prefetch_for_write,
     store,
     store_masked,
 )
@@ -67,6 +68,7 @@ __all__ = [
     "operators",
     "pack_mask",
     "prefetch",
+    "prefetch_for_write",
     "round_even",
     "select",
     "sqrt",

@@ -69,20 +69,24 @@ def store_masked(typing: Any, address: Any, vector: Any, count: Any) -> Any:
     return types.none(types.int64, vector, types.int64), lower
 
 
-def emit_prefetch(builder: Any, address: Any, locality: int = 3) -> None:
-    """Emit a prefetch into the L1 cache (`locality` 3) or the L2 cache (2)."""
-    operands = [builder.inttoptr(address, POINTER), INT32(0), INT32(locality), INT32(1)]
-    emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), operands)
+def _define_prefetch(is_write: bool) -> Any:
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> None:
+        operands = [builder.inttoptr(values[0], POINTER), INT32(int(is_write)), INT32(3), INT32(1)]
+        emit_call(builder, "llvm.prefetch.p0", ir.VoidType(), operands)
+
+    return types.none(types.int64), lower
 
 
 @intrinsic
 def prefetch(typing: Any, address: Any) -> Any:
     """Start to load the cache line at `address`, which need not be valid."""
+    return _define_prefetch(is_write=False)
 
-    def lower(context: Any, builder: Any, signature: Any, values: Any) -> None:
-        emit_prefetch(builder, values[0])
 
-    return types.none(types.int64), lower
+@intrinsic
+def prefetch_for_write(typing: Any, address: Any) -> Any:
+    """Like `prefetch`, and take the line away from the caches of other cores."""
+    return _define_prefetch(is_write=True)
 
 
 @intrinsic
