@@ -12,6 +12,7 @@ TEST_PROCESSES ?= $(shell count=$$(( $$(nproc) / 4 )); echo $$(( count > 2 ? cou
 $(VENV)/runtime.stamp: pyproject.toml
 	test -x $(BIN)/pip || $(PYTHON) -m venv $(VENV)
 	$(INSTALL) --editable .
+	$(BIN)/python -m compileall -q src
 	touch $@
 
 # The pinned PyTorch comes first, so that no other package selects a version of its own.
@@ -42,5 +43,6 @@ etcd:
 		$$sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qq etcd-server; }
 
 test: lint etcd
+	$(BIN)/python -m compileall -q src
 	$(BIN)/python -c 'from soapstone.kernels.loading import load_kernels; load_kernels()'
 	$(BIN)/pytest --quiet --numprocesses $(TEST_PROCESSES) --dist worksteal

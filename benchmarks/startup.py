@@ -15,7 +15,9 @@ def measure_start(job_path: Path, output: Path, node_count: int, cache: Path) ->
     """Train the job, and return the seconds to its first commit and to the command's exit."""
     start_time = time.time()
     environment = {"XDG_CACHE_HOME": str(cache)}
-    run_command("train", job_path, "--output", output, "--nodes", node_count, environment=environment)
+    run_command(
+        "train", job_path, "--output", output, "--nodes", node_count, environment=environment
+    )
     first_commit_seconds = read_steps(output)[0]["committed_at"] - start_time
     return f"first commit {first_commit_seconds:.1f} s, exit {time.time() - start_time:.1f} s"
 
@@ -30,7 +32,9 @@ def main() -> None:
         directory = Path(name)
         job_path = write_job_file(directory, steps=2)
         for run in range(1 + arguments.repeats):
-            result = measure_start(job_path, directory / f"{run}", arguments.nodes, directory / "cache")
+            result = measure_start(
+                job_path, directory / f"{run}", arguments.nodes, directory / "cache"
+            )
             print(f"{'warm' if run else 'cold'}: {result}", flush=True)
 
 

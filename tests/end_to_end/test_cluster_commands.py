@@ -52,7 +52,7 @@ def start_local(directory, *options):
         yield Session(description["address"], description["token"])
         processes = local.list_descendants()
         local.process.terminate()
-        local.wait_for_exit(130)
+        local.wait_for_exit()
         wait_until_ended(processes)
 
 
@@ -129,7 +129,19 @@ def test_nodes_profile_and_plan(session, tmp_path):
     plan = ("plan", write_job_file(tmp_path), "--strategy", "data")
     session.run(*plan, "--cluster", tmp_path / "cluster.toml", "--output", tmp_path / "plan.json")
     assert read_json(tmp_path / "plan.json")["node_count"] == 3
-    assert session.get_report(*plan)
+    (tmp_path / "tokens.bin").unlink()
+    session.run(*plan, status=2)
+    report = session.get_report(*plan, "--without-data", "--timeline", tmp_path / "trace.json")
+    assert (report["node_count"], report["predicted"]["step_seconds"] > 0) == (3, True)
+    assert read_json(tmp_path / "trace.json")["traceEvents"]
+
+
+def test_job_that_cannot_fit_is_refused_at_submission(session, tmp_path):
+    config = {"hidden_size": 49152, "intermediate_size": 131072, "num_hidden_layers": 40}
+    job_path = write_job_file(tmp_path, config=config, training={"feature_block": 512})
+    assert "does not fit" in get_refusal("submit", job_path, environment=session.environment)
+    arguments = ("submit", write_job_file(tmp_path), "--set", "resources.min_nodes=4")
+    assert "the cluster has 3 nodes" in get_refusal(*arguments, environment=session.environment)
 
 
 def test_wrong_token_is_refused(session):

@@ -90,9 +90,10 @@ def test_files_and_processes(job_path, output):
     assert summary["peak_memory_bytes"] > 2**20
 
     steps = (output / "steps.jsonl").read_bytes()
-    shutil.rmtree(output / "model")
+    (output / "model").rename(output / ".export-killed")
     run_command(*list_arguments(job_path, output, 2))
     assert (output / "steps.jsonl").read_bytes() == steps
+    assert not (output / ".export-killed").exists()
     check_results(job_path, output)
 
 

@@ -17,6 +17,7 @@ from soapstone.jobs.compare import format_changes, list_changes
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.record import Origin
+from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 
@@ -38,6 +39,7 @@ def run_submit(
     ca_file: options.CaFile = None,
 ) -> None:
     """Submit a job, and print only its id on standard output."""
+    from soapstone.cli.admission import check_admission
     from soapstone.cli.origin import OriginOptions
     from soapstone.jobs.backup import Backup
     from soapstone.jobs.resolve import resolve_job
@@ -59,6 +61,9 @@ def run_submit(
             elif source is not None:
                 origin = Origin(source.job_id, source.step)
             client = create_client(address, ca_file)
+            # Nodes that are disconnected now may return, so they count.
+            if nodes := [status.node for status in client.list_nodes() if not status.is_draining]:
+                check_admission(job_path, job, Cluster(tuple(nodes)), planning)
             directory = stack.enter_context(_open_output(output, job))
             job_id = client.submit_job(
                 job,
@@ -109,6 +114,13 @@ def run_cancel(
 ) -> None:
     """End a job. Its last committed step stays stored until `delete`."""
     _print_state(create_client(address, ca_file).cancel_job(job_id))
+
+
+def run_rebuild(
+    job_id: options.JobId, address: options.Address = None, ca_file: options.CaFile = None
+) -> None:
+    """Recompute a job's committed step from a kept one, when both copies of a chunk are gone."""
+    _print_state(create_client(address, ca_file).rebuild_job(job_id))
 
 
 def run_delete(
@@ -181,6 +193,8 @@ def _mirror_job(
         status = follower.follow() if follow else follower.poll()
     if follow:
         check_finished(status)
+    elif status.is_final and status.reason is not None:
+        display.show_message(f"{status.state}: {status.reason}")
     if directory is not None and status.state == "finished":
         with PinnedStep(client, job_id) as pinned:
             pinned.write_model(directory.model_path)

@@ -39,6 +39,7 @@ COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
         "node": members.run_node,
         "nodes": reports.run_nodes,
         "profile": reports.run_profile,
+        "rebuild": jobs.run_rebuild,
     },
 }
 

@@ -1,5 +1,6 @@
 """Commands that run a cluster or one of its members: `local`, `controller` and `node`."""
 
+import contextlib
 import functools
 import logging
 import os
@@ -57,7 +58,8 @@ def run_local(
 
     directory = OutputDirectory(directory_path)
     shares = divide_machine(directory.state_path, node_count, core_count, memory_bytes)
-    with directory, EmbeddedCluster(directory, shares, controller_count, port) as cluster:
+    cluster = EmbeddedCluster(directory, shares, controller_count, port)
+    with contextlib.suppress(KeyboardInterrupt), directory, cluster:
         print(f"starting {shares.describe()}. Both copies of each step are on this machine's disk.")
         print(f"export SOAPSTONE_ADDRESS={cluster.address}")
         print(f"export {TOKEN_VARIABLE}=$(cat {shlex.quote(str(cluster.token_path))})", flush=True)

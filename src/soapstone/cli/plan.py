@@ -1,14 +1,18 @@
 """`soapstone plan`: search for a plan and explain it, without training."""
 
+import sys
 from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import asdict
 
 from soapstone.cli import options
 from soapstone.cli.connection import create_client
 from soapstone.spec.cluster_file import read_cluster
 from soapstone.spec.errors import InputError
+
+REDIRECTED_WIDTH = 160
 
 
 def run_plan(
@@ -24,6 +28,13 @@ def run_plan(
     output: Annotated[
         Path | None, typer.Option(metavar="PLAN.json", help="Write the plan, for --plan.")
     ] = None,
+    timeline: Annotated[
+        Path | None, typer.Option(metavar="FILE", help="Write one simulated step, for Perfetto.")
+    ] = None,
+    without_data: Annotated[
+        bool,
+        typer.Option("--without-data", help="Read no token files; assume full-length samples."),
+    ] = False,
     node_count: Annotated[int | None, options.NODES_OPTION] = None,
     core_count: options.CoresPerNode = None,
     memory_bytes: options.MemoryPerNode = None,
@@ -39,11 +50,13 @@ def run_plan(
     from rich.console import Console
 
     from soapstone.atomic_files import write_json
+    from soapstone.cli.admission import select_allowed_nodes
     from soapstone.jobs.resolve import resolve_job
     from soapstone.node.machine import divide_machine
-    from soapstone.planner.explain import explain_plan
-    from soapstone.planner.planning import adapt_plan, plan_job
+    from soapstone.planner.explain import explain_simulated_plan
+    from soapstone.planner.planning import adapt_plan, find_plan, simulate_plan
     from soapstone.planner.rendering import render_explanation
+    from soapstone.planner.timeline import build_predicted_trace
 
     planning = options.build_planning(strategy, search_seed, plan_path)
     is_embedded = bool(node_count or core_count or memory_bytes)
@@ -58,16 +71,21 @@ def run_plan(
     else:
         node_count = node_count or options.DEFAULT_NODE_COUNT
         cluster = divide_machine(None, node_count, core_count, memory_bytes).estimate_cluster()
-    job = resolve_job(job_path, overrides or ())
+    job = resolve_job(job_path, overrides or (), reads_data=not without_data)
+    cluster = select_allowed_nodes(job_path, job, cluster)
     if planning.plan is None:
-        plan = plan_job(job, cluster, planning.strategy, planning.search_seed)
+        simulated = find_plan(job, cluster, planning.strategy, planning.search_seed)
     else:
-        plan = adapt_plan(job, cluster, planning.plan)
+        simulated = simulate_plan(job, cluster, adapt_plan(job, cluster, planning.plan))
     if output is not None:
         output.parent.mkdir(parents=True, exist_ok=True)
-        write_json(output, plan)
-    explanation = explain_plan(job, cluster, plan)
+        write_json(output, simulated.plan)
+    if timeline is not None:
+        timeline.parent.mkdir(parents=True, exist_ok=True)
+        write_json(timeline, build_predicted_trace(simulated))
+    explanation = explain_simulated_plan(simulated)
     if as_json:
-        options.print_json(explanation)
+        options.print_json({**asdict(explanation), "predicted": simulated.plan.predicted})
     else:
-        Console().print(render_explanation(explanation))
+        width = None if sys.stdout.isatty() else REDIRECTED_WIDTH
+        Console(width=width).print(render_explanation(explanation))

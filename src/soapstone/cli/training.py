@@ -11,18 +11,19 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from soapstone.atomic_files import write_json
+from soapstone.cli.admission import check_admission
 from soapstone.cli.origin import OriginOptions
 from soapstone.client import Client
 from soapstone.jobs.backup import Backup, read_backup
 from soapstone.jobs.compare import format_changes, list_changes
 from soapstone.jobs.resolve import resolve_job
+from soapstone.models.export import remove_partial_exports
 from soapstone.node.launcher import EmbeddedCluster
 from soapstone.node.machine import MachineShares
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.export import PinnedStep
 from soapstone.outputs.follow import JobFollower, check_finished
 from soapstone.outputs.progress import ProgressDisplay
-from soapstone.planner.planning import adapt_plan, check_fit
 from soapstone.protocol.api import JobStatus, Planning, Specification
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import Job
@@ -99,14 +100,7 @@ class Training:
         return read_backup(path)
 
     def _check_fit(self, job: Job) -> None:
-        cluster = self.shares.estimate_cluster()
-        try:
-            if self.planning.plan is None:
-                check_fit(job, cluster, self.planning.strategy)
-            else:
-                adapt_plan(job, cluster, self.planning.plan)
-        except InputError as error:
-            raise InputError(f"{self.job_path}: {error}") from None
+        check_admission(self.job_path, job, self.shares.estimate_cluster(), self.planning)
 
     def _check_unchanged(self, previous: Job, job: Job) -> None:
         if changes := list_changes(previous, job):
@@ -136,6 +130,7 @@ class Training:
             polling_client, status.job_id, specification.job, self.directory, display, status.step
         ) as follower:
             check_finished(follower.follow(monitor.check_cluster))
+        remove_partial_exports(self.directory.model_path)
         with PinnedStep(client, status.job_id) as pinned:
             pinned.write_model(self.directory.model_path)
         print(f"exported step {pinned.step} to {self.directory.model_path}", flush=True)

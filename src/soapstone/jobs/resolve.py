@@ -26,14 +26,18 @@ def resolve_job(
     overrides: Sequence[str] = (),
     previous: Job | None = None,
     origin: tuple[Job, int] | None = None,
+    reads_data: bool = True,
 ) -> Job:
     """Return the job that the file `path` describes, after the `key=value` `overrides`.
 
     `previous` is an earlier resolution of the same job, whose defaults and starting point are
     kept. Otherwise, with `origin` (a job and a step), the job continues from that step.
+    Without `reads_data`, the job has no token files and can only be planned.
     """
     file = read_job_file(path, overrides)
-    job = _build_job(path, file, previous or (origin[0] if origin else None))
+    if not reads_data and file.epochs is not None:
+        raise InputError(f"{path}: epochs = {file.epochs} needs the data; use --set steps=N")
+    job = _build_job(path, file, previous or (origin[0] if origin else None), reads_data)
     with _prefix_errors(str(path)):
         if previous is not None:
             job = replace(
@@ -47,7 +51,7 @@ def resolve_job(
         return _apply_length(job, file)
 
 
-def _build_job(path: Path, file: JobFile, pinned: Job | None) -> Job:
+def _build_job(path: Path, file: JobFile, pinned: Job | None, reads_data: bool) -> Job:
     """Return the job from step 0, with a length of one step."""
     directory = path.absolute().parent
     with _prefix_errors(str(path)):
@@ -59,6 +63,9 @@ def _build_job(path: Path, file: JobFile, pinned: Job | None) -> Job:
             token_block = pinned.token_block
 
     def freeze(key: str, patterns: list[str]) -> Dataset:
+        if not reads_data:
+            length, vocabulary_size = file.data.sequence_length, get_vocabulary_size(model.config)
+            return Dataset((), length, "concatenate", None, vocabulary_size, 1, length, length)
         with _prefix_errors(f"{path}: {format_setting(key, patterns)}"):
             return freeze_dataset(
                 [_resolve_pattern(directory, pattern) for pattern in patterns],

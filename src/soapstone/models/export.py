@@ -3,6 +3,7 @@
 import json
 import math
 import os
+import shutil
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
@@ -32,6 +33,7 @@ _CLASS_NAMES = {
     "qwen2": "Qwen2ForCausalLM",
 }
 _TRANSPOSE_ROWS = 16
+_STAGING_PREFIX = ".export-"
 
 
 def write_model(
@@ -54,7 +56,7 @@ def write_model(
         raise InputError(f"{directory} exists and is not a directory")
     directory.parent.mkdir(parents=True, exist_ok=True)
     parent = directory if directory.exists() else directory.parent
-    with tempfile.TemporaryDirectory(prefix=".export-", dir=parent) as temporary:
+    with tempfile.TemporaryDirectory(prefix=_STAGING_PREFIX, dir=parent) as temporary:
         staging = Path(temporary) / "model"
         staging.mkdir()
         if job.model.tokenizer is not None:
@@ -62,6 +64,13 @@ def write_model(
         _write_json(staging / CONFIG_NAME, _build_config(job.model.config, dtype))
         _write_weights(job, graph, read_weights, staging, _DTYPE_CODES[dtype], max_shard_bytes)
         _publish_directory(staging, directory)
+
+
+def remove_partial_exports(directory: Path) -> None:
+    """Remove what killed exports to `directory` left. No export may be running in its parent."""
+    for parent in (directory, directory.parent):
+        for path in parent.glob(f"{_STAGING_PREFIX}*"):
+            shutil.rmtree(path)
 
 
 def _build_config(config: dict[str, Any], dtype: str) -> dict[str, Any]:

@@ -25,6 +25,7 @@ from soapstone.spec.errors import InputError, SoapstoneError
 ETCD_MEMBER_COUNT = 3
 START_TIMEOUT_SECONDS = 600
 SLOW_START_SECONDS = 6
+JOIN_TIMEOUT_SECONDS = 30
 LOOPBACK_HOST = "127.0.0.1"
 
 
@@ -71,19 +72,21 @@ class EmbeddedCluster:
         self._wait_until(lambda: find_channel_address(self.address.split(",")) is not None)
 
     def wait_for_nodes(self, report: Callable[[str], object] = lambda message: None) -> None:
-        """Return once every node has joined or exited, and write `cluster.json`."""
+        """Return once every node has joined, exited or timed out, and write `cluster.json`."""
         self.wait_for_controller()
         client, nodes = self.create_client(), self._group.members
 
         def has_all_nodes() -> bool:
             names = {status.node.name for status in client.list_nodes() if status.is_connected}
-            return all(node.pid and (node.name in names or node.has_exited) for node in nodes)
+            return all(node.name in names or node.has_exited for node in nodes)
 
         slow_at = time.monotonic() + SLOW_START_SECONDS
         self._wait_until(lambda: nodes[0].pid is not None or time.monotonic() > slow_at)
         if nodes[0].pid is None:
             report("loading kernels; the first start on a machine compiles them")
-        self._wait_until(has_all_nodes)
+        self._wait_until(lambda: all(node.pid for node in nodes))
+        join_deadline = time.monotonic() + JOIN_TIMEOUT_SECONDS
+        self._wait_until(lambda: has_all_nodes() or time.monotonic() > join_deadline)
         self._write_description()
 
     def list_new_exits(self) -> list[str]:

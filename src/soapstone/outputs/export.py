@@ -3,7 +3,6 @@
 import contextlib
 import time
 import uuid
-from collections.abc import Callable
 from pathlib import Path
 from typing import Self
 
@@ -15,7 +14,7 @@ from soapstone.graph.graph import Chunk
 from soapstone.jobs.backup import Manifest, write_backup
 from soapstone.models.build import build_graph
 from soapstone.models.export import write_model
-from soapstone.optimizer.state import ChunkState, format_digest
+from soapstone.optimizer.state import format_digest
 from soapstone.spec.errors import SoapstoneError
 from soapstone.storage.client import StateReader
 from soapstone.storage.errors import ChunksUnavailableError
@@ -50,7 +49,7 @@ class PinnedStep:
 
     def write_model(self, directory: Path, dtype: str = "float32") -> None:
         """Write the weights as a Hugging Face model."""
-        write_model(self.job, build_graph(self.job), self._read_weights, directory, dtype)
+        write_model(self.job, build_graph(self.job), self._read_part, directory, dtype)
 
     def write_backup(self, directory: Path) -> None:
         """Write the weights, the optimizer state and the job."""
@@ -67,30 +66,14 @@ class PinnedStep:
         reader = StateReader(pinned.location, pinned.store_secret)
         self._reader = self._reader_scope.enter_context(reader)
 
-    def _read_weights(self, chunk: Chunk) -> NDArray[np.float32]:
-        return self._read_chunk(chunk, lambda: self._reader.read_weights(chunk))
-
-    def _read_part(self, chunk: Chunk, part: str) -> NDArray[np.float32]:
-        def read_from_state() -> NDArray[np.float32]:
-            size = chunk.region.element_count
-            state = ChunkState(*(np.empty(size, np.float32) for _ in ChunkState._fields))
-            self._reader.read_states({chunk.number: state})
-            return getattr(state, part)
-
-        if part == "weights":
-            return self._read_weights(chunk)
-        return self._read_chunk(chunk, read_from_state)
-
-    def _read_chunk(
-        self, chunk: Chunk, read: Callable[[], NDArray[np.float32]]
-    ) -> NDArray[np.float32]:
-        """Call `read`, with fresh holders after each failure, as a recovery moves chunks."""
+    def _read_part(self, chunk: Chunk, part: str = "weights") -> NDArray[np.float32]:
+        """Ask for fresh holders after each failure, because a recovery moves chunks."""
         deadline = time.monotonic() + UNAVAILABLE_TIMEOUT_SECONDS
         if time.monotonic() - self._renewed_at > RENEWAL_SECONDS:
             self._renew_pin(self.step)
         while True:
             try:
-                values = read()
+                values = self._reader.read_part(chunk, part)
             except ChunksUnavailableError:
                 if time.monotonic() > deadline:
                     raise
