@@ -1,7 +1,7 @@
 """Loading of all kernels ahead of use, with parallel compilation when the disk cache is cold.
 
-Processes share a cold compilation through one lock file per module: each compiles the modules that
-no other has locked, and then loads the rest from the cache.
+Only subprocesses compile, because the compiler's memory would stay with a node for good. They share
+the work through one lock file per module: each compiles the modules that no other has locked.
 """
 
 import contextlib
@@ -63,11 +63,9 @@ def load_kernels(on_compile: Callable[[], object] | None = None) -> None:
             get_cache_directory().mkdir(mode=0o700, parents=True, exist_ok=True)
         process_count = min(len(os.sched_getaffinity(0)), _MAX_COMPILER_PROCESSES)
         with contextlib.ExitStack() as processes:
-            for _ in range(process_count - 1):
+            for _ in range(process_count):
                 command = [sys.executable, "-P", "-m", __name__]
                 processes.enter_context(subprocess.Popen(command, stdin=subprocess.DEVNULL))
-            _compile_modules(kernels_by_module, wait=False)
-        _compile_modules(kernels_by_module, wait=True)
     pool.load_pool()
     for kernel in pool.registered_kernels.values():
         kernel.load()
@@ -75,3 +73,4 @@ def load_kernels(on_compile: Callable[[], object] | None = None) -> None:
 
 if __name__ == "__main__":
     _compile_modules(_import_kernels(), wait=False)
+    _compile_modules(_import_kernels(), wait=True)

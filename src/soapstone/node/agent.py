@@ -90,7 +90,9 @@ class _Agent:
         channel = await self._connect()
         settings = self._build_worker_settings(channel.local_host)
         store_address = settings.advertise_host, self._start_store_server(settings.bind_host)
-        node = profile_node(options, store, gflops_per_core, channel.local_host)
+        self._meter.measure_memory(None, refresh_base=True)
+        idle_bytes = self._meter.memory_bytes
+        node = profile_node(options, store, gflops_per_core, idle_bytes, channel.local_host)
         while True:
             join = messages.Join(
                 versions=VERSIONS,

@@ -49,7 +49,11 @@ def measure_disk_write(disk: Disk) -> float:
 
 
 def profile_node(
-    options: NodeOptions, store: ChunkStore, gflops_per_core: float, local_host: str
+    options: NodeOptions,
+    store: ChunkStore,
+    gflops_per_core: float,
+    idle_memory_bytes: int,
+    local_host: str,
 ) -> Node:
     """Measure the node, whose interface to the cluster has the IP address `local_host`."""
     is_loopback = ipaddress.ip_address(local_host).is_loopback
@@ -67,6 +71,7 @@ def profile_node(
         disk_write_mb_s=measure_disk_write(store.disk),
         disk_bytes=options.disk_bytes or store.disk.free_bytes + stored_bytes,
         loopback=is_loopback,
+        idle_memory_bytes=idle_memory_bytes,
     )
 
 

@@ -6,6 +6,7 @@ from statistics import median
 import msgspec
 
 DEFAULT_NETWORK_CPU_SECONDS_PER_GB = 0.35
+DEFAULT_IDLE_MEMORY_BYTES = 45 * 10**6
 
 
 class Node(msgspec.Struct, frozen=True, kw_only=True):
@@ -14,7 +15,8 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     `memory_bytes` limits all processes of the node together. `loopback` is true for nodes whose
     traffic to each other stays on one machine. `network_cpu_seconds_per_gb` is the CPU time that
     the node spends on each gigabyte that it sends, and on each that it receives. `round_trip_ms` is
-    set once the node has measured its links.
+    set once the node has measured its links. `idle_memory_bytes` is what it uses without a worker,
+    which is less where several nodes share a host's pages.
     """
 
     name: str
@@ -29,6 +31,7 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     loopback: bool = False
     network_cpu_seconds_per_gb: float = DEFAULT_NETWORK_CPU_SECONDS_PER_GB
     round_trip_ms: float | None = None
+    idle_memory_bytes: int = DEFAULT_IDLE_MEMORY_BYTES
 
 
 class Cluster(msgspec.Struct, frozen=True):
