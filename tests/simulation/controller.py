@@ -139,7 +139,12 @@ class SimulatedController(Process):
 
     def request_plan(self, request):
         result = training.plan_job(request, self.queue.random)
-        self.schedule(self.queue.draw_delay(0.1), self._deliver_plan, request, result)
+        self.schedule(
+            self._world.plan_seconds + self.queue.draw_delay(0.1),
+            self._deliver_plan,
+            request,
+            result,
+        )
 
     def _is_valid_join(self, session, message):
         is_new = isinstance(message, messages.Join) and session not in self._ended_sessions

@@ -32,6 +32,7 @@ class Schedule:
         self._submit_jobs()
         world.network.anomaly_rate = self.random.choice([0.0, 0.0, 0.002, 0.02])
         world.store.timeout_rate = self.random.choice([0.0, 0.05, 0.3])
+        world.plan_seconds = self.random.choice([0.0, 0.0, 0.0, 1.5])
         mean_gap = self.random.choice([0.5, 1.5, 4.0])
         faults = [getattr(self, name) for name in dir(self) if name.startswith("inject_")]
         deadline = self.queue.now + FAULT_SECONDS

@@ -80,6 +80,16 @@ def test_a_lost_node_costs_one_recovery(world, is_silent):
     assert (status.recovery_count, status.latest.node_count) == (1, 3)
 
 
+def test_a_second_loss_does_not_wait_for_the_repair_of_the_first():
+    world = World(seed=1, node_count=6)
+    job_id = start_job(world)
+    world.plan_seconds = 30
+    world.agents["node0"].kill()
+    world.queue.run_for(2)
+    world.agents["node1"].kill()
+    assert len(world.wait_for_status(job_id, "running", seconds=35).nodes) == 4
+
+
 def test_a_job_grows_onto_a_node_that_returns(world):
     job_id = start_job(world, last_step=60)
     world.agents["node1"].kill()
@@ -224,6 +234,19 @@ def test_a_reproducible_error_stops_the_job_at_the_step_before(kind, reason, is_
     world.step_errors.clear()
     world.run_command(commands.resume_job, job_id)
     assert not finish_job(world, job_id).is_input_error
+
+
+def test_the_cause_of_a_broken_connection_counts_even_if_it_is_reported_later(world):
+    world.slow_seconds = 100
+    job_id = world.submit_job(build_job())
+    for _ in range(3):
+        nodes = world.wait_for_status(job_id, "running").nodes
+        world.agents[nodes[0]].worker.fail("peer", peer=nodes[1])
+        world.queue.run_for(0.2)
+        world.agents[nodes[1]].worker.fail("memory", "over the limit")
+        world.run_until(lambda: world.get_status(job_id).state != "running")
+    reason = world.wait_for_status(job_id, "failed").reason
+    assert reason == f"step 1 failed 3 times: {nodes[1]}: over the limit"
 
 
 def test_an_overflow_is_retried_on_other_nodes(world):

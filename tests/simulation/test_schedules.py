@@ -19,7 +19,6 @@ from tests.simulation.schedules import Schedule
 
 SCHEDULE_COUNT = 2000
 BATCH_SIZE = 100
-MUTANT_SCHEDULE_COUNT = 300
 
 
 @pytest.mark.parametrize("first_seed", range(0, SCHEDULE_COUNT, BATCH_SIZE))
@@ -119,7 +118,7 @@ def delete_pinned_steps(monkeypatch):
 def test_the_simulator_catches_a_mutant(mutate, expected_violation, monkeypatch):
     mutate(monkeypatch)
     violations = []
-    for seed in range(MUTANT_SCHEDULE_COUNT):
+    for seed in range(SCHEDULE_COUNT):
         try:
             Schedule(seed).run()
         except (ViolationError, DeposedError) as error:

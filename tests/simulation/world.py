@@ -34,7 +34,9 @@ def build_node(name, host=None, rack=None):
 
 
 class World:
-    """`step_errors` makes workers fail at a step. `slow_seconds` lengthens every step."""
+    """`step_errors` makes workers fail at a step. `slow_seconds` lengthens every step, and
+    `plan_seconds` every search.
+    """
 
     def __init__(self, seed, node_count=4, nodes_per_host=1, rack_count=1):
         self.queue = EventQueue(seed)
@@ -48,7 +50,7 @@ class World:
         self.seeds = {}
         self.backups = {}
         self.step_errors = {}
-        self.slow_seconds = 0.0
+        self.slow_seconds = self.plan_seconds = 0.0
         for index in range(node_count):
             host = index // nodes_per_host
             self.add_node(build_node(f"node{index}", f"host{host}", f"rack{host % rack_count}"))

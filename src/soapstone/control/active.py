@@ -56,6 +56,7 @@ class ActiveController:
         self._stored_nodes = {node.name: node for node in nodes}
         self._channels: dict[str, Channel] = {}
         self._tasks: set[asyncio.Task[None]] = set()
+        self._plan_tasks: dict[tuple[str, bool], asyncio.Task[None]] = {}
         self._ended: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
         self._has_event = asyncio.Event()
         self._has_advanced = asyncio.Event()
@@ -144,7 +145,10 @@ class ActiveController:
         self._start_task(self._settle_write(write))
 
     def request_plan(self, request: PlanRequest) -> None:
-        self._start_task(self._plan(request))
+        key = (request.job_id, request.is_background)
+        if key in self._plan_tasks:
+            self._plan_tasks[key].cancel()
+        self._plan_tasks[key] = self._start_task(self._plan(request))
 
     async def _receive_messages(self, name: str, channel: Channel) -> None:
         while True:
@@ -235,12 +239,13 @@ class ActiveController:
                 logger.warning("repeating %s: %s", function.__name__, error)
                 await asyncio.sleep(METADATA_RETRY_SECONDS)
 
-    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(coroutine)
         self._tasks.add(task)
         task.add_done_callback(self._finish_task)
         if self._ended.done():
             task.cancel()
+        return task
 
     def _finish_task(self, task: asyncio.Task[None]) -> None:
         self._tasks.remove(task)

@@ -22,6 +22,7 @@ class Backups:
         self.error: str | None = None
         self._context = context
         self._active: tuple[int, Transfer, Pin] | None = None
+        self._url = ""
         self._failure_count = 0
         self._retry_at = 0.0
 
@@ -49,7 +50,7 @@ class Backups:
             self._remove_pin(self._active[2])
             self._active, self.error, self._failure_count = None, None, 0
         else:
-            self._note_failure(message.error)
+            self._note_failure(f"{self._url}: {message.error}")
 
     def forget_node(self, name: str) -> None:
         """Let another node write the backup of node `name`, whose session has ended."""
@@ -75,6 +76,7 @@ class Backups:
             digest=checkpoint.row.digest,
             url=f"{url.rstrip('/')}/{context.job_id}/step-{pin.stored.step}",
         )
+        self._url = message.url
         self._active = (message.copy_id, Transfer(context, target), pin)
         context.environment.send([target], message)
 

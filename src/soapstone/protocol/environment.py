@@ -82,4 +82,7 @@ class Environment(Protocol):
         """Repeat `write` until it is settled; then call `handle_written`, or end the term."""
 
     def request_plan(self, request: PlanRequest) -> None:
-        """Start planning, and later call `handle_plan` with `request` and its result."""
+        """Start planning, and later call `handle_plan` with `request` and its result.
+
+        The job's previous request with the same `is_background` may be cancelled.
+        """

@@ -40,6 +40,10 @@ class FaultPolicy:
         self._counts.clear()
         self._suspicions.clear()
 
+    def get_silence_seconds(self) -> float:
+        """Return the timeout for a worker's reports, which doubles like the stall timeout."""
+        return self._timeouts.silence_seconds * 2.0 ** self._counts["silence"]
+
     def get_stall_seconds(self) -> float:
         """Return the stall timeout, which doubles so that any slow operation finally completes."""
         return self._timeouts.stall_seconds * 2.0 ** self._counts["stall"]

@@ -189,7 +189,8 @@ class JobMachine:
     def _supervise_run(self, run: Run) -> None:
         if not self.writer.is_idle:
             run.note_progress()
-        if (fault := run.find_fault(self.policy.get_stall_seconds())) is not None:
+        fault = run.find_fault(self.policy.get_silence_seconds(), self.policy.get_stall_seconds())
+        if fault is not None:
             self._handle_fault(fault)
         elif (name := run.find_failed_store()) is not None:
             problem = self.context.membership.get_problem(name)

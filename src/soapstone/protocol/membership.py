@@ -142,6 +142,12 @@ class Membership:
         self._excluded.add(name)
         self.version += 1
 
+    def end_exclusion(self, name: str, reason: str) -> None:
+        """End the exclusion of node `name` if it was for `reason`, which no longer applies."""
+        if name in self._excluded and self._exclusions[name].reason == reason:
+            self._excluded.remove(name)
+            self.version += 1
+
     def end_exclusions(self, is_urgent: bool = False) -> None:
         """End expired exclusions. If a job cannot run without the nodes, end all but the newest."""
         now = self._environment.get_time()

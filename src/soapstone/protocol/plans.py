@@ -38,7 +38,8 @@ class PlanSelector:
         plan_id = writer.desired.plan_id
         self.current = decompress_value(writer.blobs[plan_id], StoredPlan) if plan_id else None
         self.candidate: StoredPlan | None = None
-        self._awaited: set[bool] = set()
+        self._awaited: dict[bool, PlanRequest] = {}
+        self._requested_at = 0.0
         self._failure: tuple[Offer, str, PlanFailure] | None = None
         self._planner_failure_count = 0
         self._searched_offer: Offer | None = None
@@ -56,6 +57,7 @@ class PlanSelector:
         specification_id = self._context.writer.desired.specification_id
         if self._failure is not None and self._failure[:2] == (offer, specification_id):
             return self._failure[2]
+        self._abandon_stale_repair(offer)
         self._request_plan(cluster, current.outline.plan if current else None, False)
         return None
 
@@ -69,7 +71,9 @@ class PlanSelector:
 
     def handle_plan(self, request: PlanRequest, result: PlanOutline | PlanFailure) -> None:
         """Take the planner's `result`."""
-        self._awaited.remove(request.is_background)
+        if self._awaited.get(request.is_background) is not request:
+            return
+        del self._awaited[request.is_background]
         specification_id = hash_bytes(request.specification)
         offer = build_offer(request.cluster)
         if request.is_background:
@@ -126,6 +130,14 @@ class PlanSelector:
         writer = self._context.writer
         writer.update(plan_id=writer.add_blob(compress_value(plan)))
 
+    def _abandon_stale_repair(self, offer: Offer) -> None:
+        """Drop a slow repair that may use lost nodes. A first search can still be repaired."""
+        request, context = self._awaited.get(False), self._context
+        if request is None or request.previous is None or build_offer(request.cluster) <= offer:
+            return
+        if context.environment.get_time() - self._requested_at > context.timeouts.retry_seconds:
+            del self._awaited[False]
+
     def _request_plan(self, cluster: Cluster, previous: bytes | None, is_background: bool) -> None:
         if is_background in self._awaited:
             return
@@ -138,7 +150,9 @@ class PlanSelector:
             previous=previous,
             is_background=is_background,
         )
-        self._awaited.add(is_background)
+        self._awaited[is_background] = request
+        if not is_background:
+            self._requested_at = self._context.environment.get_time()
         self._context.environment.request_plan(request)
 
 

@@ -20,7 +20,7 @@ from soapstone.spec.metrics import StepMetrics
 class Fault(msgspec.Struct, frozen=True):
     """Why a run cannot continue, and the nodes that may have caused it."""
 
-    kind: messages.FailureKind | Literal["disconnect", "stall"]
+    kind: messages.FailureKind | Literal["disconnect", "silence", "stall"]
     reason: str
     suspects: tuple[str, ...] = ()
 
@@ -81,6 +81,7 @@ class Run:
         self._progressed_at = self._phase_started_at = context.environment.get_time()
         self._fault: Fault | None = None
         self._fault_step: int | None = None
+        self._failed_at = 0.0
 
     def start(self, job: bytes, start: Start) -> None:
         """Start a worker on every node of the plan."""
@@ -130,9 +131,6 @@ class Run:
             self.note_progress()
         self._progress[name] = worker
         self.peak_memory_bytes = max(self.peak_memory_bytes, heartbeat.peak_memory_bytes)
-        if worker.silent_seconds > self._context.timeouts.silence_seconds:
-            reason = f"the worker of {name} is silent for {worker.silent_seconds:.1f} s"
-            self.report_fault(Fault("crash", reason, (name,)))
 
     def release_step(self) -> None:
         """Let the workers build on the step that `handle_message` returned last."""
@@ -150,14 +148,23 @@ class Run:
         if self._fault is None:
             self._fault, self._fault_step = fault, None
 
-    def find_fault(self, stall_seconds: float) -> Fault | None:
+    def find_fault(self, silence_seconds: float, stall_seconds: float) -> Fault | None:
         """Return the fault that ends the run now, if any.
 
-        An error that any retry would repeat waits for the commit of the step before it.
+        An error that any retry would repeat waits for the commit of the step before it. A
+        broken connection waits briefly for the report of the worker that broke it.
         """
-        if self._fault is not None and self._fault_step != self.step + 1:
-            return self._fault
-        if self._context.environment.get_time() - self._progressed_at <= stall_seconds:
+        now, fault = self._context.environment.get_time(), self._fault
+        if fault is not None and fault.kind == "peer":
+            is_due = now - self._failed_at >= self._context.timeouts.heartbeat_seconds
+            return fault if is_due else None
+        if fault is not None and self._fault_step != self.step + 1:
+            return fault
+        for name, worker in self._progress.items():
+            if worker.silent_seconds > silence_seconds:
+                reason = f"the worker of {name} is silent for {worker.silent_seconds:.1f} s"
+                return fault or Fault("silence", reason, (name,))
+        if now - self._progressed_at <= stall_seconds:
             return None
         suspects = self._find_stall_suspects()
         reason = f"no worker made progress for {stall_seconds:.0f} s after step {self.step}"
@@ -228,6 +235,7 @@ class Run:
         reason = failure.reason if is_reproducible else f"{name}: {failure.reason}"
         suspects = (name,) if failure.peer is None else (failure.peer, name)
         self._fault = Fault(failure.kind, reason, suspects)
+        self._failed_at = self._context.environment.get_time()
         self._fault_step = self.step + 1 if is_reproducible and name in self._reports else None
 
     def _find_stall_suspects(self) -> tuple[str, ...]:

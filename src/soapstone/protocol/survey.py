@@ -17,6 +17,8 @@ from soapstone.protocol.placement import (
 from soapstone.protocol.ranges import ChunkRanges, format_ranges, merge_ranges, subtract_ranges
 from soapstone.protocol.record import StoredCheckpoint
 
+UNFENCED_REASON = "its store has not recorded the job's generation"
+
 
 class Survey:
     """The copies that connected nodes have reported or acknowledged in `generation`.
@@ -51,7 +53,7 @@ class Survey:
         deadline = self._context.environment.get_time() - self._context.timeouts.silence_seconds
         overdue = [name for name, sent_at in self._fence_sent_at.items() if sent_at < deadline]
         for name in overdue:
-            membership.exclude(name, "its store did not record a generation")
+            membership.exclude(name, UNFENCED_REASON)
         self._awaited.difference_update(overdue)
         self._send_fences(overdue)
 
@@ -71,8 +73,9 @@ class Survey:
         if inventory.store_generation == self.generation:
             del self._fence_sent_at[name]
             self.fenced.add(name)
+            self._context.membership.end_exclusion(name, UNFENCED_REASON)
         else:
-            self._context.membership.exclude(name, "its store could not record a generation")
+            self._context.membership.exclude(name, UNFENCED_REASON)
         self._remove_holdings(name)
         for holding in inventory.holdings:
             self.add_holding(name, holding)

@@ -1,0 +1,244 @@
+"""Measures a real controller and planner against many emulated nodes.
+
+The nodes speak the real protocol over real sockets, but compute and store nothing, so the figures
+are the control plane's own: CPU use, the latency of `status`, and the time of a recovery.
+"""
+
+import argparse
+import asyncio
+import json
+import multiprocessing
+import resource
+import statistics
+import tempfile
+import time
+from collections import defaultdict
+from pathlib import Path
+
+import psutil
+
+from soapstone.client import Client, find_channel_address
+from soapstone.control.options import ControllerOptions
+from soapstone.control.server import run_controller
+from soapstone.models.config import get_default_blocks, read_model
+from soapstone.protocol import messages
+from soapstone.protocol.checkpoint import StateKey
+from soapstone.protocol.encoding import decompress_value
+from soapstone.protocol.ranges import build_ranges
+from soapstone.protocol.versions import VERSIONS
+from soapstone.spec.cluster import Node
+from soapstone.spec.job import Dataset, Job
+from soapstone.spec.metrics import StepMetrics
+from soapstone.spec.plan import Plan
+from soapstone.transport.channel import open_channel
+
+SECRET = "benchmark"
+SEQUENCE_LENGTH = 512
+NODES_PER_HOST = 4
+NODES_PER_RACK = 40
+
+
+class EmulatedCluster:
+    """The agents, and what their stores would hold."""
+
+    def __init__(self, step_seconds):
+        self.step_seconds = step_seconds
+        self.holdings = defaultdict(lambda: defaultdict(list))
+        self.plan_bytes = 0
+        self._owned_chunks = {}
+
+    def get_owned_chunks(self, start):
+        if start.generation not in self._owned_chunks:
+            chunks = defaultdict(list)
+            for chunk, owner in enumerate(decompress_value(start.plan, Plan).list_owners()):
+                chunks[owner].append(chunk)
+            self._owned_chunks[start.generation], self.plan_bytes = chunks, len(start.plan)
+        return build_ranges(self._owned_chunks[start.generation][start.node_index])
+
+
+class EmulatedAgent:
+    def __init__(self, cluster, index):
+        self.cluster = cluster
+        self.node = Node(
+            name=f"node{index:04}",
+            host=f"host{index // NODES_PER_HOST}",
+            rack=f"rack{index // NODES_PER_RACK}",
+            cores=2,
+            memory_bytes=8 * 2**30,
+            gflops_per_core=100.0,
+            network_gbit_s=10.0,
+            disk_write_mb_s=300.0,
+            disk_bytes=100 * 2**30,
+        )
+        self.start = None
+
+    async def run(self, address):
+        self.channel = await open_channel(address, SECRET, messages.CHANNEL_LABEL, messages.ToAgent)
+        name = self.node.name
+        self.channel.send(
+            messages.Join(versions=VERSIONS, node=self.node, disk_id=name, store_address=(name, 1))
+        )
+        welcome = await self.channel.receive()
+        heartbeats = asyncio.create_task(self._send_heartbeats(welcome.heartbeat_seconds))
+        try:
+            while True:
+                self._handle_message(await self.channel.receive())
+        finally:
+            heartbeats.cancel()
+            self.channel.close()
+
+    async def _send_heartbeats(self, seconds):
+        while True:
+            worker = self.start and messages.WorkerProgress(
+                job_id=self.start.job_id,
+                generation=self.start.generation,
+                progress_count=time.monotonic_ns(),
+            )
+            self.channel.send(messages.Heartbeat(worker=worker))
+            await asyncio.sleep(seconds)
+
+    def _reply(self, request, message_type, **fields):
+        self.channel.send(
+            message_type(job_id=request.job_id, generation=request.generation, **fields)
+        )
+
+    def _handle_message(self, message):
+        held = self.cluster.holdings[self.node.name]
+        match message:
+            case messages.Fence():
+                holdings = [messages.Holding(key, c) for key in held for c in held[key]]
+                generation = message.generation
+                self._reply(
+                    message, messages.Inventory, store_generation=generation, holdings=holdings
+                )
+            case messages.Retain():
+                for key in list(filter(message.is_obsolete, held)):
+                    del held[key]
+            case messages.CopyChunks():
+                held[message.source.key] += [shard.chunks for shard in message.source.shards]
+                self._reply(message, messages.CopyFinished, copy_id=message.copy_id)
+            case messages.StartWorker():
+                self.start, self.chunks = message, self.cluster.get_owned_chunks(message)
+                self._reply(message, messages.WorkerListening, address=("10.0.0.1", 40000))
+            case messages.ConnectMesh():
+                self._reply(message, messages.WorkerLoaded, partial_digest="0")
+            case messages.RunSteps() | messages.StepCommitted():
+                step = getattr(message, "step", self.start.step) + 1
+                loop = asyncio.get_running_loop()
+                loop.call_later(self.cluster.step_seconds, self._store_step, self.start, step)
+            case messages.StopWorker():
+                self.start = None
+
+    def _store_step(self, start, step):
+        if start is self.start:
+            for name in start.holders:
+                self.cluster.holdings[name][StateKey(step, start.generation)].append(self.chunks)
+            metrics, holders = StepMetrics(step, 1.0, 1.0, 1.0, 1), tuple(start.holders)
+            self._reply(
+                start, messages.StepStored, metrics=metrics, partial_digest="0", holders=holders
+            )
+
+
+def run_nodes(address, node_count, step_seconds, lost_count, is_fault_due):
+    async def run_agents():
+        cluster = EmulatedCluster(step_seconds)
+        agents = [EmulatedAgent(cluster, index) for index in range(node_count)]
+        tasks = [asyncio.create_task(agent.run(address)) for agent in agents]
+        await asyncio.to_thread(is_fault_due.wait)
+        print(f"compressed plan: {cluster.plan_bytes} bytes", flush=True)
+        for task in [t for t, agent in zip(tasks, agents, strict=True) if agent.start][:lost_count]:
+            task.cancel()
+        await asyncio.wait(tasks)
+
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    asyncio.run(run_agents())
+
+
+def build_job(config_path):
+    model = read_model(config_path)
+    token_block, feature_block = get_default_blocks(model.config, SEQUENCE_LENGTH)
+    length, vocabulary_size = SEQUENCE_LENGTH, model.config["vocab_size"]
+    return Job(
+        name="scale",
+        seed=1,
+        last_step=10_000,
+        model=model,
+        data=Dataset((), length, "concatenate", None, vocabulary_size, 10**8, length, length),
+        global_batch_size=2048,
+        token_block=token_block,
+        feature_block=feature_block,
+        arithmetic_version=VERSIONS.arithmetic,
+    )
+
+
+def observe_job(client, job_id, process, is_done):
+    """Poll the status until `is_done(status)`, and return the figures of that period."""
+    started_at, cpu_seconds = time.monotonic(), sum(process.cpu_times()[:2])
+    latencies, state_times = [], {}
+    while True:
+        asked_at = time.monotonic()
+        status = client.get_status(job_id)
+        latencies.append(time.monotonic() - asked_at)
+        state_times.setdefault(status.reason or status.state, round(asked_at - started_at, 2))
+        if status.is_final:
+            raise SystemExit(f"the job is {status.state}: {status.reason}")
+        if is_done(status):
+            break
+        time.sleep(0.02)
+    seconds = time.monotonic() - started_at
+    return {
+        "seconds": round(seconds, 2),
+        "controller_cores": round((sum(process.cpu_times()[:2]) - cpu_seconds) / seconds, 3),
+        "controller_mib": process.memory_info().rss >> 20,
+        "status_ms_median": round(1000 * statistics.median(latencies), 1),
+        "status_ms_p99": round(1000 * sorted(latencies)[len(latencies) * 99 // 100], 1),
+        "status_ms_max": round(1000 * max(latencies), 1),
+        "workers": len(status.nodes),
+        "step_seconds": status.latest and round(status.latest.step_seconds, 3),
+        "first_seen": state_times,
+    }
+
+
+def measure_controller(arguments, directory, processes):
+    options = ControllerOptions(
+        directory=directory, secret=SECRET, token=SECRET, expected_node_count=arguments.nodes
+    )
+    processes.append(multiprocessing.Process(target=run_controller, args=[options]))
+    processes[0].start()
+    while not (directory / "address").exists():
+        time.sleep(0.05)
+    address = (directory / "address").read_text()
+    client, process = Client(address, SECRET), psutil.Process(processes[0].pid)
+    job_id = client.submit_job(build_job(arguments.config), strategy=arguments.strategy)
+    is_fault_due = multiprocessing.Event()
+    settings = [arguments.nodes, arguments.step_seconds, arguments.lost_nodes, is_fault_due]
+    processes.append(
+        multiprocessing.Process(target=run_nodes, args=[find_channel_address([address]), *settings])
+    )
+    processes[1].start()
+    print("start", json.dumps(observe_job(client, job_id, process, lambda s: s.step >= 1)))
+    print("steady", json.dumps(observe_job(client, job_id, process, lambda s: s.step >= 16)))
+    is_fault_due.set()
+    figures = observe_job(client, job_id, process, lambda s: s.recovery_count and not s.reason)
+    print("recovery", json.dumps(figures))
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("config", help="a Hugging Face model config")
+    parser.add_argument("--nodes", type=int, default=1000)
+    parser.add_argument("--lost-nodes", type=int, default=10)
+    parser.add_argument("--step-seconds", type=float, default=1.0)
+    parser.add_argument("--strategy", default="search")
+    processes = []
+    with tempfile.TemporaryDirectory() as directory:
+        try:
+            measure_controller(parser.parse_args(), Path(directory), processes)
+        finally:
+            for process in reversed(processes):
+                process.terminate()
+                process.join()
+
+
+if __name__ == "__main__":
+    main()

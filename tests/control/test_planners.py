@@ -1,0 +1,71 @@
+"""The planner's processes."""
+
+import asyncio
+import sys
+
+import psutil
+import pytest
+
+from soapstone.control.planners import COMMAND, PlannerPool
+from soapstone.models.build import build_graph
+from soapstone.protocol.api import Planning, Specification
+from soapstone.protocol.encoding import compress_value, decompress_value
+from soapstone.protocol.environment import PlanFailure, PlanRequest
+from soapstone.protocol.ranges import iterate_chunks
+from soapstone.spec.cluster import Cluster
+from soapstone.spec.plan import Plan
+from tests.simulation.world import build_node
+from tests.support.jobs import build_tiny_job
+
+
+@pytest.fixture
+def job(tmp_path):
+    return build_tiny_job(tmp_path)
+
+
+def build_request(job, names, planning, previous=None):
+    return PlanRequest(
+        job_id="job",
+        specification=compress_value(Specification(job, planning)),
+        cluster=Cluster(tuple(map(build_node, names))),
+        previous=previous,
+        is_background=False,
+    )
+
+
+def test_a_given_plan_is_used_and_repaired_once_it_has_lost_a_node(job):
+    async def request_plans():
+        pool = PlannerPool(COMMAND, 1)
+        first = await pool.plan(build_request(job, "abc", Planning("data")))
+        given = Planning(plan=decompress_value(first.plan, Plan))
+        requests = [("xyz", given), ("xy", given), ("ab", given, first.plan)]
+        results = [await pool.plan(build_request(job, *arguments)) for arguments in requests]
+        await pool.close()
+        return first, *results
+
+    first, adapted, refused, repaired = asyncio.run(request_plans())
+    owned = sorted(chunk for ranges in first.owned_chunks for chunk in iterate_chunks(ranges))
+    assert owned == list(range(len(build_graph(job).chunks)))
+    assert (adapted.nodes, adapted.owned_chunks) == (("x", "y", "z"), first.owned_chunks)
+    assert refused.is_input_error
+    assert set(repaired.nodes) <= {"a", "b"}
+
+
+def test_a_process_that_ends_gives_a_failure(job):
+    pool = PlannerPool((sys.executable, "-c", "pass"), 1)
+    result = asyncio.run(pool.plan(build_request(job, "ab", Planning())))
+    assert isinstance(result, PlanFailure)
+    assert not result.is_input_error
+
+
+def test_a_cancelled_request_kills_its_process(job):
+    async def cancel_request():
+        pool = PlannerPool((sys.executable, "-c", "import time; time.sleep(1000)"), 1)
+        before = set(psutil.Process().children())
+        await pool.start_process()
+        (process,) = set(psutil.Process().children()) - before
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(pool.plan(build_request(job, "ab", Planning())), 0.1)
+        return process
+
+    assert not asyncio.run(cancel_request()).is_running()
