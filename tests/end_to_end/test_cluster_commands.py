@@ -196,6 +196,8 @@ def test_separately_started_members(tmp_path):
             start_member("b", *node, "--name", "b", "--host", "h2", "--count", 2),
             controller,
         ]
+        members[0].wait_until(lambda: '"a"' in session.run("nodes", "--json"))
+        members[1].wait_until(lambda: len(session.get_report("nodes")) == 3)
         session.run("submit", job_path, "--wait", "--output", tmp_path / "output")
         hosts = {row["node"]["name"]: row["node"]["host"] for row in session.get_report("nodes")}
         assert hosts == {"a": "h1", "b-0": "h2", "b-1": "h2"}

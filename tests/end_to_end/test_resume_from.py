@@ -4,6 +4,7 @@ import pytest
 
 from tests.support.commands import (
     get_refusal,
+    read_json,
     read_results,
     read_steps,
     run_command,
@@ -60,3 +61,16 @@ def test_backup_with_a_changed_optimizer(job_path, tmp_path):
     moments.write_bytes(content)
     assert "digest" in get_refusal(*train, "--output", tmp_path / "corrupt")
     assert read_steps(tmp_path / "corrupt") == []
+
+
+def test_last_step_is_backed_up_before_train_exits(job_path, tmp_path):
+    train = ("train", job_path, "--output", tmp_path / "output", *NODE_OPTIONS)
+    (tmp_path / "file").touch()
+    result = run_command(*train, "--set", f"checkpoint.backup_url={tmp_path}/file", status=1)
+    assert "the backup of step 9 failed" in result.stderr
+    assert (tmp_path / "output/model/config.json").exists()
+    run_command(*train, "--set", f"checkpoint.backup_url={tmp_path}/backups")
+    (manifest_path,) = tmp_path.glob("backups/*/step-9/state.json")
+    assert (
+        read_json(manifest_path)["digest"] == read_steps(job_path.parent / "reference")[8]["digest"]
+    )

@@ -78,6 +78,7 @@ def test_equivalent_spellings(tmp_path, text):
         ("[optimizer]", "[optimizer]\nmin_learning_rate = 1", "exceeds optimizer.learning_rate"),
         ("[model]", "[resources]\ntime_limit = 5\n[model]", "expected a duration with a unit"),
         ("seed = 1", "seed = ", "invalid TOML"),
+        ("steps = 1000", "steps =\xa01000", r"line 2, column 8): 'steps =\xa01000'"),
     ],
 )
 def test_mistakes_name_file_key_and_value(tmp_path, old, new, expected):

@@ -185,7 +185,7 @@ def _mirror_job(
     as_json: bool = False,
 ) -> None:
     from soapstone.outputs.export import PinnedStep
-    from soapstone.outputs.follow import JobFollower, check_finished
+    from soapstone.outputs.follow import JobFollower, check_backup, check_finished
     from soapstone.outputs.progress import JsonDisplay, ProgressDisplay
 
     display = JsonDisplay(job) if as_json else ProgressDisplay(job, stream, list_steps)
@@ -198,3 +198,5 @@ def _mirror_job(
     if directory is not None and status.state == "finished":
         with PinnedStep(client, job_id) as pinned:
             pinned.write_model(directory.model_path)
+    if follow:
+        check_backup(status)

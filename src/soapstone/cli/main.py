@@ -1,5 +1,6 @@
 """The `soapstone` command. Each command imports its heavy dependencies only when it runs."""
 
+import io
 import os
 import signal
 import sys
@@ -69,6 +70,8 @@ def main() -> None:
     """Run a command. Exit with 2 for bad input, 1 for other failures and 130 if interrupted."""
     # No kernel uses BLAS, so its idle thread per CPU in every process would be waste.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        sys.stdout.reconfigure(errors="backslashreplace")  # Names may not fit the locale.
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.default_int_handler)
     try:

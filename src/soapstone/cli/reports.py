@@ -131,8 +131,14 @@ def _format_job(status: JobStatus) -> Sequence[str]:
         "" if status.tokens_per_second is None else f"{status.tokens_per_second:,.0f}",
         eta,
         str(len(status.nodes)),
-        status.reason or "",
+        "; ".join(filter(None, [status.reason, _describe_backup(status)])),
     )
+
+
+def _describe_backup(status: JobStatus) -> str | None:
+    if status.pending_backup_step is None:
+        return None
+    return f"backup of step {status.pending_backup_step}: {status.backup_error or 'pending'}"
 
 
 def _format_node(status: NodeStatus) -> Sequence[str]:

@@ -22,7 +22,7 @@ from soapstone.node.launcher import EmbeddedCluster
 from soapstone.node.machine import MachineShares
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.export import PinnedStep
-from soapstone.outputs.follow import JobFollower, check_finished
+from soapstone.outputs.follow import JobFollower, check_backup, check_finished
 from soapstone.outputs.progress import ProgressDisplay
 from soapstone.protocol.api import JobStatus, Planning, Specification
 from soapstone.spec.errors import InputError, SoapstoneError
@@ -129,18 +129,22 @@ class Training:
         with JobFollower(
             polling_client, status.job_id, specification.job, self.directory, display, status.step
         ) as follower:
-            check_finished(follower.follow(monitor.check_cluster))
+            status = follower.follow(monitor.check_cluster)
+        check_finished(status)
         remove_partial_exports(self.directory.model_path)
         with PinnedStep(client, status.job_id) as pinned:
             pinned.write_model(self.directory.model_path)
         print(f"exported step {pinned.step} to {self.directory.model_path}", flush=True)
+        check_backup(status)
 
     def _submit_or_resume(self, client: Client, specification: Specification) -> JobStatus:
         """A stored job without a committed step, such as one that failed at once, is replaced."""
         for status in client.list_jobs():
             stored = client.get_specification(status.job_id)
             if not list_changes(stored.job, specification.job):
-                if status.state != "finished" and stored != specification:
+                if stored != specification and (
+                    status.state != "finished" or status.pending_backup_step is not None
+                ):
                     client.update_job(status.job_id, specification)
                 return client.resume_job(status.job_id)
             if status.step == status.start_step:

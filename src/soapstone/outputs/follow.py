@@ -59,7 +59,7 @@ class JobFollower:
             self._write_summary()
 
     def follow(self, monitor: Monitor | None = None) -> JobStatus:
-        """Poll until the job has ended, also through times without an active controller."""
+        """Poll until the job and its last backup have ended, also while no controller is active."""
         is_available = True
         while True:
             try:
@@ -69,7 +69,7 @@ class JobFollower:
                     self._display.show_message(f"waiting: {error}")
                 status = None
             is_available = status is not None
-            if status is not None and status.is_final:
+            if status is not None and status.is_final and not _is_writing_last_backup(status):
                 return status
             if monitor is not None:
                 monitor(status, self._display)
@@ -89,6 +89,8 @@ class JobFollower:
         )
         if is_changed and status.reason is not None and not status.is_final:
             self._display.show_message(f"{status.state}: {status.reason}")
+        if status.backup_error not in (None, previous and previous.backup_error):
+            self._display.show_message(describe_backup_error(status))
         self._display.show_position(status.step, status.step_fraction)
         self._status = status
         return status
@@ -121,6 +123,22 @@ class JobFollower:
             rows = [row for row in self._rows if row.generation == self._rows[-1].generation]
         summary = build_summary(rows, self._status.peak_memory_bytes, self._status.recovery_count)
         write_json(self._directory.summary_path, summary)
+
+
+def _is_writing_last_backup(status: JobStatus) -> bool:
+    is_pending = status.pending_backup_step is not None and status.backup_error is None
+    return status.state == "finished" and is_pending
+
+
+def describe_backup_error(status: JobStatus) -> str:
+    """Return why the pending backup has not been written."""
+    return f"the backup of step {status.pending_backup_step} failed: {status.backup_error}"
+
+
+def check_backup(status: JobStatus) -> None:
+    """Raise SoapstoneError if the last attempt to write a backup failed."""
+    if status.backup_error is not None:
+        raise SoapstoneError(describe_backup_error(status))
 
 
 def check_finished(status: JobStatus) -> None:

@@ -3,6 +3,7 @@
 import difflib
 import json
 import math
+import re
 import tomllib
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -34,13 +35,17 @@ class Duration(float):
 def read_settings(path: Path, schema: type[Schema], overrides: Sequence[str] = ()) -> Schema:
     """Read the TOML file `path` as `schema`, after applying the `key=value` `overrides`."""
     try:
-        table = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        text = path.read_text(encoding="utf-8-sig")
+        table = tomllib.loads(text)
     except OSError as error:
         raise InputError(f"{path}: cannot read the file: {error.strerror}") from None
     except UnicodeDecodeError as error:
         raise InputError(f"{path}: not UTF-8 text (byte {error.start}); save it as UTF-8") from None
     except tomllib.TOMLDecodeError as error:
-        raise InputError(f"{path}: invalid TOML: {error}") from None
+        # The escaped line shows invisible causes, such as a no-break space.
+        location = re.search(r"at line (\d+)", str(error))
+        line = text.split("\n")[int(location[1]) - 1 if location else -1]
+        raise InputError(f"{path}: invalid TOML: {error}: {line[:200]!a}") from None
     return convert_settings(str(path), table, schema, overrides)
 
 
