@@ -59,12 +59,13 @@ def get_region(operand: Operand, index: int, count: int, start: int, stop: int) 
 @inline_function
 def _pad_block(buffer: int, source: int, stride: int, row_count: int, column_count: int) -> None:
     """Copy an incomplete block to 32 x 32 values at `buffer`, padded with zeros."""
-    for row in range(32):
-        count = column_count if row < row_count else 0
-        for column in range(0, 32, 16):
-            values = simd.load_masked(
-                np.float32, source + row * stride + 4 * column, count - column
-            )
+    for offset in range(0, 32 * 128, 64):
+        simd.store(buffer + offset, simd.broadcast(np.float32, 0))
+    # A load with no active lane is slow on an unmapped page, so the loops skip such loads.
+    for row in range(min(row_count, 32)):
+        for column in range(0, min(column_count, 32), 16):
+            address = source + row * stride + 4 * column
+            values = simd.load_masked(np.float32, address, column_count - column)
             simd.store(buffer + 128 * row + 4 * column, values)
 
 
