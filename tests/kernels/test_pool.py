@@ -91,3 +91,12 @@ def test_forked_child_starts_its_own_pool():
         count_visits.run(9, visits, 0)
         os._exit(int(had_pool or (visits != 2).any()))
     assert os.waitpid(process_id, 0)[1] == 0
+
+
+def test_pinning_leaves_the_affinity_of_the_caller_unchanged():
+    cores = os.sched_getaffinity(0)
+    pool.start_threads(2, [max(cores), min(cores)])
+    count_visits.run(9, np.zeros((9, 1), np.int64), 0)
+    (thread,) = (thread for thread in threading.enumerate() if thread.name == "kernel-1")
+    assert os.sched_getaffinity(thread.native_id) == {min(cores)}
+    assert os.sched_getaffinity(0) == cores
