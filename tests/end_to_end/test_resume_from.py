@@ -1,5 +1,7 @@
 """`train --resume-from` starts a new job from a kept step of a directory or a backup."""
 
+import re
+
 import pytest
 
 from tests.support.commands import (
@@ -67,7 +69,7 @@ def test_last_step_is_backed_up_before_train_exits(job_path, tmp_path):
     train = ("train", job_path, "--output", tmp_path / "output", *NODE_OPTIONS)
     (tmp_path / "file").touch()
     result = run_command(*train, "--set", f"checkpoint.backup_url={tmp_path}/file", status=1)
-    assert "the backup of step 9 failed" in result.stderr
+    assert re.search(r"the backup of step \d failed: .*Not a directory", result.stderr)
     assert (tmp_path / "output/model/config.json").exists()
     run_command(*train, "--set", f"checkpoint.backup_url={tmp_path}/backups")
     (manifest_path,) = tmp_path.glob("backups/*/step-9/state.json")

@@ -23,12 +23,15 @@ class Backups:
         self._context = context
         self._active: tuple[int, Transfer, Pin] | None = None
         self._url = ""
+        self._attempted_backup_url: str | None = None
         self._failure_count = 0
         self._retry_at = 0.0
 
     def advance(self, job: Job, survey: Survey) -> None:
         """Start the oldest pending backup, unless one is being written."""
         context, url = self._context, job.checkpoint.backup_url
+        if url != self._attempted_backup_url:  # Failures at an earlier URL no longer count.
+            self.error, self._failure_count, self._retry_at = None, 0, 0.0
         if self._active is not None:
             transfer = self._active[1]
             if transfer.has_stalled(context):
@@ -62,6 +65,7 @@ class Backups:
         record, members = context.writer.confirmed, context.membership.list_writable()
         if record is None or pin not in record.pins or not members:
             return
+        self._attempted_backup_url = url
         if not survey.is_available(checkpoint):
             self._note_failure(survey.describe_missing(pin.stored))
             return
