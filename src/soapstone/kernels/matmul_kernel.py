@@ -145,6 +145,22 @@ def _get_share(pipeline: _Pipeline, tile_count: int) -> int:
 
 
 @inline_function
+def _list_prefetches(
+    scratch: int, sums: Region, left: _Pipeline, left_rows: int, right: _Pipeline, right_rows: int
+) -> int:
+    """Write the addresses that the next tile prefetches, and return the end of that list."""
+    start = scratch + partition.PREFETCH_LIST
+    limit = start + partition.PREFETCH_LIST_BYTES
+    end = list_cache_lines(start, limit, sums, 0, sums.row_count)
+    row = left.finished_rows
+    end = list_cache_lines(end, limit, left.upcoming.region, row, row + left_rows)
+    row = right.finished_rows
+    end = list_cache_lines(end, limit, right.upcoming.region, row, row + right_rows)
+    simd.store(end, simd.broadcast(np.int64, start))  # The tile stays on these cached entries.
+    return end
+
+
+@inline_function
 def _run_unit(
     product: _Product, unit: _Unit, index: int, scratch: int, stack: int, pipelines: Any
 ) -> tuple[bool, Any]:
@@ -165,8 +181,6 @@ def _run_unit(
         left_stride = product.left.stride
         left_address = product.left.address + unit.row * left_stride
     element_bytes = 8 if product.accumulate else 4
-    list_start = scratch + partition.PREFETCH_LIST
-    list_limit = list_start + partition.PREFETCH_LIST_BYTES
     is_flagged = False
     for row in range(0, unit.row_count, TILE_ROWS):
         row_address = product.output_address + (unit.row + row) * product.output_stride
@@ -177,22 +191,10 @@ def _run_unit(
                 min(TILE_ROWS, unit.row_count - row),
                 min(TILE_COLUMNS, unit.column_count - panel * TILE_COLUMNS) * element_bytes,
             )
-            left_stop, right_stop = (
-                left.finished_rows + left_share,
-                right.finished_rows + right_share,
-            )
-            end = list_cache_lines(
-                list_start, list_limit, Region(stack + stack_offset, 0, 1, stack_bytes), 0, 1
-            )
             if group[schedule.HAS_OUTPUT]:
                 prefetch_output(output)
-            end = list_cache_lines(
-                end, list_limit, left.upcoming.region, left.finished_rows, left_stop
-            )
-            end = list_cache_lines(
-                end, list_limit, right.upcoming.region, right.finished_rows, right_stop
-            )
-            simd.store(end, simd.broadcast(np.int64, list_start))
+            partial_sums = Region(stack + stack_offset, 0, 1, stack_bytes)
+            end = _list_prefetches(scratch, partial_sums, left, left_share, right, right_share)
             is_flagged |= multiply_tile(
                 scratch,
                 steps[unit.left.first_step : unit.left.stop_step],
@@ -203,8 +205,8 @@ def _run_unit(
                 end,
                 (product.accumulate, product.limit, product.left.bfloat16),
             )
-            left = _pack_upcoming(left, product.left, steps, left_stop)
-            right = _pack_upcoming(right, product.right, steps, right_stop)
+            left = _pack_upcoming(left, product.left, steps, left.finished_rows + left_share)
+            right = _pack_upcoming(right, product.right, steps, right.finished_rows + right_share)
             stack += product.stack_depth * TILE_BYTES
     return is_flagged, (left, right)
 

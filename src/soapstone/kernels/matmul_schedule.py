@@ -28,6 +28,7 @@ FIRST_STEP, STOP_STEP, FIRST_LEVEL, STOP_LEVEL, HAS_OUTPUT = range(2, 7)
 MAX_STACK_DEPTH = 64
 MAX_STEP_LENGTH = 512
 MAX_GROUP_WORDS = 640
+"""Of float32. A group of bfloat16 pairs has as many terms, so half as many words."""
 
 
 class Schedule(NamedTuple):
@@ -86,7 +87,7 @@ def build_schedule(boundaries: bytes, merge_counts: bytes | None, bfloat16: bool
     for index, step in enumerate(steps):
         step[WORD_COUNT] = _count_words(step[STOP] - step[START], bfloat16)
         padded_count = -(-step[WORD_COUNT] // LANE_COUNT) * LANE_COUNT
-        if word_start + padded_count > MAX_GROUP_WORDS:
+        if word_start + padded_count > _count_words(MAX_GROUP_WORDS, bfloat16):
             groups.append(index)
             word_start, local_level = 0, len(stack)
             block_stack_depth = max(block_stack_depth, len(stack))

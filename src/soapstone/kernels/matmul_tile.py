@@ -26,11 +26,23 @@ from soapstone.kernels.simd.tile import HAS_BFLOAT16_PAIRS, TILE_BYTES, TILE_COL
 
 
 @inline_function
-def _prefetch_listed(cursor: int, end: int) -> int:
-    """Prefetch two addresses of the list and return the next cursor."""
-    simd.prefetch(simd.load_scalar(np.int64, cursor))
-    simd.prefetch(simd.load_scalar(np.int64, cursor + 8))
-    return min(cursor + 16, end)
+def _run_chain(
+    tile: Any, operands: Any, word_count: int, prefetch_list: Any, bfloat16: bool
+) -> tuple[Any, int]:
+    """Add `word_count` outer products to `tile`; return it and the prefetch list's new cursor."""
+    left, left_stride, right = operands
+    cursor, list_end = prefetch_list
+    stop = left + 4 * word_count
+    while left + 16 <= stop:
+        simd.prefetch(simd.load_scalar(np.int64, cursor))
+        simd.prefetch(simd.load_scalar(np.int64, cursor + 8))
+        cursor = min(cursor + 16, list_end)
+        tile = tiles.update_tile(tile, left, left_stride, right, 4, bfloat16)
+        left, right = left + 16, right + 4 * PANEL_ROW_BYTES
+    while left < stop:
+        tile = tiles.update_tile(tile, left, left_stride, right, 1, bfloat16)
+        left, right = left + 4, right + PANEL_ROW_BYTES
+    return tile, cursor
 
 
 @inline_function
@@ -79,24 +91,12 @@ def multiply_tile(
         else:
             tile = tiles.get_zero_tile()
         words = left_address + 4 * steps[index, WORD_START if is_left_packed else START]
-        right = panel + steps[index, WORD_START] * PANEL_ROW_BYTES
-        stop = words + 4 * steps[index, WORD_COUNT]
+        operands = words, left_stride, panel + steps[index, WORD_START] * PANEL_ROW_BYTES
+        word_count = steps[index, WORD_COUNT]
         if bfloat16 and HAS_BFLOAT16_PAIRS:
-            while words + 16 <= stop:
-                cursor = _prefetch_listed(_prefetch_listed(cursor, list_end), list_end)
-                tile = tiles.update_tile(tile, words, left_stride, right, 4, True)
-                words, right = words + 16, right + 4 * PANEL_ROW_BYTES
-            while words < stop:
-                tile = tiles.update_tile(tile, words, left_stride, right, 1, True)
-                words, right = words + 4, right + PANEL_ROW_BYTES
+            tile, cursor = _run_chain(tile, operands, word_count, (cursor, list_end), True)
         else:
-            while words + 16 <= stop:
-                cursor = _prefetch_listed(cursor, list_end)
-                tile = tiles.update_tile(tile, words, left_stride, right, 4, False)
-                words, right = words + 16, right + 4 * PANEL_ROW_BYTES
-            while words < stop:
-                tile = tiles.update_tile(tile, words, left_stride, right, 1, False)
-                words, right = words + 4, right + PANEL_ROW_BYTES
+            tile, cursor = _run_chain(tile, operands, word_count, (cursor, list_end), False)
         while top > level:
             top -= 1
             stack = block_stack if top < local_level else local_stack
