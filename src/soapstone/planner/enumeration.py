@@ -1,7 +1,7 @@
 """The first tier of the search: regular layouts, of which the named baselines are subsets."""
 
 from collections.abc import Iterable, Iterator
-from itertools import accumulate, groupby, pairwise
+from itertools import accumulate, groupby, pairwise, product
 from typing import Literal, NamedTuple
 
 from soapstone.planner.estimator import Estimate, Estimator
@@ -14,8 +14,8 @@ from soapstone.spec.plan import Strategy
 BaselineName = Literal["data", "fsdp", "pipeline", "tensor", "3d"]
 BASELINE_NAMES: tuple[BaselineName, ...] = ("data", "fsdp", "pipeline", "tensor", "3d")
 
-IDLE_NODE_PENALTY = 1.05
-"""A plan leaves nodes idle only for a gain above the error of the predictions."""
+IDLE_NODE_PENALTY = 1.02
+"""A plan leaves nodes idle only for a gain that is larger than the tasks' jitter."""
 
 MAX_TASK_COUNT = 160_000
 """Longer schedules take too long to order, simulate and distribute."""
@@ -46,6 +46,16 @@ def sort_candidates(candidates: Iterable[Candidate]) -> list[Candidate]:
     """Return the distinct candidates, best first."""
     distinct = {candidate.strategy: candidate for candidate in candidates}
     return sorted(distinct.values(), key=lambda candidate: candidate.cost)
+
+
+def select_distinct_shapes(candidates: Iterable[Candidate]) -> list[Candidate]:
+    """Return the first candidate for each width, stage count and group count."""
+    shapes: dict[tuple[int, int, int], Candidate] = {}
+    for candidate in candidates:
+        stages = candidate.strategy.stages
+        group_count = len({stage.replicas[0] for stage in stages})
+        shapes.setdefault((stages[0].width, len(stages), group_count), candidate)
+    return list(shapes.values())
 
 
 class Enumerator:
@@ -144,21 +154,25 @@ class Enumerator:
         """Yield `layout`, then ever leaner variants of it for as long as memory binds."""
         residencies = [(layout.resident_weights, layout.resident_accumulators)]
         residencies += [(True, False), (False, False)] if may_change_residency else []
-        for weights, accumulators in residencies:
-            for recomputation in _RECOMPUTATIONS:
-                candidate = self._evaluate_layout(
-                    layout._replace(
-                        style=layout.style._replace(recomputation=recomputation),
-                        resident_weights=weights,
-                        resident_accumulators=accumulators,
-                    )
+        is_plain_pipeline = len(layout.group_sizes) > 1 and layout.stages_per_group == 1
+        recomputations = _RECOMPUTATIONS[:2] if layout.defer_weight_gradients else _RECOMPUTATIONS
+        for (weights, accumulators), recomputation, memory_weight in product(
+            residencies[:1] if layout.defer_weight_gradients else residencies,
+            recomputations,
+            (0.0, 0.6) if is_plain_pipeline else (0.0,),
+        ):
+            candidate = self._evaluate_layout(
+                layout._replace(
+                    style=layout.style._replace(recomputation=recomputation),
+                    resident_weights=weights,
+                    resident_accumulators=accumulators,
+                    memory_weight=memory_weight,
                 )
-                yield candidate
-                # Estimates near the limit may not survive the exact check.
-                if candidate.estimate.memory_ratio < 0.8 and not candidate.estimate.is_memory_bound:
-                    return
-                if layout.defer_weight_gradients:
-                    return
+            )
+            yield candidate
+            # Estimates near the limit may not survive the exact check.
+            if candidate.estimate.memory_ratio < 0.8 and not candidate.estimate.is_memory_bound:
+                return
 
     def _get_max_width(self) -> int:
         operators = self._problem.graph.operators

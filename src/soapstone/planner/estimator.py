@@ -18,11 +18,24 @@ from soapstone.program.arena_layout import RECEIVE_BUFFER_COUNT, SEND_BUFFER_COU
 from soapstone.program.schedule import get_useful_in_flight
 from soapstone.spec.plan import Strategy
 
-_QUEUEING_FRACTION = 0.5
+# These factors were fitted to the simulator (journal/search.md).
+_QUEUEING_FRACTION = 0.9
 """How much longer a micro-batch takes through stages that are busy with others."""
 
-_FILL_LOSS_FRACTION = 0.3
+_FILL_LOSS_FRACTION = 0.37
 """Time lost to the granularity of tasks while a pipeline fills and drains, per round trip."""
+
+_IRREGULAR_LOSS_FRACTION = 0.14
+"""Further loss per round trip when micro-batches do not follow parallel, equal pipelines."""
+
+_EXPOSED_EXCHANGE_FRACTION = 0.75
+"""The least part of a resident fetch or flush that overlaps no task."""
+
+_EXCHANGE_OVERLAP_FRACTION = 0.4
+"""The part of the first and last tasks that a fetch or flush overlaps."""
+
+_BACKLOG_FRACTION = 0.8
+"""The part of the in-flight weight gradients that is left to fill the drain."""
 
 
 class Estimate(NamedTuple):
@@ -55,6 +68,7 @@ class Estimator:
         self._problem, self.loads = problem, StageLoads(problem)
         buffer_count = SEND_BUFFER_COUNT + RECEIVE_BUFFER_COUNT
         self._buffer_bytes = 8 * buffer_count * max(problem.chunk_sizes)
+        self._mean_owned_elements = problem.graph.parameter_count / len(problem.hardware)
         level_seconds = problem.hardware.round_trip_seconds + 2 * rates.MESSAGE_SECONDS
         self._barrier_seconds = level_seconds * log2(len(problem.hardware)) + rates.STEP_SECONDS
 
@@ -74,8 +88,14 @@ class Estimator:
         for position in _list_positions(loads):
             groups[position.load.group].append(position)
         busy_seconds = max(_get_busy_seconds(positions, count) for positions in groups.values())
+        is_irregular = len({len(group.replicas) for group in groups}) > 1 or any(
+            max(group.speeds) > 1.05 * min(group.speeds) for group in groups
+        )
         seconds, ratios, are_bound = zip(
-            *(self._estimate_group(group, count, busy_seconds) for group in groups.values()),
+            *(
+                self._estimate_group(group, count, busy_seconds, is_irregular)
+                for group in groups.values()
+            ),
             strict=True,
         )
         return Estimate(
@@ -87,7 +107,7 @@ class Estimator:
         )
 
     def _estimate_group(
-        self, positions: list[_Position], count: int, busy_seconds: float
+        self, positions: list[_Position], count: int, busy_seconds: float, is_irregular: bool
     ) -> tuple[float, float, bool]:
         """Return when the group finishes its step, its memory ratio and whether that binds."""
         loads, first = [position.load for position in positions], positions[0]
@@ -98,17 +118,20 @@ class Estimator:
         spare_bytes = group.arena_bytes - least_bytes
         limits, is_bound = _limit_in_flight(positions, share, busy_seconds, spare_bytes)
         stalled_seconds = _get_stalled_seconds(positions, share, limits)
-        state_bytes = owned * rates.STATE_BYTES_PER_ELEMENT
-        store_seconds = 2 * state_bytes * rates.STORE_SECONDS_PER_BYTE * group.thread_scale
-        store_seconds += 2 * state_bytes * group.io_byte_seconds + rates.COMMIT_CPU_SECONDS
-        byte_seconds = max(2 * group.disk_byte_seconds, group.byte_seconds.between_groups)
+        # A node also stores the second copy for a partner, whose share is assumed to be the mean.
+        state_bytes = (owned + self._mean_owned_elements) * rates.STATE_BYTES_PER_ELEMENT
+        store_seconds = state_bytes * rates.STORE_SECONDS_PER_BYTE * group.thread_scale
+        store_seconds += state_bytes * group.io_byte_seconds + rates.COMMIT_CPU_SECONDS
         busy = _get_busy_seconds(positions, count) + store_seconds * group.core_share
+        link_seconds = state_bytes / 2 * group.byte_seconds.between_groups + sum(
+            share * load.link_seconds + load.fetch.seconds + load.flush.seconds for load in loads
+        )
         seconds = max(
-            max(busy + _get_idle_seconds(positions, limits), stalled_seconds)
+            max(busy + _get_idle_seconds(positions, limits, is_irregular), stalled_seconds)
             + first.start_seconds
             + _get_exchange_seconds(positions),
-            share * sum(load.link_seconds for load in loads),
-            rates.COMMIT_SECONDS + max(state_bytes * byte_seconds, store_seconds / 2),
+            link_seconds,
+            rates.COMMIT_SECONDS + max(state_bytes * group.disk_byte_seconds, store_seconds / 2),
         )
         update_work = rates.get_memory_work(
             owned * (rates.CONVERT_BYTES_PER_ELEMENT + rates.UPDATE_BYTES_PER_ELEMENT),
@@ -169,7 +192,7 @@ def _get_stalled_seconds(positions: list[_Position], share: int, limits: list[in
     return seconds + positions[0].return_seconds
 
 
-def _get_idle_seconds(positions: list[_Position], limits: list[int]) -> float:
+def _get_idle_seconds(positions: list[_Position], limits: list[int], is_irregular: bool) -> float:
     """Return the waits for the first gradient to return, and for earlier stages to finish."""
     first, last = positions[0], positions[-1]
     forward = deferred = own = 0.0
@@ -179,18 +202,26 @@ def _get_idle_seconds(positions: list[_Position], limits: list[int]) -> float:
         own += load.forward_seconds + load.backward_seconds
     turn_seconds = last.round_trip_seconds - last.load.forward_seconds - last.load.backward_seconds
     lap_seconds = first.round_trip_seconds - own - turn_seconds
-    waits = _FILL_LOSS_FRACTION * (first.round_trip_seconds - own) * (limits[0] > 1)
+    loss_fraction = _FILL_LOSS_FRACTION + _IRREGULAR_LOSS_FRACTION * is_irregular
+    waits = loss_fraction * (first.round_trip_seconds - own) * (limits[0] > 1)
     waits += max(0.0, turn_seconds - forward)
     waits += max(0.0, lap_seconds / 2 - (limits[0] - 1) * first.load.forward_seconds)
-    return waits + max(0.0, first.return_seconds + lap_seconds / 2 - deferred)
+    return waits + max(0.0, first.return_seconds + lap_seconds / 2 - _BACKLOG_FRACTION * deferred)
 
 
 def _get_exchange_seconds(positions: list[_Position]) -> float:
     """Return what the group's fetches and flushes of resident shards add to its step."""
     first, start_seconds, return_seconds, _ = positions[0]
-    fetch = max(first.fetch.seconds / 8, first.fetch.seconds - first.forward_seconds)
+    fetch = _get_exposed_seconds(first.fetch.seconds, first.forward_seconds)
     overlap = first.deferred_seconds or first.backward_seconds + return_seconds
-    flush = max(first.flush.seconds / 8, first.flush.seconds - overlap)
+    flush = _get_exposed_seconds(first.flush.seconds, overlap)
     fetch_cpu = sum(position.load.fetch.executor_seconds for position in positions)
     flush_cpu = sum(position.load.flush.executor_seconds for position in positions)
     return max(0.0, max(fetch, fetch_cpu) - start_seconds) + max(flush, flush_cpu)
+
+
+def _get_exposed_seconds(seconds: float, task_seconds: float) -> float:
+    hidden = min(
+        _EXCHANGE_OVERLAP_FRACTION * task_seconds, (1 - _EXPOSED_EXCHANGE_FRACTION) * seconds
+    )
+    return seconds - hidden

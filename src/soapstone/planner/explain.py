@@ -9,7 +9,7 @@ from soapstone.graph.operator import Operator
 from soapstone.planner import rates
 from soapstone.planner.assembly import Assembly
 from soapstone.planner.enumeration import BASELINE_NAMES, BaselineName, Enumerator, count_nodes
-from soapstone.planner.finalists import get_effort, select_finalist
+from soapstone.planner.finalists import get_effort, select_baseline
 from soapstone.planner.hardware import LINK_KINDS
 from soapstone.planner.moves import list_starts
 from soapstone.planner.planning import SimulatedPlan, pause_collector, simulate_plan
@@ -233,7 +233,7 @@ def _evaluate_baseline(problem: Problem, enumerator: Enumerator, name: BaselineN
         seconds = estimate.step_seconds if estimate.memory_ratio <= 1 else None
         return Baseline(name, count_nodes(strategy), seconds, is_estimate=True)
     try:
-        assembly, simulation = select_finalist(problem, candidates, 0.0, {})
+        assembly, simulation = select_baseline(problem, candidates)
     except InputError:
         return Baseline(name, count_nodes(strategy), None, is_estimate=False)
     return Baseline(name, count_nodes(assembly.strategy), simulation.step_seconds, False)

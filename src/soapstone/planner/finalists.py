@@ -1,19 +1,25 @@
 """The last tier of the search: candidates are lowered, checked exactly and simulated."""
 
 from collections.abc import Mapping, Sequence
+from itertools import accumulate
 from typing import NamedTuple
 
 from soapstone.planner.assembly import Assembler, Assembly
-from soapstone.planner.enumeration import IDLE_NODE_PENALTY, Candidate, count_nodes
+from soapstone.planner.enumeration import (
+    IDLE_NODE_PENALTY,
+    Candidate,
+    count_nodes,
+    select_distinct_shapes,
+)
 from soapstone.planner.fit import DoesNotFitError, build_fit_error
 from soapstone.planner.problem import Problem
 from soapstone.planner.simulator import Simulation, simulate_step
 from soapstone.spec.plan import Strategy
 
-_MAX_ESTIMATE_RATIO = 1.3
-"""A candidate whose estimate exceeds the best one's by more than this is not simulated."""
+_CLOSE_RATIO = 1.25
+"""A candidate whose estimate exceeds the best simulated time by more than this is skipped."""
 
-_REQUIRED_ESTIMATE_RATIO = 1.1
+_MIN_EFFORT, _MAX_EFFORT = 0.2, 8.0
 _MAX_FINALIST_COUNT = 15
 _MAX_FAILURE_COUNT = 4
 
@@ -45,6 +51,25 @@ def get_effort(problem: Problem, candidate: Candidate) -> float:
     return 0.01 + lowering + tasks + len(problem.hardware) * len(problem.chunk_sizes) * 2e-6
 
 
+def get_effort_budget(best: Candidate) -> float:
+    """Return the effort for each tier: half a step, so that short jobs start at once."""
+    return min(_MAX_EFFORT, max(_MIN_EFFORT, best.estimate.step_seconds / 2))
+
+
+def list_baseline_finalists(problem: Problem, candidates: Sequence[Candidate]) -> list[Candidate]:
+    """Return the variants of a baseline that are simulated: the best, and its best other shapes."""
+    shapes, effort = select_distinct_shapes(candidates), get_effort_budget(candidates[0]) / 2
+    totals = accumulate(get_effort(problem, candidate) for candidate in shapes)
+    return shapes[: max(1, sum(total <= effort for total in totals))]
+
+
+def select_baseline(problem: Problem, candidates: Sequence[Candidate]) -> Finalist:
+    """Return the fastest variant of a baseline, or raise InputError if none fits."""
+    return select_finalist(
+        problem, candidates, 0.0, {}, list_baseline_finalists(problem, candidates)
+    )
+
+
 def select_finalist(
     problem: Problem,
     candidates: Sequence[Candidate],
@@ -57,39 +82,55 @@ def select_finalist(
     The budget does not apply until one fits, nor to those of `required` whose estimate is close to
     the best one's. If nothing fits, raise InputError.
     """
-    results: dict[Strategy, tuple[float, float, Finalist]] = {}
-    errors: dict[Strategy, DoesNotFitError] = {}
-
-    def simulate_candidate(candidate: Candidate) -> None:
-        if candidate.strategy in results or candidate.strategy in errors:
-            return
-        nonlocal effort_budget
-        effort_budget -= get_effort(problem, candidate)
-        try:
-            finalist = simulate_strategy(problem, candidate.strategy, previous_owners)
-        except DoesNotFitError as error:
-            errors[candidate.strategy] = error
-        else:
-            is_partial = count_nodes(candidate.strategy) < len(problem.hardware)
-            cost = finalist.simulation.step_seconds * (IDLE_NODE_PENALTY if is_partial else 1)
-            results[candidate.strategy] = (cost, candidate.cost, finalist)
-
+    contest = _Contest(problem, previous_owners)
     for candidate in candidates:
-        if not results and _may_fit(candidate, len(errors)):
-            simulate_candidate(candidate)
-    if not results:
-        simulate_candidate(min(candidates, key=lambda candidate: candidate.estimate.memory_ratio))
-    if not results:
-        raise build_fit_error(problem, errors.values())
-    (first_cost, first_estimate, _), *_ = results.values()
+        if contest.best is None and _may_fit(candidate, len(contest.errors)):
+            contest.add_candidate(candidate)
+    if contest.best is None:
+        contest.add_candidate(min(candidates, key=lambda other: other.estimate.memory_ratio))
+    if contest.best is None:
+        raise build_fit_error(problem, contest.errors)
     for candidate in required:
-        if candidate.cost < _REQUIRED_ESTIMATE_RATIO * max(first_cost, first_estimate):
-            simulate_candidate(candidate)
+        is_cheap = get_effort(problem, candidate) <= _MAX_EFFORT / 8
+        if candidate.cost < contest.best.cost * (_CLOSE_RATIO if is_cheap else 1.0):
+            contest.add_candidate(candidate)
     for candidate in candidates[:_MAX_FINALIST_COUNT]:
-        is_close = candidate.cost < _MAX_ESTIMATE_RATIO * first_estimate
-        if is_close and get_effort(problem, candidate) <= effort_budget:
-            simulate_candidate(candidate)
-    return min(results.values(), key=lambda result: result[0])[2]
+        is_affordable = contest.effort + get_effort(problem, candidate) <= effort_budget
+        if is_affordable and candidate.cost < contest.best.cost * _CLOSE_RATIO:
+            contest.add_candidate(candidate)
+    return contest.best.finalist
+
+
+class _Result(NamedTuple):
+    cost: float
+    finalist: Finalist
+
+
+class _Contest:
+    """Simulates candidates, each at most once, and keeps the best."""
+
+    def __init__(self, problem: Problem, previous_owners: Mapping[int, int]) -> None:
+        self._problem, self._previous_owners = problem, previous_owners
+        self._tried: set[Strategy] = set()
+        self.best: _Result | None = None
+        self.errors: list[DoesNotFitError] = []
+        self.effort = 0.0
+
+    def add_candidate(self, candidate: Candidate) -> None:
+        if candidate.strategy in self._tried:
+            return
+        self._tried.add(candidate.strategy)
+        self.effort += get_effort(self._problem, candidate)
+        try:
+            finalist = simulate_strategy(self._problem, candidate.strategy, self._previous_owners)
+        except DoesNotFitError as error:
+            self.errors.append(error.with_traceback(None))
+            return
+        cost = finalist.simulation.step_seconds
+        if count_nodes(candidate.strategy) < len(self._problem.hardware):
+            cost *= IDLE_NODE_PENALTY
+        if self.best is None or cost < self.best.cost:
+            self.best = _Result(cost, finalist)
 
 
 def _may_fit(candidate: Candidate, failure_count: int) -> bool:

@@ -7,8 +7,8 @@ from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
 from soapstone.planner.rates import MESSAGE_SECONDS, REFERENCE_GFLOPS, Work
 from soapstone.spec.cluster import Cluster, Node
 
-PROCESS_BYTES = 450 * 10**6
-"""Memory of a node's agent, zygote and worker, without the arena and the kernels' scratch."""
+WORKER_BYTES = 190 * 10**6
+"""An upper bound on a worker's memory without its arena, kernel scratch and programs."""
 
 Usage = defaultdict[int, float]
 """The seconds for which an activity would occupy each resource if it had it alone."""
@@ -87,7 +87,8 @@ class Hardware:
 
     def get_fixed_bytes(self, node: int) -> int:
         """Return the memory that `node` needs besides its arena."""
-        return PROCESS_BYTES + self.nodes[node].cores * SCRATCH_BYTES_PER_THREAD
+        spec = self.nodes[node]
+        return spec.idle_memory_bytes + WORKER_BYTES + spec.cores * SCRATCH_BYTES_PER_THREAD
 
     def get_arena_limit(self, node: int) -> int:
         """Return the size of the largest arena that `node` can allocate."""

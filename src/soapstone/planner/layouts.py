@@ -23,7 +23,8 @@ class Layout(NamedTuple):
 
     The model runs through the groups forth and back, so that with two stages a group the first
     group has both ends of the model, and tied embeddings stay on it. With `is_uniform`, neither
-    placement nor cuts consider the nodes' speeds.
+    placement nor cuts consider the nodes' speeds. Cuts balance a blend of time and, with
+    `memory_weight` from 0 to 1, parameters per node.
     """
 
     style: Style
@@ -34,6 +35,7 @@ class Layout(NamedTuple):
     resident_accumulators: bool = True
     defer_weight_gradients: bool = False
     is_uniform: bool = False
+    memory_weight: float = 0.0
 
 
 def divide_evenly(total: int, part_count: int) -> tuple[int, ...]:
@@ -48,6 +50,11 @@ class LayoutBuilder:
         self._problem, self._loads = problem, loads
         self.node_order = _order_nodes(problem, by_speed=True)
         self._uniform_order = _order_nodes(problem, by_speed=False)
+        sizes = (
+            sum(p.region.element_count for p in op.parameters) for op in problem.graph.operators
+        )
+        counts = list(accumulate(sizes, initial=0))
+        self._parameter_fractions = [count / counts[-1] for count in counts]
         self._splits: dict[tuple[Style, int], tuple[Split, ...]] = {}
         self._prefix_seconds: dict[tuple[Style, int], list[float]] = {}
         self._strategies: dict[Layout, tuple[list[Replicas], list[int]]] = {}
@@ -102,7 +109,7 @@ class LayoutBuilder:
 
     def _place_stages(self, layout: Layout) -> tuple[list[Replicas], list[int]]:
         """Return the replicas of each stage, and the operator numbers that bound the stages."""
-        key = Layout(*layout[:4], is_uniform=layout.is_uniform)
+        key = Layout(*layout[:4], is_uniform=layout.is_uniform, memory_weight=layout.memory_weight)
         if key not in self._strategies:
             width = layout.style.width
             order = self._uniform_order if layout.is_uniform else self.node_order
@@ -117,6 +124,7 @@ class LayoutBuilder:
                 self.get_prefix_seconds(layout.style, layout.tokens),
                 layout.tokens,
                 layout.is_uniform,
+                layout.memory_weight,
             )
             self._strategies[key] = placement, cuts
         return self._strategies[key]
@@ -127,6 +135,7 @@ class LayoutBuilder:
         prefix: Sequence[float],
         tokens: int,
         is_uniform: bool = False,
+        memory_weight: float = 0.0,
     ) -> list[int]:
         """Return cuts that give each group work in proportion to its throughput, or equal work.
 
@@ -138,8 +147,12 @@ class LayoutBuilder:
         stages_left = Counter(groups)
         needs = {group: n / group.get_makespan(count * n) for group, n in stages_left.items()}
         needs = dict.fromkeys(needs, 1.0) if is_uniform else needs
-        scale = prefix[-1] / sum(needs.values())
-        needs = {group: need * scale for group, need in needs.items()}
+        total, time_weight = prefix[-1], 1 - memory_weight
+        scale, memory_need = total / sum(needs.values()), memory_weight * total / len(needs)
+        needs = {group: time_weight * need * scale + memory_need for group, need in needs.items()}
+        if memory_weight:
+            pairs = zip(prefix, self._parameter_fractions, strict=True)
+            prefix = [time_weight * time + memory_weight * total * part for time, part in pairs]
         live, cuts = problem.structure.live_features, [len(prefix) - 1]
         byte_count = 4 * tokens * get_fill(problem.job, tokens)
         for stage in range(len(groups) - 1, 0, -1):
@@ -163,13 +176,17 @@ class LayoutBuilder:
 
 
 def _order_nodes(problem: Problem, by_speed: bool) -> list[int]:
-    """Order nodes by rack, then optionally by speed, keeping the nodes of a host together."""
+    """Order nodes by rack, then optionally by speed, keeping the nodes of a host together.
+
+    Slow nodes come first: they get few operators, which leaves memory for the many micro-batches
+    that early stages have in flight.
+    """
     hardware = problem.hardware
     racks: dict[str | None, int] = {}
     hosts: dict[str, tuple[float, int]] = {}
     for index, node in enumerate(hardware.nodes):
         racks.setdefault(node.rack, index)
-        hosts.setdefault(node.host, (-hardware.get_gflops(index) * by_speed, index))
+        hosts.setdefault(node.host, (hardware.get_gflops(index) * by_speed, index))
     return sorted(
         range(len(hardware)),
         key=lambda i: (racks[hardware.nodes[i].rack], hosts[hardware.nodes[i].host], i),

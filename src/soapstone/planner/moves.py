@@ -79,26 +79,32 @@ class MoveOperators:
 
 @dataclass(frozen=True)
 class DivideStage:
-    """Cut a stage before the operator at `offset`, and run the second part on `replicas`."""
+    """Cut a stage before the operator at `offset`, and run one part on `replicas`."""
 
     stage: int
     offset: int
     replicas: Replicas
+    is_start_moved: bool
 
     def apply(self, strategy: Strategy) -> Strategy:
         """Return the changed strategy. The stage's old group loses any replicas of `replicas`."""
-        stages, old = list(strategy.stages), strategy.stages[self.stage]
-        kept = tuple(nodes for nodes in old.replicas if nodes not in self.replicas) or old.replicas
-        stages[self.stage] = replace(old, splits=old.splits[: self.offset])
-        stages = [replace(s, replicas=kept) if s.replicas == old.replicas else s for s in stages]
-        second = replace(old, splits=old.splits[self.offset :], replicas=self.replicas)
-        stages.insert(self.stage + 1, second)
+        old = strategy.stages[self.stage]
+        kept = tuple(nodes for nodes in old.replicas if nodes not in self.replicas)
+        stages = list(SetGroups({old.replicas: kept}, {}).apply(strategy).stages)
+        first, second = (self.replicas, kept) if self.is_start_moved else (kept, self.replicas)
+        stages[self.stage : self.stage + 1] = [
+            replace(old, splits=old.splits[: self.offset], replicas=first),
+            replace(old, splits=old.splits[self.offset :], replicas=second),
+        ]
         return replace(strategy, stages=tuple(stages))
 
 
 @dataclass(frozen=True)
 class SetGroups:
-    """Replace each group of replicas in `groups`, and the splits of the stages in `splits`."""
+    """Replace each group of replicas in `groups`, and the splits of the stages in `splits`.
+
+    The stages in `splits` must end up in one group. Those that are adjacent become one stage.
+    """
 
     groups: Mapping[Replicas, Replicas]
     splits: Mapping[int, tuple[Split, ...]]
@@ -110,6 +116,12 @@ class SetGroups:
             for index, stage in enumerate(strategy.stages)
             if (replicas := self.groups.get(stage.replicas))
         }
+        for index in sorted(self.splits, reverse=True):
+            if index - 1 in self.splits:
+                stages[index - 1] = replace(
+                    stages[index - 1], splits=stages[index - 1].splits + stages[index].splits
+                )
+                stages[index] = replace(stages[index], splits=())
         return _replace_stages(strategy, stages)
 
 

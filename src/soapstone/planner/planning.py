@@ -11,7 +11,12 @@ import msgspec
 
 from soapstone.planner.assembly import Assembler, Assembly
 from soapstone.planner.enumeration import Enumerator
-from soapstone.planner.finalists import Finalist, select_finalist, simulate_strategy
+from soapstone.planner.finalists import (
+    Finalist,
+    select_baseline,
+    select_finalist,
+    simulate_strategy,
+)
 from soapstone.planner.fit import DoesNotFitError, build_fit_error, check_totals
 from soapstone.planner.problem import Problem
 from soapstone.planner.random_strategy import draw_strategy
@@ -79,7 +84,10 @@ def find_plan(
         finalist = _draw_finalist(problem, Random(search_seed), owners)
     elif strategy_name != "search":
         candidates = Enumerator(problem).list_baseline(strategy_name)
-        finalist = select_finalist(problem, candidates, 0.0, owners)
+        if previous:
+            finalist = select_finalist(problem, candidates, 0.0, owners)
+        else:
+            finalist = select_baseline(problem, candidates)
     elif previous:
         finalist = repair_plan(problem, previous)
     else:

@@ -117,31 +117,38 @@ class Proposer:
         return moves.SetGroups(groups, {})
 
     def _draw_style(self, strategy: Strategy, index: int, random: Random) -> Move:
-        """Regroup a stage's nodes and the idle ones into replicas of another width and style."""
-        old, starts = strategy.stages[index].replicas, list_starts(strategy)
-        nodes = [node for replica in old for node in replica] + self._list_idle_nodes(strategy)
-        width = random.randint(1, min(len(nodes), _MAX_WIDTH, 2 * len(old[0]) + 1))
+        """Regroup the idle nodes, a stage's and maybe the next one's, with any width and style."""
+        chosen = strategy.stages[index : index + random.randint(1, 2)]
+        old, starts = dict.fromkeys(stage.replicas for stage in chosen), list_starts(strategy)
+        nodes = [node for replicas in old for replica in replicas for node in replica]
+        nodes += self._list_idle_nodes(strategy)
+        width = random.randint(1, min(len(nodes), _MAX_WIDTH, 2 * chosen[0].width + 1))
         splits = self._draw_splits(strategy, width, random)
-        stages = [number for number, stage in enumerate(strategy.stages) if stage.replicas == old]
+        stages = [number for number, stage in enumerate(strategy.stages) if stage.replicas in old]
         return moves.SetGroups(
-            {old: _form_replicas(nodes, width)},
+            dict.fromkeys(old, _form_replicas(nodes, width)),
             {number: splits[starts[number] : starts[number + 1]] for number in stages},
         )
 
     def _draw_division(self, strategy: Strategy, index: int, random: Random) -> Move | None:
-        """Give the end of a stage to some of its replicas, to another group or to idle nodes."""
+        """Give one end of a stage to some of its replicas, to another group or to idle nodes."""
         stage = strategy.stages[index]
         if len(stage.splits) == 1:
             return None
-        offset, replica_count = random.randrange(1, len(stage.splits)), len(stage.replicas)
-        kept_count = min(replica_count - 1, max(1, replica_count * offset // len(stage.splits)))
+        last, replica_count = len(stage.splits) - 1, len(stage.replicas)
+        offset = random.choice([1, last, random.randint(1, last)])
+        is_start_moved = random.random() < 0.5
+        kept_operators = len(stage.splits) - offset if is_start_moved else offset
+        kept_count = max(1, replica_count * kept_operators // len(stage.splits))
         choices = [
             stage.replicas[kept_count:],
             random.choice(strategy.stages).replicas,
             _form_replicas(self._list_idle_nodes(strategy), stage.width),
         ]
         choices = [c for c in choices if c and c != stage.replicas and len(c[0]) == stage.width]
-        return moves.DivideStage(index, offset, random.choice(choices)) if choices else None
+        if not choices:
+            return None
+        return moves.DivideStage(index, offset, random.choice(choices), is_start_moved)
 
     def _draw_global_option(self, strategy: Strategy, _: int, random: Random) -> Move | None:
         hardware = self._problem.hardware

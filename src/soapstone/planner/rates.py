@@ -13,10 +13,10 @@ REFERENCE_GFLOPS = 100.0
 INSTRUCTION_SECONDS = 15e-6
 """Interpreter time of one instruction."""
 
-KERNEL_CALL_SECONDS = 15e-6
+KERNEL_CALL_SECONDS = 22e-6
 """Further time to bind a kernel's arguments and call it."""
 
-THREAD_WAKE_SECONDS = 6e-6
+THREAD_WAKE_SECONDS = 15e-6
 """Time to start and join the threads of one kernel call, for each doubling of their count."""
 
 MESSAGE_SECONDS = 60e-6
@@ -31,8 +31,10 @@ PACKED_GRADIENT_BYTES = 3.7
 PACK_SECONDS_PER_ELEMENT = 2.5e-9
 """Time of the packing thread, and again of the adding thread."""
 
-CONVERT_BYTES_PER_ELEMENT = 20
-UPDATE_BYTES_PER_ELEMENT = 28
+CONVERT_BYTES_PER_ELEMENT = 12
+UPDATE_BYTES_PER_ELEMENT = 16
+"""The memory traffic that takes as long as converting a gradient, and as AdamW."""
+
 STATE_BYTES_PER_ELEMENT = 12
 
 STORE_SECONDS_PER_BYTE = 0.8e-9
@@ -51,12 +53,12 @@ TASK_JITTER = 0.02
 """Relative standard deviation of a task's time around the node's lasting speed."""
 
 _KIND_RATES = {
-    "matmul": (1.0, 0.4),
-    "accumulate": (0.9, 0.4),
-    "attention": (0.6, 0.4),
-    "rowwise": (0.4, 1.0),
+    "matmul": (0.9, 0.2),
+    "accumulate": (0.85, 0.2),
+    "attention": (0.75, 1.0),
+    "rowwise": (2.0, 0.9),
 }
-"""For each kind: its fraction of the matmul rate, and the unhidden part of its memory time."""
+"""For each kind: its multiple of the matmul rate, and the unhidden part of its memory time."""
 
 
 class Work(NamedTuple):

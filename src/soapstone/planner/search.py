@@ -10,37 +10,41 @@ from soapstone.planner.enumeration import (
     MAX_TENSOR_WIDTH,
     Candidate,
     Enumerator,
+    select_distinct_shapes,
     sort_candidates,
 )
-from soapstone.planner.finalists import Finalist, select_finalist
+from soapstone.planner.finalists import (
+    Finalist,
+    get_effort_budget,
+    list_baseline_finalists,
+    select_finalist,
+)
 from soapstone.planner.mcmc import search_mcmc
 from soapstone.planner.moves import SetRacks
 from soapstone.planner.problem import Problem
 from soapstone.planner.proposer import Proposer
 from soapstone.spec.plan import Strategy
 
-_MIN_EFFORT_SECONDS, _MAX_EFFORT_SECONDS = 0.2, 10.0
-_PROPOSALS_PER_SECOND = 400
 _CHAIN_COUNT = 3
 _FINALIST_COUNT = 12
 
 
 def search_strategy(problem: Problem, random: Random) -> Finalist:
-    """Return the fastest strategy found, or raise InputError if none fits.
-
-    The effort grows with the step time, so that short jobs start at once.
-    """
+    """Return the fastest strategy found, or raise InputError if none fits."""
     enumerator = Enumerator(problem)
     is_small = len(problem.hardware) <= MAX_TENSOR_WIDTH
     names = [name for name in BASELINE_NAMES if is_small or name in ("data", "fsdp", "3d")]
-    baselines = sort_candidates(enumerator.list_baseline(name)[0] for name in names)
+    baselines = sort_candidates(
+        candidate
+        for name in names
+        for candidate in list_baseline_finalists(problem, enumerator.list_baseline(name))
+    )
     regular = sort_candidates([*enumerator.list_regular(), *baselines])
     regular = sort_candidates([*regular, *_list_relayed(problem, enumerator, regular)])
-    effort = min(
-        _MAX_EFFORT_SECONDS, max(_MIN_EFFORT_SECONDS, regular[0].estimate.step_seconds / 2)
-    )
-    shapes = _select_distinct_shapes(regular)
-    proposal_count = int(effort * _PROPOSALS_PER_SECOND / _CHAIN_COUNT)
+    effort = get_effort_budget(regular[0])
+    shapes = select_distinct_shapes(regular)
+    proposal_effort = 2e-4 * min(len(problem.hardware), 8) + 2e-6 * len(problem.graph.operators)
+    proposal_count = int(effort / proposal_effort / _CHAIN_COUNT)
     refined = [
         refine_candidate(problem, enumerator, candidate, proposal_count, random)
         for candidate in shapes[:_CHAIN_COUNT]
@@ -75,13 +79,3 @@ def _list_relayed(
             candidate.cost
         ):
             yield relayed
-
-
-def _select_distinct_shapes(candidates: list[Candidate]) -> list[Candidate]:
-    """Return the best candidate for each width, stage count and group count, best first."""
-    shapes: dict[tuple[int, int, int], Candidate] = {}
-    for candidate in candidates:
-        stages = candidate.strategy.stages
-        group_count = len({stage.replicas[0] for stage in stages})
-        shapes.setdefault((stages[0].width, len(stages), group_count), candidate)
-    return list(shapes.values())

@@ -47,7 +47,7 @@ def _get_core_seconds_per_byte(hardware: Hardware, nodes: Sequence[int]) -> floa
 
 def list_useful_in_flight(
     stages: Sequence[Stage], timings: Sequence[StageTiming], routes: Routes
-) -> list[list[int]]:
+) -> tuple[tuple[int, ...], ...]:
     """Return for each replica of each stage the most micro-batches that are worth holding."""
     shares = [Counter(route) for route in routes]
     busy_seconds: dict[int, float] = defaultdict(float)
@@ -59,8 +59,8 @@ def list_useful_in_flight(
         forward.append(transfer + max(task_seconds[replica][0] for replica in counts))
         backward.append(transfer + max(task_seconds[replica][1] for replica in counts))
     returns, step_seconds = list(accumulate(backward, initial=0.0)), max(busy_seconds.values())
-    return [
-        [
+    return tuple(
+        tuple(
             get_useful_in_flight(
                 sum(forward[index + 1 :]) + returns[-1] - returns[index + 1],
                 returns[index] * stage.defer_weight_gradients,
@@ -68,6 +68,6 @@ def list_useful_in_flight(
                 shares[index][replica],
             )
             for replica in range(len(stage.replicas))
-        ]
+        )
         for index, stage in enumerate(stages)
-    ]
+    )

@@ -77,10 +77,10 @@ class _Replica:
 
     def get_next_task(self) -> tuple[int, int] | None:
         """Return the (phase, micro-batch) that should start next, if any can."""
-        if self.free_frames and self.forwards and self.forwards[0] in self.arrived:
-            return 0, self.forwards[0]
         if self.input_gradients:
             return 1, self.input_gradients[0]
+        if self.free_frames and self.forwards and self.forwards[0] in self.arrived:
+            return 0, self.forwards[0]
         return (2, self.weight_gradients[0]) if self.weight_gradients else None
 
     def start_task(self, phase: int) -> None:
@@ -117,11 +117,11 @@ def order_tasks(
 ) -> tuple[Task, ...]:
     """Return all tasks in the order in which they start when no node idles without need.
 
-    A free node takes a forward task while its replica has fewer than
-    `in_flight_limits[stage][replica]` micro-batches in flight, otherwise an input gradient,
-    otherwise a deferred weight gradient. That is 1F1B without deferral and a zero-bubble schedule
-    with it. Replicas start micro-batches in index order, so the lowest unfinished one can always
-    proceed, with any limits of at least 1.
+    A replica takes an input gradient, otherwise a forward task while it has fewer than
+    `in_flight_limits[stage][replica]` micro-batches in flight, otherwise a deferred weight
+    gradient. That is 1F1B without deferral and a zero-bubble schedule with it. Among the stages of
+    one node, forward tasks go first. Replicas start micro-batches in index order, so the lowest
+    unfinished one can always proceed, with any limits of at least 1.
     """
     replicas = _build_replicas(stages, timings, routes, in_flight_limits)
     order: list[Task] = []

@@ -1,0 +1,88 @@
+"""Simulated steps against figures that can be derived by hand."""
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.planner import rates
+from soapstone.planner.hardware import Resource
+from soapstone.planner.planning import build_plan, find_plan, plan_job, simulate_plan
+from tests.support.planning import describe_cluster, describe_job
+
+
+def get_link_bytes(simulated, kind, location, gbit_s):
+    index = simulated.problem.hardware.resources.index(Resource(kind, location))
+    return simulated.simulation.busy_seconds[index] * gbit_s * 1e9 / 8
+
+
+def get_step_seconds(job, cluster, plan, contention=True):
+    return simulate_plan(job, cluster, plan, contention).simulation.step_seconds
+
+
+def test_one_node_takes_about_six_flops_per_weight_and_token():
+    job = describe_job(2048, 4, sequence_length=512, batch_size=32)
+    simulated = find_plan(job, describe_cluster(1), "data")
+    weight_count = simulated.problem.graph.parameter_count - 4096 * 2048
+    ideal_seconds = 6 * weight_count * 32 * 512 / 100e9
+    assert ideal_seconds < simulated.plan.predicted.step_seconds < 1.3 * ideal_seconds
+
+
+def test_data_parallel_traffic_is_weights_gradients_and_the_second_copy():
+    simulated = find_plan(describe_job(is_tied=True), describe_cluster(4), "data")
+    count = simulated.problem.graph.parameter_count
+    expected = count * (3 / 4 * (4 + rates.PACKED_GRADIENT_BYTES) + 12 / 4)
+    assert get_link_bytes(simulated, "NIC out", "host0", 10) == pytest.approx(expected, rel=0.02)
+
+
+def test_pipeline_traffic_is_the_activations_that_cross_the_cut():
+    simulated = find_plan(describe_job(), describe_cluster(2), "pipeline")
+    cut = len(simulated.plan.strategy.stages[0].splits)
+    activation_bytes = 4 * 24 * 256 * simulated.problem.structure.live_features[cut]
+    expected = activation_bytes + 12 * simulated.assembly.owned_elements[0]
+    assert get_link_bytes(simulated, "NIC out", "host0", 10) == pytest.approx(expected)
+
+
+def test_a_capped_uplink_bounds_the_step_only_with_contention():
+    job, cluster = describe_job(), describe_cluster(12, nodes_per_rack=6, uplink_gbit_s=1.0)
+    simulated = find_plan(job, cluster, "data")
+    uplink_seconds = get_link_bytes(simulated, "uplink out", "rack0", 1.0) * 8e-9
+    assert simulated.plan.predicted.step_seconds >= 0.98 * uplink_seconds
+    assert get_step_seconds(job, cluster, simulated.plan, contention=False) < uplink_seconds / 2
+
+
+def test_rack_leaders_relieve_the_uplink():
+    job, cluster = describe_job(), describe_cluster(12, nodes_per_rack=6, uplink_gbit_s=1.0)
+    direct = plan_job(job, cluster, "data")
+    strategy = replace(direct.strategy, gradient_exchange="rack", racks=(0,) * 6 + (1,) * 6)
+    relayed = build_plan(job, cluster, strategy)
+    assert relayed.predicted.step_seconds < 0.8 * direct.predicted.step_seconds
+
+
+def test_nodes_of_one_host_share_its_interface():
+    job, separate = describe_job(), describe_cluster(12, network_gbit_s=0.5)
+    shared = describe_cluster(12, network_gbit_s=0.5, host=[f"h{i // 4}" for i in range(12)])
+    plan = plan_job(job, separate, "data")
+    assert get_step_seconds(job, shared, plan) > 2 * plan.predicted.step_seconds
+
+
+def test_sending_takes_the_cpu_of_a_single_core_node():
+    job, cheap = describe_job(), describe_cluster(4, network_cpu_seconds_per_gb=0.0)
+    simulated = find_plan(job, cheap, "data")
+    cpu_seconds = 2 * 4e-9 * get_link_bytes(simulated, "NIC out", "host0", 10)
+    costly = describe_cluster(4, network_cpu_seconds_per_gb=4.0)
+    increase = get_step_seconds(job, costly, simulated.plan) - simulated.simulation.step_seconds
+    assert increase == pytest.approx(cpu_seconds, rel=0.2)
+
+
+def test_a_slow_disk_bounds_the_step():
+    simulated = find_plan(describe_job(), describe_cluster(2, disk_write_mb_s=5.0), "data")
+    write_seconds = 12 * simulated.problem.graph.parameter_count / 5e6
+    assert simulated.plan.predicted.step_seconds == pytest.approx(write_seconds, rel=0.02)
+
+
+def test_a_straggler_stalls_equal_shares_but_not_adapted_ones():
+    job, even = describe_job(batch_size=940), describe_cluster(32)
+    slow = describe_cluster(32, gflops_per_core=[100 / 3] + [100.0] * 31)
+    plan = plan_job(job, even, "data")
+    assert get_step_seconds(job, slow, plan) > 2.5 * plan.predicted.step_seconds
+    adapted = plan_job(job, slow, previous=plan).predicted.step_seconds
+    assert adapted < 1.1 * plan.predicted.step_seconds * 32 / (31 + 1 / 3)

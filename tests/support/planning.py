@@ -1,0 +1,64 @@
+"""Jobs without token files, and clusters, for tests of the planner."""
+
+from soapstone.models.config import get_default_blocks
+from soapstone.spec.cluster import Cluster, Node
+from soapstone.spec.job import Dataset, Job, Model
+
+GIB = 1 << 30
+
+
+def describe_job(
+    hidden_size=512,
+    layer_count=6,
+    *,
+    vocabulary_size=4096,
+    sequence_length=256,
+    batch_size=24,
+    mean_sample_tokens=None,
+    is_tied=False,
+    **overrides,
+) -> Job:
+    """Return a Llama job that can be planned. With `mean_sample_tokens`, lengths vary."""
+    config = {
+        "model_type": "llama",
+        "vocab_size": vocabulary_size,
+        "hidden_size": hidden_size,
+        "intermediate_size": hidden_size * 11 // 4,
+        "num_hidden_layers": layer_count,
+        "num_attention_heads": hidden_size // 64,
+        "max_position_embeddings": sequence_length,
+        "tie_word_embeddings": is_tied,
+    }
+    token_block, feature_block = get_default_blocks(config, sequence_length)
+    packing = "document" if mean_sample_tokens else "concatenate"
+    lengths = sequence_length, mean_sample_tokens or sequence_length
+    fields = {
+        "name": "planned",
+        "seed": 1,
+        "last_step": 100,
+        "model": Model(config),
+        "data": Dataset((), sequence_length, packing, 0, vocabulary_size, 10**6, *lengths),
+        "global_batch_size": batch_size,
+        "token_block": token_block,
+        "feature_block": feature_block,
+        "arithmetic_version": 1,
+    }
+    return Job(**fields | overrides)
+
+
+def describe_cluster(node_count, *, nodes_per_rack=None, uplink_gbit_s=None, **fields) -> Cluster:
+    """Return nodes on separate hosts. A list in `fields` has one value for each node."""
+    defaults = {
+        "cores": 1,
+        "memory_bytes": 16 * GIB,
+        "gflops_per_core": 100.0,
+        "network_gbit_s": 10.0,
+        "disk_write_mb_s": 1000.0,
+        "disk_bytes": 1000 * GIB,
+    }
+    nodes = []
+    for index in range(node_count):
+        rack = f"rack{index // nodes_per_rack}" if nodes_per_rack else None
+        values = {"name": f"node{index}", "host": f"host{index}", "rack": rack} | defaults | fields
+        nodes.append(Node(**{k: v[index] if isinstance(v, list) else v for k, v in values.items()}))
+    return Cluster(tuple(nodes), uplink_gbit_s)
