@@ -1,6 +1,5 @@
 """The active controller's state machine: the nodes, the jobs, and which job gets which nodes."""
 
-
 from soapstone.protocol import messages
 from soapstone.protocol.allocation import allocate_nodes
 from soapstone.protocol.context import JobContext
