@@ -25,6 +25,7 @@ from tests.support.commands import (
     wait_until_ended,
     write_job_file,
 )
+from tests.support.etcd import write_certificate
 
 
 class Session:
@@ -173,7 +174,8 @@ def test_three_controllers_on_etcd(tmp_path):
         assert [job["step"] for job in session.get_report("status")] == [150]
 
 
-def test_separately_started_members(tmp_path):
+def test_separately_started_members_with_tls(tmp_path):
+    certificate, key = write_certificate(tmp_path)
     job_path = write_job_file(tmp_path)
     (tmp_path / "secret").write_text("s" * 32 + "\n")
     secret, environment = ("--secret-file", tmp_path / "secret"), {"SOAPSTONE_TOKEN": "t" * 32}
@@ -186,9 +188,11 @@ def test_separately_started_members(tmp_path):
             )
             return stack.enter_context(command)
 
-        controller = start_member("controller", "controller", "--port", 0, "--expected-nodes", 3)
+        tls = ("--certificate-file", certificate, "--key-file", key)
+        controller = start_member("controller", "controller", "--port", 0, *tls)
         controller.wait_until((tmp_path / "controller/address").exists)
         session = Session((tmp_path / "controller/address").read_text().strip(), "t" * 32)
+        session.environment["SOAPSTONE_CA_FILE"] = str(certificate)
         environment = session.environment
         node = ("node", "--cores-per-node", 1, "--memory-per-node", "2GiB")
         members = [

@@ -1,8 +1,8 @@
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from soapstone.planner.planning import plan_job
 
+from soapstone.planner.planning import plan_job
 from soapstone.runtime.batches import BatchLoader
 from soapstone.spec.errors import GradientOverflowError
 from tests.support import engines

@@ -4,9 +4,9 @@ import random
 from collections import Counter
 
 import pytest
-from soapstone.planner.planning import plan_job
 
 from soapstone.models.build import build_graph
+from soapstone.planner.planning import plan_job
 from soapstone.program.checker import check_schedule, check_strategy, find_blocked_nodes
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.node_program import Program
