@@ -60,6 +60,7 @@ class Recorder:
         self._key_prefix = uuid.uuid4().hex[:8]
         self._job_ids = []
         self._steps = {}
+        self._history_steps = {}
         self._lock = threading.Lock()
         self._stopping = threading.Event()
         self._threads = []
@@ -106,7 +107,7 @@ class Recorder:
         """
         has_progressed = self.wait_for_commits(FINAL_STEP_COUNT, timeout_seconds)
         self._stop_clients()
-        client = self._create_client(self._address, timeout_seconds=EXPORT_TIMEOUT_SECONDS)
+        client = self._create_client(self._address, timeout_seconds=timeout_seconds)
         for job_id in self._job_ids if has_progressed else ():
             cancel_job = functools.partial(self._cancel_job, client, job_id)
             self._record_request("final", "cancel", cancel_job)
@@ -178,15 +179,18 @@ class Recorder:
         self._record_request(name, "list", lambda: history.Statuses(client.list_jobs(), True))
 
     def _read_recent_history(self, name, client):
+        """Every row is read while it is new, so that a later change to it is noticed."""
         for job_id in self._job_ids[-1:]:
-            after_step = max(0, self._steps[job_id] - HISTORY_OVERLAP_STEPS)
-            self._read_history(name, client, job_id, after_step)
+            after_step = max(0, self._history_steps.get(job_id, 0) - HISTORY_OVERLAP_STEPS)
+            reply = self._read_history(name, client, job_id, after_step)
+            if isinstance(reply, history.Rows) and reply.rows:
+                self._history_steps[job_id] = reply.rows[-1].metrics.step
 
     def _read_history(self, name, client, job_id, after_step):
         def get_rows():
             return history.Rows(job_id, after_step, client.get_history(job_id, after_step))
 
-        self._record_request(name, "history", get_rows)
+        return self._record_request(name, "history", get_rows)
 
     def _export_job(self, name, client, job_id=None):
         job_id = job_id or (self.status and self.status.job_id)

@@ -1,0 +1,72 @@
+"""Injects random, overlapping faults into local clusters, and checks P1 to P5 on each record.
+
+Run from the repository root: python -m benchmarks.fault_campaign --directory DIR
+Each seed is one cluster of 3 etcd members, 3 controllers and 3 to 6 nodes. The files of a seed
+that fails stay in DIR. The last line of standard output is one JSON object.
+"""
+
+import argparse
+import json
+import shutil
+import sys
+import traceback
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from tests.faults import checker
+from tests.faults.campaign import run_campaign
+from tests.faults.history import read_events
+from tests.faults.launcher import Launcher
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--directory", type=Path, required=True)
+    add("--first-seed", type=int, default=1)
+    add("--clusters", type=int, default=12)
+    add("--faults-per-cluster", type=int, default=45)
+    add("--parallel", type=int, default=6, help="clusters that run at the same time")
+    return parser.parse_args()
+
+
+def run_seed(options: argparse.Namespace, seed: int) -> dict:
+    """Run one cluster's campaign, and return the summary of its record."""
+    directory, error = options.directory.absolute() / f"seed{seed}", None
+    try:
+        with Launcher() as launcher:
+            run_campaign(launcher, directory, seed, options.faults_per_cluster)
+    except Exception:
+        error = traceback.format_exc()
+    summary = checker.summarize_record(checker.Record(read_events(directory / "record.jsonl")))
+    print(f"seed {seed}: {error or 'passed'} {json.dumps(summary)}", file=sys.stderr, flush=True)
+    if error is None:
+        shutil.rmtree(directory)
+    return summary | {"seed": seed, "has_failed": error is not None}
+
+
+def main() -> None:
+    options = parse_arguments()
+    seeds = range(options.first_seed, options.first_seed + options.clusters)
+    with ProcessPoolExecutor(options.parallel) as executor:
+        summaries = list(executor.map(partial(run_seed, options), seeds))
+    faults = sum((Counter(summary["faults"]) for summary in summaries), Counter())
+    report = {
+        "faults": dict(faults.most_common()),
+        "fault_count": faults.total(),
+        **{
+            key: sum(summary[key] for summary in summaries)
+            for key in ("job_count", "step_count", "recovery_count")
+        },
+        "requests": sum((Counter(summary["requests"]) for summary in summaries), Counter()),
+        "longest_stall_seconds": max(summary["longest_stall_seconds"] for summary in summaries),
+        "failed_seeds": [summary["seed"] for summary in summaries if summary["has_failed"]],
+    }
+    print(json.dumps(report))
+    sys.exit(bool(report["failed_seeds"]))
+
+
+if __name__ == "__main__":
+    main()

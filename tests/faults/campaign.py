@@ -1,0 +1,146 @@
+"""A seeded sequence of random, overlapping faults on one cluster."""
+
+import contextlib
+import random
+import shutil
+import time
+
+from soapstone.spec.job import Checkpoint
+from tests.faults import disks
+from tests.faults.scenario import start_scenario
+from tests.support.jobs import TINY_CONFIGS, build_tiny_job
+
+JOB_STEP_COUNT = 300
+STRATEGIES = ("data", "fsdp", "pipeline", "tensor", "random", "search")
+# Around the timeouts of 2 s (etcd) and 5 s (silence), so that faults end before and after them.
+DURATIONS_SECONDS = (0.0, 0.05, 0.3, 1.0, 2.5, 5.0, 7.0)
+GAPS_SECONDS = (0.0, 0.02, 0.1, 0.3, 1.0)
+MAX_OVERLAP_COUNT = 3
+
+
+def run_campaign(launcher, directory, seed, fault_count):
+    """Inject at least `fault_count` faults, and raise AssertionError if a promise is broken.
+
+    The seed fixes the job, the cluster and the random draws. Timing differs from run to run.
+    """
+    generator = random.Random(seed)
+    job = build_tiny_job(
+        directory,
+        generator.choice(sorted(TINY_CONFIGS)),
+        packing=generator.choice(("concatenate", "document")),
+        last_step=JOB_STEP_COUNT,
+        validation_token_count=300,
+        validate_every=7,
+        checkpoint=Checkpoint(keep_every=20, keep_latest=2),
+    )
+    strategy, node_count = STRATEGIES[seed % len(STRATEGIES)], generator.randint(3, 6)
+    with start_scenario(
+        launcher, directory, job, strategy, node_count=node_count, controller_count=3
+    ) as scenario:
+        campaign = Campaign(scenario, generator)
+        while campaign.fault_count < fault_count:
+            campaign.run_episode()
+        scenario.check_promises()
+
+
+class Campaign:
+    """An episode has up to three overlapping faults, and ends when the job has recovered.
+
+    At most one fault of an episode destroys data, and only while every chunk has two copies.
+    """
+
+    def __init__(self, scenario, generator):
+        self.fault_count = 0
+        self._scenario, self._cluster, self._random = scenario, scenario.cluster, generator
+        self._busy_members = set()
+
+    def run_episode(self):
+        draws = [self._draw_process_fault] * 6 + [self._draw_disk_fault, self._draw_power_loss]
+        chosen = self._random.choices(draws, k=self._random.randint(1, MAX_OVERLAP_COUNT))
+        if self._random.random() < 0.3:
+            chosen[self._random.randrange(len(chosen))] = self._draw_data_loss
+            self._wait_for_replication()
+        self._leaders = {
+            "controller": self._cluster.find_active_controller(),
+            "etcd": self._cluster.find_etcd_leader(),
+        }
+        self._busy_members, faults = set(), []
+        for draw_fault in chosen:
+            if (fault := draw_fault()) is not None:
+                faults.append(contextlib.ExitStack())
+                faults[-1].enter_context(fault)
+                time.sleep(self._random.choice(GAPS_SECONDS))
+        time.sleep(self._random.choice(DURATIONS_SECONDS))
+        for fault in self._random.sample(faults, len(faults)):
+            fault.close()
+            time.sleep(self._random.choice(GAPS_SECONDS))
+        self.fault_count += len(faults)
+        self._scenario.wait_for_progress()
+
+    def _wait_for_replication(self):
+        for status in self._scenario.client.list_jobs():
+            if status.state == "finished":
+                self._scenario.wait_for_two_copies(status)
+
+    def _claim_members(self, candidates, count=1):
+        """Return up to `count` random members that have no fault in this episode yet."""
+        free = [member for member in candidates if member not in self._busy_members]
+        members = self._random.sample(free, min(count, len(free)))
+        self._busy_members.update(members)
+        return members
+
+    def _draw_process_fault(self):
+        action = self._random.choice(("kill", "freeze"))
+        role = self._random.choice(("worker", "agent", "node", "controller", "etcd"))
+        if role in self._leaders:
+            group = (
+                self._cluster.controllers if role == "controller" else self._cluster.etcd_members
+            )
+            candidates = (
+                group if self._leaders[role] in self._busy_members else [self._leaders[role]]
+            )
+        else:
+            candidates = [n for n in self._cluster.nodes if role != "worker" or n.list_workers()]
+        for member in self._claim_members(candidates):
+            if role == "node" and action == "freeze":
+                processes = member.list_processes()
+                return self._scenario.freeze_processes("freeze node", member, processes)
+            return self._scenario.inject_fault(action, "agent" if role == "node" else role, member)
+
+    def _draw_disk_fault(self):
+        kind = self._random.choice(("full", "failing", "stuck"))
+        nodes = self._claim_members(self._cluster.nodes, self._random.randint(1, 2))
+        return self._scenario.break_disks(kind, nodes) if nodes else None
+
+    def _draw_power_loss(self):
+        members = self._cluster.members
+        members = self._claim_members(members, self._random.choice((1, 2, 4, len(members))))
+        return self._cut_power(members) if members else None
+
+    @contextlib.contextmanager
+    def _cut_power(self, members):
+        with self._scenario.cut_power(members):
+            for node in set(members) & set(self._cluster.nodes):
+                disks.save_snapshot(node)
+            yield
+
+    def _draw_data_loss(self):
+        kind = self._random.choice(("empty disk", "old disk", "flipped bytes"))
+        for node in self._claim_members(self._cluster.nodes):
+            has_snapshot = disks.get_snapshot_path(node).exists()
+            return self._lose_data(
+                kind if has_snapshot or kind != "old disk" else "empty disk", node
+            )
+
+    @contextlib.contextmanager
+    def _lose_data(self, kind, node):
+        with self._scenario.kill_members(kind, [node]):
+            if kind == "old disk":
+                disks.restore_snapshot(node)
+            elif kind == "empty disk":
+                shutil.rmtree(node.directory)
+            else:
+                for path in sorted(node.directory.glob("jobs/*/*")):
+                    if size := path.stat().st_size:
+                        disks.flip_byte(path, int(random.Random(path.name).random() * size))
+            yield

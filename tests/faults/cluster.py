@@ -1,0 +1,211 @@
+"""The members of `soapstone local`, with default timeouts, as processes that can be restarted."""
+
+import contextlib
+import functools
+import json
+import signal
+import socket
+import subprocess
+
+import psutil
+
+from soapstone.client import Client, find_channel_address
+from soapstone.control.options import ControllerOptions, EtcdOptions
+from soapstone.node.etcd import build_etcd_command
+from soapstone.node.options import NodeOptions
+from tests.faults.launcher import run_patched_controller, run_patched_node, run_program
+from tests.support.commands import wait_until, wait_until_ended
+
+SECRET, TOKEN = "s" * 32, "t" * 32
+NODE_MEMORY_BYTES = 2 << 30
+SCRUB_INTERVAL_SECONDS = 2.0
+
+
+def send_signal(processes, signal_number):
+    """Signal those of `processes` that still exist."""
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process.send_signal(signal_number)
+
+
+def kill_processes(processes):
+    """Return once all of `processes` have been killed."""
+    send_signal(processes, signal.SIGKILL)
+    wait_until_ended(processes)
+
+
+class Member:
+    """A node, controller or etcd member, whose state is in `directory`."""
+
+    def __init__(self, launcher, directory, function):
+        self.name, self.directory, self.function = directory.name, directory, function
+        self.log_path = directory.with_suffix(".log")
+        self.process = None
+        self._launcher = launcher
+
+    @property
+    def is_running(self) -> bool:
+        return self.process is not None and self.process.is_running()
+
+    def start(self):
+        self.process = self._launcher.start_process(self.log_path, self.function)
+
+    def kill(self):
+        kill_processes(self.list_processes())
+        self.process = None
+
+    def list_processes(self) -> list[psutil.Process]:
+        """Return the main process and its descendants."""
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return [self.process, *self.process.children(recursive=True)] if self.process else []
+        return []
+
+    def list_children(self) -> list[psutil.Process]:
+        """Return a node's zygote or a controller's planners."""
+        return self.process.children() if self.is_running else []
+
+    def list_workers(self) -> list[psutil.Process]:
+        """Return a node's worker, if it has one."""
+        return self.list_processes()[2:]
+
+
+class Cluster:
+    """A context manager. Several controllers share three etcd members, and one uses SQLite.
+
+    Each of `mutations` is called in every node and controller before it starts.
+    """
+
+    def __init__(self, launcher, directory, node_count=4, controller_count=1, mutations=()):
+        directory.mkdir(parents=True)
+        self.directory, self._launcher, self._mutations = directory, launcher, mutations
+        self._cleanup = contextlib.ExitStack()
+        ports = [self._reserve_port() for _ in range(controller_count)]
+        self.address = ",".join(f"http://127.0.0.1:{port}" for port in ports)
+        self.client = Client(self.address, TOKEN, timeout_seconds=180)
+        self._etcd_urls = {
+            f"etcd{index}": f"http://127.0.0.1:{self._reserve_port()}"
+            for index in range(3 if controller_count > 1 else 0)
+        }
+        self.etcd_members = [
+            Member(launcher, directory / name, self._build_etcd_function(name))
+            for name in self._etcd_urls
+        ]
+        self.controllers = [self._build_controller(i, p, node_count) for i, p in enumerate(ports)]
+        self.nodes = [self._build_node(f"node{index}") for index in range(node_count)]
+        self.members = [*self.etcd_members, *self.controllers, *self.nodes]
+
+    def __enter__(self):
+        for member in self.members:
+            self._cleanup.callback(member.kill)
+            member.start()
+        return self
+
+    def __exit__(self, *_):
+        self._cleanup.close()
+
+    def get_member(self, name) -> Member:
+        return next(member for member in self.members if member.name == name)
+
+    def find_active_controller(self) -> Member:
+        """Wait until exactly one controller says that it is active, and return it."""
+
+        def find_controller():
+            pairs = zip(self.controllers, self.address.split(","), strict=True)
+            active = [member for member, address in pairs if find_channel_address([address])]
+            return len(active) == 1 and active[0]
+
+        return wait_until(find_controller)
+
+    def find_etcd_leader(self) -> Member:
+        """Wait until all etcd members agree on a leader, and return it."""
+
+        def find_leader():
+            with contextlib.suppress(subprocess.CalledProcessError):
+                statuses = [item["Status"] for item in self._run_etcdctl("endpoint", "status")]
+                leader_ids = {status.get("leader") for status in statuses}
+                for member, status in zip(self.etcd_members, statuses, strict=True):
+                    if leader_ids == {status["header"]["member_id"]}:
+                        return member
+
+        return wait_until(find_leader)
+
+    def replace_etcd_member(self, member):
+        """Remove the stopped `member`, whose directory is gone, and add it anew."""
+
+        def list_ids():
+            peers = self._run_etcdctl("member", "list")["members"]
+            return [f"{peer['ID']:x}" for peer in peers if member.name in peer["peerURLs"][0]]
+
+        def remove_member():
+            with contextlib.suppress(subprocess.CalledProcessError):
+                for member_id in list_ids():
+                    self._run_etcdctl("member", "remove", member_id)
+                return not list_ids()
+
+        def add_member():
+            with contextlib.suppress(subprocess.CalledProcessError):
+                peer_option = f"--peer-urls=unix://{member.name}.socket:0"
+                return list_ids() or self._run_etcdctl("member", "add", member.name, peer_option)
+
+        wait_until(remove_member)
+        wait_until(add_member)
+        member.function = self._build_etcd_function(member.name, "--initial-cluster-state=existing")
+
+    @contextlib.contextmanager
+    def set_breakpoint(self, phase):
+        """Yield a function that waits until a member is held at `phase`, and returns that member.
+
+        The member continues when the `with` block ends.
+        """
+
+        def wait_for_member():
+            (path,) = wait_until(lambda: list(self.directory.glob(f"{phase}.*.held")))
+            return self.get_member(path.name.split(".")[1])
+
+        (self.directory / f"{phase}.armed").touch()
+        yield wait_for_member
+        for path in self.directory.glob(f"{phase}.*.held"):
+            path.unlink()
+
+    def _run_etcdctl(self, *arguments):
+        endpoints = ",".join(self._etcd_urls.values())
+        command = ["etcdctl", f"--endpoints={endpoints}", "--write-out=json", *arguments]
+        return json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
+
+    def _build_etcd_function(self, name, *options):
+        command = (*build_etcd_command(name, self._etcd_urls), *options)
+        return functools.partial(run_program, command, self.directory)
+
+    def _build_controller(self, index, port, node_count):
+        options = ControllerOptions(
+            directory=self.directory / f"controller{index}",
+            secret=SECRET,
+            token=TOKEN,
+            port=port,
+            etcd=EtcdOptions(endpoints=(*self._etcd_urls.values(),)) if self._etcd_urls else None,
+            expected_node_count=node_count,
+        )
+        return self._build_member(options.directory, run_patched_controller, options)
+
+    def _build_node(self, name):
+        options = NodeOptions(
+            directory=str(self.directory / name),
+            controllers=tuple(self.address.split(",")),
+            secret=SECRET,
+            name=name,
+            host=name,
+            cores=1,
+            memory_bytes=NODE_MEMORY_BYTES,
+            scrub_interval_seconds=SCRUB_INTERVAL_SECONDS,
+        )
+        return self._build_member(self.directory / name, run_patched_node, options)
+
+    def _build_member(self, directory, run_member, options):
+        function = functools.partial(run_member, options, self.directory, self._mutations)
+        return Member(self._launcher, directory, function)
+
+    def _reserve_port(self):
+        reservation = self._cleanup.enter_context(socket.socket())
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        reservation.bind(("127.0.0.1", 0))
+        return reservation.getsockname()[1]

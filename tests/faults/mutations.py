@@ -1,0 +1,57 @@
+"""Deliberate bugs, which the launcher applies to real members to show that the checker can fail."""
+
+import asyncio
+import os
+
+from msgspec.structs import replace
+
+from soapstone.control import routes
+from soapstone.control.active import ActiveController
+from soapstone.control.etcd_store import EtcdStore
+from soapstone.protocol import recovery
+from soapstone.storage.ledger import Ledger
+from tests.faults.patches import wrap_function
+
+DEPOSITION_DELAY_SECONDS = 3.0
+
+
+def remove_fsync():
+    os.fsync = lambda descriptor: None
+
+
+def commit_on_one_copy():
+    recovery.choose_partners = lambda owners, candidates: {node.name: node.name for node in owners}
+
+
+def drop_fencing():
+    """Stores accept every generation, and job records are written without conditions."""
+
+    def apply_unconditionally(original, store, transaction):
+        if any(key.startswith("jobs/") for key in transaction.puts):
+            transaction = replace(transaction, conditions={}, deleted_prefixes=())
+        return original(store, transaction)
+
+    Ledger.accepts_generation = lambda ledger, generation: True
+    wrap_function(EtcdStore, "apply", apply_unconditionally)
+
+
+def serve_status_from_memory():
+    async def get_confirmed_record(active, machine):
+        return machine.writer.confirmed
+
+    async def skip_verification(active):
+        pass
+
+    routes.read_record = get_confirmed_record
+    ActiveController.verify_term = skip_verification
+
+
+def delay_deposition():
+    """No bug: a controller notices late that its term has ended, which must be harmless."""
+
+    def finish_later(original, active, task):
+        has_failed = not task.cancelled() and task.exception() is not None
+        delay_seconds = DEPOSITION_DELAY_SECONDS if has_failed else 0
+        asyncio.get_running_loop().call_later(delay_seconds, original, active, task)
+
+    wrap_function(ActiveController, "_finish_task", finish_later)

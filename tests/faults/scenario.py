@@ -1,0 +1,173 @@
+"""A cluster under the recorder's load, the faults that can be injected, and the final check."""
+
+import contextlib
+import signal
+
+from tests.faults import checker, disks
+from tests.faults.cluster import TOKEN, Cluster, kill_processes, send_signal
+from tests.faults.history import read_events
+from tests.faults.patches import get_disk_fault_path
+from tests.faults.recorder import Recorder
+from tests.support.commands import wait_until
+from tests.support.jobs import build_tiny_job
+
+# A hang, also on an overloaded machine. Recovery times are measured in benchmarks/recovery.py.
+RECOVERY_LIMIT_SECONDS = 180
+ENDLESS_STEP_COUNT = 1_000_000
+
+
+def check_recorded_run(recorder, limit_seconds=RECOVERY_LIMIT_SECONDS) -> list[checker.Violation]:
+    """End the record, and return its violations."""
+    recorder.finish(limit_seconds)
+    record = checker.Record(read_events(recorder.path))
+    reference = checker.Reference(record.job).get_steps(record.highest_step)
+    return checker.check_record(record, reference, limit_seconds)
+
+
+@contextlib.contextmanager
+def start_scenario(launcher, directory, job=None, strategy="fsdp", **cluster_options):
+    """Yield a scenario whose job has committed steps. The default job is tiny and endless."""
+    job = job or build_tiny_job(directory, last_step=ENDLESS_STEP_COUNT)
+    with (
+        Cluster(launcher, directory / "cluster", **cluster_options) as cluster,
+        Recorder(
+            directory / "record.jsonl", cluster.address, TOKEN, job, strategy=strategy
+        ) as recorder,
+    ):
+        wait_until(lambda: recorder.commit_count)
+        yield Scenario(cluster, recorder)
+
+
+class Scenario:
+    """Each fault is a context manager that records it, and ends it with the `with` block."""
+
+    def __init__(self, cluster, recorder):
+        self.cluster, self.recorder, self.client = cluster, recorder, cluster.client
+
+    def get_status(self):
+        """Return the current job's status from a new request."""
+        return self.client.get_status(self.recorder.status.job_id)
+
+    def wait_until(self, condition):
+        """Return the first true result of `condition`. A timeout reports the job's status."""
+        try:
+            return wait_until(condition, RECOVERY_LIMIT_SECONDS)
+        except AssertionError as error:
+            error.add_note(f"logs: {self.cluster.directory}; status: {self.recorder.status}")
+            raise
+
+    def wait_for_progress(self):
+        """Return once a step has been computed and committed entirely after this call."""
+        steps = [status.step for status in self.client.list_jobs()]
+        self.wait_until(lambda: self.recorder.commit_count >= sum(steps) + 3)
+
+    def wait_for_status(self, condition):
+        """Return the first status from now on that satisfies `condition`."""
+        return self.wait_until(lambda: condition(status := self.get_status()) and status)
+
+    def wait_for_pause(self):
+        return self.wait_for_status(lambda status: status.state == "paused")
+
+    def wait_for_nodes(self):
+        """Return once every node is connected."""
+        self.wait_until(lambda: all(node.is_connected for node in self.client.list_nodes()))
+
+    def wait_for_two_copies(self, status):
+        """Return once the nodes' files hold two valid copies of the step in `status`."""
+        nodes = self.cluster.nodes
+        self.wait_until(lambda: disks.has_two_copies(nodes, status.job_id, status.latest))
+
+    def pause_job(self):
+        """Hold the job at a step that has two copies, and return its status."""
+        self.client.pause_job(self.recorder.status.job_id)
+        status = self.get_status()
+        self.wait_for_two_copies(status)
+        return status
+
+    def find_copies(self, status) -> list[disks.Copy]:
+        """Return the valid copies of chunk 0 of the step in `status`."""
+        return disks.find_valid_copies(self.cluster.nodes, status.job_id, status.latest)[0]
+
+    def find_computing_node(self):
+        """Return a node that has a worker of the current job."""
+
+        def find_node():
+            status = self.get_status()
+            nodes = map(self.cluster.get_member, status.nodes if status.state == "running" else ())
+            return next((node for node in nodes if node.list_workers()), None)
+
+        return self.wait_until(find_node)
+
+    def check_promises(self):
+        """Check the record, the last step's copies, and that no member has crashed."""
+        violations = check_recorded_run(self.recorder)
+        assert not violations, violations[:10]
+        for status in self.client.list_jobs():
+            if status.latest is not None:
+                self.wait_for_two_copies(status)
+        for member in self.cluster.members:
+            log = member.log_path.read_text()
+            assert member.is_running, f"{member.name} has ended: {log[-2000:]}"
+            assert "Traceback" not in log, f"{member.name}: {log[log.index('Traceback') :][:4000]}"
+
+    @contextlib.contextmanager
+    def kill_members(self, kind, members, is_outage=False):
+        """Kill all processes of `members` at once, and start them again at the end."""
+        with self.recorder.record_fault(kind, _join_names(members), is_outage):
+            kill_processes([process for member in members for process in member.list_processes()])
+            yield
+            for member in members:
+                member.start()
+
+    @contextlib.contextmanager
+    def cut_power(self, members):
+        """Like `kill_members`, and nodes lose the segments that they have not fsynced."""
+        with self.kill_members("power loss", members):
+            for member in members:
+                disks.drop_unsynced_segments(member)
+            yield
+
+    @contextlib.contextmanager
+    def kill_processes(self, kind, member, processes):
+        """Kill `processes`, which `member` has to replace by itself."""
+        with self.recorder.record_fault(kind, member.name):
+            kill_processes(processes)
+            yield
+
+    @contextlib.contextmanager
+    def freeze_processes(self, kind, member, processes):
+        """Stop `processes` of `member`, whose connections stay open, and wake them at the end."""
+        with self.recorder.record_fault(kind, member.name):
+            send_signal(processes, signal.SIGSTOP)
+            try:
+                yield
+            finally:
+                send_signal(processes, signal.SIGCONT)
+
+    @contextlib.contextmanager
+    def break_disks(self, kind, nodes):
+        """Make the disks of `nodes` "full", "failing" or "stuck"."""
+        paths = [get_disk_fault_path(node.directory, kind) for node in nodes]
+        with self.recorder.record_fault(f"{kind} disk", _join_names(nodes)):
+            for path in paths:
+                path.touch()
+            yield
+            for path in paths:
+                path.unlink()
+
+    def inject_fault(self, action, role, member):
+        """Return the fault that applies "kill" or "freeze" to a `role` in `member`.
+
+        A "worker" is a child of a node. An "agent", "controller" or "etcd" is the main process.
+        """
+        kind = f"{action} {role}"
+        processes = member.list_workers() if role == "worker" else [member.process]
+        if action == "freeze":
+            return self.freeze_processes(kind, member, processes)
+        if role == "worker":
+            return self.kill_processes(kind, member, processes)
+        return self.kill_members(kind, [member])
+
+
+def _join_names(members):
+    return ",".join(member.name for member in members)

@@ -1,0 +1,7 @@
+"""A short random campaign. benchmarks/fault_campaign.py runs long ones."""
+
+from tests.faults.campaign import run_campaign
+
+
+def test_random_overlapping_faults(launcher, tmp_path):
+    run_campaign(launcher, tmp_path, seed=0, fault_count=8)

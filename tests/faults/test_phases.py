@@ -1,0 +1,66 @@
+"""Each kind of process is killed or frozen at each phase, and training continues without it."""
+
+import contextlib
+
+import pytest
+
+from soapstone.spec.job import Checkpoint
+from tests.faults.scenario import ENDLESS_STEP_COUNT
+from tests.support.jobs import build_tiny_job
+
+PHASE_GROUPS = {
+    "step": ("compute", "reduce", "update"),
+    "commit": ("before_fsync", "after_fsync", "before_commit", "after_commit", "delete"),
+    "recovery": ("raise_generation", "fence", "plan", "load", "copy"),
+}
+PHASES_WITHOUT_WORKERS = ("raise_generation", "fence", "plan")
+STRATEGIES = {"step": "pipeline", "commit": "data", "recovery": "fsdp"}
+
+
+def find_target(scenario, role):
+    if role == "controller":
+        return scenario.cluster.find_active_controller()
+    if role == "etcd":
+        return scenario.cluster.find_etcd_leader()
+    return scenario.find_computing_node()
+
+
+def run_phase(scenario, action, role, phase):
+    """A recovery is started by a first fault, so there the fault under test is the second."""
+    cluster = scenario.cluster
+    first_target = scenario.find_computing_node()
+    target = find_target(scenario, role)
+    with contextlib.ExitStack() as fault:
+        with cluster.set_breakpoint(phase) as wait_for_member:
+            with contextlib.ExitStack() as first_fault:
+                if phase in PHASE_GROUPS["recovery"]:
+                    first_role = "agent" if phase == "copy" else "worker"
+                    first_fault.enter_context(
+                        scenario.inject_fault("kill", first_role, first_target)
+                    )
+                held_member = wait_for_member()
+            if role in ("worker", "agent") and held_member in cluster.nodes:
+                target = held_member
+            if role == "worker" and not target.list_workers():
+                target = scenario.find_computing_node()
+            fault.enter_context(scenario.inject_fault(action, role, target))
+        scenario.wait_for_progress()
+    scenario.wait_for_nodes()
+    scenario.wait_for_progress()
+
+
+@pytest.mark.parametrize("group", PHASE_GROUPS)
+@pytest.mark.parametrize("role", ["worker", "agent", "controller", "etcd"])
+@pytest.mark.parametrize("action", ["kill", "freeze"])
+def test_fault_at_each_phase(create_scenario, tmp_path, action, role, group):
+    checkpoint = Checkpoint(keep_every=2, keep_latest=3)
+    scenario = create_scenario(
+        job=build_tiny_job(tmp_path, "gpt2", last_step=ENDLESS_STEP_COUNT, checkpoint=checkpoint),
+        strategy=STRATEGIES[group],
+        controller_count=3 if role in ("controller", "etcd") else 1,
+    )
+    scenario.wait_for_progress()
+    for phase in PHASE_GROUPS[group]:
+        if role != "worker" or phase not in PHASES_WITHOUT_WORKERS:
+            run_phase(scenario, action, role, phase)
+    scenario.check_promises()
