@@ -69,3 +69,26 @@ def test_a_cancelled_request_kills_its_process(job):
         return process
 
     assert not asyncio.run(cancel_request()).is_running()
+
+
+def test_a_frozen_process_is_killed_and_replaced(job):
+    async def request_plans():
+        pool = PlannerPool(COMMAND, 1, stall_seconds=3.0)
+        before = set(psutil.Process().children())
+        await pool.start_process()
+        (process,) = set(psutil.Process().children()) - before
+        process.suspend()
+        results = [await pool.plan(build_request(job, "ab", Planning("data"))) for _ in range(2)]
+        await pool.close()
+        return process, *results
+
+    process, failure, outline = asyncio.run(request_plans())
+    assert failure == PlanFailure("the planner was killed: it used no CPU time for 3 s", False)
+    assert not process.is_running()
+    assert outline.nodes == ("a", "b")
+
+
+def test_a_process_in_an_endless_loop_is_killed_at_the_time_limit(job):
+    pool = PlannerPool((sys.executable, "-c", "while True: pass"), 1, 2.0, time_limit_seconds=3.0)
+    result = asyncio.run(pool.plan(build_request(job, "ab", Planning())))
+    assert result == PlanFailure("the planner was killed: it gave no answer in 3 s", False)

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from typing import Any, TypeVar
 
+from soapstone.control.history import BLOCK_STEPS, pack_block
 from soapstone.control.metadata import DeposedError, Metadata, Term
 from soapstone.control.options import ControllerOptions
 from soapstone.control.planners import Planners
@@ -30,6 +31,7 @@ TICK_SECONDS = 0.05
 MIN_ADVANCE_INTERVAL_SECONDS = 0.002
 METADATA_RETRY_SECONDS = 0.1
 COMPACTION_SECONDS = 60.0
+PACKING_SECONDS = 2.0
 WRITER_THREAD_COUNT = 8
 
 
@@ -74,6 +76,7 @@ class ActiveController:
         self._start_task(self._advance_forever())
         self._start_task(self._store_nodes_forever())
         self._start_task(self._compact_forever())
+        self._start_task(self._pack_history_forever())
         self._start_task(self._pulse_forever())
         try:
             raise await asyncio.shield(self._ended)
@@ -229,6 +232,17 @@ class ActiveController:
         while True:
             await asyncio.sleep(COMPACTION_SECONDS)
             await self._repeat_call(self.metadata.store.compact)
+
+    async def _pack_history_forever(self) -> None:
+        block_counts: dict[str, int] = {}
+        while True:
+            await asyncio.sleep(PACKING_SECONDS)
+            for job_id, job in list(self.coordinator.jobs.items()):
+                step = job.writer.confirmed.step if job.writer.confirmed else 0
+                if (block_count := (step + 1) // BLOCK_STEPS) > block_counts.get(job_id, 0):
+                    while await self._repeat_call(pack_block, self.metadata.store, job_id, step):
+                        pass
+                    block_counts[job_id] = block_count
 
     async def _repeat_call(self, function: Callable[..., T], *arguments: object) -> T:
         loop = asyncio.get_running_loop()

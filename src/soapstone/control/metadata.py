@@ -6,7 +6,7 @@
 `pulse`                    a counter that the active controller keeps raising
 `nodes/NAME`               the profile of each node that has joined
 `jobs/ID`                  the job record
-`history/ID/STEP`          one row per committed step
+`history/ID/STEP`          one row per committed step, packed later (`history`)
 `blobs/ID/BLOB_ID/PART`    specifications, plans and placements, split into parts
 =========================  =====================================================
 """
@@ -17,6 +17,7 @@ from itertools import count
 import msgspec
 from msgspec.msgpack import decode, encode
 
+from soapstone.control.history import get_row_key, read_rows
 from soapstone.control.store import MAX_OPERATIONS, MAX_VALUE_BYTES, MetadataStore, Transaction
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.environment import RecordWrite
@@ -121,7 +122,7 @@ class Metadata:
         if record.is_deleted:
             deleted_prefixes = [f"blobs/{job_id}/", f"history/{job_id}/"]
         else:
-            puts |= {_get_history_key(job_id, row.metrics.step): encode(row) for row in write.rows}
+            puts |= {get_row_key(job_id, row.metrics.step): encode(row) for row in write.rows}
             unused_ids = expected.get_blob_ids() - record.get_blob_ids() if expected else set()
             deleted_prefixes = [f"blobs/{job_id}/{blob_id}/" for blob_id in sorted(unused_ids)]
         outcome = self.store.apply(Transaction(conditions, puts, tuple(deleted_prefixes)))
@@ -150,9 +151,7 @@ class Metadata:
 
     def read_history(self, job_id: str, after_step: int, limit: int) -> list[HistoryRow]:
         """Return the first `limit` rows after `after_step`."""
-        after = _get_history_key(job_id, after_step)
-        entries = self.store.read_range(f"history/{job_id}/", after, limit)
-        return [decode(value, type=HistoryRow) for _, value in entries]
+        return read_rows(self.store, job_id, after_step, limit)
 
     def _encode_record(self, record: JobRecord) -> bytes:
         """Return the stored bytes of `record`, which an older release may have written."""
@@ -177,7 +176,3 @@ class Metadata:
             if len(page) < page_size:
                 return
             after = page[-1][0]
-
-
-def _get_history_key(job_id: str, step: int) -> str:
-    return f"history/{job_id}/{step:012}"

@@ -2,10 +2,12 @@
 
 import asyncio
 import sys
+import time
 from asyncio.subprocess import PIPE, Process
 from contextlib import suppress
 
 import msgspec
+import psutil
 
 from soapstone.protocol.environment import PlanFailure, PlanOutline, PlanRequest
 from soapstone.transport.frames import LENGTH_BYTES, decode_length, encode_frame
@@ -13,12 +15,26 @@ from soapstone.transport.frames import LENGTH_BYTES, decode_length, encode_frame
 COMMAND = (sys.executable, "-m", "soapstone.control.planner_process")
 MAX_FOREGROUND_PROCESSES = 4
 BACKGROUND_COMMAND = ("nice", *COMMAND)
+STALL_SECONDS = 30.0
+TIME_LIMIT_SECONDS = 900.0
 
 
 class PlannerPool:
-    """Up to `size` planner processes, which stay alive with their imports and caches loaded."""
+    """Up to `size` planner processes, which stay alive with their imports and caches loaded.
 
-    def __init__(self, command: tuple[str, ...], size: int) -> None:
+    A request fails, and its process is killed, once that has used no CPU time for
+    `stall_seconds` or has not answered within `time_limit_seconds`.
+    """
+
+    def __init__(
+        self,
+        command: tuple[str, ...],
+        size: int,
+        stall_seconds: float = STALL_SECONDS,
+        time_limit_seconds: float = TIME_LIMIT_SECONDS,
+    ) -> None:
+        self._stall_seconds = stall_seconds
+        self._time_limit_seconds = time_limit_seconds
         self._command = command
         self._slots = asyncio.Semaphore(size)
         self._idle: list[Process] = []
@@ -35,9 +51,13 @@ class PlannerPool:
             if not self._idle:
                 await self.start_process()
             process = self._idle.pop()
+            exchange = asyncio.create_task(_exchange_request(process, request))
             try:
-                result = await _exchange_request(process, request)
-            except (OSError, asyncio.IncompleteReadError):
+                result = await self._await_answer(process, exchange)
+            except TimeoutError as error:
+                await _kill_process(process)
+                return PlanFailure(f"the planner was killed: {error}", is_input_error=False)
+            except (OSError, asyncio.IncompleteReadError, psutil.NoSuchProcess):
                 status = await _kill_process(process)
                 return PlanFailure(f"the planner ended with status {status}", is_input_error=False)
             except asyncio.CancelledError:
@@ -50,6 +70,22 @@ class PlannerPool:
         """Kill the idle processes."""
         while self._idle:
             await _kill_process(self._idle.pop())
+
+    async def _await_answer(
+        self, process: Process, exchange: asyncio.Task[PlanOutline | PlanFailure]
+    ) -> PlanOutline | PlanFailure:
+        deadline = time.monotonic() + self._time_limit_seconds
+        try:
+            cpu_seconds = _read_cpu_seconds(process)
+            while not (await asyncio.wait([exchange], timeout=self._stall_seconds))[0]:
+                previous_seconds, cpu_seconds = cpu_seconds, _read_cpu_seconds(process)
+                if cpu_seconds == previous_seconds:
+                    raise TimeoutError(f"it used no CPU time for {self._stall_seconds:g} s")
+                if time.monotonic() > deadline:
+                    raise TimeoutError(f"it gave no answer in {self._time_limit_seconds:g} s")
+            return exchange.result()
+        finally:
+            exchange.cancel()
 
 
 class Planners:
@@ -80,6 +116,11 @@ async def _exchange_request(process: Process, request: PlanRequest) -> PlanOutli
     length = decode_length(await process.stdout.readexactly(LENGTH_BYTES))
     body = await process.stdout.readexactly(length)
     return msgspec.msgpack.decode(body, type=PlanOutline | PlanFailure)
+
+
+def _read_cpu_seconds(process: Process) -> float:
+    times = psutil.Process(process.pid).cpu_times()
+    return times.user + times.system
 
 
 async def _kill_process(process: Process) -> int:

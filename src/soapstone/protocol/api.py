@@ -2,7 +2,7 @@
 
 import msgspec
 
-from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, StateLocation
+from soapstone.protocol.checkpoint import Address, Checkpoint, HistoryRow, StateLocation
 from soapstone.protocol.record import FINAL_STATES, JobState, Origin
 from soapstone.protocol.versions import Versions
 from soapstone.spec.cluster import Node
@@ -77,7 +77,10 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
-    """A node that has joined. `problem` says why a connected node gets no work."""
+    """A node that has joined. `problem` says why a connected node gets no work.
+
+    `relative_compute_time` is its compute time in recent steps over the median of its job's nodes.
+    """
 
     node: Node
     is_connected: bool
@@ -86,6 +89,8 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     job_id: str | None = None
     memory_bytes: int = 0
     free_disk_bytes: int = 0
+    store_address: Address | None = None
+    relative_compute_time: float | None = None
 
 
 class CheckpointStatus(msgspec.Struct, frozen=True):

@@ -41,6 +41,7 @@ class Start(msgspec.Struct, frozen=True):
     sources: list[StateLocation] | None = None
 
 
+BUSY_WEIGHT = 0.25
 REPRODUCIBLE_KINDS = ("overflow", "data_unavailable", "data_changed", "input")
 
 
@@ -48,8 +49,9 @@ class Run:
     """Starts the workers of `generation`, and collects their reports one step at a time.
 
     `step` is the last step that the workers were told to build on. `nodes` are the workers and
-    the holders. `start_seconds` is the time that the workers took to load. The first fault ends
-    the run; the job then raises its generation.
+    the holders. `start_seconds` is the time that the workers took to load. `busy_seconds` is a
+    moving average of each worker's compute time in a step. The first fault ends the run; the
+    job then raises its generation.
     """
 
     def __init__(
@@ -62,6 +64,7 @@ class Run:
         self.step = 0
         self.peak_memory_bytes = 0
         self.start_seconds = 0.0
+        self.busy_seconds: dict[str, float] = {}
         self._context = context
         self._holders = {
             name: (name, partners[name]) if name in partners else () for name in outline.nodes
@@ -213,6 +216,8 @@ class Run:
             self.report_fault(Fault("store", reason, (name,)))
             return None
         self._reports[name] = report
+        average = self.busy_seconds.get(name, report.busy_seconds)
+        self.busy_seconds[name] = average + BUSY_WEIGHT * (report.busy_seconds - average)
         if len(self._reports) < len(self._holders):
             return None
         # Encoded values are compared, so that a NaN validation loss equals itself.

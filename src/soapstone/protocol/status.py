@@ -1,5 +1,7 @@
 """What the coordinator reports to users."""
 
+from statistics import median
+
 from soapstone.protocol import api
 from soapstone.protocol.coordinator import Coordinator
 from soapstone.protocol.job import JobMachine
@@ -68,6 +70,16 @@ def list_checkpoints(record: JobRecord) -> list[api.CheckpointStatus]:
     ]
 
 
+def compare_compute_times(coordinator: Coordinator) -> dict[str, float]:
+    """Return each computing node's time in a step, relative to the median of its job."""
+    ratios = {}
+    for run in filter(None, (job.run for job in coordinator.jobs.values())):
+        if times := {name: seconds for name, seconds in run.busy_seconds.items() if seconds > 0}:
+            median_seconds = median(times.values())
+            ratios |= {name: seconds / median_seconds for name, seconds in times.items()}
+    return ratios
+
+
 def list_nodes(coordinator: Coordinator) -> list[api.NodeStatus]:
     """Describe every node that has ever joined, by name."""
     membership = coordinator.membership
@@ -77,6 +89,7 @@ def list_nodes(coordinator: Coordinator) -> list[api.NodeStatus]:
         if job.run is not None
         for name in job.run.outline.nodes
     }
+    compute_times = compare_compute_times(coordinator)
     statuses = []
     for name, node in sorted(membership.known.items()):
         member = membership.members.get(name)
@@ -91,6 +104,8 @@ def list_nodes(coordinator: Coordinator) -> list[api.NodeStatus]:
             job_id=job_ids.get(name),
             memory_bytes=member.heartbeat.memory_bytes,
             free_disk_bytes=member.heartbeat.free_disk_bytes,
+            store_address=member.join.store_address,
+            relative_compute_time=compute_times.get(name),
         )
         statuses.append(status)
     return statuses
