@@ -12,6 +12,9 @@ from soapstone.spec.settings import (
     Text,
 )
 
+MAX_SNAPSHOT_INTERVAL = 32
+
+SnapshotInterval = Annotated[int, msgspec.Meta(ge=1, le=MAX_SNAPSHOT_INTERVAL)]
 Beta = Annotated[float, msgspec.Meta(ge=0, lt=1)]
 
 
@@ -96,12 +99,16 @@ class Optimizer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Checkpoint(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Which committed steps are kept and backed up. None selects the default."""
+    """How committed steps are stored, and which are kept and backed up. None selects the default.
+
+    `snapshot_every` overrides the planner's choice of `Plan.snapshot_interval`.
+    """
 
     keep_every: PositiveInt | None = None
     keep_latest: NonNegativeInt | None = None
     backup_url: Text | None = None
     backup_every: PositiveInt | None = None
+    snapshot_every: SnapshotInterval | None = None
 
 
 class Resources(msgspec.Struct, frozen=True):

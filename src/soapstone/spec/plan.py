@@ -5,6 +5,8 @@ from typing import Literal
 
 import msgspec
 
+from soapstone.spec.job import SnapshotInterval
+
 StrategyName = Literal["search", "data", "fsdp", "pipeline", "tensor", "3d", "random"]
 
 
@@ -102,7 +104,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """Everything that a worker needs besides the job.
 
     Node indices refer to `nodes`, each of which runs a worker; `node_count` of them compute.
-    `owners` gives each chunk's owner as (chunk count, node index) runs in chunk order.
+    `owners` gives each chunk's owner as (chunk count, node index) runs in chunk order. A chunk's
+    whole state is stored every `snapshot_interval` steps, and its gradient in the steps between.
     """
 
     nodes: tuple[str, ...]
@@ -112,6 +115,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     owners: tuple[tuple[int, int], ...]
     predicted: Prediction
     search_seconds: float
+    snapshot_interval: SnapshotInterval = 1
 
     def list_owners(self) -> list[int]:
         """Return the owner's node index for each chunk."""
