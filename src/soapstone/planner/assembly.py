@@ -11,7 +11,7 @@ from soapstone.planner.memory_budget import MemoryBudget
 from soapstone.planner.problem import Problem
 from soapstone.planner.stage_profile import PhaseProfile
 from soapstone.planner.task_times import list_stage_timings, list_useful_in_flight
-from soapstone.planner.workload import get_disk_bytes_per_element, get_fill, get_micro_batch_count
+from soapstone.planner.workload import get_fill, get_micro_batch_count
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.node_program import NodeProgram, Program
 from soapstone.program.schedule import assign_routes, order_tasks
@@ -98,7 +98,7 @@ class Assembler:
         for owner, size in zip(owners, self._problem.chunk_sizes, strict=True):
             elements[owner] += size
         memory_bytes = self._memory.measure_nodes(task_bytes, owners)
-        disk_bytes = [count * get_disk_bytes_per_element(self._problem.job) for count in elements]
+        disk_bytes = [count * self._problem.disk_bytes_per_element for count in elements]
         return Assembly(
             program, node_programs, self._profiles, owners, elements, memory_bytes, disk_bytes
         )

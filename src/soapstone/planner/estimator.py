@@ -119,7 +119,7 @@ class Estimator:
         limits, is_bound = _limit_in_flight(positions, share, busy_seconds, spare_bytes)
         stalled_seconds = _get_stalled_seconds(positions, share, limits)
         # A node also stores the second copy for a partner, whose share is assumed to be the mean.
-        state_bytes = (owned + self._mean_owned_elements) * rates.STATE_BYTES_PER_ELEMENT
+        state_bytes = (owned + self._mean_owned_elements) * self._problem.written_bytes_per_element
         store_seconds = state_bytes * rates.STORE_SECONDS_PER_BYTE * group.thread_scale
         store_seconds += state_bytes * group.io_byte_seconds + rates.COMMIT_CPU_SECONDS
         busy = _get_busy_seconds(positions, count) + store_seconds * group.core_share

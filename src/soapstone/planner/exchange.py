@@ -20,6 +20,7 @@ class ExchangeModel:
         self._graph, self._hardware, self._owners = problem.graph, problem.hardware, owners
         self._pieces: dict[ParameterShard, list[tuple[int, int, int]]] = {}
         self._routes, self._topology = GradientRoutes(lowering), lowering.strategy.gradient_exchange
+        self._written_bytes_per_element = problem.written_bytes_per_element
         structure = problem.structure
         self._looked_up = {
             parameter
@@ -71,7 +72,7 @@ class ExchangeModel:
     def build_store_load(self, node: int, element_count: int) -> Load:
         """Return the storing of `node`'s chunks on its own disk and on a distant partner's."""
         hardware, usage = self._hardware, create_usage()
-        byte_count = element_count * rates.STATE_BYTES_PER_ELEMENT
+        byte_count = element_count * self._written_bytes_per_element
         partner = (node + len(hardware) // 2) % len(hardware)
         hardware.add_transfer(usage, node, partner, byte_count, 1)
         thread_seconds = 0.0

@@ -93,6 +93,7 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     micro_batch_count: int
     micro_batch_tokens: int
     gradient_exchange: str
+    snapshot_interval: int
     step_seconds: float
     tokens_per_second: float
     job_seconds: float
@@ -122,6 +123,7 @@ def explain_simulated_plan(simulated: SimulatedPlan) -> Explanation:
         micro_batch_count=plan.schedule.micro_batch_count,
         micro_batch_tokens=plan.strategy.micro_batch_tokens,
         gradient_exchange=plan.strategy.gradient_exchange,
+        snapshot_interval=plan.snapshot_interval,
         step_seconds=simulation.step_seconds,
         tokens_per_second=get_step_tokens(job) / simulation.step_seconds,
         job_seconds=plan.predicted.job_seconds,
@@ -200,7 +202,7 @@ def _summarize_nodes(
     problem: Problem, assembly: Assembly, step_seconds: float
 ) -> list[NodeSummary]:
     """Each node writes its own chunks and about as many of a partner's in every step."""
-    daily_bytes = 2 * rates.STATE_BYTES_PER_ELEMENT * 86400 / step_seconds
+    daily_bytes = 2 * problem.written_bytes_per_element * 86400 / step_seconds
     return [
         NodeSummary(
             node.name,

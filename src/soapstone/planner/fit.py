@@ -4,7 +4,6 @@ from collections.abc import Iterable, Sequence
 
 from soapstone.planner.hardware import Hardware
 from soapstone.planner.problem import Problem
-from soapstone.planner.workload import get_disk_bytes_per_element
 from soapstone.program.ownership import OWNER_BYTES_PER_ELEMENT
 from soapstone.spec.errors import InputError
 from soapstone.spec.units import format_bytes
@@ -27,7 +26,7 @@ def check_totals(problem: Problem) -> None:
     if not nodes:
         raise InputError("the cluster has no nodes")
     memory_bytes = count * OWNER_BYTES_PER_ELEMENT + sum(map(hardware.get_fixed_bytes, nodes))
-    disk_bytes = count * get_disk_bytes_per_element(problem.job)
+    disk_bytes = count * problem.disk_bytes_per_element
     for kind, needed, available in (
         ("memory", memory_bytes, sum(node.memory_bytes for node in hardware.nodes)),
         ("disk", disk_bytes, sum(node.disk_bytes for node in hardware.nodes)),

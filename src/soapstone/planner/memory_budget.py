@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from soapstone.graph.graph import Chunk
 from soapstone.planner.problem import Problem
-from soapstone.planner.workload import get_disk_bytes_per_element, get_micro_batch_count
+from soapstone.planner.workload import get_micro_batch_count
 from soapstone.program.arena_layout import ArenaLayout
 from soapstone.program.instructions import Compute, Pool, Template
 from soapstone.program.lowering import Lowering
@@ -83,7 +83,7 @@ class MemoryBudget:
         byte_seconds = np.array([hardware.nic_byte_seconds, hardware.disk_byte_seconds]).T
         # Differences below a factor of 1.5 are within the noise of the nodes' measurements.
         speeds = np.minimum(1.0, 1.5 * (np.median(byte_seconds, axis=0) / byte_seconds).min(axis=1))
-        disk_elements = disk_bytes // get_disk_bytes_per_element(problem.job)
+        disk_elements = disk_bytes // problem.disk_bytes_per_element
         limits = OwnerLimits(
             self._free_bytes - self._reserves[0] - task_bytes, disk_elements, speeds
         )

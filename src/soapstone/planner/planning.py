@@ -137,7 +137,7 @@ def adapt_plan(job: Job, cluster: Cluster, plan: Plan) -> Plan:
 @pause_collector()
 def simulate_plan(job: Job, cluster: Cluster, plan: Plan, contention: bool = True) -> SimulatedPlan:
     """Validate and simulate `plan` as it is, on its nodes of `cluster`."""
-    problem = Problem(job, _select_plan_nodes(cluster, plan))
+    problem = Problem(job, _select_plan_nodes(cluster, plan), plan.snapshot_interval)
     check_strategy(job, problem.graph, plan.strategy, len(plan.nodes))
     check_schedule(plan.strategy, plan.schedule)
     chunk_count = len(problem.chunk_sizes)
@@ -192,5 +192,6 @@ def _build_result(problem: Problem, finalist: Finalist, search_seconds: float) -
         owners=encode_runs(assembly.owners),
         predicted=Prediction(step_seconds, max(assembly.memory_bytes), step_seconds * step_count),
         search_seconds=search_seconds,
+        snapshot_interval=problem.snapshot_interval,
     )
     return SimulatedPlan(plan, problem, *finalist)

@@ -3,6 +3,7 @@
 from functools import cached_property
 
 from soapstone.models.build import build_graph
+from soapstone.planner import durability
 from soapstone.planner.hardware import Hardware
 from soapstone.planner.operator_costs import OperatorCosts
 from soapstone.planner.structure import GraphStructure
@@ -11,11 +12,18 @@ from soapstone.spec.job import Job
 
 
 class Problem:
-    """What to plan for."""
+    """What to plan for. `snapshot_interval` applies unless the job sets its own."""
 
-    def __init__(self, job: Job, cluster: Cluster) -> None:
+    def __init__(self, job: Job, cluster: Cluster, snapshot_interval: int | None = None) -> None:
         self.job, self.graph, self.hardware = job, build_graph(job), Hardware(cluster)
         self.chunk_sizes = [chunk.region.element_count for chunk in self.graph.chunks]
+        self.snapshot_interval = job.checkpoint.snapshot_every or snapshot_interval or 1
+        self.written_bytes_per_element = durability.get_written_bytes_per_element(
+            self.snapshot_interval
+        )
+        self.disk_bytes_per_element = durability.get_disk_bytes_per_element(
+            job, self.snapshot_interval
+        )
 
     @cached_property
     def structure(self) -> GraphStructure:

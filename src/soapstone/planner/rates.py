@@ -36,6 +36,7 @@ UPDATE_BYTES_PER_ELEMENT = 16
 """The memory traffic that takes as long as converting a gradient, and as AdamW."""
 
 STATE_BYTES_PER_ELEMENT = 12
+GRADIENT_BYTES_PER_ELEMENT = 4
 
 STORE_SECONDS_PER_BYTE = 0.8e-9
 """CPU time to hash and write one byte of one copy of the state."""

@@ -47,6 +47,9 @@ def _list_summary_rows(explanation: Explanation) -> Iterator[tuple[str, str]]:
     yield "Memory per node", _describe_usage(memory)
     disk = [(node.disk_bytes, node.disk_limit_bytes, node.name) for node in nodes]
     yield "Disk per node", _describe_usage(disk)
+    interval = explanation.snapshot_interval
+    redo_log = f"redo log with a snapshot every {interval} steps"
+    yield "Durable format", redo_log if interval > 1 else "full state every step"
     written = max(node.disk_write_bytes_per_day for node in nodes)
     yield "Disk writes", f"up to {format_bytes(written)} per node and day"
     yield "Busiest link", f"{link.name}, busy {link.utilization:.0%} of a step" if link else "none"

@@ -1,8 +1,7 @@
-"""What one step of a job asks of a plan: micro-batches and stored state."""
+"""What one step of a job asks of a plan: tokens and micro-batches."""
 
 from math import ceil, sqrt
 
-from soapstone.planner.rates import STATE_BYTES_PER_ELEMENT
 from soapstone.spec.job import Job
 
 _MAX_BUDGET_TOKENS = 16384
@@ -43,11 +42,3 @@ def list_token_budgets(job: Job) -> list[int]:
         return [count * longest for count in multiples if sample_count % count == 0]
     by_count = {get_micro_batch_count(job, n * longest): n * longest for n in reversed(multiples)}
     return sorted(by_count.values())
-
-
-def get_disk_bytes_per_element(job: Job) -> int:
-    """Return the disk space per owned element: two steps and the kept ones, twice.
-
-    The second copy is that of the partner, whose share is assumed to be equal.
-    """
-    return 2 * STATE_BYTES_PER_ELEMENT * (2 + (job.checkpoint.keep_latest or 0))
