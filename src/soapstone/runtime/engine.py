@@ -98,12 +98,19 @@ class Engine:
         self._parameters.exchange.publish_chunks(step, len(self.graph.chunks))
         self._prepare_step_after(step)
 
-    def compute_gradients(self, step: int) -> StepMetrics:
-        """Leave the mean gradient of `step` in the owners' `gradients`. Only reads `states`."""
+    def compute_gradients(
+        self, step: int, before_overwrite: Callable[[], None] | None = None
+    ) -> StepMetrics:
+        """Leave the mean gradient of `step` in the owners' `gradients`. Only reads `states`.
+
+        Until `before_overwrite` returns, `gradients` stay as the last update used them.
+        """
         batch = self._batches.pop(step).result()
         self._prefetch_batch(step + 1)
         loss_sum, overflow = self._run_batch(batch, training=True)
         self.timings, square_sum = self._executor.timings, 0
+        if before_overwrite is not None:
+            before_overwrite()
         # The backward pass completes the last chunks first.
         for number in reversed(self.gradients):
             sums = self._parameters.collector.wait_for_chunk(step, number, batch.coverage)
