@@ -62,7 +62,7 @@ def measure_case(pipes, holders, chunk_count, element_count, steps):
     store_start, owner_start = retain_step(pipes, steps[0] - 1), time.process_time()
     for step in steps:
         start = time.perf_counter()
-        digest, _ = writer.write_state(StateKey(step, 1))
+        digest, _ = writer.write_state(StateKey(step, 1), {})
         write_seconds.append(time.perf_counter() - start)
         store_stop = retain_step(pipes, step)
         retain_seconds.append(time.perf_counter() - start - write_seconds[-1])

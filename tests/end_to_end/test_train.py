@@ -25,6 +25,7 @@ from tests.support.commands import (
 SAMPLE_COUNT = 249
 EPOCH_COUNT = 4
 LAST_STEP = 125
+BOTH_FORMATS = pytest.mark.parametrize("snapshot_interval", [1, 7])
 
 
 @pytest.fixture(scope="module")
@@ -97,22 +98,27 @@ def test_files_and_processes(job_path, output):
     check_results(job_path, output)
 
 
-def test_node_killed_with_its_disk_deleted(job_path, output):
-    with start_train(job_path, output, 4, "--strategy", "pipeline") as train:
+@BOTH_FORMATS
+def test_node_killed_with_its_disk_deleted(job_path, output, snapshot_interval):
+    setting = "--set", f"checkpoint.snapshot_every={snapshot_interval}"
+    with start_train(job_path, output, 4, "--strategy", "pipeline", *setting) as train:
         train.wait_for_step(output, 10)
         node = read_json(output / "cluster.json")["nodes"][1]
         kill_member(node)
         shutil.rmtree(node["directory"])
         train.wait_for_exit()
     check_results(job_path, output)
+    assert read_json(output / "plan.json")["snapshot_interval"] == snapshot_interval
     assert "node1 was ended by signal 9" in train.read_log()
     assert read_json(output / "summary.json")["recovery_count"] >= 1
     assert [read_steps(output)[index]["node_count"] for index in (0, -1)] == [4, 3]
 
 
-def test_everything_killed_then_resumed_on_other_nodes(job_path, output):
+@BOTH_FORMATS
+def test_everything_killed_then_resumed_on_other_nodes(job_path, output, snapshot_interval):
+    setting = "--set", f"checkpoint.snapshot_every={snapshot_interval}"
     for node_count, strategy, step in [(4, "fsdp", 10), (4, "fsdp", 30), (1, "data", 50)]:
-        with start_train(job_path, output, node_count, "--strategy", strategy) as train:
+        with start_train(job_path, output, node_count, "--strategy", strategy, *setting) as train:
             train.wait_for_step(output, max(step, len(read_steps(output)) + 1))
             processes = [psutil.Process(train.process.pid), *train.list_descendants()]
             for process in processes:

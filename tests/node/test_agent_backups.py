@@ -30,11 +30,14 @@ def store(tmp_path):
         yield store
 
 
-@pytest.fixture
-def backup_request(store, tmp_path):
+@pytest.fixture(params=[1, 3], ids=["snapshot", "redo-log"])
+def backup_request(request, store, tmp_path):
     job = build_tiny_job(tmp_path, "gpt2")
     sizes = {chunk.number: chunk.region.element_count for chunk in build_graph(job).chunks}
-    digest, _ = stores.write_states([store], KEY, stores.generate_states(sizes))
+    training = stores.LoggedTraining(stores.generate_states(sizes))
+    for _ in range(KEY.step // request.param):
+        training.write_chains([store], request.param)
+    digest = stores.compute_digest(training.history[KEY.step], KEY.step)
     return WriteBackup(
         job_id=stores.JOB_ID,
         generation=1,

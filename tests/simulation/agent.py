@@ -7,8 +7,9 @@ from soapstone.protocol.ranges import iterate_chunks
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
+from soapstone.storage.snapshots import SnapshotSchedule
 from tests.simulation import training
-from tests.simulation.disk import Store
+from tests.simulation.disk import Gradient, Store
 from tests.simulation.events import Process, Session
 
 COMPUTE_SECONDS = 0.5
@@ -156,9 +157,11 @@ class Worker(Process):
         self._job = decompress_value(start.job, Job)
         self._peers, owners = decompress_value(start.plan, tuple[list[str], list[int]])
         self._values = {c: c for c, owner in enumerate(owners) if owner == start.node_index}
+        interval, sizes = self._world.snapshot_interval, dict.fromkeys(self._values, 1)
+        self._snapshots = SnapshotSchedule(self._job, start.step + 1, interval, sizes)
         self._computed_step = self._committed_step = start.step
         self._received_types = set()
-        self._awaited_holders = set()
+        self._awaited_holders, self._broken_chunks = set(), set()
         self._frozen_at = 0.0
         self._report(messages.WorkerListening, address=(self.name, 2))
 
@@ -248,21 +251,24 @@ class Worker(Process):
             for chunk, value in self._values.items()
         }
         self.applied_step = step
-        self._store_step(step)
+        gradient = Gradient(training.compute_gradient(self._job, step))
+        logged = dict.fromkeys(self._snapshots.list_logged_chunks(step), gradient)
+        self._store_step(step, self._values | logged)
         self._start_computing()
 
-    def _store_step(self, step):
-        self._awaited_holders = set(self._start.holders)
+    def _store_step(self, step, links):
+        self._awaited_holders, self._broken_chunks = set(self._start.holders), set()
         key = StateKey(step, self.generation)
         for name in self._start.holders:
             if (store := self._world.find_store(self.name, name)) is None:
                 self.fail("store", peer=name)
                 return
 
-            def receive_result(is_stored, name=name):
+            def receive_result(is_stored, name=name, store=store):
+                self._broken_chunks |= store.find_unavailable(self.job_id, key, links)
                 self.schedule(0.01, self._handle_acknowledgement, step, name, is_stored)
 
-            store.write(self.job_id, self.generation, key, self._values, receive_result)
+            store.write(self.job_id, self.generation, key, links, receive_result)
         if not self._start.holders:
             self._report_step(step)
 
@@ -271,7 +277,11 @@ class Worker(Process):
             self.fail("store", peer=name)
             return
         self._awaited_holders.remove(name)
-        if not self._awaited_holders:
+        if self._awaited_holders:
+            return
+        if self._broken_chunks:
+            self._store_step(step, {chunk: self._values[chunk] for chunk in self._broken_chunks})
+        else:
             self._report_step(step)
 
     def _report_step(self, step):

@@ -1,11 +1,14 @@
 """Checks the promises against the true contents of the metadata store and the disks."""
 
 from collections import defaultdict
+from contextlib import contextmanager
 
 from msgspec.msgpack import decode
 
 from soapstone.control.metadata import Metadata
 from soapstone.protocol.record import JobRecord
+from soapstone.storage.ledger import get_previous_key
+from tests.simulation.disk import Gradient
 from tests.simulation.events import require
 from tests.simulation.training import CHUNK_COUNT, compute_reference_digest
 
@@ -19,9 +22,12 @@ class Checker:
         self._fsynced_hosts = defaultdict(set)
         self._seen_steps = defaultdict(int)
 
-    def note_fsync(self, host, job_id, key, chunks):
-        for chunk in chunks:
-            self._fsynced_hosts[job_id, key, chunk].add(host)
+    def note_fsync(self, host, job_id, key, values):
+        """A gradient counts only on a host that has also fsynced the previous state."""
+        for chunk, value in values.items():
+            previous = job_id, get_previous_key(key), chunk
+            if not isinstance(value, Gradient) or host in self._fsynced_hosts[previous]:
+                self._fsynced_hosts[job_id, key, chunk].add(host)
 
     def check_transaction(self, puts):
         for key, value in puts.items():
@@ -34,10 +40,17 @@ class Checker:
         require(status.step >= seen_step, f"P2: clients saw step {seen_step}, then {status.step}")
         self._seen_steps[status.job_id] = status.step
 
-    def check_deletion(self, job_id, key):
+    @contextmanager
+    def check_deletion(self, job_id, key, disk):
+        """The body deletes a segment of `key` from `disk`."""
         record = self.records[job_id]
         needed = [stored.checkpoint.key for stored in record.list_checkpoints()]
         require(key not in needed, f"P1: a store deleted {key}, which the record needs")
+        later = [other for other in needed if other.generation == key.generation and other > key]
+        chunks = [disk.list_valid_chunks(job_id, other) for other in later]
+        yield
+        is_intact = chunks == [disk.list_valid_chunks(job_id, other) for other in later]
+        require(is_intact, f"P1: a store deleted {key}, a link of one of {later}")
 
     def check_job_deletion(self, job_id):
         require(self.records[job_id].is_deleted, f"a store deleted the live job {job_id}")

@@ -1,34 +1,49 @@
 """A node's disk, and a chunk store on it that decides with the real `Ledger`."""
 
 import copy
+import functools
 from collections import defaultdict
+from typing import NamedTuple
 
 from soapstone.protocol import messages
 from soapstone.protocol.ranges import build_ranges
-from soapstone.storage.ledger import Ledger, SegmentId, StoreRecord
+from soapstone.storage.ledger import Ledger, SegmentId, StoreRecord, get_previous_key
+from tests.simulation.training import apply_gradient
 
 CORRUPT = None
 
 
+class Gradient(NamedTuple):
+    """A link that needs the chunk's previous state."""
+
+    value: int
+
+
 class Disk:
-    """Only fsynced data: `segments[job id][segment id][chunk]` is a value, or `CORRUPT`."""
+    """Only fsynced data: `segments[job id][segment id][chunk]` is a value, a `Gradient` or
+    `CORRUPT`. `logged[segment id]` are the chunks that were written as a `Gradient`.
+    """
 
     def __init__(self, disk_id):
         self.disk_id = disk_id
         self.records = {}
         self.segments = defaultdict(dict)
+        self.logged = {}
         self.is_failing = False
 
     def copy(self):
         return copy.deepcopy(self)
 
     def list_valid_chunks(self, job_id, key):
-        return {
-            chunk
-            for segment_id, values in self.segments[job_id].items()
-            for chunk, value in values.items()
-            if segment_id.key == key and value is not CORRUPT
-        }
+        """Return the chunks of the state `key` that this disk alone can reproduce."""
+        snapshots, gradients = set(), set()
+        for segment_id, values in self.segments[job_id].items():
+            for chunk, value in values.items() if segment_id.key == key else ():
+                if value is not CORRUPT:
+                    (gradients if isinstance(value, Gradient) else snapshots).add(chunk)
+        if gradients:
+            gradients &= self.list_valid_chunks(job_id, get_previous_key(key))
+        return snapshots | gradients
 
 
 class Store:
@@ -43,7 +58,7 @@ class Store:
         self._ledgers = {job_id: Ledger(record) for job_id, record in disk.records.items()}
         for job_id, ledger in self._ledgers.items():
             for segment_id, values in disk.segments[job_id].items():
-                ledger.add_segment(segment_id, values)
+                ledger.add_segment(segment_id, values, disk.logged[segment_id])
 
     def fence(self, fence):
         ledger = self._ledgers.setdefault(fence.job_id, Ledger(StoreRecord()))
@@ -56,8 +71,8 @@ class Store:
         if ledger and (record := ledger.decide_retain(retain)) and not self.disk.is_failing:
             ledger.record = self.disk.records[retain.job_id] = record
             for segment_id in ledger.remove_obsolete(retain):
-                self._world.checker.check_deletion(retain.job_id, segment_id.key)
-                self.disk.segments[retain.job_id].pop(segment_id, None)
+                with self._world.checker.check_deletion(retain.job_id, segment_id.key, self.disk):
+                    self.disk.segments[retain.job_id].pop(segment_id, None)
 
     def delete_job(self, job_id):
         self._world.checker.check_job_deletion(job_id)
@@ -65,7 +80,7 @@ class Store:
             table.pop(job_id, None)
 
     def write(self, job_id, generation, key, values, on_result):
-        """Write a segment, and call `on_result` with whether it is acknowledged."""
+        """Write a segment, and call `on_result` with whether it is durable."""
         segment_id = SegmentId(key, next(self._world.sequence))
 
         def finish_write():
@@ -74,7 +89,9 @@ class Store:
             if is_accepted and not self.disk.is_failing:
                 self.progress_count += 1
                 self._cache[segment_id] = dict(values)
-                ledger.add_segment(segment_id, values)
+                logged = [chunk for chunk, value in values.items() if isinstance(value, Gradient)]
+                self.disk.logged[segment_id] = logged
+                ledger.add_segment(segment_id, values, logged)
                 self.fsync_segment(job_id, segment_id)
             on_result(bool(is_accepted) and not self.disk.is_failing)
 
@@ -84,20 +101,31 @@ class Store:
         values = self.disk.segments[job_id][segment_id] = self._cache.pop(segment_id)
         self._world.checker.note_fsync(self._agent.node.host, job_id, segment_id.key, values)
 
+    def find_unavailable(self, job_id, key, chunks):
+        ledger = self._ledgers.get(job_id)
+        return ledger.find_unavailable(key, chunks) if ledger else set(chunks)
+
     def read(self, job_id, key, chunk):
         """Return a verified value, or None."""
         ledger = self._ledgers.get(job_id)
-        while ledger and (segment_id := ledger.find_segment(key, chunk)):
-            values = self._cache.get(segment_id) or self.disk.segments[job_id][segment_id]
-            if values[chunk] is not CORRUPT:
-                return values[chunk]
-            if ledger.set_validity(segment_id, chunk, False):
-                holding = messages.Holding(key, build_ranges([chunk]))
-                self._agent.send(messages.ChunksLost(job_id=job_id, holding=holding))
+        while ledger and (chain := ledger.find_chain(key, chunk)):
+            links = [self._read_link(job_id, segment_id, chunk) for segment_id in chain]
+            if CORRUPT not in links:
+                return functools.reduce(
+                    apply_gradient, [link.value for link in links[1:]], links[0]
+                )
         return None
 
     def scrub(self):
         for job_id, segments in list(self.disk.segments.items()):
             for segment_id, values in segments.items():
                 for chunk in values:
-                    self.read(job_id, segment_id.key, chunk)
+                    self._read_link(job_id, segment_id, chunk)
+
+    def _read_link(self, job_id, segment_id, chunk):
+        link = (self._cache.get(segment_id) or self.disk.segments[job_id][segment_id])[chunk]
+        if link is CORRUPT:
+            for key in self._ledgers[job_id].set_validity(segment_id, chunk, False):
+                holding = messages.Holding(key, build_ranges([chunk]))
+                self._agent.send(messages.ChunksLost(job_id=job_id, holding=holding))
+        return link

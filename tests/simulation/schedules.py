@@ -17,9 +17,13 @@ FINISH_SECONDS = 300.0
 class Schedule:
     """Every choice comes from the seed. Only some schedules may destroy all copies of a chunk."""
 
-    def __init__(self, seed):
+    def __init__(self, seed, snapshot_interval=1):
         self.world = world = World(
-            seed, node_count=3 + seed % 5, nodes_per_host=1 + seed % 2, rack_count=1 + seed % 3
+            seed,
+            node_count=3 + seed % 5,
+            nodes_per_host=1 + seed % 2,
+            rack_count=1 + seed % 3,
+            snapshot_interval=snapshot_interval,
         )
         self.queue, self.random = world.queue, world.queue.random
         self.may_lose_chunks = self.random.random() < 0.2
@@ -137,12 +141,14 @@ class Schedule:
 
     def _submit_jobs(self):
         job_count = self.random.choice([1, 1, 2])
+        # Kept and backed-up steps are full snapshots, so long chains need them further apart.
+        scale = 1 if self.world.snapshot_interval == 1 else self.random.choice([1, 3])
         for index in range(job_count):
             job = build_job(
                 last_step=self.random.randint(4, 20) // job_count,
                 seed=index,
                 checkpoint=Checkpoint(
-                    keep_every=3, keep_latest=2, backup_url="url", backup_every=4
+                    keep_every=3 * scale, keep_latest=2, backup_url="url", backup_every=4 * scale
                 ),
                 resources=Resources(max_nodes=self.random.choice([None, 1, 2, 3])),
             )

@@ -14,9 +14,9 @@ from tests.simulation.training import build_job
 from tests.simulation.world import World, build_node
 
 
-@pytest.fixture
-def world():
-    return World(seed=1, node_count=4)
+@pytest.fixture(params=[1, 4], ids=["full-state", "redo-log"])
+def world(request):
+    return World(seed=1, node_count=4, snapshot_interval=request.param)
 
 
 def start_job(world, min_step=3, last_step=30, **overrides):
@@ -161,7 +161,8 @@ def test_an_expired_pin_releases_its_step(world):
     world.run_command(commands.pin_step, job_id, "export", api.PinRequest(None, 60.0))
     (pin,) = world.coordinator.jobs[job_id].record.pins
     finish_job(world, job_id)
-    assert list_stored_steps(world, job_id) == [pin.stored.step, 30]
+    chain = range(max(1, pin.stored.step - world.snapshot_interval + 1), pin.stored.step + 1)
+    assert list_stored_steps(world, job_id) == [*chain, 30]
     world.queue.run_for(60)
     assert list_stored_steps(world, job_id) == [30]
 

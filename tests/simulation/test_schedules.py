@@ -12,6 +12,7 @@ from soapstone.protocol import recovery, status
 from soapstone.protocol.messages import Retain
 from soapstone.protocol.run import Run
 from soapstone.storage.ledger import Ledger
+from soapstone.storage.snapshots import SnapshotSchedule
 from tests.simulation.controller import MemoryStore, SimulatedController
 from tests.simulation.disk import Store
 from tests.simulation.events import ViolationError
@@ -22,12 +23,13 @@ BATCH_SIZE = 100
 
 
 @pytest.mark.parametrize("first_seed", range(0, SCHEDULE_COUNT, BATCH_SIZE))
-def test_random_schedules_keep_the_promises(first_seed):
+@pytest.mark.parametrize("snapshot_interval", [1, 4])
+def test_random_schedules_keep_the_promises(first_seed, snapshot_interval):
     for seed in range(first_seed, first_seed + BATCH_SIZE):
         try:
-            Schedule(seed).run()
+            Schedule(seed, snapshot_interval).run()
         except Exception as error:
-            error.add_note(f"Schedule({seed}).run() repeats this failure")
+            error.add_note(f"Schedule({seed}, {snapshot_interval}).run() repeats this failure")
             raise
 
 
@@ -103,6 +105,18 @@ def delete_pinned_steps(monkeypatch):
     )
 
 
+def delete_links(monkeypatch):
+    def find_own_keys(ledger, retained):
+        return {segment_id.key for segment_id in retained}
+
+    monkeypatch.setattr(Ledger, "_find_needed_keys", find_own_keys)
+
+
+def acknowledge_gradients_without_snapshot(monkeypatch):
+    monkeypatch.setattr(SnapshotSchedule, "_is_full_snapshot", lambda schedule, step: False)
+    monkeypatch.setattr(Ledger, "find_unavailable", lambda ledger, key, chunks: set())
+
+
 @pytest.mark.parametrize(
     ("mutate", "expected_violation"),
     [
@@ -113,14 +127,17 @@ def delete_pinned_steps(monkeypatch):
         (serve_status_from_memory, "P2: clients saw step"),
         (ignore_timeouts_of_writes, "P1: a store deleted"),
         (delete_pinned_steps, "P1: a store deleted"),
+        (delete_links, "P1: a store deleted .* a link"),
+        (acknowledge_gradients_without_snapshot, "P1: chunk .* was fsynced on"),
     ],
 )
 def test_the_simulator_catches_a_mutant(mutate, expected_violation, monkeypatch):
     mutate(monkeypatch)
     violations = []
+    needs_redo_log = mutate in (delete_links, acknowledge_gradients_without_snapshot)
     for seed in range(SCHEDULE_COUNT):
         try:
-            Schedule(seed).run()
+            Schedule(seed, 4 if needs_redo_log else 1).run()
         except (ViolationError, DeposedError) as error:
             violations.append(str(error))
             if re.match(expected_violation, str(error)):

@@ -29,8 +29,16 @@ def build_job(last_step=8, **overrides):
     return Job(**fields | overrides)
 
 
+def compute_gradient(job, step):
+    return hash((job.seed, job.get_positions(step).start))
+
+
+def apply_gradient(value, gradient):
+    return hash((value, gradient))
+
+
 def update_value(value, job, step):
-    return hash((value, job.seed, job.get_positions(step).start))
+    return apply_gradient(value, compute_gradient(job, step))
 
 
 def compute_digest(values, step):

@@ -38,7 +38,8 @@ class World:
     `plan_seconds` every search.
     """
 
-    def __init__(self, seed, node_count=4, nodes_per_host=1, rack_count=1):
+    def __init__(self, seed, node_count=4, nodes_per_host=1, rack_count=1, snapshot_interval=1):
+        self.snapshot_interval = snapshot_interval
         self.queue = EventQueue(seed)
         self.network = Network(self.queue)
         self.timeouts = TIMEOUTS

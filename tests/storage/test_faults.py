@@ -19,7 +19,7 @@ from soapstone.storage.errors import (
     DiskError,
     StoreWriteError,
 )
-from soapstone.storage.messages import STORE_LABEL, WriteSegment
+from soapstone.storage.messages import STORE_LABEL, NewLink, WriteSegment
 from soapstone.storage.segment import read_index
 from soapstone.transport.connection import open_connection
 from tests.support.stores import (
@@ -28,6 +28,7 @@ from tests.support.stores import (
     TIMEOUT_SECONDS,
     assert_readable,
     build_retain,
+    fail_call,
     flip_bit,
     generate_states,
     wait_until,
@@ -36,18 +37,6 @@ from tests.support.stores import (
 
 KEY = StateKey(1, 1)
 OFFSET_IN_CHUNK_1 = 100
-
-
-def fail_call(monkeypatch, name, error_number, skip_count=0):
-    """Make `os.<name>` raise `error_number` after `skip_count` calls."""
-    function, calls = getattr(os, name), iter(range(skip_count))
-
-    def call_or_fail(*arguments):
-        if next(calls, None) is None:
-            raise OSError(error_number, os.strerror(error_number))
-        return function(*arguments)
-
-    monkeypatch.setattr(os, name, call_or_fail)
 
 
 def test_flipped_bit_falls_back_to_the_other_copy(open_store, states):
@@ -204,7 +193,7 @@ def test_owner_that_disconnects_in_a_segment_leaves_no_file(open_store):
     with closing(
         open_connection(store.address, SECRET, STORE_LABEL, TIMEOUT_SECONDS)
     ) as connection:
-        connection.send(WriteSegment(JOB_ID, KEY, ((0, 1 << 30),)))
+        connection.send(WriteSegment(JOB_ID, KEY, (NewLink(0, 1 << 30),)))
         connection.send_buffers([bytes(5 << 20)])
         wait_until(lambda: store.list_files("*.partial"))
     wait_until(lambda: not store.list_files("1-*"))

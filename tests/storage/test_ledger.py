@@ -37,7 +37,7 @@ def test_chunk_is_lost_only_with_its_last_copy():
     first, second = SegmentId(key, 1), SegmentId(key, 2)
     ledger.add_segment(first, [0, 1, 2])
     ledger.add_segment(second, [1])
-    assert ledger.find_segment(key, 1) == second
+    assert ledger.find_chain(key, 1) == [second]
     assert not ledger.set_validity(second, 1, False)
     assert ledger.set_validity(first, 1, False)
     assert not ledger.set_validity(first, 1, False)

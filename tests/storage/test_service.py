@@ -83,6 +83,18 @@ def test_scrub_finds_a_flipped_bit_and_its_repair(open_store, states):
     assert [loss.holding.chunks for loss in store.losses] == [((1, 2),)]
 
 
+def test_scrub_restores_a_corrupt_index(open_store, states):
+    store = open_store("a", 1)
+    write_states([store], KEY, states)
+    (path,) = store.list_files()
+    file_bytes = path.stat().st_size
+    flip_bit(path, file_bytes - 30)
+    with start_service(store):
+        wait_until(lambda: path.stat().st_size > file_bytes)
+    assert store.losses == []
+    assert_readable([open_store("a")], KEY, states)
+
+
 def test_requests_apply_in_order(open_store, states):
     store, replies = open_store("a", 1), queue.Queue()
     for step in (1, 2, 3):

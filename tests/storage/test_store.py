@@ -144,7 +144,7 @@ def test_bytes_that_do_not_match_the_digest_are_not_stored(open_store):
     store = open_store("a", 1)
     connection = open_connection(store.address, SECRET, messages.STORE_LABEL, TIMEOUT_SECONDS)
     with closing(connection):
-        connection.send(messages.WriteSegment(JOB_ID, KEY, ((0, 12),)))
+        connection.send(messages.WriteSegment(JOB_ID, KEY, (messages.NewLink(0, 12),)))
         connection.send_buffers([bytes(12)])
         connection.send(messages.SegmentEnd("1" * 32))
         assert "do not match" in connection.receive(messages.Failure).reason

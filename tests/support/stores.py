@@ -1,18 +1,21 @@
 """Chunk stores on loopback, and generated states for them."""
 
+import copy
+import os
 import time
 
 import numpy as np
 
+from soapstone.kernels.adamw import Coefficients, apply_adamw
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
-from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, Shard, StateLocation
+from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, Shard, StateKey, StateLocation
 from soapstone.protocol.messages import Fence, Retain
 from soapstone.protocol.ranges import build_ranges, iterate_chunks
 from soapstone.spec.metrics import StepMetrics
 from soapstone.storage.client import StateReader
 from soapstone.storage.server import StoreServer
 from soapstone.storage.store import ChunkStore
-from soapstone.storage.writer import StateWriter
+from soapstone.storage.writer import AppliedGradient, StateWriter
 from soapstone.transport.address import get_listener_address, open_listener
 
 JOB_ID = "job-1"
@@ -78,11 +81,11 @@ def build_location(stores, key, numbers):
     return StateLocation(job_id=JOB_ID, key=key, shards=(shard,), stores=addresses)
 
 
-def write_states(stores, key, states, timeout_seconds=TIMEOUT_SECONDS):
+def write_states(stores, key, states, timeout_seconds=TIMEOUT_SECONDS, gradients=None):
     holders = {store.name: store.address for store in stores}
     writer = StateWriter(JOB_ID, states, holders, SECRET, timeout_seconds)
     try:
-        return writer.write_state(key)
+        return writer.write_state(key, gradients or {})
     finally:
         writer.close()
 
@@ -104,8 +107,53 @@ def flip_bit(path, offset):
         file.write(bytes([value ^ 1]))
 
 
+def fail_call(monkeypatch, name, error_number, skip_count=0):
+    """Make `os.<name>` raise `error_number` after `skip_count` calls."""
+    function, calls = getattr(os, name), iter(range(skip_count))
+
+    def call_or_fail(*arguments):
+        if next(calls, None) is None:
+            raise OSError(error_number, os.strerror(error_number))
+        return function(*arguments)
+
+    monkeypatch.setattr(os, name, call_or_fail)
+
+
 def wait_until(predicate):
     deadline = time.monotonic() + TIMEOUT_SECONDS
     while not predicate():
         assert time.monotonic() < deadline
         time.sleep(0.01)
+
+
+class LoggedTraining:
+    """Random AdamW steps on a copy of `states`. `history[step]` is the state after that step."""
+
+    def __init__(self, states):
+        self.history = [copy.deepcopy(states)]
+
+    def write_step(self, stores, snapshots=(), generation=1, **options):
+        """Store the next step, as a gradient for each chunk except `snapshots`. Return its key."""
+        states, step = copy.deepcopy(self.history[-1]), len(self.history)
+        generator, gradients = np.random.default_rng(step), {}
+        coefficients = Coefficients(0.7, 0.9, 0.1, 0.95, 0.05, 0.999, 0.01 / step, 1.1, 1e-8)
+        for number, state in states.items():
+            values = generator.standard_normal(len(state.weights), np.float32)
+            apply_adamw(*state, values, coefficients)
+            if number not in snapshots:
+                gradients[number] = AppliedGradient(values, coefficients)
+        key = StateKey(step, generation)
+        digest, _ = write_states(stores, key, states, gradients=gradients, **options)
+        assert digest == compute_digest(states, step)
+        self.history.append(states)
+        return key
+
+    def write_chains(self, stores, link_count):
+        """Store a full snapshot and `link_count - 1` steps of gradients. Return the last key."""
+        key = self.write_step(stores, snapshots=self.history[0])
+        for _ in range(link_count - 1):
+            key = self.write_step(stores)
+        return key
+
+    def assert_readable(self, stores, key):
+        assert_readable(stores, key, self.history[key.step])

@@ -7,17 +7,11 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 from soapstone.data.files import exists, is_url, read_file
-from soapstone.graph.graph import Chunk
-from soapstone.jobs.backup import MANIFEST_NAME, Manifest, write_backup
-from soapstone.models.build import build_graph
-from soapstone.protocol.encoding import decompress_value
+from soapstone.jobs.backup import MANIFEST_NAME, Manifest
+from soapstone.node.backup_process import BackupTask, run_backup_process
 from soapstone.protocol.messages import WriteBackup
-from soapstone.spec.job import Job
-from soapstone.storage.client import StateReader
 from soapstone.storage.disk import BUFFER_BYTES
 from soapstone.storage.errors import StoreError
 from soapstone.storage.store import ChunkStore
@@ -33,13 +27,17 @@ def back_up_state(
             raise StoreError(f"the backup to {request.url} was cancelled")
         store.disk.transferred_bytes += byte_count
 
+    def write_directory(directory: str) -> None:
+        task = BackupTask(request, directory, secret, store.disk.timeout_seconds)
+        run_backup_process(task, record_progress)
+
     if _is_complete(request):
         return
     if not is_url(request.url):
-        _write_directory(store, request, secret, Path(request.url), record_progress)
+        write_directory(request.url)
         return
     with store.disk.create_temporary_directory() as staging_directory:
-        _write_directory(store, request, secret, staging_directory, record_progress)
+        write_directory(str(staging_directory))
         _upload_directory(staging_directory, request.url, record_progress)
 
 
@@ -51,28 +49,6 @@ def _is_complete(request: WriteBackup) -> bool:
                 msgspec.json.decode(read_file(manifest_url), type=Manifest).digest == request.digest
             )
     return False
-
-
-def _write_directory(
-    store: ChunkStore,
-    request: WriteBackup,
-    secret: str,
-    directory: Path,
-    record_progress: Callable[[int], None],
-) -> None:
-    job, step = decompress_value(request.job, Job), request.source.key.step
-    graph = build_graph(job)
-
-    def read_part(chunk: Chunk, name: str) -> NDArray[np.float32]:
-        is_new = chunk.number not in reader.digests
-        values = reader.read_part(chunk, name)
-        record_progress(values.nbytes)
-        if is_new and len(reader.digests) == len(graph.chunks):
-            reader.check_digest(request.digest)
-        return values
-
-    with StateReader(request.source, secret, store.disk.timeout_seconds) as reader:
-        write_backup(Manifest(step, request.digest, job), graph, read_part, directory)
 
 
 def _upload_directory(directory: Path, url: str, record_progress: Callable[[int], None]) -> None:

@@ -31,6 +31,10 @@ class Update(NamedTuple):
     matrix: Coefficients
     vector: Coefficients
 
+    def get_coefficients(self, chunk: Chunk) -> Coefficients:
+        """Return the scalars that apply to `chunk`."""
+        return self.vector if chunk.parameter.columns is None else self.matrix
+
 
 def convert_gradient(
     gradient: NDArray[np.float32], accumulator: NDArray[np.int64], target_tokens: int
@@ -91,5 +95,4 @@ def update_chunk(
     state: ChunkState, gradient: NDArray[np.float32], update: Update, chunk: Chunk
 ) -> None:
     """Apply the step to `state`, given the mean `gradient` from `convert_gradient`."""
-    coefficients = update.vector if chunk.parameter.columns is None else update.matrix
-    apply_adamw(*state, gradient, coefficients)
+    apply_adamw(*state, gradient, update.get_coefficients(chunk))

@@ -32,3 +32,8 @@ def hash_chunk(chunk_number: int, step: int, buffers: Iterable[Any]) -> int:
 def format_digest(hash_sum: int) -> str:
     """Return the digest of the state whose chunk hashes add up to `hash_sum`: 32 hex digits."""
     return f"{hash_sum % (1 << 128):032x}"
+
+
+def sum_digests(partial_digests: Iterable[str]) -> str:
+    """Return the digest of a state from those of its disjoint parts."""
+    return format_digest(sum(int(digest, 16) for digest in partial_digests))

@@ -24,6 +24,11 @@ def get_kept_interval(job: Job) -> int:
     return job.checkpoint.keep_every or max(MIN_DEFAULT_INTERVAL, spaced)
 
 
+def get_backup_interval(job: Job) -> int:
+    """Return the number of steps between periodic backups."""
+    return job.checkpoint.backup_every or get_kept_interval(job)
+
+
 def has_disk_for_checkpoint(holders: Sequence[Member], state_bytes: int) -> bool:
     """Return whether `holders` can keep one more state of `state_bytes` and still train."""
     disk_count = len({"" if item.node.loopback else item.node.host for item in holders})
@@ -56,8 +61,7 @@ def add_backup_pin(job: Job, pins: tuple[Pin, ...], stored: StoredCheckpoint) ->
 
     A periodic backup is skipped while an earlier one is pending. The last step's never is.
     """
-    interval = job.checkpoint.backup_every or get_kept_interval(job)
-    is_due = stored.step % interval == 0 and find_backup_pin(pins) is None
+    is_due = stored.step % get_backup_interval(job) == 0 and find_backup_pin(pins) is None
     if job.checkpoint.backup_url is None or not (is_due or stored.step == job.last_step):
         return pins
     return (*pins, Pin(f"{BACKUP_PREFIX}{stored.step}", stored))

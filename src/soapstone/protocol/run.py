@@ -1,12 +1,11 @@
 """The workers of one generation: their start, and the reports that allow a step to commit."""
 
 from collections import defaultdict
-from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
 
-from soapstone.optimizer.state import format_digest
+from soapstone.optimizer.state import sum_digests
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import Address, StateLocation
 from soapstone.protocol.context import JobContext
@@ -256,8 +255,3 @@ class Run:
     def _broadcast(self, message_type: type[messages.JobMessage], **fields: object) -> None:
         message = message_type(job_id=self._context.job_id, generation=self.generation, **fields)
         self._context.environment.send(self.outline.nodes, message)  # type: ignore[arg-type]
-
-
-def sum_digests(partial_digests: Iterable[str]) -> str:
-    """Return the digest of a state from those of its disjoint parts."""
-    return format_digest(sum(int(digest, 16) for digest in partial_digests))

@@ -1,15 +1,18 @@
 """The worker process: loads a state, then computes, stores and reports each step."""
 
+import functools
 import gc
 import socket
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 
 import msgspec
 
 from soapstone.kernels import pool
 from soapstone.models.weights import load_initial_state
+from soapstone.optimizer.adamw import build_update
 from soapstone.optimizer.state import format_digest, hash_chunk
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
@@ -21,7 +24,8 @@ from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Plan
 from soapstone.storage.client import StateReader
-from soapstone.storage.writer import StateWriter
+from soapstone.storage.snapshots import SnapshotSchedule
+from soapstone.storage.writer import AppliedGradient, StateWriter
 from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.mesh import Mesh, MeshHandler
 
@@ -88,6 +92,8 @@ class _Worker:
             settings.secret,
             settings.peer_timeout_seconds,
         )
+        sizes = {number: len(state.weights) for number, state in engine.states.items()}
+        self._snapshots = SnapshotSchedule(job, start.step + 1, self._plan.snapshot_interval, sizes)
         engine.start(start.step)
         self._link.send_report(messages.WorkerLoaded, partial_digest=partial_digest)
         gc.freeze()
@@ -125,7 +131,7 @@ class _Worker:
             self._set_up_microseconds
             + (self._engine.progress_count if self._engine else 0)
             + (len(self._reader.digests) if self._reader else 0)
-            + (self._writer.sent_bytes if self._writer else 0)
+            + (self._writer.progress_count if self._writer else 0)
         )
 
     def _create_mesh(self, handler: MeshHandler) -> Mesh:
@@ -156,12 +162,19 @@ class _Worker:
             return reader.compute_digest()
 
     def _run_step(self, job: Job, engine: Engine, writer: StateWriter) -> None:
-        metrics = engine.compute_gradients(self._step)
+        wait_for_commit = functools.partial(self._link.wait_for_commit, self._step - 1)
+        # Until its commit, the previous step's gradients may still be on their way to the stores.
+        is_logging = self._plan.snapshot_interval > 1
+        metrics = engine.compute_gradients(self._step, wait_for_commit if is_logging else None)
         busy_seconds = engine.busy_seconds
-        self._link.wait_for_commit(self._step - 1)
+        wait_for_commit()
         engine.apply_update(metrics)
+        key = StateKey(self._step, self._start.generation)
+        write_state = functools.partial(
+            writer.write_state, key, self._get_logged_gradients(job, engine, metrics)
+        )
         final_metrics: Future[StepMetrics] = Future()
-        self._storer.submit(self._store_step, writer, self._step, final_metrics, busy_seconds)
+        self._storer.submit(self._store_step, write_state, final_metrics, busy_seconds)
         try:
             if job.is_validation_step(self._step):
                 loss = engine.compute_validation_loss(self._step)
@@ -170,11 +183,25 @@ class _Worker:
         finally:
             final_metrics.cancel()  # Has an effect only if validation failed.
 
+    def _get_logged_gradients(
+        self, job: Job, engine: Engine, metrics: StepMetrics
+    ) -> dict[int, AppliedGradient]:
+        update, chunks = build_update(job, metrics), engine.graph.chunks
+        return {
+            number: AppliedGradient(
+                engine.gradients[number], update.get_coefficients(chunks[number])
+            )
+            for number in self._snapshots.list_logged_chunks(metrics.step)
+        }
+
     def _store_step(
-        self, writer: StateWriter, step: int, metrics: Future[StepMetrics], busy_seconds: float
+        self,
+        write_state: Callable[[], tuple[str, tuple[str, ...]]],
+        metrics: Future[StepMetrics],
+        busy_seconds: float,
     ) -> None:
         try:
-            partial_digest, holders = writer.write_state(StateKey(step, self._start.generation))
+            partial_digest, holders = write_state()
             self._link.send_report(
                 messages.StepStored,
                 metrics=metrics.result(),

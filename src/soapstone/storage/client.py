@@ -1,7 +1,7 @@
 """Reads verified chunks of one stored state from their holders."""
 
 from collections import defaultdict
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Self
 
@@ -10,17 +10,20 @@ import xxhash
 from numpy.typing import NDArray
 
 from soapstone.graph.graph import Chunk
-from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
+from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk, sum_digests
 from soapstone.protocol.checkpoint import StateLocation
 from soapstone.protocol.ranges import build_ranges, format_ranges, iterate_chunks
 from soapstone.storage import messages
 from soapstone.storage.errors import ChunksUnavailableError, CorruptDataError
+from soapstone.storage.replay import replay_chain
 from soapstone.transport.connection import Connection, open_connection
 from soapstone.transport.frames import FrameError
 
-ChunkReceiver = Callable[[int, int, Callable[[Any], None]], Iterable[Any]]
-"""Called with a chunk's number, its byte count and a function that fills a buffer with its next
-bytes. It yields the filled buffers. It is called again for a chunk whose copy was invalid."""
+Fill = Callable[[Any], None]
+ChunkReceiver = Callable[[int, messages.ChunkStart, Fill], str | int | None]
+"""Called with a chunk's number, its header and a function that fills a buffer with its next bytes.
+It returns the digest of a chain, the checksum of a part, or None for invalid bytes. It is called
+again for a chunk whose copy was invalid."""
 
 _PARALLEL_HOLDER_COUNT = 4
 
@@ -29,7 +32,7 @@ class StateReader:
     """Reads from `location`, trying each holder of a chunk in turn. Calls must not overlap.
 
     A read that no holder can serve raises ChunksUnavailableError. `digests` has the digest of
-    each chunk that has been read.
+    each chunk that has been read. Replaying a chain with gradients imports Numba.
     """
 
     def __init__(
@@ -58,7 +61,7 @@ class StateReader:
 
     def compute_digest(self) -> str:
         """Return the digest of the chunks read so far, which is the state's once all are read."""
-        return format_digest(sum(int(digest, 16) for digest in self.digests.values()))
+        return sum_digests(self.digests.values())
 
     def check_digest(self, expected_digest: str) -> None:
         """Raise CorruptDataError unless the chunks read so far have `expected_digest`."""
@@ -74,18 +77,44 @@ class StateReader:
 
     def read_part(self, chunk: Chunk, name: str) -> NDArray[np.float32]:
         """Return the field `name` of the `ChunkState` of `chunk`."""
-        values = np.empty(chunk.region.element_count, np.float32)
-        receiver = _build_receiver({chunk.number: [values]})
-        self._read_rounds([chunk.number], receiver, ChunkState._fields.index(name), 1)
+        values, part = (
+            np.empty(chunk.region.element_count, np.float32),
+            ChunkState._fields.index(name),
+        )
+
+        def receive_part(number: int, start: messages.ChunkStart, fill: Fill) -> str | int:
+            if start.links:
+                arrays = [
+                    values if key == name else np.empty_like(values) for key in ChunkState._fields
+                ]
+                return self._receive_state(ChunkState(*arrays), number, start, fill)
+            if start.byte_count != values.nbytes:
+                raise FrameError(
+                    f"chunk {number} has {start.byte_count} bytes, expected {values.nbytes}"
+                )
+            fill(values)
+            return xxhash.xxh3_64_intdigest(values.data)
+
+        self._read_rounds([chunk.number], receive_part, part, 1)
         return values
 
     def read_states(self, states: Mapping[int, ChunkState]) -> None:
         """Fill `states`, by chunk number, from several holders in parallel."""
-        self._read_rounds(sorted(states), _build_receiver(states), None, _PARALLEL_HOLDER_COUNT)
 
-    def read_chunks(self, numbers: Sequence[int], receive_chunk: ChunkReceiver) -> None:
-        """Pass the whole state of the chunks `numbers` to `receive_chunk`, one at a time."""
-        self._read_rounds(numbers, receive_chunk, None, 1)
+        def receive_state(number: int, start: messages.ChunkStart, fill: Fill) -> str:
+            return self._receive_state(states[number], number, start, fill)
+
+        self._read_rounds(sorted(states), receive_state, None, _PARALLEL_HOLDER_COUNT)
+
+    def read_chains(self, numbers: Sequence[int], receive_chain: ChunkReceiver) -> None:
+        """Pass the chains of the chunks `numbers` to `receive_chain`, one at a time."""
+        self._read_rounds(numbers, receive_chain, None, 1)
+
+    def _receive_state(
+        self, state: ChunkState, number: int, start: messages.ChunkStart, fill: Fill
+    ) -> str:
+        replay_chain(state, start.links, fill)
+        return format_digest(hash_chunk(number, self._location.key.step, state))
 
     def _read_rounds(
         self, numbers: Sequence[int], receiver: ChunkReceiver, part: int | None, thread_count: int
@@ -141,7 +170,7 @@ class StateReader:
                 messages.ReadChunks(location.job_id, location.key, tuple(numbers), part)
             )
             for number in numbers:
-                yield number, self._receive_chunk(connection, number, receiver, part)
+                yield number, self._receive_chunk(connection, number, receiver)
                 done_count += 1
             self._connections[holder], connection = connection, None
         except OSError as error:
@@ -152,33 +181,19 @@ class StateReader:
                 connection.close()
 
     def _receive_chunk(
-        self, connection: Connection, number: int, receiver: ChunkReceiver, part: int | None
+        self, connection: Connection, number: int, receiver: ChunkReceiver
     ) -> str | None:
         start = connection.receive(messages.ChunkStart | messages.Failure)
         if isinstance(start, messages.Failure):
             return start.reason
-        pieces = receiver(number, start.byte_count, connection.receive_into)
-        received_hash: int | str
-        if part is None:
-            received_hash = format_digest(hash_chunk(number, self._location.key.step, pieces))
-        else:
-            received_hash = xxhash.xxh3_64_intdigest(*pieces)
+        received_hash = receiver(number, start, connection.receive_into)
         end = connection.receive(messages.ChunkEnd | messages.Failure)
         if isinstance(end, messages.Failure):
             return end.reason
-        if received_hash != (end.digest if part is None else end.part_checksum):
-            return f"chunk {number} changed in transit"
+        if received_hash != (end.digest if start.links else end.part_checksum):
+            cause = (
+                "changed in transit or in replay" if len(start.links) > 1 else "changed in transit"
+            )
+            return f"chunk {number} {cause}"
         self.digests[number] = end.digest
         return None
-
-
-def _build_receiver(targets: Mapping[int, Sequence[NDArray[np.float32]]]) -> ChunkReceiver:
-    def receive_chunk(number: int, byte_count: int, fill: Callable[[Any], None]) -> Iterator[Any]:
-        expected_bytes = sum(array.nbytes for array in targets[number])
-        if byte_count != expected_bytes:
-            raise FrameError(f"chunk {number} has {byte_count} bytes, expected {expected_bytes}")
-        for array in targets[number]:
-            fill(array)
-            yield array
-
-    return receive_chunk

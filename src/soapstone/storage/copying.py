@@ -1,12 +1,12 @@
-"""Copies chunks from other stores into the local one."""
+"""Copies chains from other stores into the local one, without replaying them."""
 
 import threading
-from collections.abc import Callable, Iterator
-from typing import Any
 
 from soapstone.protocol.messages import CopyChunks
-from soapstone.storage.client import StateReader
+from soapstone.storage.chain import PieceStream, verify_links
+from soapstone.storage.client import Fill, StateReader
 from soapstone.storage.errors import StoreError
+from soapstone.storage.messages import ChunkStart
 from soapstone.storage.segment import ChunkEntry
 from soapstone.storage.store import ChunkStore
 
@@ -16,27 +16,29 @@ def copy_chunks(
 ) -> None:
     """Return once `store` has an fsynced, verified copy of each chunk, or raise StoreError."""
     job_id, key = request.job_id, request.source.key
-    positions: dict[int, tuple[int, int]] = {}
+    entries: dict[int, ChunkEntry] = {}
 
     def has_valid_copy(number: int) -> bool:
-        chunk = store.find_chunk(job_id, key, number)
-        if chunk is None:
-            return False
-        store.disk.transferred_bytes += chunk.entry.byte_count
-        return store.verify_chunk(chunk)
+        chain = store.find_chain(job_id, key, number)
+        store.disk.transferred_bytes += sum(chunk.entry.byte_count for chunk in chain)
+        return bool(chain) and all(map(store.verify_chunk, chain))
 
-    def receive_chunk(number: int, byte_count: int, fill: Callable[[Any], None]) -> Iterator[Any]:
+    def receive_chain(number: int, start: ChunkStart, fill: Fill) -> str | None:
         if is_cancelled.is_set():
             raise StoreError(f"copy {request.copy_id} was cancelled")
-        positions[number] = writer.offset, byte_count  # Replaces that of an invalid copy.
-        return writer.append_bytes(byte_count, fill)
+        entry = ChunkEntry(number, writer.offset, start.links)
+        entries[number] = entry  # Replaces that of an invalid copy.
+        stream = PieceStream(writer.append_bytes(entry.byte_count, fill))
+        return (
+            entry.links[-1].digest if verify_links(number, key.step, entry.links, stream) else None
+        )
 
+    store.restore_indexes(job_id)
     with StateReader(request.source, secret, store.disk.timeout_seconds) as reader:
         numbers = [number for number in reader.chunk_numbers if not has_valid_copy(number)]
         if not numbers:
             store.check_generation(job_id, request.generation)
             return
         with store.write_segment(job_id, request.generation, key) as writer:
-            reader.read_chunks(numbers, receive_chunk)
-            entries = [ChunkEntry(n, *positions[n], reader.digests[n]) for n in numbers]
-            writer.finish(job_id, key, entries)
+            reader.read_chains(numbers, receive_chain)
+            writer.finish(job_id, key, list(entries.values()))

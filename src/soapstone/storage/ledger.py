@@ -1,9 +1,10 @@
-"""A store's decisions about one job, without I/O: fencing, inventory and deletion.
+"""A store's decisions about one job, without I/O: fencing, chains, inventory and deletion.
 
 The caller makes each change durable before it applies it here: a `StoreRecord` before it assigns
 `record`, and a segment before `add_segment`.
 """
 
+from bisect import insort
 from collections import defaultdict
 from collections.abc import Iterable
 from typing import NamedTuple
@@ -29,12 +30,24 @@ class SegmentId(NamedTuple):
     sequence: int
 
 
+def get_previous_key(key: StateKey) -> StateKey:
+    """Return the state that a gradient of `key` applies to. No chain spans two generations."""
+    return StateKey(key.step - 1, key.generation)
+
+
 class Ledger:
-    """The record of one job, and the valid chunks of each of its fsynced segments."""
+    """The record of one job, and the chunks of each of its fsynced segments.
+
+    A state of a chunk is available if it has a valid snapshot, or a valid gradient and an available
+    previous state.
+    """
 
     def __init__(self, record: StoreRecord) -> None:
         self.record = record
         self.valid_chunks: dict[SegmentId, set[int]] = {}
+        self._logged_chunks: dict[SegmentId, frozenset[int]] = {}
+        self._unreadable_segments: set[SegmentId] = set()
+        self._segments: dict[StateKey, list[SegmentId]] = {}
 
     def accepts_generation(self, generation: int) -> bool:
         """Return whether `generation` may write, be acknowledged and delete."""
@@ -54,37 +67,76 @@ class Ledger:
             return None
         return StoreRecord(retain.generation, retain.confirmed)
 
-    def add_segment(self, segment_id: SegmentId, chunk_numbers: Iterable[int]) -> None:
-        """List the chunks of an fsynced segment."""
+    def add_segment(
+        self, segment_id: SegmentId, chunk_numbers: Iterable[int], logged: Iterable[int] = ()
+    ) -> None:
+        """List the chunks of an fsynced segment. For those in `logged` it has no snapshot."""
         self.valid_chunks[segment_id] = set(chunk_numbers)
+        self._logged_chunks[segment_id] = frozenset(logged)
+        insort(self._segments.setdefault(segment_id.key, []), segment_id)
+
+    def add_unreadable_segment(self, segment_id: SegmentId) -> None:
+        """List a segment whose index could not be read, and which may extend any older chain."""
+        self.add_segment(segment_id, ())
+        self._unreadable_segments.add(segment_id)
 
     def remove_obsolete(self, retain: Retain) -> list[SegmentId]:
         """Remove and return the segments to delete, once the record for `retain` is durable."""
-        obsolete = [segment for segment in self.valid_chunks if retain.is_obsolete(segment.key)]
+        retained = [segment for segment in self.valid_chunks if not retain.is_obsolete(segment.key)]
+        needed_keys = self._find_needed_keys(retained)
+        obsolete = [segment for segment in self.valid_chunks if segment.key not in needed_keys]
         for segment_id in obsolete:
-            del self.valid_chunks[segment_id]
+            del self.valid_chunks[segment_id], self._logged_chunks[segment_id]
+            self._segments.pop(segment_id.key, None)
+        self._unreadable_segments.difference_update(obsolete)
         return obsolete
 
-    def find_segment(self, key: StateKey, chunk_number: int) -> SegmentId | None:
-        """Return the latest segment with a valid copy of a chunk of the state `key`."""
-        segments = self.valid_chunks.items()
-        return max((s for s, c in segments if s.key == key and chunk_number in c), default=None)
+    def find_chain(self, key: StateKey, chunk_number: int) -> list[SegmentId]:
+        """Return the segments that reproduce a chunk's state `key`, oldest first, or none."""
+        chain: list[SegmentId] = []
+        while copies := [
+            s for s in self._segments.get(key, ()) if chunk_number in self.valid_chunks[s]
+        ]:
+            if snapshots := [s for s in copies if chunk_number not in self._logged_chunks[s]]:
+                return [snapshots[-1], *reversed(chain)]
+            chain.append(copies[-1])
+            key = get_previous_key(key)
+        return []
 
-    def set_validity(self, segment_id: SegmentId, chunk_number: int, is_valid: bool) -> bool:
-        """Record the result of a verification. Return whether the last valid copy was lost."""
+    def find_unavailable(self, key: StateKey, chunk_numbers: Iterable[int]) -> set[int]:
+        """Return those of `chunk_numbers` for which `find_chain` would find nothing."""
+        remaining, unavailable = set(chunk_numbers), set[int]()
+        while remaining:
+            missing = set(remaining)
+            for segment_id in self._segments.get(key, ()):
+                missing -= self.valid_chunks[segment_id]
+                remaining -= self.valid_chunks[segment_id] - self._logged_chunks[segment_id]
+            unavailable |= missing
+            remaining, key = remaining - missing, get_previous_key(key)
+        return unavailable
+
+    def set_validity(
+        self, segment_id: SegmentId, chunk_number: int, is_valid: bool
+    ) -> list[StateKey]:
+        """Record the result of a verification. Return the chunk's states that were lost by it."""
         chunks = self.valid_chunks.get(segment_id, set())
         if is_valid:
             chunks.add(chunk_number)
         elif chunk_number in chunks:
+            keys = [
+                key for key in self._segments if segment_id in self.find_chain(key, chunk_number)
+            ]
             chunks.remove(chunk_number)
-            return self.find_segment(segment_id.key, chunk_number) is None
-        return False
+            return sorted(key for key in keys if not self.find_chain(key, chunk_number))
+        return []
 
     def build_inventory(self, fence: Fence) -> Inventory:
         """Return the answer to `fence`."""
         chunks_by_key: dict[StateKey, set[int]] = defaultdict(set)
         for segment_id, chunks in self.valid_chunks.items():
             chunks_by_key[segment_id.key] |= chunks
+        for key, chunks in chunks_by_key.items():
+            chunks -= self.find_unavailable(key, chunks)
         return Inventory(
             job_id=fence.job_id,
             generation=fence.generation,
@@ -92,3 +144,19 @@ class Ledger:
             confirmed=self.record.confirmed,
             holdings=tuple(Holding(k, build_ranges(c)) for k, c in chunks_by_key.items() if c),
         )
+
+    def _find_needed_keys(self, retained: list[SegmentId]) -> set[StateKey]:
+        """Return the keys of `retained` and of all their links, also of those that seem corrupt."""
+        needed_keys = {segment_id.key for segment_id in retained}
+        for head in retained:
+            key, chunks = head.key, self._logged_chunks[head]
+            while chunks and (key := get_previous_key(key)) in self._segments:
+                needed_keys.add(key)
+                chunks &= frozenset().union(
+                    *map(self._logged_chunks.__getitem__, self._segments[key])
+                )
+        for last, _ in [s for s in self._unreadable_segments if s.key in needed_keys]:
+            needed_keys.update(
+                k for k in self._segments if k.generation == last.generation and k < last
+            )
+        return needed_keys

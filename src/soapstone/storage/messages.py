@@ -16,7 +16,7 @@ from typing import Annotated
 import msgspec
 
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.storage.segment import NonNegativeInt
+from soapstone.storage.chain import Link, LoggedUpdate, NonNegativeInt
 
 STORE_LABEL = "store"
 DEFAULT_TIMEOUT_SECONDS = 20.0
@@ -27,28 +27,43 @@ class StoreMessage(msgspec.Struct, frozen=True, tag=True):
     """The base of all messages, which are tagged with their class name."""
 
 
+class NewLink(msgspec.Struct, frozen=True, array_like=True):
+    """A `Link` of chunk `number`, whose checksum is not known yet."""
+
+    number: NonNegativeInt
+    byte_count: NonNegativeInt
+    update: LoggedUpdate | None = None
+
+
 class WriteSegment(StoreMessage, frozen=True):
-    """Store `chunks`, given as (number, byte count), on behalf of `key.generation`."""
+    """Store `links` on behalf of `key.generation`."""
 
     job_id: str
     key: StateKey
-    chunks: tuple[tuple[NonNegativeInt, NonNegativeInt], ...]
+    links: tuple[NewLink, ...]
 
 
 class SegmentEnd(StoreMessage, frozen=True):
-    """`partial_digest` is `format_digest` of the sum of the chunks' hashes."""
+    """`checksum` is the sum of the links' checksums."""
 
-    partial_digest: str
+    checksum: str
 
 
 class SegmentStored(StoreMessage, frozen=True):
-    """The segment is fsynced in the store of node `holder`."""
+    """The segment is fsynced in the store of node `holder`.
+
+    This acknowledges its chunks except `broken_chunks`, whose chains lack a valid earlier link.
+    """
 
     holder: str
+    broken_chunks: tuple[int, ...]
 
 
 class ReadChunks(StoreMessage, frozen=True):
-    """Send the chunks `numbers` of the state `key`; with `part`, only that third of each."""
+    """Send the chunks `numbers` of the state `key`.
+
+    With `part`, a chain that is a single snapshot is cut to that third of it.
+    """
 
     job_id: str
     key: StateKey
@@ -63,13 +78,14 @@ class ReadZeros(StoreMessage, frozen=True):
 
 
 class ChunkStart(StoreMessage, frozen=True):
-    """`byte_count` bytes follow."""
+    """`byte_count` bytes follow: those of the chain `links`, or without any, a part."""
 
     byte_count: NonNegativeInt
+    links: tuple[Link, ...] = ()
 
 
 class ChunkEnd(StoreMessage, frozen=True):
-    """The chunk on disk matched `digest`. `part_checksum` is the XXH3-64 of a requested part."""
+    """The chain is valid and ends in `digest`. `part_checksum` is the XXH3-64 of a part."""
 
     digest: str
     part_checksum: int | None = None

@@ -10,11 +10,12 @@ import re
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated
 
 import msgspec
 
 from soapstone.protocol.checkpoint import StateKey
+from soapstone.storage.chain import Link, NonNegativeInt
 from soapstone.storage.disk import (
     BLOCK_BYTES,
     Disk,
@@ -36,24 +37,33 @@ from soapstone.transport.frames import MAX_MESSAGE_BYTES
 # A piece of this size is hashed while it is still in the L2 cache.
 PIECE_BYTES = 512 << 10
 
-NonNegativeInt = Annotated[int, msgspec.Meta(ge=0)]
-
 _FILE_NAME = re.compile(r"(\d+)-(\d+)-(\d+)\.segment")
 
 
 class ChunkEntry(msgspec.Struct, frozen=True, array_like=True):
-    """The position of a chunk in a file. `digest` is `format_digest` of its `hash_chunk`."""
+    """The `links` of a chunk, back to back from `offset`. The last is of the segment's step.
+
+    An owner writes one link. A copy has a whole chain, so that it depends on no other file.
+    """
 
     number: NonNegativeInt
     offset: NonNegativeInt
-    byte_count: NonNegativeInt
-    digest: str
+    links: Annotated[tuple[Link, ...], msgspec.Meta(min_length=1)]
+
+    @property
+    def byte_count(self) -> int:
+        """The size of all links."""
+        return sum(link.byte_count for link in self.links)
+
+    @property
+    def has_snapshot(self) -> bool:
+        """Whether the entry is valid without the chunk's state of an earlier step."""
+        return self.links[0].update is None
 
 
 class SegmentIndex(msgspec.Struct, frozen=True):
-    """The content of a segment. A chunk of `kind` "state" is its weights and both moments."""
+    """The content of a segment."""
 
-    kind: Literal["state"]
     job_id: str
     key: StateKey
     entries: tuple[ChunkEntry, ...]
@@ -80,6 +90,20 @@ def read_index(path: Path) -> SegmentIndex:
             raise CorruptDataError(f"an index of {index_bytes} bytes is too large")
         file.seek(file_bytes - index_bytes)
         return unpack_envelope(file.read(), SegmentIndex)
+
+
+def restore_index(disk: Disk, path: Path, index: SegmentIndex) -> None:
+    """Append `index` to the file at `path`, unless the file ends with it or does not exist."""
+    with disk.track_call(), suppress(CorruptDataError):
+        if read_index(path) == index:
+            return
+    with disk.track_write(), suppress(FileNotFoundError):
+        descriptor = os.open(path, os.O_WRONLY)
+        try:
+            write_all(descriptor, pack_envelope(index), os.fstat(descriptor).st_size)
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)
 
 
 def read_chunk_bytes(
@@ -147,7 +171,7 @@ class SegmentWriter:
 
     def finish(self, job_id: str, key: StateKey, entries: Sequence[ChunkEntry]) -> None:
         """Append the index, and make the file and its final name durable."""
-        index = SegmentIndex("state", job_id, key, tuple(entries))
+        index = SegmentIndex(job_id, key, tuple(entries))
         envelope = pack_envelope(index)
         tail = envelope.rjust(round_up_to_block(self.offset + len(envelope)) - self.offset, b"\0")
         for _ in self.append_bytes(len(tail), io.BytesIO(tail).readinto):

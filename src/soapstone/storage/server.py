@@ -4,13 +4,14 @@ import logging
 import socket
 import threading
 import time
-from collections.abc import Iterator
 from contextlib import closing, suppress
 
 import xxhash
+from msgspec.structs import astuple
 
-from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
+from soapstone.optimizer.state import ChunkState, sum_digests
 from soapstone.storage import messages
+from soapstone.storage.chain import Link, PieceStream, compute_checksum
 from soapstone.storage.errors import StoreError
 from soapstone.storage.segment import PIECE_BYTES, ChunkEntry
 from soapstone.storage.store import ChunkStore, StoredChunk
@@ -81,33 +82,37 @@ class StoreServer:
             _send_zeros(connection, request.byte_count)
             return
         for number in request.numbers:
-            if chunk := self._store.find_chunk(request.job_id, request.key, number):
-                self._send_chunk(connection, chunk, request.part)
+            if chain := self._store.find_chain(request.job_id, request.key, number):
+                self._send_chain(connection, chain, request.part)
             else:
                 connection.send(messages.Failure(f"no valid copy of chunk {number} is stored"))
 
     def _receive_segment(self, connection: Connection, request: messages.WriteSegment) -> None:
         job_id, key = request.job_id, request.key
         with self._store.write_segment(job_id, key.generation, key) as writer:
-            total_bytes = sum(byte_count for _, byte_count in request.chunks)
-            stream = _PieceStream(writer.append_bytes(total_bytes, connection.receive_into))
-            entries, offset, hash_sum = [], 0, 0
-            for number, byte_count in request.chunks:
-                chunk_hash = hash_chunk(number, key.step, stream.take_bytes(byte_count))
-                entries.append(ChunkEntry(number, offset, byte_count, format_digest(chunk_hash)))
+            total_bytes = sum(link.byte_count for link in request.links)
+            stream = PieceStream(writer.append_bytes(total_bytes, connection.receive_into))
+            entries, offset = [], 0
+            for number, byte_count, update in map(astuple, request.links):
+                checksum = compute_checksum(number, key.step, update, stream.take_bytes(byte_count))
+                entries.append(ChunkEntry(number, offset, (Link(byte_count, checksum, update),)))
                 offset += byte_count
-                hash_sum += chunk_hash
-            if connection.receive(messages.SegmentEnd).partial_digest != format_digest(hash_sum):
-                raise StoreError(f"the chunks of step {key.step} do not match their digest")
+            checksum = sum_digests(entry.links[0].checksum for entry in entries)
+            if connection.receive(messages.SegmentEnd).checksum != checksum:
+                raise StoreError(f"the chunks of step {key.step} do not match their checksum")
             writer.finish(job_id, key, entries)
-        connection.send(messages.SegmentStored(self._store.identity.name))
+        broken = self._store.find_unavailable(job_id, key, [entry.number for entry in entries])
+        connection.send(messages.SegmentStored(self._store.identity.name, tuple(broken)))
 
-    def _send_chunk(self, connection: Connection, chunk: StoredChunk, part: int | None) -> None:
-        remaining_bytes, skipped_bytes, hasher = chunk.entry.byte_count, 0, None
-        if part is not None:
+    def _send_chain(
+        self, connection: Connection, chain: list[StoredChunk], part: int | None
+    ) -> None:
+        links = tuple(link for chunk in chain for link in chunk.entry.links)
+        remaining_bytes, skipped_bytes, hasher = sum(link.byte_count for link in links), 0, None
+        if part is not None and len(links) == 1:
             remaining_bytes //= len(ChunkState._fields)
             skipped_bytes, hasher = part * remaining_bytes, xxhash.xxh3_64()
-        connection.send(messages.ChunkStart(remaining_bytes))
+        connection.send(messages.ChunkStart(remaining_bytes, links if hasher is None else ()))
 
         def send_piece(piece: memoryview) -> None:
             nonlocal remaining_bytes, skipped_bytes
@@ -121,14 +126,15 @@ class StoreServer:
                 hasher.update(piece)
 
         try:
-            self._store.read_chunk(chunk, send_piece)
+            for chunk in chain:
+                self._store.read_chunk(chunk, send_piece)
         except StoreError as error:
             while remaining_bytes:
                 send_piece(memoryview(bytes(PIECE_BYTES)))
             connection.send(messages.Failure(str(error)))
         else:
             checksum = None if hasher is None else hasher.intdigest()
-            connection.send(messages.ChunkEnd(chunk.entry.digest, checksum))
+            connection.send(messages.ChunkEnd(links[-1].digest, checksum))
 
 
 def _send_zeros(connection: Connection, byte_count: int) -> None:
@@ -136,18 +142,3 @@ def _send_zeros(connection: Connection, byte_count: int) -> None:
     zeros = memoryview(bytes(min(byte_count, PIECE_BYTES)))
     for offset in range(0, byte_count, PIECE_BYTES):
         connection.send_buffers([zeros[: byte_count - offset]])
-
-
-class _PieceStream:
-    """Cuts large pieces at chunk boundaries, so that one system call receives many small chunks."""
-
-    def __init__(self, pieces: Iterator[memoryview]) -> None:
-        self._pieces = pieces
-        self._rest = memoryview(b"")
-
-    def take_bytes(self, byte_count: int) -> Iterator[memoryview]:
-        while byte_count:
-            rest = self._rest or next(self._pieces)
-            piece, self._rest = rest[:byte_count], rest[byte_count:]
-            byte_count -= len(piece)
-            yield piece

@@ -5,6 +5,7 @@ import queue
 import socket
 import threading
 from collections.abc import Callable
+from contextlib import suppress
 from typing import TypeVar
 
 from soapstone.protocol.messages import (
@@ -17,6 +18,7 @@ from soapstone.protocol.messages import (
     WriteBackup,
 )
 from soapstone.spec.errors import SoapstoneError
+from soapstone.storage.errors import DiskError
 from soapstone.storage.server import StoreServer
 from soapstone.storage.store import ChunkStore
 
@@ -113,6 +115,9 @@ class StoreService:
     def _scrub_chunks(self) -> None:
         """Verify all chunks at a limited rate: at start-up, then after every interval."""
         while True:
+            for job_id in self.store.list_job_ids():
+                with suppress(DiskError):
+                    self.store.restore_indexes(job_id)
             for chunk in self.store.list_chunks():
                 if self.store.contains_chunk(chunk):
                     if self._is_closed.wait(chunk.entry.byte_count / SCRUB_BYTES_PER_SECOND):

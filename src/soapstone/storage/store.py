@@ -10,11 +10,11 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from soapstone.optimizer.state import format_digest, hash_chunk
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.messages import ChunksLost, Fence, Holding, Inventory, Retain
 from soapstone.protocol.ranges import build_ranges
 from soapstone.storage import segment
+from soapstone.storage.chain import PieceStream, verify_links
 from soapstone.storage.disk import Disk, create_directory, sync_path
 from soapstone.storage.errors import CorruptDataError, DiskError, StoreError
 from soapstone.storage.identity import load_identity, lock_directory
@@ -30,7 +30,7 @@ _JOB_ID = re.compile(r"[a-z0-9-]+")
 
 
 class StoredChunk(NamedTuple):
-    """One copy of a chunk in a store."""
+    """The entry of a chunk in one segment."""
 
     job_id: str
     segment_id: SegmentId
@@ -47,7 +47,7 @@ class _JobFiles:
         self.entries: dict[SegmentId, dict[int, ChunkEntry]] = {}
         for path in directory.iterdir():
             if segment_id := segment.parse_file_name(path.name):
-                self.add_segment(segment_id, self._read_entries(path, segment_id.key))
+                self._open_segment(path, segment_id)
             elif path.suffix == ".partial":
                 with suppress(OSError):
                     path.unlink()
@@ -60,21 +60,23 @@ class _JobFiles:
 
     def add_segment(self, segment_id: SegmentId, entries: tuple[ChunkEntry, ...]) -> None:
         self.entries[segment_id] = {entry.number: entry for entry in entries}
-        self.ledger.add_segment(segment_id, self.entries[segment_id])
+        logged = [entry.number for entry in entries if not entry.has_snapshot]
+        self.ledger.add_segment(segment_id, self.entries[segment_id], logged)
 
-    def _read_entries(self, path: Path, key: StateKey) -> tuple[ChunkEntry, ...]:
+    def _open_segment(self, path: Path, segment_id: SegmentId) -> None:
         try:
             index = segment.read_index(path)
-            if (index.job_id, index.key) != (self.directory.name, key):
+            if (index.job_id, index.key) != (self.directory.name, segment_id.key):
                 raise CorruptDataError(f"its index is for {index.key} of job {index.job_id}")
-            return index.entries
+            self.add_segment(segment_id, index.entries)
         except CorruptDataError as error:
             logger.warning("segment %s is unusable: %s", path, error)
-            return ()
+            self.entries[segment_id] = {}
+            self.ledger.add_unreadable_segment(segment_id)
 
 
 class ChunkStore:
-    """Locks and opens `directory`. `on_loss` is called, on any thread, for each lost chunk.
+    """Locks and opens `directory`. `on_loss` is called, on any thread, for each lost state.
 
     `apply_fence`, `apply_retain` and `delete_job` must not overlap each other. All other methods
     may be called from any thread. No lock is held during a system call.
@@ -155,7 +157,7 @@ class ChunkStore:
 
     @contextmanager
     def write_segment(self, job_id: str, generation: int, key: StateKey) -> Iterator[SegmentWriter]:
-        """Yield a writer that the body must finish. A normal exit is the acknowledgement.
+        """Yield a writer that the body must finish. After a normal exit it is durable.
 
         Raises StoreError unless the store is fenced at `generation` before and after the write.
         """
@@ -181,13 +183,19 @@ class ChunkStore:
         job = self._jobs.get(chunk.job_id)
         return job is not None and chunk.segment_id in job.entries
 
-    def find_chunk(self, job_id: str, key: StateKey, chunk_number: int) -> StoredChunk | None:
-        """Return a copy of the chunk that is not known to be corrupt."""
+    def find_chain(self, job_id: str, key: StateKey, chunk_number: int) -> list[StoredChunk]:
+        """Return a chain without known corruption, oldest entry first, or an empty list."""
+        with self._lock:
+            if (job := self._jobs.get(job_id)) is None:
+                return []
+            segment_ids = job.ledger.find_chain(key, chunk_number)
+            return [StoredChunk(job_id, s, job.entries[s][chunk_number]) for s in segment_ids]
+
+    def find_unavailable(self, job_id: str, key: StateKey, numbers: list[int]) -> set[int]:
+        """Return those of the chunks `numbers` that have no unbroken chain to the state `key`."""
         with self._lock:
             job = self._jobs.get(job_id)
-            if job is None or (segment_id := job.ledger.find_segment(key, chunk_number)) is None:
-                return None
-            return StoredChunk(job_id, segment_id, job.entries[segment_id][chunk_number])
+            return job.ledger.find_unavailable(key, numbers) if job else set(numbers)
 
     def read_chunk(self, chunk: StoredChunk, use_piece: Callable[[memoryview], None]) -> None:
         """Pass the bytes of `chunk` to `use_piece`, then raise StoreError if they are invalid."""
@@ -204,13 +212,15 @@ class ChunkStore:
                 self._read_slots,
                 closing(segment.read_chunk_bytes(self.disk, path, entry)) as pieces,
             ):
-                chunk_hash = hash_chunk(entry.number, segment_id.key.step, pass_pieces(pieces))
-            if format_digest(chunk_hash) != entry.digest:
+                stream = PieceStream(pass_pieces(pieces))
+                is_valid = verify_links(entry.number, segment_id.key.step, entry.links, stream)
+            if not is_valid:
                 raise CorruptDataError(f"chunk {entry.number} in {path} does not match its hash")
         except CorruptDataError as error:
-            if self._set_validity(chunk, False):
+            if lost_keys := self._set_validity(chunk, False):
                 logger.warning("lost chunk %d of job %s: %s", entry.number, job_id, error)
-                holding = Holding(segment_id.key, build_ranges([entry.number]))
+            for key in lost_keys:
+                holding = Holding(key, build_ranges([entry.number]))
                 self._on_loss(ChunksLost(job_id=job_id, holding=holding))
             raise
         self._set_validity(chunk, True)
@@ -223,17 +233,27 @@ class ChunkStore:
             return False
         return True
 
+    def restore_indexes(self, job_id: str) -> None:
+        """Rewrite damaged indexes from memory, so that a restart finds every listed chunk."""
+        with self._lock:
+            if (job := self._jobs.get(job_id)) is None:
+                return
+            segments = [item for item in job.entries.items() if item[1]]
+        for segment_id, entries in segments:
+            index = segment.SegmentIndex(job_id, segment_id.key, tuple(entries.values()))
+            segment.restore_index(self.disk, job.get_path(segment_id), index)
+
     def _open_jobs(self) -> dict[str, _JobFiles]:
         if not self._jobs_directory.exists():
             create_directory(self._jobs_directory)
         paths = [path for path in self._jobs_directory.iterdir() if _JOB_ID.fullmatch(path.name)]
         return {path.name: _JobFiles(path) for path in paths if path.is_dir()}
 
-    def _set_validity(self, chunk: StoredChunk, is_valid: bool) -> bool:
+    def _set_validity(self, chunk: StoredChunk, is_valid: bool) -> list[StateKey]:
         with self._lock:
             job = self._jobs.get(chunk.job_id)
             if job is None:
-                return False
+                return []
             return job.ledger.set_validity(chunk.segment_id, chunk.entry.number, is_valid)
 
     def _get_fenced_job(self, job_id: str, generation: int) -> _JobFiles:

@@ -1,17 +1,29 @@
 """Streams an owner's chunks from live memory to the stores of their holders."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
-from typing import Any
+from typing import Any, NamedTuple
 
-from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
+import numpy as np
+from msgspec.structs import astuple
+from numpy.typing import NDArray
+
+from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk, sum_digests
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.storage import messages
+from soapstone.storage.chain import LoggedUpdate, compute_checksum
 from soapstone.storage.errors import StoreWriteError
 from soapstone.storage.segment import PIECE_BYTES
 from soapstone.transport.address import Address
 from soapstone.transport.connection import Connection, open_connection
 from soapstone.transport.frames import cast_to_bytes
+
+
+class AppliedGradient(NamedTuple):
+    """The gradient and the `Coefficients` that turned a chunk's previous state into its current."""
+
+    values: NDArray[np.float32]
+    coefficients: tuple[float, ...]
 
 
 class StateWriter:
@@ -29,32 +41,63 @@ class StateWriter:
         secret: str,
         timeout_seconds: float = messages.DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
-        self.sent_bytes = 0
+        self.progress_count = 0
         self._job_id, self._holders = job_id, holders
         self._secret, self._timeout_seconds = secret, timeout_seconds
         self._connections: dict[str, Connection] = {}
-        self._pieces = {number: _cut_pieces(state) for number, state in sorted(states.items())}
-        self._sizes = tuple((n, sum(map(len, pieces))) for n, pieces in self._pieces.items())
+        self._states = dict(sorted(states.items()))
         self._batch: list[memoryview] = []
         self._batch_bytes = 0
 
-    def write_state(self, key: StateKey) -> tuple[str, tuple[str, ...]]:
-        """Return the partial digest and the acknowledging nodes, once every store has fsynced."""
-        self._send_message(messages.WriteSegment(self._job_id, key, self._sizes))
-        partial_digest = format_digest(
-            sum(hash_chunk(n, key.step, self._send_pieces(p)) for n, p in self._pieces.items())
-        )
-        self._send_batch()
-        self._send_message(messages.SegmentEnd(partial_digest))
-        return partial_digest, tuple(map(self._receive_acknowledgement, self._holders))
+    def write_state(
+        self, key: StateKey, gradients: Mapping[int, AppliedGradient]
+    ) -> tuple[str, tuple[str, ...]]:
+        """Return the partial digest and the acknowledging nodes, once every store has fsynced.
+
+        Chunks in `gradients` extend their chains. The others get a snapshot, as does each chunk
+        whose chain a store reports as broken.
+        """
+        digest, replies = self._write_segment(key, self._states, gradients)
+        if broken := {number for reply in replies for number in reply.broken_chunks}:
+            _, replies = self._write_segment(key, sorted(broken), {})
+        for reply in replies:
+            if reply.broken_chunks:
+                raise StoreWriteError(reply.holder, f"it lost chunks {sorted(reply.broken_chunks)}")
+        return digest, tuple(reply.holder for reply in replies)
 
     def close(self) -> None:
         """Close the connections."""
         for connection in self._connections.values():
             connection.close()
 
-    def _send_pieces(self, pieces: list[memoryview]) -> Iterator[memoryview]:
-        for piece in pieces:
+    def _write_segment(
+        self, key: StateKey, numbers: Iterable[int], gradients: Mapping[int, AppliedGradient]
+    ) -> tuple[str, list[messages.SegmentStored]]:
+        """Return the digest of the chunks `numbers`, and each store's reply."""
+        links = tuple(self._build_link(n, key.step, gradients.get(n)) for n in numbers)
+        self._send_message(messages.WriteSegment(self._job_id, key, links))
+        checksums, digests = [], []
+        for number, _, update in map(astuple, links):
+            arrays = self._states[number] if update is None else [gradients[number].values]
+            checksums.append(compute_checksum(number, key.step, update, self._send_pieces(arrays)))
+            digests.append(checksums[-1] if update is None else update.digest)
+        self._send_batch()
+        self._send_message(messages.SegmentEnd(sum_digests(checksums)))
+        return sum_digests(digests), list(map(self._receive_reply, self._holders))
+
+    def _build_link(
+        self, number: int, step: int, gradient: AppliedGradient | None
+    ) -> messages.NewLink:
+        state = self._states[number]
+        if gradient is None:
+            return messages.NewLink(number, sum(array.nbytes for array in state))
+        self.progress_count += 1
+        digest = format_digest(hash_chunk(number, step, state))
+        update = LoggedUpdate(tuple(map(float, gradient.coefficients)), digest)
+        return messages.NewLink(number, gradient.values.nbytes, update)
+
+    def _send_pieces(self, arrays: Iterable[NDArray[np.float32]]) -> Iterator[memoryview]:
+        for piece in _cut_pieces(arrays):
             yield piece
             self._batch.append(piece)
             self._batch_bytes += len(piece)
@@ -65,7 +108,7 @@ class StateWriter:
         for holder in self._holders:
             with self._use_connection(holder) as connection:
                 connection.send_buffers(self._batch)
-        self.sent_bytes += self._batch_bytes
+        self.progress_count += self._batch_bytes
         self._batch, self._batch_bytes = [], 0
 
     def _send_message(self, message: Any) -> None:
@@ -73,12 +116,12 @@ class StateWriter:
             with self._use_connection(holder) as connection:
                 connection.send(message)
 
-    def _receive_acknowledgement(self, holder: str) -> str:
+    def _receive_reply(self, holder: str) -> messages.SegmentStored:
         with self._use_connection(holder) as connection:
             reply = connection.receive(messages.SegmentStored | messages.Failure)
         if isinstance(reply, messages.Failure):
             raise StoreWriteError(holder, reply.reason)
-        return reply.holder
+        return reply
 
     @contextmanager
     def _use_connection(self, holder: str) -> Iterator[Connection]:
@@ -100,9 +143,9 @@ class StateWriter:
         return None
 
 
-def _cut_pieces(state: ChunkState) -> list[memoryview]:
+def _cut_pieces(arrays: Iterable[NDArray[np.float32]]) -> list[memoryview]:
     return [
         view[start : start + PIECE_BYTES]
-        for view in cast_to_bytes(state)
+        for view in cast_to_bytes(arrays)
         for start in range(0, len(view), PIECE_BYTES)
     ]

@@ -1,0 +1,37 @@
+"""Reproduces the state of a chunk from the bytes of its chain."""
+
+from collections.abc import Callable, Sequence
+from typing import Any
+
+import numpy as np
+
+from soapstone.optimizer.state import ChunkState
+from soapstone.storage.chain import Link, LoggedUpdate
+from soapstone.storage.segment import PIECE_BYTES
+from soapstone.transport.frames import FrameError
+
+
+def replay_chain(state: ChunkState, links: Sequence[Link], fill: Callable[[Any], None]) -> None:
+    """Overwrite `state` with the result of `links`, whose bytes `fill` puts into a buffer."""
+    part_bytes = state.weights.nbytes
+    expected = [(len(state) * part_bytes, True)] + [(part_bytes, False)] * (len(links) - 1)
+    if (actual := [(link.byte_count, link.update is None) for link in links]) != expected:
+        raise FrameError(f"a chain has (bytes, is snapshot) {actual}, expected {expected}")
+    for array in state:
+        fill(array)
+    for link in links:
+        if link.update is not None:
+            _apply_gradient(state, link.update, fill)
+
+
+def _apply_gradient(state: ChunkState, update: LoggedUpdate, fill: Callable[[Any], None]) -> None:
+    """AdamW is elementwise, so applying a gradient in pieces gives the same bits."""
+    # This imports Numba, which a process that reads only snapshots or copies chains never needs.
+    from soapstone.kernels.adamw import Coefficients, apply_adamw
+
+    buffer = np.empty(PIECE_BYTES // state.weights.itemsize, np.float32)
+    for start in range(0, len(state.weights), len(buffer)):
+        piece = ChunkState(*(array[start : start + len(buffer)] for array in state))
+        gradient = buffer[: len(piece.weights)]
+        fill(gradient)
+        apply_adamw(*piece, gradient, Coefficients(*update.coefficients))
