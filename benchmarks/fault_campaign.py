@@ -7,6 +7,7 @@ that fails stay in DIR. The last line of standard output is one JSON object.
 
 import argparse
 import json
+import random
 import shutil
 import sys
 import traceback
@@ -28,6 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--first-seed", type=int, default=1)
     add("--clusters", type=int, default=12)
     add("--faults-per-cluster", type=int, default=45)
+    add("--snapshot-every", type=int, nargs="+", default=[1, 1, 3, 8], help="each seed draws one")
     add("--parallel", type=int, default=6, help="clusters that run at the same time")
     return parser.parse_args()
 
@@ -37,7 +39,8 @@ def run_seed(options: argparse.Namespace, seed: int) -> dict:
     directory, error = options.directory.absolute() / f"seed{seed}", None
     try:
         with Launcher() as launcher:
-            run_campaign(launcher, directory, seed, options.faults_per_cluster)
+            interval = random.Random(f"interval {seed}").choice(options.snapshot_every)
+            run_campaign(launcher, directory, seed, options.faults_per_cluster, interval)
     except Exception:
         error = traceback.format_exc()
     summary = checker.summarize_record(checker.Record(read_events(directory / "record.jsonl")))

@@ -18,7 +18,7 @@ GAPS_SECONDS = (0.0, 0.02, 0.1, 0.3, 1.0)
 MAX_OVERLAP_COUNT = 3
 
 
-def run_campaign(launcher, directory, seed, fault_count):
+def run_campaign(launcher, directory, seed, fault_count, snapshot_interval):
     """Inject at least `fault_count` faults, and raise AssertionError if a promise is broken.
 
     The seed fixes the job, the cluster and the random draws. Timing differs from run to run.
@@ -35,7 +35,13 @@ def run_campaign(launcher, directory, seed, fault_count):
     )
     strategy, node_count = STRATEGIES[seed % len(STRATEGIES)], generator.randint(3, 6)
     with start_scenario(
-        launcher, directory, job, strategy, node_count=node_count, controller_count=3
+        launcher,
+        directory,
+        snapshot_interval,
+        job,
+        strategy,
+        node_count=node_count,
+        controller_count=3,
     ) as scenario:
         campaign = Campaign(scenario, generator)
         while campaign.fault_count < fault_count:

@@ -1,11 +1,16 @@
 """Inspects and damages the files in nodes' directories."""
 
 import contextlib
+import functools
+import io
 import shutil
 from collections import defaultdict
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
+
+from soapstone.kernels.adamw import Coefficients, apply_adamw
 from soapstone.optimizer.state import format_digest, hash_chunk
 from soapstone.storage.errors import CorruptDataError
 from soapstone.storage.segment import ChunkEntry, read_index
@@ -13,31 +18,61 @@ from tests.faults.patches import get_fsync_log_path
 
 
 class Copy(NamedTuple):
-    """One stored copy of a chunk."""
+    """One stored copy of a chunk: the last entry of its chain."""
 
     node_name: str
     path: Path
     entry: ChunkEntry
 
 
+def read_entries(node, job_id, step, generation) -> dict[int, list[tuple[Copy, bytes]]]:
+    """Return, by chunk number, the entries of one state in the files of `node`, and their bytes."""
+    entries = defaultdict(list)
+    for path in node.directory.glob(f"jobs/{job_id}/{step}-{generation}-*.segment"):
+        with contextlib.suppress(FileNotFoundError, CorruptDataError):
+            content = path.read_bytes()
+            for entry in read_index(path).entries:
+                data = content[entry.offset : entry.offset + entry.byte_count]
+                if len(data) == entry.byte_count:
+                    entries[entry.number].append((Copy(node.name, path, entry), data))
+    return entries
+
+
+def replay_states(node, job_id, step, generation) -> dict[int, tuple[Copy, np.ndarray]]:
+    """Return each chunk that the files of `node` reproduce with the right hash, and its state."""
+    get_previous = functools.cache(lambda: replay_states(node, job_id, step - 1, generation))
+    states = {}
+    for number, entries in read_entries(node, job_id, step, generation).items():
+        for copy, data in entries:
+            if not copy.entry.has_snapshot and number not in get_previous():
+                continue
+            stream = io.BytesIO(data)
+            state = None if copy.entry.has_snapshot else get_previous()[number][1].copy()
+            for link in copy.entry.links:
+                values = np.frombuffer(stream.read(link.byte_count), np.float32).copy()
+                if link.update is None:
+                    state = values.reshape(3, -1)
+                else:
+                    apply_adamw(*state, values, Coefficients(*link.update.coefficients))
+            if format_digest(hash_chunk(number, step, state)) == link.digest:
+                states[number] = copy, state
+    return states
+
+
 def find_valid_copies(nodes, job_id, row) -> dict[int, list[Copy]]:
     """Return, by chunk number, each node's copy of the committed step `row` whose hash is right."""
-    step, copies = row.metrics.step, defaultdict(dict)
+    copies = defaultdict(list)
     for node in nodes:
-        for path in node.directory.glob(f"jobs/{job_id}/{step}-{row.generation}-*.segment"):
-            with contextlib.suppress(FileNotFoundError, CorruptDataError):
-                content = memoryview(path.read_bytes())
-                for entry in read_index(path).entries:
-                    data = content[entry.offset : entry.offset + entry.byte_count]
-                    if format_digest(hash_chunk(entry.number, step, [data])) == entry.digest:
-                        copies[entry.number][node.name] = Copy(node.name, path, entry)
-    return {number: list(by_node.values()) for number, by_node in copies.items()}
+        states = replay_states(node, job_id, row.metrics.step, row.generation)
+        for number, (copy, _) in states.items():
+            copies[number].append(copy)
+    return dict(copies)
 
 
 def has_two_copies(nodes, job_id, row) -> bool:
     """Return whether two of `nodes` have each chunk, and the chunks add up to the row's digest."""
     copies = find_valid_copies(nodes, job_id, row).values()
-    digest = format_digest(sum(int(first.entry.digest, 16) for first, *_ in copies))
+    digest = format_digest(sum(int(first.entry.links[-1].digest, 16) for first, *_ in copies))
     return digest == row.digest and all(len(holders) >= 2 for holders in copies)
 
 

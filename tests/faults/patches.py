@@ -34,8 +34,8 @@ def _is_generation_raise(metadata, term, write):
     return write.expected is not None and write.record.generation > write.expected.generation
 
 
-def _is_partial_read(server, connection, chunk, part):
-    return part is not None and chunk.entry.number > 0
+def _is_partial_read(server, connection, chain, part):
+    return part is not None and chain[-1].entry.number > 0
 
 
 # Phase: the owner and name of a function, whether to stop after the call, and which calls count.
@@ -53,7 +53,7 @@ BREAKPOINTS = {
     "plan": (PlanSelector, "find_plan", False, None),
     "load": (StateReader, "read_states", False, None),
     "copy": (session, "copy_chunks", False, None),
-    "export": (StoreServer, "_send_chunk", False, _is_partial_read),
+    "export": (StoreServer, "_send_chain", False, _is_partial_read),
 }
 
 

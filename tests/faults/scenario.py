@@ -3,6 +3,8 @@
 import contextlib
 import signal
 
+from msgspec.structs import replace
+
 from tests.faults import checker, disks
 from tests.faults.cluster import TOKEN, Cluster, kill_processes, send_signal
 from tests.faults.history import read_events
@@ -25,9 +27,12 @@ def check_recorded_run(recorder, limit_seconds=RECOVERY_LIMIT_SECONDS) -> list[c
 
 
 @contextlib.contextmanager
-def start_scenario(launcher, directory, job=None, strategy="fsdp", **cluster_options):
+def start_scenario(
+    launcher, directory, snapshot_interval, job=None, strategy="fsdp", **cluster_options
+):
     """Yield a scenario whose job has committed steps. The default job is tiny and endless."""
     job = job or build_tiny_job(directory, last_step=ENDLESS_STEP_COUNT)
+    job = replace(job, checkpoint=replace(job.checkpoint, snapshot_every=snapshot_interval))
     with (
         Cluster(launcher, directory / "cluster", **cluster_options) as cluster,
         Recorder(

@@ -3,5 +3,5 @@
 from tests.faults.campaign import run_campaign
 
 
-def test_random_overlapping_faults(launcher, tmp_path):
-    run_campaign(launcher, tmp_path, seed=0, fault_count=8)
+def test_random_overlapping_faults(launcher, tmp_path, snapshot_interval):
+    run_campaign(launcher, tmp_path, seed=0, fault_count=8, snapshot_interval=snapshot_interval)

@@ -7,6 +7,7 @@ import socket
 import psutil
 import pytest
 
+from soapstone.spec.job import Checkpoint
 from tests.faults.cluster import kill_processes
 from tests.faults.recorder import Recorder
 from tests.faults.scenario import ENDLESS_STEP_COUNT, RECOVERY_LIMIT_SECONDS, check_recorded_run
@@ -27,9 +28,10 @@ def reserve_ports(stack, count):
 
 
 @pytest.mark.parametrize("wiped_names", [(), ("etcd0", "node1", "controller2")])
-def test_everything_is_killed_and_started_again(tmp_path, wiped_names):
+def test_everything_is_killed_and_started_again(tmp_path, wiped_names, snapshot_interval):
     """etcd2 is killed early, so after the wipe of etcd0 only etcd1 has the last commits."""
-    directory, job = tmp_path / "cluster", build_tiny_job(tmp_path, last_step=ENDLESS_STEP_COUNT)
+    directory, checkpoint = tmp_path / "cluster", Checkpoint(snapshot_every=snapshot_interval)
+    job = build_tiny_job(tmp_path, last_step=ENDLESS_STEP_COUNT, checkpoint=checkpoint)
     with contextlib.ExitStack() as stack:
         port = wait_until(lambda: reserve_ports(stack, 3))
 
