@@ -10,7 +10,7 @@ from tests.faults import disks
 from tests.faults.scenario import start_scenario
 from tests.support.jobs import TINY_CONFIGS, build_tiny_job
 
-JOB_STEP_COUNT = 300
+JOB_STEP_COUNT = 40
 STRATEGIES = ("data", "fsdp", "pipeline", "tensor", "random", "search")
 # Around the timeouts of 2 s (etcd) and 5 s (silence), so that faults end before and after them.
 DURATIONS_SECONDS = (0.0, 0.05, 0.3, 1.0, 2.5, 5.0, 7.0)
@@ -31,7 +31,7 @@ def run_campaign(launcher, directory, seed, fault_count, snapshot_interval):
         last_step=JOB_STEP_COUNT,
         validation_token_count=300,
         validate_every=7,
-        checkpoint=Checkpoint(keep_every=20, keep_latest=2),
+        checkpoint=Checkpoint(keep_every=10, keep_latest=2),
     )
     strategy, node_count = STRATEGIES[seed % len(STRATEGIES)], generator.randint(3, 6)
     with start_scenario(

@@ -2,16 +2,16 @@
 
 import contextlib
 import functools
+import http.client
 import json
 import signal
 import socket
-import subprocess
 
 import psutil
 
 from soapstone.client import Client, find_channel_address
 from soapstone.control.options import ControllerOptions, EtcdOptions
-from soapstone.node.etcd import build_etcd_command
+from soapstone.node.etcd import build_etcd_command, try_replace_member
 from soapstone.node.options import NodeOptions
 from tests.faults.launcher import run_patched_controller, run_patched_node, run_program
 from tests.support.commands import wait_until, wait_until_ended
@@ -32,6 +32,14 @@ def kill_processes(processes):
     """Return once all of `processes` have been killed."""
     send_signal(processes, signal.SIGKILL)
     wait_until_ended(processes)
+
+
+def _get_etcd_status(url):
+    with contextlib.closing(
+        http.client.HTTPConnection(url.split("//")[1], timeout=5)
+    ) as connection:
+        connection.request("POST", "/v3/maintenance/status", "{}")
+        return json.load(connection.getresponse())
 
 
 class Member:
@@ -86,6 +94,7 @@ class Cluster:
             f"etcd{index}": f"http://127.0.0.1:{self._reserve_port()}"
             for index in range(3 if controller_count > 1 else 0)
         }
+        self._etcd_options = EtcdOptions(endpoints=tuple(self._etcd_urls.values()))
         self.etcd_members = [
             Member(launcher, directory / name, self._build_etcd_function(name))
             for name in self._etcd_urls
@@ -120,9 +129,9 @@ class Cluster:
         """Wait until all etcd members agree on a leader, and return it."""
 
         def find_leader():
-            with contextlib.suppress(subprocess.CalledProcessError):
-                statuses = [item["Status"] for item in self._run_etcdctl("endpoint", "status")]
-                leader_ids = {status.get("leader") for status in statuses}
+            with contextlib.suppress(OSError, KeyError):
+                statuses = [_get_etcd_status(url) for url in self._etcd_urls.values()]
+                leader_ids = {status["leader"] for status in statuses}
                 for member, status in zip(self.etcd_members, statuses, strict=True):
                     if leader_ids == {status["header"]["member_id"]}:
                         return member
@@ -131,25 +140,8 @@ class Cluster:
 
     def replace_etcd_member(self, member):
         """Remove the stopped `member`, whose directory is gone, and add it anew."""
-
-        def list_ids():
-            peers = self._run_etcdctl("member", "list")["members"]
-            return [f"{peer['ID']:x}" for peer in peers if member.name in peer["peerURLs"][0]]
-
-        def remove_member():
-            with contextlib.suppress(subprocess.CalledProcessError):
-                for member_id in list_ids():
-                    self._run_etcdctl("member", "remove", member_id)
-                return not list_ids()
-
-        def add_member():
-            with contextlib.suppress(subprocess.CalledProcessError):
-                peer_option = f"--peer-urls=unix://{member.name}.socket:0"
-                return list_ids() or self._run_etcdctl("member", "add", member.name, peer_option)
-
-        wait_until(remove_member)
-        wait_until(add_member)
-        member.function = self._build_etcd_function(member.name, "--initial-cluster-state=existing")
+        wait_until(lambda: try_replace_member(member.name, self._etcd_options))
+        member.function = self._build_etcd_function(member.name, is_replacement=True)
 
     @contextlib.contextmanager
     def set_breakpoint(self, phase):
@@ -167,13 +159,8 @@ class Cluster:
         for path in self.directory.glob(f"{phase}.*.held"):
             path.unlink()
 
-    def _run_etcdctl(self, *arguments):
-        endpoints = ",".join(self._etcd_urls.values())
-        command = ["etcdctl", f"--endpoints={endpoints}", "--write-out=json", *arguments]
-        return json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
-
-    def _build_etcd_function(self, name, *options):
-        command = (*build_etcd_command(name, self._etcd_urls), *options)
+    def _build_etcd_function(self, name, is_replacement=False):
+        command = build_etcd_command(name, self._etcd_urls, is_replacement)
         return functools.partial(run_program, command, self.directory)
 
     def _build_controller(self, index, port, node_count):
@@ -182,7 +169,7 @@ class Cluster:
             secret=SECRET,
             token=TOKEN,
             port=port,
-            etcd=EtcdOptions(endpoints=(*self._etcd_urls.values(),)) if self._etcd_urls else None,
+            etcd=self._etcd_options if self._etcd_urls else None,
             expected_node_count=node_count,
         )
         return self._build_member(options.directory, run_patched_controller, options)

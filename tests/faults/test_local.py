@@ -55,6 +55,9 @@ def test_everything_is_killed_and_started_again(tmp_path, wiped_names, snapshot_
             kill_processes([psutil.Process(local.process.pid), *local.list_descendants()])
             for name in wiped_names:
                 shutil.rmtree(directory / "state" / name)
-            start_local()
+            _, description = start_local()
+        assert recorder.wait_for_commits(5, RECOVERY_LIMIT_SECONDS)
+        with recorder.record_fault("kill etcd", "etcd1"):
+            kill_member(description["etcd"][1])
         violations = check_recorded_run(recorder)
         assert not violations, violations[:10]

@@ -74,13 +74,14 @@ def get_refusal(*arguments, environment=None) -> str:
 class BackgroundCommand:
     """A context manager for a command whose output goes to `log_path`. It is killed at the end."""
 
-    def __init__(self, log_path, *arguments, environment=None):
+    def __init__(self, log_path, *arguments, environment=None, process_group=None):
         self.log_path = Path(log_path)
         with self.log_path.open("wb") as log:
             self.process = subprocess.Popen(
                 [*COMMAND, *map(str, arguments)],
                 stdout=log,
                 stderr=log,
+                process_group=process_group,
                 env=os.environ | (environment or {}),
             )
 

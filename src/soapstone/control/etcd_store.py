@@ -73,6 +73,13 @@ class EtcdStore:
             if "has been compacted" not in str(error):
                 raise
 
+    def replace_member(self, peer_url: str) -> None:
+        """Give the stopped member at `peer_url` a new identity, which has no votes or log yet."""
+        for member in self._post("/cluster/member/list", {})["members"]:
+            if peer_url in member["peerURLs"]:
+                self._post("/cluster/member/remove", {"ID": member["ID"]})
+        self._post("/cluster/member/add", {"peerURLs": [peer_url]})
+
     def close(self) -> None:
         for client in self._clients:
             client.session.close()

@@ -1,6 +1,7 @@
 """The embedded cluster: controllers and nodes as child processes on this machine."""
 
 import contextlib
+import functools
 import secrets
 import shutil
 import socket
@@ -14,7 +15,7 @@ from msgspec.structs import replace
 from soapstone.atomic_files import write_atomically, write_json
 from soapstone.client import Client, find_channel_address
 from soapstone.control.options import ControllerOptions, EtcdOptions
-from soapstone.node.etcd import build_etcd_command
+from soapstone.node.etcd import build_etcd_command, list_wiped_members, try_replace_member
 from soapstone.node.machine import MachineShares
 from soapstone.node.member import ChildMember, Member, NodeGroup, stop_members
 from soapstone.node.options import NodeOptions
@@ -51,6 +52,7 @@ class EmbeddedCluster:
         self._first_port = port
         self._controllers: list[ChildMember] = []
         self._etcd_members: list[ChildMember] = []
+        self._etcd_urls: dict[str, str] = {}
         self.exited_members: list[Member] = []
         self.token_path = directory.state_path / "token"
 
@@ -147,6 +149,8 @@ class EmbeddedCluster:
                 expected_node_count=len(nodes),
             )
             self._controllers.append(self._start_member(name, ControllerRole(options)))
+        if etcd is not None:
+            self._replace_wiped_etcd_members(etcd)
 
     def _list_node_indices(self) -> list[int]:
         """A single node gets a second store, which computes nothing, for its second copies."""
@@ -169,14 +173,29 @@ class EmbeddedCluster:
         return replace(node, log_path=self._get_log_path(name))
 
     def _start_etcd(self) -> EtcdOptions:
-        client_urls = {
+        """Start every member but those that have lost their data."""
+        self._etcd_urls = {
             f"etcd{index}": f"http://{LOOPBACK_HOST}:{self._reserve_port(0)}"
             for index in range(ETCD_MEMBER_COUNT)
         }
-        for name in client_urls:
-            role = ProgramRole(build_etcd_command(name, client_urls), self._directory.state_path)
-            self._etcd_members.append(self._start_member(name, role))
-        return EtcdOptions(endpoints=tuple(client_urls.values()))
+        state_path = self._directory.state_path
+        has_jobs = any(state_path.glob("node*/jobs/*"))
+        wiped_names = list_wiped_members(state_path, self._etcd_urls, has_jobs)
+        for name in self._etcd_urls:
+            if name not in wiped_names:
+                self._start_etcd_member(name, is_replacement=False)
+        return EtcdOptions(endpoints=tuple(self._etcd_urls.values()))
+
+    def _replace_wiped_etcd_members(self, options: EtcdOptions) -> None:
+        for name in self._etcd_urls.keys() - {member.name for member in self._etcd_members}:
+            self._wait_until(functools.partial(try_replace_member, name, options))
+            self._start_etcd_member(name, is_replacement=True)
+        self._etcd_members.sort(key=lambda member: member.name)
+
+    def _start_etcd_member(self, name: str, is_replacement: bool) -> None:
+        command = build_etcd_command(name, self._etcd_urls, is_replacement)
+        role = ProgramRole(command, self._directory.state_path)
+        self._etcd_members.append(self._start_member(name, role))
 
     def _start_member(self, name: str, role: Role) -> ChildMember:
         return ChildMember(name, self._get_log_path(name), role, [self._directory.lock_descriptor])
