@@ -51,6 +51,7 @@ operand is packed and which epilogue runs; bfloat16 only changes packing and one
 | A thread prefers the queue whose stack is in its own scratch memory | 66.1 | 66.5 | mean of 18 products |
 | No masked loads without an active lane | 67 | 82 | 8 threads, input gradient of 1024 x 2048 x 5632 |
 | bfloat16 groups of 320 words rather than 640 | 68.5 | 71.0 | mean of 9 products, against the bfloat16 peak |
+| End groups where few partial sums are pending, not at the greatest length | 75 / 72 / - | 83 / 79 / - | 8 threads, 2048 x 2048 x 2048, leaves of 64 |
 | Everything, against the first version (d8d3e5e) | 62 / 62 / 50 | 79 / 74 / 63 | 8 threads, 2048 x 576 x 1536 |
 
 The first version prefetched a whole block and packed it later. With a row stride of 8 KiB, packing
@@ -67,6 +68,7 @@ equally fast: the slowest took 15 to 35% longer than the mean on small products.
 | The whole list as one burst before the tile | 57.4 against 59.8 |
 | `prefetchw` for operands too, or for the stack | 73.9 against 75.5; 59.2 against 59.8 |
 | Half or twice the prefetch rate; prefetching one tile earlier | 69.4, 70.4 and 70.9 against 71.0 |
+| The accumulator in the prefetch list, with or without `prefetchw` | 78.0 to 78.2 against 78.2 |
 | Prefetching the packing target; prefetching the output again near the chain's end | No change |
 | Steps of 256 in groups of 320 words | 69.5 against 75.5 |
 | Packed right operand of 300, 384 or 640 KiB; groups of 768 words | Within 1.5 points, either way |

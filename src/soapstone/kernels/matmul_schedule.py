@@ -6,6 +6,7 @@ sums lie on a stack: in a buffer of one tile if their own group consumes them, o
 that covers a segment of the output.
 """
 
+import bisect
 import functools
 import itertools
 from typing import NamedTuple
@@ -63,6 +64,36 @@ def _split_leaves(boundaries: list[int], merge_counts: list[int] | None) -> list
     return steps
 
 
+def _assign_levels(steps: list[list[int]], merge_counts: list[int] | None) -> None:
+    """Set each step's LEVEL, and raise ValueError unless the merges form one tree."""
+    depth = 0
+    for step in steps:
+        step[LEVEL] = depth - step[IS_RESUMED] - step[MERGE_COUNT]
+        if not 0 <= step[LEVEL] < MAX_STACK_DEPTH or step[MERGE_COUNT] < 0:
+            raise ValueError(
+                f"merge_counts {merge_counts} is no tree of depth up to {MAX_STACK_DEPTH}"
+            )
+        depth = step[LEVEL] + (step[DESTINATION] != TO_OUTPUT)
+    if depth:
+        raise ValueError(f"merge_counts {merge_counts} leaves {depth + 1} sums instead of 1")
+
+
+def _count_padded_words(step: list[int]) -> int:
+    return -(-step[WORD_COUNT] // LANE_COUNT) * LANE_COUNT
+
+
+def _cut_groups(steps: list[list[int]], max_words: int) -> list[tuple[int, int]]:
+    """Return the bounds of groups that are long and end where few partial sums are pending."""
+    ends = list(itertools.accumulate(map(_count_padded_words, steps), initial=0))
+    cuts = [0]
+    while cuts[-1] < len(steps):
+        start = ends[cuts[-1]]
+        longest = bisect.bisect_right(ends, start + max_words) - 1
+        shortest = min(bisect.bisect_right(ends, start + max_words // 2), longest)
+        cuts.append(min(range(longest, shortest - 1, -1), key=lambda cut: steps[cut - 1][LEVEL]))
+    return list(itertools.pairwise(cuts))
+
+
 def _describe_group(steps: list[list[int]], first: int, stop: int) -> list[int]:
     """Return the group table's row for the steps `first`..`stop`."""
     members = steps[first:stop]
@@ -81,29 +112,23 @@ def build_schedule(boundaries: bytes, merge_counts: bytes | None, bfloat16: bool
     """
     merges = None if merge_counts is None else np.frombuffer(merge_counts, np.int64).tolist()
     steps = _split_leaves(np.frombuffer(boundaries, np.int64).tolist(), merges)
-    groups = [0]
-    stack: list[list[int]] = []
-    word_start = group_words = local_level = block_stack_depth = 0
-    for index, step in enumerate(steps):
+    _assign_levels(steps, merges)
+    for step in steps:
         step[WORD_COUNT] = _count_words(step[STOP] - step[START], bfloat16)
-        padded_count = -(-step[WORD_COUNT] // LANE_COUNT) * LANE_COUNT
-        if word_start + padded_count > _count_words(MAX_GROUP_WORDS, bfloat16):
-            groups.append(index)
-            word_start, local_level = 0, len(stack)
-            block_stack_depth = max(block_stack_depth, len(stack))
-            for producer in stack:
-                producer[DESTINATION] = TO_BLOCK_STACK
-        level = len(stack) - step[IS_RESUMED] - step[MERGE_COUNT]
-        if not 0 <= level < MAX_STACK_DEPTH or step[MERGE_COUNT] < 0:
-            raise ValueError(f"merge_counts {merges} is no tree of depth up to {MAX_STACK_DEPTH}")
-        step[WORD_START], step[LEVEL], step[LOCAL_LEVEL] = word_start, level, local_level
-        stack[level:] = [] if step[DESTINATION] == TO_OUTPUT else [step]
-        local_level = min(local_level, level)
-        word_start += padded_count
+    group_bounds = _cut_groups(steps, _count_words(MAX_GROUP_WORDS, bfloat16))
+    stack: list[list[int]] = []
+    group_words = block_stack_depth = 0
+    for first, stop in group_bounds:
+        word_start, local_level = 0, len(stack)
+        block_stack_depth = max(block_stack_depth, len(stack))
+        for producer in stack:
+            producer[DESTINATION] = TO_BLOCK_STACK
+        for step in steps[first:stop]:
+            step[WORD_START], step[LOCAL_LEVEL] = word_start, local_level
+            stack[step[LEVEL] :] = [] if step[DESTINATION] == TO_OUTPUT else [step]
+            local_level = min(local_level, step[LEVEL])
+            word_start += _count_padded_words(step)
         group_words = max(group_words, word_start)
-    if stack:
-        raise ValueError(f"merge_counts {merges} leaves {len(stack) + 1} sums instead of 1")
-    group_bounds = itertools.pairwise([*groups, len(steps)])
     return Schedule(
         np.array(steps, np.int64),
         np.array([_describe_group(steps, *bounds) for bounds in group_bounds], np.int64),
