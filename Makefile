@@ -7,7 +7,7 @@ DEMO = runs/demo
 # A test process may run a whole cluster, so each gets at least four cores where there are many.
 TEST_PROCESSES ?= $(shell count=$$(( $$(nproc) / 4 )); echo $$(( count > 2 ? count : 2 )))
 
-.PHONY: demo test lint etcd
+.PHONY: demo test lint system-packages
 
 $(VENV)/runtime.stamp: pyproject.toml
 	test -x $(BIN)/pip || $(PYTHON) -m venv $(VENV)
@@ -36,13 +36,15 @@ lint: $(VENV)/test.stamp
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-etcd:
-	@command -v etcd >/dev/null || { \
+system-packages:
+	@{ command -v etcd && command -v etcdctl && command -v chromium && command -v systemd-analyze; } \
+		>/dev/null || { \
 		sudo=$$(test "$$(id -u)" = 0 || echo sudo); \
 		$$sudo apt-get update -qq && \
-		$$sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qq etcd-server; }
+		$$sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qq \
+			etcd-server etcd-client chromium systemd; }
 
-test: lint etcd
+test: lint system-packages
 	$(BIN)/python -m compileall -q src
 	$(BIN)/python -c 'from soapstone.kernels.loading import load_kernels; load_kernels()'
 	$(BIN)/pytest --quiet --numprocesses $(TEST_PROCESSES) --dist worksteal

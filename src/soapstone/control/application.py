@@ -9,6 +9,7 @@ from aiohttp import web
 from aiohttp.typedefs import Handler as RequestHandler
 
 from soapstone.control.controller import Controller
+from soapstone.control.dashboard import routes as dashboard
 from soapstone.control.metadata import DeposedError
 from soapstone.control.routes import ROUTES, ChunksUnavailableError, Handler
 from soapstone.control.store import MetadataUnavailableError
@@ -34,8 +35,10 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
         client_max_size=api.MAX_REQUEST_BYTES, middlewares=[_translate_errors]
     )
     application.router.add_get(api.API_PREFIX + "/controller", describe_controller)
-    for method, path, handler in ROUTES:
+    for method, path, handler in ROUTES + dashboard.ROUTES:
         application.router.add_route(method, api.API_PREFIX + path, _bind(controller, handler))
+    application.router.add_get("/metrics", _bind(controller, dashboard.get_metrics))
+    dashboard.add_page_routes(application.router)
     return application
 
 
@@ -75,6 +78,8 @@ async def _translate_errors(request: web.Request, handler: RequestHandler) -> we
 
 
 def _respond(body: object, status: int = 200) -> web.Response:
+    if isinstance(body, web.Response):
+        return body
     return web.Response(
         body=msgspec.json.encode(body), status=status, content_type="application/json"
     )

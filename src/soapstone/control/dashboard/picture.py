@@ -1,0 +1,161 @@
+"""Draws a plan as SVG: one row per stage, with its operators' splits and its order of tasks."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import accumulate, groupby
+from math import prod
+
+from soapstone.spec.plan import Phase, Plan, Split, Stage, Task
+
+WIDTH, MARGIN, HEADER_HEIGHT, FOOTER_HEIGHT = 1100, 20, 72, 62
+SPLITS_LEFT, SPLITS_WIDTH = 230, 340
+TASKS_LEFT, TASKS_WIDTH = 600, 480
+MIN_ROW_HEIGHT, MAX_ROW_HEIGHT, PREFERRED_ROWS_HEIGHT, ROW_GAP = 20, 72, 420, 8
+MIN_LANE_HEIGHT = 3
+
+SPLIT_KINDS = {
+    "whole": "whole",
+    "tokens": "cut by tokens",
+    "features": "by features",
+    "both": "by both",
+}
+PHASE_KINDS = {"forward": "forward", "input": "backward", "weight": "deferred weight gradient"}
+STYLE = """
+svg{--paper:#fff;--ink:#1c2530;--muted:#66727f;--track:#eef1f4;font:12px system-ui,sans-serif}
+@media(prefers-color-scheme:dark){svg{--paper:#181d24;--ink:#e4e9ef;--muted:#93a0ad;--track:#232a33}}
+text{fill:var(--muted);dominant-baseline:central}.strong{fill:var(--ink);font-weight:600}
+.title{font-size:15px}.paper{fill:var(--paper)}.track{fill:var(--track)}
+.whole{fill:#9aa9b8}.tokens{fill:#e9b44c}.features{fill:#8d7ae0}.both{fill:#dd6b8f}
+.recomputed{fill:var(--ink)}.forward{fill:#4c8fe0}.input{fill:#2aa88a}.weight{fill:#a9d9a0}
+"""
+
+Box = tuple[str, float, float, float, float]
+"""A rectangle: its CSS class, left, top, width and height."""
+
+
+def draw_plan(plan: Plan) -> str:
+    """Return a self-contained SVG document. It contains no text that a user has chosen."""
+    stages = plan.strategy.stages
+    row_height = max(MIN_ROW_HEIGHT, min(MAX_ROW_HEIGHT, PREFERRED_ROWS_HEIGHT // len(stages)))
+    bottom = HEADER_HEIGHT + row_height * len(stages)
+    tops, height = range(HEADER_HEIGHT, bottom, row_height), row_height - ROW_GAP
+    texts = [
+        _draw_text(MARGIN, 24, _describe_plan(plan), "strong title"),
+        _draw_text(SPLITS_LEFT, 56, "One replica: its nodes (down) and operators (across)"),
+        _draw_text(TASKS_LEFT, 56, "Its micro-batches in one step (order only, not to scale)"),
+    ]
+    boxes: list[Box] = [("paper", 0, 0, WIDTH, bottom + FOOTER_HEIGHT)]
+    starts = accumulate((len(stage.splits) for stage in stages), initial=0)
+    for index, (stage, start, top) in enumerate(zip(stages, starts, tops, strict=False)):
+        texts += _draw_stage_label(index, stage, start, top + height / 2, height >= 40)
+        boxes.append(("track", SPLITS_LEFT, top, SPLITS_WIDTH, height))
+        boxes.append(("track", TASKS_LEFT, top, TASKS_WIDTH, height))
+        boxes += _build_split_boxes(stage, top, height)
+    boxes += _build_task_boxes(plan, tops, height)
+    legends = [
+        (SPLITS_LEFT, bottom + 14, SPLIT_KINDS),
+        (SPLITS_LEFT, bottom + 36, {"recomputed": "underlined: recomputed instead of saved"}),
+        (TASKS_LEFT, bottom + 14, PHASE_KINDS),
+    ]
+    for left, middle, kinds in legends:
+        for kind, label in kinds.items():
+            boxes.append((kind, left, middle - 5, 10, 10))
+            texts.append(_draw_text(left + 15, middle, label))
+            left += 26 + 6 * len(label)
+    return (
+        f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {bottom + FOOTER_HEIGHT}">'
+        + "\n".join([f"<style>{STYLE}</style>", *_draw_boxes(boxes), *texts, "</svg>\n"])
+    )
+
+
+def time_tasks(plan: Plan) -> dict[Task, tuple[int, int]]:
+    """Return each task's start and end, if all stages had the same throughput."""
+    stages, routes = plan.strategy.stages, plan.schedule.routes
+    node_times: dict[int, int] = defaultdict(int)
+    micro_batch_times: dict[int, int] = defaultdict(int)
+    spans = {}
+    for task in plan.schedule.order:
+        stage = stages[task.stage]
+        nodes = stage.replicas[routes[task.stage][task.micro_batch]]
+        is_combined = task.phase == Phase.INPUT_GRADIENT and not stage.defer_weight_gradients
+        is_chained = task.phase != Phase.WEIGHT_GRADIENT
+        ready_time = micro_batch_times[task.micro_batch] if is_chained else 0
+        start = max(ready_time, *(node_times[node] for node in nodes))
+        end = start + len(stage.replicas) * (2 if is_combined else 1)
+        node_times.update(dict.fromkeys(nodes, end))
+        if is_chained:
+            micro_batch_times[task.micro_batch] = end
+        spans[task] = (start, end)
+    return spans
+
+
+def _describe_plan(plan: Plan) -> str:
+    strategy = plan.strategy
+    return (
+        f"{_format_count(plan.node_count, 'node')} in "
+        f"{_format_count(len(strategy.stages), 'stage')} · {plan.schedule.micro_batch_count:,} "
+        f"&#215; {strategy.micro_batch_tokens:,}-token micro-batches · "
+        f"{strategy.gradient_exchange} gradient exchange"
+    )
+
+
+def _draw_stage_label(
+    index: int, stage: Stage, start: int, middle: float, is_tall: bool
+) -> list[str]:
+    replicas = _format_count(len(stage.replicas), "replica")
+    lines = [f"{replicas} of {_format_count(stage.width, 'node')}"]
+    if is_tall:
+        lines.append(f"operators {start + 1} to {start + len(stage.splits)}")
+        lines.append("weights resident" if stage.resident_weights else "weights gathered")
+    top = middle - 7 * (len(lines) - 1)
+    return [
+        _draw_text(MARGIN, top, f"Stage {index + 1}", "strong"),
+        *(_draw_text(MARGIN + 64, top + 14 * row, line) for row, line in enumerate(lines)),
+    ]
+
+
+def _get_split_kind(split: Split) -> str:
+    if prod(split.feature_degrees) > 1:
+        return "both" if split.token_degree > 1 else "features"
+    return "tokens" if split.token_degree > 1 else "whole"
+
+
+def _build_split_boxes(stage: Stage, top: float, height: float) -> Iterator[Box]:
+    """Several ranks share a lane if the stage is too wide for its row."""
+    lane_count = min(stage.width, int(height // MIN_LANE_HEIGHT))
+    lane_height, column_width = height / lane_count, SPLITS_WIDTH / len(stage.splits)
+    gap = 1 if column_width > 4 else 0
+    lanes = [{rank * lane_count // stage.width for rank in split.ranks} for split in stage.splits]
+    for index, split in enumerate(stage.splits):
+        left, width = SPLITS_LEFT + index * column_width, column_width - gap
+        for lane in sorted(lanes[index]):
+            yield _get_split_kind(split), left, top + lane * lane_height, width, lane_height - 1
+        if split.recompute:
+            yield "recomputed", left, top + height, width, 2
+
+
+def _build_task_boxes(plan: Plan, tops: range, height: float) -> Iterator[Box]:
+    spans, kinds = time_tasks(plan), list(PHASE_KINDS)
+    scale = TASKS_WIDTH / max(end for _, end in spans.values())
+    for task, (start, end) in spans.items():
+        routes = plan.schedule.routes[task.stage]
+        if routes[task.micro_batch] == routes[0]:
+            width = (end - start) * scale
+            width -= 1 if width > 4 else 0
+            yield kinds[task.phase], TASKS_LEFT + start * scale, tops[task.stage], width, height
+
+
+def _draw_boxes(boxes: list[Box]) -> Iterator[str]:
+    """Yield one path per class, backgrounds first."""
+    order = ["paper", "track", *SPLIT_KINDS, "recomputed", *PHASE_KINDS]
+    for kind, group in groupby(sorted(boxes, key=lambda box: order.index(box[0])), lambda b: b[0]):
+        outline = "".join(f"M{x:.5g} {y:.5g}h{w:.3g}v{h:.4g}H{x:.5g}z" for _, x, y, w, h in group)
+        yield f'<path class="{kind}" d="{outline}"/>'
+
+
+def _draw_text(left: float, middle: float, text: str, css_class: str = "") -> str:
+    return f'<text x="{left:g}" y="{middle:g}" class="{css_class}">{text}</text>'
+
+
+def _format_count(count: int, noun: str) -> str:
+    return f"{count:,} {noun}{'' if count == 1 else 's'}"

@@ -1,0 +1,71 @@
+// Line charts over steps, as SVG.
+
+import { createCard, createElement, createLabel, fillElement } from "./elements.js";
+import { formatCompact, formatInteger } from "./formats.js";
+
+const HEIGHT = 230;
+const MARGIN = { left: 50, right: 18, top: 10, bottom: 24 };
+
+function createShape(tag, attributes, ...children) {
+  return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
+}
+
+/** Returns about `count` round values whose range includes `min` and `max`. */
+function listTicks(min, max, count) {
+  const roughInterval = (max - min || Math.abs(max) || 1) / count;
+  const magnitude = 10 ** Math.floor(Math.log10(roughInterval));
+  const interval = magnitude * [1, 2, 5, 10].find((factor) => factor * magnitude >= roughInterval);
+  const first = Math.floor(min / interval);
+  const length = Math.max(2, Math.ceil(max / interval) - first + 1);
+  return Array.from({ length }, (_, index) => (first + index) * interval);
+}
+
+function createScale(min, max, start, end) {
+  return (value) => (start + ((value - min) / (max - min || 1)) * (end - start)).toFixed(1);
+}
+
+function drawSeries(series, points, scaleX, scaleY) {
+  const locate = (getValue) => points.filter((point) => Number.isFinite(getValue(point)))
+    .map((point) => `${scaleX(point.step)} ${scaleY(getValue(point))}`);
+  const positions = locate(series.getValue);
+  const drawPath = (style, d) => createShape("path", { class: `${style} ${series.kind}`, d });
+  if (series.isSparse || positions.length === 1) return [drawPath("dots", `M${positions.join("h0M")}h0`)];
+  const line = drawPath("line", `M${positions.join("L")}`);
+  if (!series.band) return [line];
+  const outline = [...locate(series.band[0]), ...locate(series.band[1]).reverse()];
+  return [drawPath("band", `M${outline.join("L")}z`), line];
+}
+
+function drawTooltips(allSeries, points, scaleX, width, format) {
+  const columnWidth = Math.min(24, (width - MARGIN.left - MARGIN.right) / points.length);
+  return points.map((point) => {
+    const lines = allSeries.filter((series) => Number.isFinite(series.getValue(point)))
+      .map((series) => `${series.label}: ${format(series.getValue(point))}`);
+    const x = scaleX(point.step) - columnWidth / 2;
+    return createShape("rect", { class: "column", x, width: columnWidth, height: HEIGHT - MARGIN.bottom },
+      createShape("title", {}, [`step ${formatInteger(point.step)}`, ...lines].join("\n")));
+  });
+}
+
+/** Each series has a `kind`, a `label`, `getValue`, and optionally `isSparse` or a `band` of two getters. */
+export function createChart(title, points, series, { format, width = 560, includesZero = false }) {
+  const listValues = (getValue) => points.map(getValue).filter(Number.isFinite);
+  const present = series.filter((item) => listValues(item.getValue).length);
+  const values = present.flatMap((item) => [item.getValue, ...(item.band ?? [])].flatMap(listValues));
+  const ticks = listTicks(includesZero ? 0 : Math.min(...values), Math.max(...values), 5);
+  const [firstStep, lastStep] = [points[0].step - points[0].step_count, points.at(-1).step];
+  const scaleX = createScale(firstStep, lastStep, MARGIN.left, width - MARGIN.right);
+  const scaleY = createScale(ticks[0], ticks.at(-1), HEIGHT - MARGIN.bottom, MARGIN.top);
+  const yAxis = ticks.flatMap((tick) => [
+    createShape("path", { class: "grid", d: `M${MARGIN.left} ${scaleY(tick)}H${width - MARGIN.right}` }),
+    createShape("text", { x: MARGIN.left - 8, y: scaleY(tick), "text-anchor": "end" }, formatCompact(tick)),
+  ]);
+  const xAxis = listTicks(firstStep, lastStep, width / 80)
+    .filter((step) => Number.isInteger(step) && step >= firstStep && step <= lastStep)
+    .map((step) => createShape("text", { x: scaleX(step), y: HEIGHT - 9, "text-anchor": "middle" }, formatInteger(step)));
+  const chart = createShape("svg", { class: "chart", viewBox: `0 0 ${width} ${HEIGHT}`, role: "img", "aria-label": title },
+    yAxis, xAxis, present.flatMap((item) => drawSeries(item, points, scaleX, scaleY)),
+    drawTooltips(present, points, scaleX, width, format));
+  const legend = present.map((item) => createLabel(item.kind, item.label));
+  return createCard(title, chart, createElement("div", { class: "legend" }, legend));
+}

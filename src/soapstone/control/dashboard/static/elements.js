@@ -1,0 +1,61 @@
+// Builds DOM nodes. Strings always become text nodes, so no name can become markup.
+
+const PAGE_SIZE = 50;
+const pageIndices = new Map();
+
+export function fillElement(element, attributes, children) {
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children.flat().filter((child) => child !== null && child !== undefined));
+  return element;
+}
+
+export function createElement(tag, attributes = {}, ...children) {
+  return fillElement(document.createElement(tag), attributes, children);
+}
+
+export function createCard(title, ...children) {
+  return createElement("section", { class: "card" }, createElement("h2", {}, title), ...children);
+}
+
+export function createNote(text) {
+  return createElement("p", { class: "muted" }, text);
+}
+
+export function createLabel(kind, text = kind) {
+  return createElement("span", { class: `label ${kind}` }, text);
+}
+
+/** `tiles` are [title, value, detail] triples. */
+export function createTiles(tiles) {
+  const cards = tiles.map(([title, value, detail]) =>
+    createElement("div", { class: "card" },
+      createNote(title), createElement("strong", {}, value), createNote(detail)));
+  return createElement("div", { class: "tiles" }, cards);
+}
+
+/** A paged table. `columns` maps titles to cell builders, and `key` identifies the current page. */
+export function createTable(key, columns, items) {
+  const pageCount = Math.ceil(items.length / PAGE_SIZE);
+  const pageIndex = Math.min(pageIndices.get(key) ?? 0, pageCount - 1);
+  const start = pageIndex * PAGE_SIZE;
+  const titles = Object.keys(columns).map((title) => createElement("th", {}, title));
+  const rows = items.slice(start, start + PAGE_SIZE).map((item) =>
+    createElement("tr", {}, Object.values(columns).map((build) => createElement("td", {}, build(item)))));
+  const table = createElement("table", {},
+    createElement("thead", {}, createElement("tr", {}, titles)), createElement("tbody", {}, rows));
+  const container = createElement("div", { id: key }, table);
+  const createButton = (text, index) => {
+    const button = createElement("button", index < 0 || index >= pageCount ? { disabled: "" } : {}, text);
+    button.onclick = () => {
+      pageIndices.set(key, index);
+      container.replaceWith(createTable(key, columns, items));
+    };
+    return button;
+  };
+  if (pageCount > 1) {
+    container.append(createElement("div", { class: "pager" },
+      createButton("Previous", pageIndex - 1), createButton("Next", pageIndex + 1),
+      createNote(`${start + 1} to ${start + rows.length} of ${items.length}`)));
+  }
+  return container;
+}

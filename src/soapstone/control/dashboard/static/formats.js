@@ -1,0 +1,20 @@
+// Formats numbers. A missing value is shown as a dash.
+
+const INTEGER = new Intl.NumberFormat("en");
+const COMPACT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 4 });
+const DURATION_UNITS = [["d", 86400], ["h", 3600], ["min", 60], ["s", 1], ["ms", 0.001]];
+const BYTE_UNITS = [["TiB", 2 ** 40], ["GiB", 2 ** 30], ["MiB", 2 ** 20]];
+
+const allowMissing = (format) => (value) => (Number.isFinite(value) ? format(value) : "–");
+
+function formatQuantity(value, units) {
+  const [name, size] = units.find(([, size]) => value >= size) ?? units.at(-1);
+  return `${Number((value / size).toPrecision(3))} ${name}`;
+}
+
+export const formatInteger = allowMissing(INTEGER.format);
+export const formatCompact = allowMissing(COMPACT.format);
+export const formatLoss = allowMissing((loss) => loss.toFixed(4));
+export const formatRatio = allowMissing((ratio) => `${ratio.toFixed(2)}×`);
+export const formatSeconds = allowMissing((seconds) => formatQuantity(seconds, DURATION_UNITS));
+export const formatBytes = allowMissing((byteCount) => formatQuantity(byteCount, BYTE_UNITS));

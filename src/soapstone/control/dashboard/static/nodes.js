@@ -1,0 +1,66 @@
+// The health of the nodes.
+
+import { createCard, createElement, createLabel, createNote, createTable } from "./elements.js";
+import { formatBytes, formatRatio } from "./formats.js";
+
+const STRAGGLER_RATIO = 1.25;
+const MAX_LARGE_CELL_COUNT = 64;
+const STATES = ["faulty", "disconnected", "straggler", "draining", "busy", "idle"];
+
+const COLUMNS = {
+  Node: ({ node }) => createElement("span", { class: "name" }, node.name),
+  State: (status) => createLabel(getNodeState(status)),
+  Rack: ({ node }) => node.rack,
+  Job: ({ job_id }) => job_id && createElement("a", { href: `#/jobs/${job_id}` }, job_id),
+  "Compute time": (status) => formatRatio(status.relative_compute_time),
+  Cores: ({ node }) => node.cores,
+  Memory: (status) => status.is_connected
+    ? `${formatBytes(status.memory_bytes)} of ${formatBytes(status.node.memory_bytes)}` : null,
+  "Free disk": (status) => (status.is_connected ? formatBytes(status.free_disk_bytes) : null),
+  Problem: ({ problem }) => createElement("span", { class: "reason" }, problem),
+};
+
+export function getNodeState(status) {
+  if (!status.is_connected) return "disconnected";
+  if (status.problem !== null) return "faulty";
+  if (status.relative_compute_time >= STRAGGLER_RATIO) return "straggler";
+  if (status.is_draining) return "draining";
+  return status.job_id === null ? "idle" : "busy";
+}
+
+export function needsAttention(status) {
+  return STATES.indexOf(getNodeState(status)) < STATES.indexOf("draining");
+}
+
+/** One cell per node, grouped by rack. */
+export function createNodeMap(nodes) {
+  const racks = [...Map.groupBy(nodes, ({ node }) => node.rack ?? "")].map(([rack, members]) => {
+    const cells = members.map((status) => {
+      const state = getNodeState(status);
+      return createElement("span", { class: `cell ${state}`, title: `${status.node.name}: ${state}` });
+    });
+    return createElement("div", { class: "muted" }, rack, createElement("div", { class: "cells" }, cells));
+  });
+  const groups = Map.groupBy(nodes, getNodeState);
+  const legend = STATES.filter((state) => groups.has(state))
+    .map((state) => createLabel(state, `${groups.get(state).length} ${state}`));
+  return createCard("Nodes",
+    createElement("div", { class: nodes.length > MAX_LARGE_CELL_COUNT ? "racks" : "racks large" }, racks),
+    nodes.length ? createElement("div", { class: "legend" }, legend) : createNote("No node has joined."));
+}
+
+/** Lists nodes with problems first, and then the slowest. */
+export function createNodeTable(title, nodes) {
+  if (!nodes.length) return null;
+  const getRank = (status) => STATES.indexOf(getNodeState(status));
+  const sorted = nodes.toSorted((first, second) =>
+    getRank(first) - getRank(second) || second.relative_compute_time - first.relative_compute_time);
+  return createCard(title, createTable(`nodes-${title.split(" ")[0].toLowerCase()}`, COLUMNS, sorted),
+    createElement("div", { class: "legend" },
+      `Compute time is relative to the median of the job's nodes. A straggler takes ${STRAGGLER_RATIO}× or more.`));
+}
+
+export async function buildNodesView(fetchJson) {
+  const nodes = await fetchJson("nodes");
+  return { elements: [createNodeMap(nodes), createNodeTable("All nodes", nodes)] };
+}

@@ -1,0 +1,50 @@
+// The first page: totals, the queue, the nodes and the jobs that have ended.
+
+import { createCard, createElement, createLabel, createNote, createTable, createTiles } from "./elements.js";
+import { formatCompact, formatInteger, formatLoss, formatSeconds } from "./formats.js";
+import { createNodeMap, createNodeTable, needsAttention } from "./nodes.js";
+
+const CURRENT_STATES = ["running", "starting", "paused", "queued"];
+
+const COLUMNS = {
+  Job: (job) => createElement("a", { class: "name", href: `#/jobs/${job.job_id}`, title: job.name }, job.name || job.job_id),
+  State: (job) => createLabel(job.state),
+  Step: (job) => [
+    createElement("progress", { max: job.last_step, value: job.step }),
+    `${formatInteger(job.step)} of ${formatInteger(job.last_step)}`,
+  ],
+  Loss: (job) => formatLoss(job.loss),
+  "Tokens/s": (job) => formatCompact(job.state === "running" ? job.tokens_per_second : null),
+  Nodes: (job) => formatInteger(job.nodes.length || null),
+  Submitted: (job) => `${formatSeconds(Math.max(1, Math.round(Date.now() / 1000 - job.submitted_at)))} ago`,
+  Reason: (job) => createElement("span", { class: "reason" }, job.reason),
+};
+
+function createTotals(jobs, nodes) {
+  const countJobs = (state) => jobs.filter((job) => job.state === state).length;
+  const running = jobs.filter((job) => job.state === "running");
+  const connectedCount = nodes.filter((node) => node.is_connected).length;
+  const underreplicatedCount = jobs.filter((job) => job.copy_count !== null && job.copy_count < 2).length;
+  return createTiles([
+    ["Running jobs", running.length, `${countJobs("queued")} queued, ${countJobs("paused")} paused`],
+    ["Tokens per second", formatCompact(running.reduce((sum, job) => sum + job.tokens_per_second, 0)), "all running jobs"],
+    ["Busy nodes", formatInteger(nodes.filter((node) => node.job_id).length), `of ${formatInteger(connectedCount)} connected`],
+    ["Nodes with problems", nodes.filter(needsAttention).length, "faulty, disconnected or slow"],
+    ["Under-replicated jobs", underreplicatedCount, "fewer than two copies"],
+  ]);
+}
+
+export async function buildQueueView(fetchJson) {
+  const [jobs, nodes] = await Promise.all([fetchJson("jobs"), fetchJson("nodes")]);
+  const current = CURRENT_STATES.flatMap((state) => jobs.filter((job) => job.state === state));
+  const ended = jobs.filter((job) => !CURRENT_STATES.includes(job.state)).reverse();
+  return {
+    elements: [
+      createTotals(jobs, nodes),
+      createCard("Queue", current.length ? createTable("queue", COLUMNS, current) : createNote("No job is running or waiting.")),
+      createNodeMap(nodes),
+      createNodeTable("Problems", nodes.filter(needsAttention)),
+      ended.length ? createCard("Ended jobs", createTable("ended", COLUMNS, ended)) : null,
+    ],
+  };
+}

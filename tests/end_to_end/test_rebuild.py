@@ -1,0 +1,42 @@
+"""`soapstone rebuild`, after both copies of chunks of the committed step are gone for good."""
+
+import pytest
+
+from tests.end_to_end.test_cluster_commands import start_local
+from tests.support.commands import read_results, run_reference, wait_until, write_job_file
+
+
+@pytest.mark.parametrize("keep_every", [7, 100_000], ids=["from a kept step", "from the start"])
+def test_rebuild_recomputes_the_lost_step_and_the_job_continues(tmp_path, keep_every):
+    job_path = write_job_file(
+        tmp_path,
+        steps=1_000_000,
+        optimizer={"schedule": "constant"},
+        checkpoint={"keep_every": keep_every, "keep_latest": 2},
+    )
+    directory = tmp_path / "cluster"
+    with start_local(directory) as session:
+        job_id = session.run("submit", job_path, "--strategy", "data").strip()
+        session.wait_for_step(job_id, 20)
+        session.run("pause", job_id)
+        session.run("rebuild", job_id, status=2)
+        lost_step = session.get_report("status", job_id)["step"]
+    for name in ("node0", "node1"):
+        segments = list(directory.glob(f"state/**/{name}/jobs/{job_id}/{lost_step}-*.segment"))
+        assert segments
+        for segment in segments:
+            segment.unlink()
+
+    with start_local(directory) as session:
+        session.run("resume", job_id)
+        expected = f"of step {lost_step} have no reachable valid copy"
+        wait_until(lambda: expected in str(session.get_report("status", job_id)["reason"]))
+        session.run("rebuild", job_id)
+        while (step := session.get_report("status", job_id)["step"]) <= lost_step:
+            assert step == lost_step
+        session.run("cancel", job_id)
+        wait_until(lambda: session.get_report("status", job_id)["copy_count"] == 2)
+        session.run("logs", job_id, "--output", tmp_path / "output")
+    results = read_results(tmp_path / "output")
+    assert len(results) > lost_step
+    assert results == read_results(run_reference(job_path, "--set", f"steps={len(results)}"))
