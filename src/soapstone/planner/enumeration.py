@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Iterator
 from itertools import accumulate, groupby, pairwise, product
+from math import log
 from typing import Literal, NamedTuple
 
 from soapstone.planner.estimator import Estimate, Estimator
@@ -79,7 +80,7 @@ class Enumerator:
         """
         estimate = self._estimator.estimate_strategy(strategy)
         cost = 0.97 * estimate.step_seconds + 0.03 * estimate.mean_seconds
-        cost *= 1 + 0.005 * estimate.task_count / MAX_TASK_COUNT
+        cost *= 1 + 0.002 * log(estimate.task_count) + 0.002 * estimate.task_count / MAX_TASK_COUNT
         if count_nodes(strategy) < self._node_count:
             cost *= IDLE_NODE_PENALTY
         if estimate.memory_ratio > _MAX_MEMORY_RATIO:

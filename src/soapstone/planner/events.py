@@ -18,7 +18,9 @@ class Load:
     def __init__(self, usage: Mapping[int, float], least_seconds: float = 0.0) -> None:
         """Build from the seconds of each resource that the activity needs in all."""
         self.seconds = max(least_seconds, max(usage.values(), default=0.0))
-        self.shares = [(resource, used / self.seconds) for resource, used in usage.items() if used]
+        self.shares = [
+            (resource, used / self.seconds) for resource, used in usage.items() if used > 0
+        ]
         self.resources = np.array([resource for resource, _ in self.shares], np.int64)
         self.weights = np.array([share for _, share in self.shares])
 

@@ -12,6 +12,9 @@ from soapstone.planner.stage_profile import ShardUse, UseKind
 from soapstone.program.gradient_routes import GradientRoutes
 from soapstone.program.lowering import Lowering
 
+_Totals = dict[int, list[float]]
+"""The elements, packed gradient bytes and pieces for each peer."""
+
 
 class ExchangeModel:
     """Turns uses of parameter shards into one aggregate flow over all links that they cross."""
@@ -29,34 +32,32 @@ class ExchangeModel:
             if is_rowwise and parameter.columns and self._graph.use_counts[parameter] == 1
         }
 
-    def build_load(self, uses: Iterable[ShardUse], nodes: Sequence[int], tokens: float) -> Load:
-        """Return the flow of `uses` on the replica `nodes`. Accumulators hold `tokens` tokens."""
-        # The elements, bytes and pieces for each (node, peer, whether they are gradients).
-        totals: dict[tuple[int, int, bool], list[float]] = defaultdict(lambda: [0.0, 0.0, 0.0])
-        blocking_counts = Counter[int]()
-        for kind, rank, shard, _ in uses:
-            node, is_flush = nodes[rank], kind in (UseKind.FLUSH, UseKind.LAST_FLUSH)
-            element_bytes = self._get_gradient_bytes(shard, tokens) if is_flush else 4.0
-            pieces = self._list_pieces(shard)
-            for chunk, peer, element_count in pieces:
-                if kind == UseKind.LAST_FLUSH:
-                    peer = self._routes.get_hop(shard, chunk, peer, node).target
-                total = totals[node, peer, is_flush]
-                total[0] += element_count
-                total[1] += element_count * element_bytes
-                total[2] += 1
-            if kind in (UseKind.GATHER, UseKind.FLUSH):
-                blocking_counts[rank] += any(owner != node for _, owner, _ in pieces)
-        usage, hardware = create_usage(), self._hardware
-        for (node, peer, is_flush), (elements, byte_count, piece_count) in totals.items():
-            if is_flush:
-                # Offer, credit and data are three messages, where a transfer has two.
-                hardware.add_transfer(usage, node, peer, byte_count, 1.5 * piece_count)
-                self._add_packing(usage, node, peer, elements, piece_count)
+    def build_load(
+        self, uses: Iterable[ShardUse], replicas: Sequence[Sequence[int]], tokens: float
+    ) -> Load:
+        """Return the flow of `uses` on each of `replicas`. Accumulators hold `tokens` tokens."""
+        groups: dict[tuple[UseKind, int], list[ParameterShard]] = defaultdict(list)
+        for use in uses:
+            groups[use.kind, use.rank].append(use.shard)
+        usage, hardware, blocking_counts = create_usage(), self._hardware, Counter[int]()
+        for (kind, rank), shards in groups.items():
+            nodes = [replica[rank] for replica in replicas]
+            if kind in (UseKind.FETCH, UseKind.GATHER):
+                totals = self._sum_pieces(shards, tokens).items()
+                transfers = {owner: (4 * elements, count) for owner, (elements, _, count) in totals}
+                hardware.add_collective(usage, nodes, transfers, is_outbound=False)
+            elif kind == UseKind.FLUSH or self._topology == "direct":
+                self._add_flush(usage, nodes, self._sum_pieces(shards, tokens))
             else:
-                hardware.add_transfer(usage, peer, node, byte_count, piece_count)
+                for node in nodes:
+                    self._add_flush(usage, [node], self._sum_pieces(shards, tokens, node))
+            if kind in (UseKind.GATHER, UseKind.FLUSH):
+                blocking_counts[rank] += sum(
+                    any(owner != nodes[0] for _, owner, _ in self._list_pieces(shard))
+                    for shard in shards
+                )
         # Two shards that are not resident are under way at a time.
-        round_trip = hardware.round_trip_seconds + 2 * hardware.message_seconds[nodes[0]]
+        round_trip = hardware.round_trip_seconds + 2 * hardware.message_seconds[replicas[0][0]]
         return Load(usage, max(blocking_counts.values(), default=0) * round_trip / 2)
 
     def get_relay_seconds(self, replica_count: int) -> float:
@@ -85,17 +86,39 @@ class ExchangeModel:
             thread_seconds = max(thread_seconds, seconds)
         return Load(usage, thread_seconds)
 
-    def _add_packing(
-        self, usage: Usage, node: int, owner: int, element_count: float, piece_count: float
-    ) -> None:
-        hardware, resources = self._hardware, self._hardware.node_resources
-        seconds = piece_count * (rates.INSTRUCTION_SECONDS + rates.KERNEL_CALL_SECONDS)
-        threads = [(node, resources[node].packer)]
-        if node != owner:
-            seconds += element_count * rates.PACK_SECONDS_PER_ELEMENT
-            threads.append((owner, resources[owner].adder))
-        for index, thread in threads:
-            hardware.add_thread_time(usage, index, thread, hardware.scale_seconds(index, seconds))
+    def _sum_pieces(
+        self, shards: Iterable[ParameterShard], tokens: float, relay_source: int | None = None
+    ) -> _Totals:
+        """Sum the pieces of `shards` by owner, or by the next hop from `relay_source`."""
+        totals: _Totals = defaultdict(lambda: [0.0, 0.0, 0.0])
+        for shard in shards:
+            element_bytes = self._get_gradient_bytes(shard, tokens)
+            for chunk, peer, element_count in self._list_pieces(shard):
+                if relay_source is not None:
+                    peer = self._routes.get_hop(shard, chunk, peer, relay_source).target
+                total = totals[peer]
+                total[0] += element_count
+                total[1] += element_count * element_bytes
+                total[2] += 1
+        return totals
+
+    def _add_flush(self, usage: Usage, nodes: Sequence[int], totals: _Totals) -> None:
+        """Charge the packing, sending and adding of the same pieces from each of `nodes`."""
+        hardware, members = self._hardware, set(nodes)
+        # Offer, credit and data are three messages, where a transfer has two.
+        transfers = {peer: (size, 1.5 * count) for peer, (_, size, count) in totals.items()}
+        hardware.add_collective(usage, nodes, transfers, is_outbound=True)
+        seconds = {
+            peer: elements * rates.PACK_SECONDS_PER_ELEMENT + count * rates.KERNEL_CALL_SECONDS
+            for peer, (elements, _, count) in totals.items()
+        }
+        total_seconds = sum(seconds.values())
+        for node in nodes:
+            packing = hardware.scale_seconds(node, total_seconds - seconds.get(node, 0.0))
+            hardware.add_thread_time(usage, node, hardware.node_resources[node].packer, packing)
+        for peer, value in seconds.items():
+            adding = hardware.scale_seconds(peer, value * (len(nodes) - (peer in members)))
+            hardware.add_thread_time(usage, peer, hardware.node_resources[peer].adder, adding)
 
     def _get_gradient_bytes(self, shard: ParameterShard, tokens: float) -> float:
         """Rows that no token looked up are zero, and about one token in three is new."""

@@ -48,7 +48,9 @@ def get_effort(problem: Problem, candidate: Candidate) -> float:
     lowering = sum(len(s.splits) * s.width * (2 + s.width) * 1.2e-4 for s in stages)
     width = max(stage.width for stage in stages)
     tasks = candidate.estimate.task_count * (4e-5 + 2.5e-5 * width)
-    return 0.01 + lowering + tasks + len(problem.hardware) * len(problem.chunk_sizes) * 2e-6
+    return (
+        0.005 + lowering + tasks + len(problem.chunk_sizes) * (1e-4 + len(problem.hardware) * 1e-6)
+    )
 
 
 def get_effort_budget(best: Candidate) -> float:

@@ -1,6 +1,7 @@
 """A cluster as shared resources: cores, threads, network links and disks."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
 from typing import Literal, NamedTuple
 
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
@@ -103,19 +104,68 @@ class Hardware:
         self, usage: Usage, source: int, target: int, byte_count: float, message_count: float
     ) -> None:
         """Charge `message_count` transfers of `byte_count` bytes in all to both ends and links."""
-        if source == target:
-            return
-        for node in (source, target):
-            seconds = byte_count * self.nodes[node].network_cpu_seconds_per_gb * 1e-9
-            seconds += message_count * self.message_seconds[node]
-            self.add_thread_time(usage, node, self.node_resources[node].io_thread, seconds)
-        sender, receiver = self.node_resources[source], self.node_resources[target]
-        if sender.nic_out != receiver.nic_out:
-            usage[sender.nic_out] += byte_count * self.nic_byte_seconds[source]
-            usage[receiver.nic_in] += byte_count * self.nic_byte_seconds[target]
-        if self.uplink_byte_seconds and sender.uplink_out != receiver.uplink_out:
-            usage[sender.uplink_out] += byte_count * self.uplink_byte_seconds
-            usage[receiver.uplink_in] += byte_count * self.uplink_byte_seconds
+        if source != target:
+            sender, receiver = self.node_resources[source], self.node_resources[target]
+            host_bytes = byte_count * (sender.nic_out != receiver.nic_out)
+            rack_bytes = byte_count * (sender.uplink_out != receiver.uplink_out)
+            self._add_end(usage, source, True, byte_count, message_count, host_bytes, rack_bytes)
+            self._add_end(usage, target, False, byte_count, message_count, host_bytes, rack_bytes)
+
+    def add_collective(
+        self,
+        usage: Usage,
+        nodes: Sequence[int],
+        transfers: Mapping[int, tuple[float, float]],
+        is_outbound: bool,
+    ) -> None:
+        """Charge the (bytes, messages) `transfers[peer]` between each peer and each of `nodes`.
+
+        This equals `add_transfer` for every pair, and takes time for each end only.
+        """
+        resources, members = self.node_resources, set(nodes)
+        node_counts = Counter(
+            r for n in nodes for r in (resources[n].nic_in, resources[n].uplink_in)
+        )
+        local_bytes, total_bytes, total_count = create_usage(), 0.0, 0.0
+        for peer, (byte_count, count) in transfers.items():
+            host, rack = resources[peer].nic_in, resources[peer].uplink_in
+            local_bytes[host] += byte_count
+            local_bytes[rack] += byte_count
+            total_bytes, total_count = total_bytes + byte_count, total_count + count
+            pair_count = len(nodes) - (peer in members)
+            remote = (byte_count * (len(nodes) - node_counts[r]) for r in (host, rack))
+            self._add_end(
+                usage, peer, not is_outbound, byte_count * pair_count, count * pair_count, *remote
+            )
+        for node in nodes:
+            own_bytes, own_count = transfers.get(node, (0.0, 0.0))
+            host, rack = resources[node].nic_in, resources[node].uplink_in
+            remote = (total_bytes - local_bytes[r] for r in (host, rack))
+            self._add_end(
+                usage, node, is_outbound, total_bytes - own_bytes, total_count - own_count, *remote
+            )
+
+    def _add_end(
+        self,
+        usage: Usage,
+        node: int,
+        is_sender: bool,
+        byte_count: float,
+        message_count: float,
+        host_bytes: float,
+        rack_bytes: float,
+    ) -> None:
+        """Charge one node's traffic, of which `host_bytes` and `rack_bytes` cross those borders."""
+        resources = self.node_resources[node]
+        seconds = byte_count * self.nodes[node].network_cpu_seconds_per_gb * 1e-9
+        seconds += message_count * self.message_seconds[node]
+        self.add_thread_time(usage, node, resources.io_thread, seconds)
+        if host_bytes >= 1:
+            nic = resources.nic_out if is_sender else resources.nic_in
+            usage[nic] += host_bytes * self.nic_byte_seconds[node]
+        if rack_bytes >= 1 and self.uplink_byte_seconds:
+            uplink = resources.uplink_out if is_sender else resources.uplink_in
+            usage[uplink] += rack_bytes * self.uplink_byte_seconds
 
     def _add_node(self, node: Node) -> NodeResources:
         rack, machine = node.rack or "no rack", "this machine" if node.loopback else node.host

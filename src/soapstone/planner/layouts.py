@@ -112,7 +112,13 @@ class LayoutBuilder:
         key = Layout(*layout[:4], is_uniform=layout.is_uniform, memory_weight=layout.memory_weight)
         if key not in self._strategies:
             width = layout.style.width
-            order = self._uniform_order if layout.is_uniform else self.node_order
+            order = self._uniform_order
+            if not layout.is_uniform:
+                by_speed = sorted(
+                    self.node_order, key=self._problem.hardware.get_gflops, reverse=True
+                )
+                fastest = set(by_speed[: width * sum(layout.group_sizes)])
+                order = [node for node in self.node_order if node in fastest]
             groups = [
                 tuple(tuple(order[i * width : (i + 1) * width]) for i in range(start, stop))
                 for start, stop in pairwise(accumulate(layout.group_sizes, initial=0))

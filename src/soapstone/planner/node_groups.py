@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Sequence
+from statistics import fmean
 from typing import NamedTuple
 
 from soapstone.planner import rates
@@ -62,7 +63,7 @@ class NodeGroup:
             hardware.nodes_per_disk[node] * hardware.disk_byte_seconds[node] for node in nodes
         )
         self.byte_seconds = ByteSeconds(
-            max(map(self._get_byte_seconds, replicas)) if len(replicas[0]) > 1 else 0.0,
+            fmean(map(self._get_byte_seconds, replicas)) if len(replicas[0]) > 1 else 0.0,
             self._get_byte_seconds(nodes),
             max(2 * self.io_byte_seconds, *(groups.remote_byte_seconds[node] for node in nodes)),
             self._get_byte_seconds(nodes, is_relayed=True),

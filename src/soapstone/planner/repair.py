@@ -12,8 +12,11 @@ from soapstone.planner.node_groups import Replicas
 from soapstone.planner.problem import Problem
 from soapstone.spec.plan import Plan, Strategy
 
-_TOLERATED_SLOWDOWN = 1.1
-"""A repair within this factor of what the node count allows needs no comparison with others."""
+_TOLERATED_SLOWDOWN, _TOLERATED_LARGE_SLOWDOWN = 1.1, 1.25
+"""A repair within this factor of what the node count allows is not compared with other shapes.
+The comparison takes seconds beyond _LARGE_NODE_COUNT nodes."""
+
+_LARGE_NODE_COUNT = 64
 
 _RESHAPE_PENALTY = 1.05
 """Owners stay where they are, so a new shape sends more than its estimate assumes."""
@@ -36,16 +39,16 @@ def repair_plan(problem: Problem, previous: Plan) -> Finalist:
         map(enumerator.evaluate_strategy, _list_repairs(problem, enumerator, previous))
     )
     expected = previous.predicted.step_seconds * previous.node_count / len(problem.hardware)
-    if not repairs or _is_poor(repairs[0], expected):
+    if not repairs or _is_poor(repairs[0], expected, len(problem.hardware)):
         others = (c._replace(cost=c.cost * _RESHAPE_PENALTY) for c in enumerator.list_regular())
         repairs = sort_candidates([*others, *repairs])
     return select_finalist(problem, repairs, 0.0, owners)
 
 
-def _is_poor(candidate: Candidate, expected_seconds: float) -> bool:
+def _is_poor(candidate: Candidate, expected_seconds: float, node_count: int) -> bool:
     estimate = candidate.estimate
-    is_slow = estimate.step_seconds > _TOLERATED_SLOWDOWN * expected_seconds
-    return is_slow or estimate.memory_ratio > 0.8
+    factor = _TOLERATED_SLOWDOWN if node_count <= _LARGE_NODE_COUNT else _TOLERATED_LARGE_SLOWDOWN
+    return estimate.step_seconds > factor * expected_seconds or estimate.memory_ratio > 0.95
 
 
 def _map_nodes(problem: Problem, previous: Plan) -> dict[int, int]:

@@ -1,5 +1,6 @@
 """The tiered search: enumeration, MCMC refinement and simulation of the finalists."""
 
+import math
 from collections.abc import Iterable
 from itertools import chain, zip_longest
 from random import Random
@@ -26,7 +27,9 @@ from soapstone.planner.proposer import Proposer
 from soapstone.spec.plan import Strategy
 
 _CHAIN_COUNT = 3
-_FINALIST_COUNT = 12
+_CLOSE_RATIO = 1.15
+_MIN_GAIN = 0.98
+"""A refined strategy is simulated first only below this ratio to the best regular estimate."""
 
 
 def search_strategy(problem: Problem, random: Random) -> Finalist:
@@ -45,28 +48,38 @@ def search_strategy(problem: Problem, random: Random) -> Finalist:
     shapes = select_distinct_shapes(regular)
     proposal_effort = 2e-4 * min(len(problem.hardware), 8) + 2e-6 * len(problem.graph.operators)
     proposal_count = int(effort / proposal_effort / _CHAIN_COUNT)
+    visited = sort_candidates(
+        candidate
+        for start in shapes[:_CHAIN_COUNT]
+        for candidate in refine_candidate(problem, enumerator, start, proposal_count, random)
+    )
+    # A walk exploits the estimator's errors, so regular strategies keep every second position.
     refined = [
-        refine_candidate(problem, enumerator, candidate, proposal_count, random)
-        for candidate in shapes[:_CHAIN_COUNT]
+        c for c in select_distinct_shapes(visited) if c.cost < _CLOSE_RATIO * visited[0].cost
     ]
-    rounds = zip_longest(sort_candidates(refined), shapes[:_FINALIST_COUNT])
-    finalists = [candidate for candidate in chain(*rounds) if candidate]
-    return select_finalist(problem, [*finalists, *regular], effort, {}, required=baselines)
+    rounds = (
+        [shapes, refined] if refined[0].cost > _MIN_GAIN * shapes[0].cost else [refined, shapes]
+    )
+    finalists = dict.fromkeys(filter(None, chain(*zip_longest(*rounds), regular)))
+    return select_finalist(problem, list(finalists), effort, {}, required=baselines)
 
 
 def refine_candidate(
     problem: Problem, enumerator: Enumerator, start: Candidate, proposal_count: int, random: Random
-) -> Candidate:
-    """Return the best strategy that a Metropolis walk from `start` visits."""
-    max_task_count = max(MAX_TASK_COUNT, start.estimate.task_count)
+) -> list[Candidate]:
+    """Return the strategies that a Metropolis walk from `start` visits, best first."""
+    max_task_count, visited = max(MAX_TASK_COUNT, start.estimate.task_count), []
 
     def get_cost(strategy: Strategy) -> float:
         candidate = enumerator.evaluate_strategy(strategy)
-        return candidate.cost * (2 if candidate.estimate.task_count > max_task_count else 1)
+        if candidate.estimate.task_count > max_task_count:
+            return math.inf
+        visited.append(candidate)
+        return candidate.cost
 
     propose = Proposer(problem, enumerator.builder).propose_strategy
-    costs = search_mcmc(start.strategy, propose, get_cost, proposal_count, random)
-    return enumerator.evaluate_strategy(min(costs.items(), key=lambda item: item[1])[0])
+    search_mcmc(start.strategy, propose, get_cost, proposal_count, random)
+    return sort_candidates(visited)
 
 
 def _list_relayed(

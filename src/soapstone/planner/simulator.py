@@ -21,6 +21,7 @@ from soapstone.spec.plan import Task
 _MAX_SEGMENT_COUNT = 8
 """A task that fetches or flushes resident shards runs in several parts, each with its flow."""
 
+_MAX_BUNDLE_COUNT = 16
 _JITTER_COUNT = 1021
 
 
@@ -54,6 +55,13 @@ class _TaskLoads(NamedTuple):
     compute: Load
     transfers: Load | None
     exchange: Load | None
+
+
+class _Request(NamedTuple):
+    """The activity on the replica `nodes` that a fetch precedes or a flush follows."""
+
+    activity: int
+    nodes: tuple[int, ...]
 
 
 def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True) -> Simulation:
@@ -90,15 +98,16 @@ class _StepBuilder:
         self._tasks: dict[Task, Span] = {}
         self._inbound: dict[Task, list[int]] = defaultdict(list)
         self._outbound: dict[tuple[Task, int], int] = {}  # By sending task and receiving stage.
-        self._last_flows: dict[tuple[UseKind, int], int] = {}
+        self._requests: dict[tuple[int, tuple[ShardUse, ...]], list[_Request]] = defaultdict(list)
         order = self._schedule.order
         fetches = self._select_uses(order, UseKind.FETCH)
         flushes = self._select_uses(order[::-1], UseKind.LAST_FLUSH)
         for task in order:
             self._add_task(task, fetches.get(task, []), flushes.get(task, []))
+        last_activities = self._add_resident_flows()
         for task in order:
             self._add_transfers(task)
-        self._add_step_end([self._add_node(node) for node in range(len(self._hardware))])
+        self._add_step_end(last_activities + list(map(self._add_node, range(len(self._hardware)))))
 
     def _get_nodes(self, task: Task) -> tuple[int, ...]:
         replica = self._schedule.routes[task.stage][task.micro_batch]
@@ -134,7 +143,7 @@ class _StepBuilder:
             self._loads[key] = _TaskLoads(
                 Load(cores, seconds.compute),
                 Load(traffic, seconds.transfer) if traffic else None,
-                self._exchange.build_load(uses, nodes, self._batch_tokens) if uses else None,
+                self._exchange.build_load(uses, [nodes], self._batch_tokens) if uses else None,
             )
         return self._loads[key]
 
@@ -169,14 +178,14 @@ class _StepBuilder:
         for use in uses:
             groups[min(count - 1, int(use.fraction * count)), use.kind].append(use)
         for segment in range(count):
-            predecessors = [previous]
-            if fetches := groups.get((segment, UseKind.FETCH)):
-                predecessors.append(self._add_flow(task, fetches, []))
-            previous = self.graph.add_activity(loads.compute, predecessors, scale=jitter / count)
+            current = self.graph.add_activity(loads.compute, [previous], scale=jitter / count)
+            previous = current
             if loads.transfers:
-                previous = self.graph.add_activity(loads.transfers, [previous], scale=1 / count)
-            if flushes := groups.get((segment, UseKind.LAST_FLUSH)):
-                self._add_flow(task, flushes, [previous])
+                previous = self.graph.add_activity(loads.transfers, [current], scale=1 / count)
+            for kind, activity in ((UseKind.FETCH, current), (UseKind.LAST_FLUSH, previous)):
+                if segment_uses := groups.get((segment, kind)):
+                    key = (task.stage, tuple(segment_uses))
+                    self._requests[key].append(_Request(activity, self._get_nodes(task)))
         return previous
 
     def _count_segments(self, task: Task, uses: list[ShardUse]) -> int:
@@ -189,20 +198,37 @@ class _StepBuilder:
         owner_count = len(stage.replicas) * stage.width
         return min(_MAX_SEGMENT_COUNT, max(2, round(chunk_count / owner_count / 2)))
 
-    def _add_flow(self, task: Task, uses: list[ShardUse], predecessors: list[int]) -> int:
-        """Add a fetch or a flush of resident shards, after the nodes' earlier ones."""
-        nodes, kind = self._get_nodes(task), uses[0].kind
-        tokens = get_step_tokens(self._problem.job) / len(self._stages[task.stage].replicas)
-        earlier = {self._last_flows[kind, n] for n in nodes if (kind, n) in self._last_flows}
-        flow = self.graph.add_activity(
-            self._exchange.build_load(uses, nodes, tokens),
-            [*predecessors, *earlier],
-            self._hardware.round_trip_seconds * (1.5 if predecessors else not earlier),
-        )
-        self._last_flows.update({(kind, node): flow for node in nodes})
-        label = "fetch weights" if kind == UseKind.FETCH else "flush gradients"
-        self.background_spans.append(Span(label, nodes, flow, flow))
-        return flow
+    def _add_resident_flows(self) -> list[int]:
+        """Add the requested fetches and flushes, and return the latter. Fetches are in order.
+
+        Replicas that are close in the schedule share one flow, which bounds the number of flows.
+        """
+        last_fetches: dict[int, int] = {}
+        flushes = []
+        bundles = [
+            (requests[start : start + size], stage, uses)
+            for (stage, uses), requests in self._requests.items()
+            for size in [ceil(len(requests) / _MAX_BUNDLE_COUNT)]
+            for start in range(0, len(requests), size)
+        ]
+        for requests, stage, uses in sorted(bundles, key=lambda bundle: bundle[0][-1].activity):
+            kind, (activities, replicas) = uses[0].kind, zip(*requests, strict=True)
+            nodes = [node for replica in replicas for node in replica]
+            tokens = get_step_tokens(self._problem.job) / len(self._stages[stage].replicas)
+            load = self._exchange.build_load(uses, replicas, tokens)
+            round_trip = self._hardware.round_trip_seconds
+            if kind == UseKind.FETCH:
+                earlier = {last_fetches[node] for node in nodes if node in last_fetches}
+                flow = self.graph.add_activity(load, earlier, 0.0 if earlier else round_trip)
+                last_fetches.update(dict.fromkeys(nodes, flow))
+                for activity in activities:
+                    self.graph.add_dependencies([flow], activity)
+            else:
+                flow = self.graph.add_activity(load, activities, 1.5 * round_trip)
+                flushes.append(flow)
+            label = "fetch weights" if kind == UseKind.FETCH else "flush gradients"
+            self.background_spans.append(Span(label, nodes, flow, flow))
+        return flushes
 
     def _add_transfers(self, task: Task) -> None:
         """Add one flow to each stage that reads what `task` wrote."""
@@ -263,4 +289,4 @@ class _StepBuilder:
         replica_count = max(len(s.replicas) * s.resident_accumulators for s in self._stages)
         relay_seconds = self._exchange.get_relay_seconds(replica_count)
         barrier = Load({}, relay_seconds + level_seconds * log2(len(hardware)))
-        self.graph.add_activity(barrier, {*last_activities, *self._last_flows.values()})
+        self.graph.add_activity(barrier, last_activities)
