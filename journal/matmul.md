@@ -83,7 +83,8 @@ until a profile put 16% of it in padding a ragged strip: masked loads past the a
 
 ## What remains
 
-The target of 88% is met only by the forward product on one thread. For 2048 x 576 x 1536 on eight
+The target of 88% is met only by the forward and input-gradient products of the 1B model, on one
+thread. More than eight threads were not measured on idle cores. For 2048 x 576 x 1536 on eight
 threads, a sampling profile gives:
 
 | Share of the time | Input gradient | Weight gradient |
