@@ -131,7 +131,7 @@ class RecoveryTimer:
                     timeline.setdefault(
                         status.reason or status.state, time.monotonic() - started_at
                     )
-                return "running" in timeline and status.latest.generation >= status.generation
+                return "running" in timeline and status.latest.generation > before.latest.generation
 
         wait_until(get_recovered_status)
         return {
