@@ -1,6 +1,7 @@
 """A typed, blocking client of the controllers' HTTP API."""
 
 import http.client
+import secrets
 import ssl
 import time
 import uuid
@@ -13,7 +14,9 @@ import msgspec
 
 from soapstone.protocol import api
 from soapstone.protocol.checkpoint import Address, HistoryRow
+from soapstone.protocol.identity import hash_token
 from soapstone.protocol.record import Origin
+from soapstone.protocol.registry import Account, Limits, Reservation
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import Job
@@ -24,6 +27,7 @@ T = TypeVar("T")
 CONNECTION_ERRORS = (OSError, http.client.HTTPException)
 RETRY_SECONDS = 0.1
 ATTEMPT_TIMEOUT_SECONDS = 3.0
+TOKEN_BYTES = 32
 
 
 class ClusterUnavailableError(SoapstoneError):
@@ -200,6 +204,60 @@ class Client:
         """Return the nodes that can run jobs now, as the planner sees them."""
         return self._call("GET", "/cluster", Cluster)
 
+    def list_queue(self) -> list[api.QueueEntry]:
+        """Return the jobs that have not ended, with estimated starts, in order of submission."""
+        return self._call("GET", "/queue", list[api.QueueEntry])
+
+    def list_usage(self) -> list[api.UserUsage]:
+        """Return what each user holds and has used, by name."""
+        return self._call("GET", "/usage", list[api.UserUsage])
+
+    def list_users(self) -> dict[str, Limits]:
+        """Return the limits of every account, by name."""
+        return self._call("GET", "/users", dict[str, Limits])
+
+    def add_user(self, name: str, limits: Limits | None = None) -> str:
+        """Create an account and return its token. Only the token's hash is sent."""
+        token = secrets.token_hex(TOKEN_BYTES)
+        account = Account(hash_token(token), limits or Limits())
+        self._call("PUT", _join_path("users", name), type(None), account)
+        return token
+
+    def set_limits(self, name: str, limits: Limits) -> None:
+        """Replace an account's quotas and role."""
+        self._call("PUT", _join_path("users", name, "limits"), type(None), limits)
+
+    def replace_token(self, name: str) -> str:
+        """Revoke an account's token, and return its new one."""
+        token = secrets.token_hex(TOKEN_BYTES)
+        change = api.TokenChange(hash_token(token))
+        self._call("PUT", _join_path("users", name, "token"), type(None), change)
+        return token
+
+    def remove_user(self, name: str) -> None:
+        """Remove an account whose jobs have all ended, if it exists."""
+        self._call("DELETE", _join_path("users", name), type(None))
+
+    def list_reservations(self) -> dict[str, Reservation]:
+        """Return the reservations, by name."""
+        return self._call("GET", "/reservations", dict[str, Reservation])
+
+    def set_reservation(self, name: str, reservation: Reservation) -> None:
+        """Create or replace a reservation."""
+        self._call("PUT", _join_path("reservations", name), type(None), reservation)
+
+    def remove_reservation(self, name: str) -> None:
+        """Remove a reservation, if it exists."""
+        self._call("DELETE", _join_path("reservations", name), type(None))
+
+    def set_draining(self, names: Sequence[str], is_draining: bool) -> None:
+        """Take nodes out of service, or return them to it."""
+        self._call("POST", "/drains", type(None), api.DrainChange(tuple(names), is_draining))
+
+    def list_drains(self) -> dict[str, bool]:
+        """Return, for each node that is out of service, whether it can be switched off."""
+        return self._call("GET", "/drains", dict[str, bool])
+
     def _call(self, method: str, path: str, response_type: type[T], request: object = None) -> T:
         body = None if request is None else msgspec.json.encode(request)
         status, response = self._send_to_active(method, path, body)
@@ -233,7 +291,11 @@ class Client:
 
 
 def _get_job_path(job_id: str, *segments: str) -> str:
-    return "/".join(["/jobs", *(quote(segment, safe="") for segment in (job_id, *segments))])
+    return _join_path("jobs", job_id, *segments)
+
+
+def _join_path(*segments: str) -> str:
+    return "".join("/" + quote(segment, safe="") for segment in segments)
 
 
 def _decode_error(status: int, body: bytes) -> str:

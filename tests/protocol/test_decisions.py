@@ -5,10 +5,12 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from soapstone.protocol import retention
-from soapstone.protocol.allocation import Demand, allocate_nodes
+from soapstone.protocol.allocation import Demand
 from soapstone.protocol.identity import hash_mathematics
 from soapstone.protocol.membership import Membership
 from soapstone.protocol.messages import Heartbeat, Join
+from soapstone.protocol.registry import Registry
+from soapstone.protocol.scheduler import Scheduler
 from soapstone.protocol.timeouts import Timeouts
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.job import Checkpoint, InputFile, Resources
@@ -17,11 +19,11 @@ from tests.simulation.world import build_node
 
 
 def allocate_names(*demands):
-    allocation = allocate_nodes(demands, [build_node(name) for name in "abcde"])
-    return ["".join(node.name for node in allocation[demand.job_id]) for demand in demands]
+    grants = Scheduler(Registry()).schedule_jobs(demands, list("abcde"), Registry(), 0.0)
+    return ["".join(sorted(grants[demand.job_id].available)) for demand in demands]
 
 
-def test_allocation_is_first_come_first_served():
+def test_one_users_jobs_are_first_come_first_served():
     assert allocate_names(Demand("1", Resources()), Demand("2", Resources())) == ["abcde", ""]
     assert allocate_names(
         Demand("1", Resources(max_nodes=2)),

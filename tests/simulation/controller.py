@@ -70,7 +70,9 @@ class SimulatedController(Process):
         self._is_advance_due = False
         known = [agent.node for agent in world.agents.values()] if term.number > 1 else []
         membership = Membership(self, world.timeouts, known)
-        self.coordinator = Coordinator(self.name, self, world.timeouts, membership, Cluster(()))
+        self.coordinator = Coordinator(
+            self.name, self, world.timeouts, membership, Cluster(()), self.metadata.load_registry()
+        )
         for record, blobs in self.metadata.load_jobs():
             self.coordinator.add_job(record, blobs, is_new=False)
         self.schedule(0.0, self._run_timer)

@@ -92,7 +92,7 @@ class ScriptedController:
             assert all(process.poll() is None for process in self._processes)
         connection = Connection(self._listener.accept()[0])
         connection.socket.settimeout(TIMEOUT_SECONDS)
-        connection.authenticate_as_server(SECRET, messages.CHANNEL_LABEL)
+        connection.authenticate_as_server(lambda _: SECRET, messages.CHANNEL_LABEL)
         session = NodeSession(connection)
         self._sessions.append(session)
         session.send(reply or messages.Welcome(heartbeat_seconds=0.05, timeout_seconds=3600))

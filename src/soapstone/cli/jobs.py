@@ -39,7 +39,6 @@ def run_submit(
     ca_file: options.CaFile = None,
 ) -> None:
     """Submit a job, and print only its id on standard output."""
-    from soapstone.cli.admission import check_admission
     from soapstone.cli.origin import OriginOptions
     from soapstone.jobs.backup import Backup
     from soapstone.jobs.resolve import resolve_job
@@ -61,9 +60,6 @@ def run_submit(
             elif source is not None:
                 origin = Origin(source.job_id, source.step)
             client = create_client(address, ca_file)
-            # Nodes that are disconnected now may return, so they count.
-            if nodes := [status.node for status in client.list_nodes() if not status.is_draining]:
-                check_admission(job_path, job, Cluster(tuple(nodes)), planning)
             directory = stack.enter_context(_open_output(output, job))
             job_id = client.submit_job(
                 job,

@@ -9,7 +9,18 @@ from typing import Annotated
 
 import typer
 
-from soapstone.cli import export, jobs, members, plan, reference, reports, tokenize, train
+from soapstone.cli import (
+    export,
+    jobs,
+    members,
+    operators,
+    plan,
+    queue,
+    reference,
+    reports,
+    tokenize,
+    train,
+)
 from soapstone.spec.errors import InputError, SoapstoneError
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
@@ -24,7 +35,8 @@ COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
     "Jobs on a cluster": {
         "submit": jobs.run_submit,
         "status": reports.run_status,
-        "queue": reports.run_queue,
+        "queue": queue.run_queue,
+        "usage": queue.run_usage,
         "logs": jobs.run_logs,
         "pause": jobs.run_pause,
         "resume": jobs.run_resume,
@@ -40,6 +52,8 @@ COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
         "node": members.run_node,
         "nodes": reports.run_nodes,
         "profile": reports.run_profile,
+        "drain": operators.run_drain,
+        "undrain": operators.run_undrain,
         "rebuild": jobs.run_rebuild,
     },
 }
@@ -47,6 +61,8 @@ COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
 for panel, functions in COMMANDS.items():
     for name, function in functions.items():
         app.command(name, rich_help_panel=panel)(function)
+app.add_typer(operators.user_app, name="user", rich_help_panel="Running a cluster")
+app.add_typer(operators.reservation_app, name="reservation", rich_help_panel="Running a cluster")
 
 
 def _print_version(is_requested: bool) -> None:

@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from soapstone.cli import options
 from soapstone.cli.connection import TOKEN_VARIABLE
 from soapstone.control.options import ControllerOptions, EtcdOptions
+from soapstone.data.roots import parse_root
 from soapstone.node.options import NodeOptions
 from soapstone.spec.errors import InputError, SoapstoneError
 
@@ -27,6 +28,16 @@ WATCH_SECONDS = 0.2
 Directory = Annotated[Path, typer.Option("--directory", metavar="DIR", help="Where state is kept.")]
 SecretFile = Annotated[
     Path | None, typer.Option(help=f"Holds the cluster secret. Default: ${SECRET_VARIABLE}.")
+]
+
+
+DataRoots = Annotated[
+    list[str] | None,
+    typer.Option(
+        "--data-root",
+        metavar="DIR|URL",
+        help="Where jobs' files may be. May be repeated. Default: only operators submit jobs.",
+    ),
 ]
 
 
@@ -50,6 +61,7 @@ def run_local(
         ),
     ] = 1,
     port: Annotated[int, _build_port_option("The first controller's port. 0: any.")] = 0,
+    data_roots: DataRoots = None,
 ) -> None:
     """Run a cluster on this machine until interrupted. DIR/cluster.json says how to reach it."""
     from soapstone.node.launcher import EmbeddedCluster
@@ -58,7 +70,8 @@ def run_local(
 
     directory = OutputDirectory(directory_path)
     shares = divide_machine(directory.state_path, node_count, core_count, memory_bytes)
-    cluster = EmbeddedCluster(directory, shares, controller_count, port)
+    roots = tuple(map(parse_root, data_roots or ()))
+    cluster = EmbeddedCluster(directory, shares, controller_count, port, roots)
     with contextlib.suppress(KeyboardInterrupt), directory, cluster:
         print(f"starting {shares.describe()}. Both copies of each step are on this machine's disk.")
         print(f"export SOAPSTONE_ADDRESS={cluster.address}")
@@ -102,6 +115,7 @@ def run_controller(
     rack_uplink_gbit_s: Annotated[
         float | None, typer.Option(min=0.001, help="A rack's uplink, for the planner.")
     ] = None,
+    data_roots: DataRoots = None,
 ) -> None:
     """Run one controller of a real cluster."""
     from soapstone.control import server
@@ -131,6 +145,7 @@ def run_controller(
             certificate_file=certificate_file,
             key_file=key_file,
             expected_node_count=expected_node_count,
+            data_roots=tuple(map(parse_root, data_roots or ())),
             rack_uplink_gbit_s=rack_uplink_gbit_s,
         )
     )

@@ -1,4 +1,4 @@
-"""Commands that report on a cluster: `status`, `queue`, `checkpoints`, `nodes` and `profile`."""
+"""Commands that report on a cluster: `status`, `checkpoints`, `nodes` and `profile`."""
 
 import time
 from collections.abc import Iterable, Sequence
@@ -38,17 +38,6 @@ def run_status(
         _print_jobs(statuses)
 
 
-def run_queue(
-    as_json: options.AsJson = False, address: options.Address = None, ca_file: options.CaFile = None
-) -> None:
-    """Show the jobs that have not ended, and why each one waits."""
-    statuses = [job for job in create_client(address, ca_file).list_jobs() if not job.is_final]
-    if as_json:
-        options.print_json(statuses)
-    else:
-        _print_jobs(statuses)
-
-
 def run_checkpoints(
     reference: options.JobReference,
     as_json: options.AsJson = False,
@@ -81,7 +70,7 @@ def run_checkpoints(
         )
         for checkpoint in checkpoints
     ]
-    _print_table(("STEP", "LOSS", "COMMITTED", "DIGEST", "PINS"), rows)
+    print_table(("STEP", "LOSS", "COMMITTED", "DIGEST", "PINS"), rows)
 
 
 def run_nodes(
@@ -93,7 +82,7 @@ def run_nodes(
         options.print_json(statuses)
         return
     header = ("NAME", "HOST", "RACK", "CORES", "GFLOP/S", "MEMORY", "FREE DISK", "JOB", "STATE")
-    _print_table(header, map(_format_node, statuses))
+    print_table(header, map(_format_node, statuses))
 
 
 def run_profile(
@@ -115,7 +104,7 @@ def run_profile(
 
 def _print_jobs(statuses: Iterable[JobStatus]) -> None:
     header = ("JOB", "NAME", "STATE", "STEP", "LOSS", "TOKENS/S", "ETA", "NODES", "REASON")
-    _print_table(header, map(_format_job, statuses))
+    print_table(header, map(_format_job, statuses))
 
 
 def _format_job(status: JobStatus) -> Sequence[str]:
@@ -157,7 +146,7 @@ def _format_node(status: NodeStatus) -> Sequence[str]:
     )
 
 
-def _print_table(header: Sequence[str], rows: Iterable[Sequence[str]]) -> None:
+def print_table(header: Sequence[str], rows: Iterable[Sequence[str]]) -> None:
     """Print one unwrapped line per row. Other users' job names cannot control the terminal."""
     lines = [
         header,

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from typing import Any, TypeVar
 
+from soapstone.control.estimates import Estimates
 from soapstone.control.history import BLOCK_STEPS, pack_block
 from soapstone.control.metadata import DeposedError, Metadata, Term
 from soapstone.control.options import ControllerOptions
@@ -18,6 +19,7 @@ from soapstone.protocol.coordinator import Coordinator
 from soapstone.protocol.environment import PlanFailure, PlanRequest, RecordWrite
 from soapstone.protocol.membership import Membership
 from soapstone.protocol.record import JobRecord
+from soapstone.protocol.registry import Registry
 from soapstone.protocol.writer import RecordWriter
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.transport.channel import Channel
@@ -32,6 +34,7 @@ MIN_ADVANCE_INTERVAL_SECONDS = 0.002
 METADATA_RETRY_SECONDS = 0.1
 COMPACTION_SECONDS = 60.0
 PACKING_SECONDS = 2.0
+USAGE_WRITE_SECONDS = 2.0
 WRITER_THREAD_COUNT = 8
 
 
@@ -49,6 +52,7 @@ class ActiveController:
         planners: Planners,
         term: Term,
         nodes: list[Node],
+        registry: Registry,
         is_failover: bool,
     ) -> None:
         self.metadata = metadata
@@ -67,7 +71,17 @@ class ActiveController:
             self, options.timeouts, nodes, options.expected_node_count, is_failover
         )
         network = Cluster((), options.rack_uplink_gbit_s, options.round_trip_ms)
-        self.coordinator = Coordinator(term.controller, self, options.timeouts, membership, network)
+        self.coordinator = Coordinator(
+            term.controller,
+            self,
+            options.timeouts,
+            membership,
+            network,
+            registry,
+            options.data_roots,
+        )
+        self.estimates = Estimates(self.coordinator, planners)
+        self._registry_sequence = registry.sequence
 
     async def run(self, jobs: list[tuple[JobRecord, dict[str, bytes]]]) -> None:
         """Drive `jobs` until the term ends with `DeposedError` or an unexpected exception."""
@@ -75,6 +89,7 @@ class ActiveController:
             self.coordinator.add_job(record, blobs, is_new=False)
         self._start_task(self._advance_forever())
         self._start_task(self._store_nodes_forever())
+        self._start_task(self._store_registry_forever())
         self._start_task(self._compact_forever())
         self._start_task(self._pack_history_forever())
         self._start_task(self._pulse_forever())
@@ -115,6 +130,12 @@ class ActiveController:
         self._check_term()
         writer.flush()
         await self.wait_until(lambda: writer.is_confirmed(sequence))
+
+    async def confirm_registry(self) -> None:
+        """Return once the registry's changes so far are durable, and this term has not ended."""
+        sequence = self.coordinator.queue.registry.sequence
+        await self.wait_until(lambda: self._registry_sequence >= sequence)
+        await self.verify_term()
 
     async def verify_term(self) -> None:
         """Raise `DeposedError` unless this controller is still the active one."""
@@ -227,6 +248,18 @@ class ActiveController:
             if changed:
                 await self._repeat_call(self.metadata.write_nodes, self._term, changed)
                 self._stored_nodes |= {node.name: node for node in changed}
+
+    async def _store_registry_forever(self) -> None:
+        """Write an operator's change at once, and usage periodically while jobs hold nodes."""
+        queue, written_at = self.coordinator.queue, time.monotonic()
+        while True:
+            await self._has_advanced.wait()
+            is_due = time.monotonic() - written_at > USAGE_WRITE_SECONDS
+            if is_due and queue.has_unrecorded_usage():
+                queue.update_registry()
+            if (registry := queue.registry).sequence > self._registry_sequence:
+                await self._repeat_call(self.metadata.write_registry, self._term, registry)
+                self._registry_sequence, written_at = registry.sequence, time.monotonic()
 
     async def _compact_forever(self) -> None:
         while True:

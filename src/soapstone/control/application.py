@@ -1,16 +1,18 @@
 """Serves the API's routes: authentication, limits, and the translation of errors."""
 
 import asyncio
-import hmac
 import logging
 
 import msgspec
 from aiohttp import web
 from aiohttp.typedefs import Handler as RequestHandler
 
+from soapstone.control.active import ActiveController
+from soapstone.control.authorization import authorize_request
 from soapstone.control.controller import Controller
 from soapstone.control.dashboard import routes as dashboard
 from soapstone.control.metadata import DeposedError
+from soapstone.control.queue_routes import QUEUE_ROUTES
 from soapstone.control.routes import ROUTES, ChunksUnavailableError, Handler
 from soapstone.control.store import MetadataUnavailableError
 from soapstone.protocol import api
@@ -22,6 +24,7 @@ logger = logging.getLogger(__name__)
 
 # Shorter than the client's timeout, so that the client learns why it has to repeat a request.
 RESPONSE_TIMEOUT_SECONDS = 2.5
+JOB_PATHS = ("/jobs", "/jobs/{job_id}/specification")
 
 
 def build_application(controller: Controller, channel_port: int) -> web.Application:
@@ -35,29 +38,36 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
         client_max_size=api.MAX_REQUEST_BYTES, middlewares=[_translate_errors]
     )
     application.router.add_get(api.API_PREFIX + "/controller", describe_controller)
-    for method, path, handler in ROUTES + dashboard.ROUTES:
-        application.router.add_route(method, api.API_PREFIX + path, _bind(controller, handler))
-    application.router.add_get("/metrics", _bind(controller, dashboard.get_metrics))
+    for method, path, handler in ROUTES + QUEUE_ROUTES + dashboard.ROUTES:
+        bound = _bind(controller, path, handler)
+        application.router.add_route(method, api.API_PREFIX + path, bound)
+    application.router.add_get("/metrics", _bind(controller, "/metrics", dashboard.get_metrics))
     dashboard.add_page_routes(application.router)
     return application
 
 
-def _bind(controller: Controller, handler: Handler) -> RequestHandler:
-    expected = f"Bearer {controller.options.token}".encode()
+def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler:
+    max_bytes = api.MAX_REQUEST_BYTES if path in JOB_PATHS else api.MAX_SMALL_REQUEST_BYTES
 
     async def handle_request(request: web.Request) -> web.Response:
-        header = request.headers.get("Authorization", "").encode(errors="replace")
-        if not hmac.compare_digest(header, expected):
-            return _respond_with_error(401, "the token is missing or wrong")
-        if (request.content_length or 0) > api.MAX_REQUEST_BYTES:
-            raise web.HTTPRequestEntityTooLarge(api.MAX_REQUEST_BYTES, request.content_length or 0)
-        await request.read()
-        if controller.active is None:
-            raise DeposedError("this controller is standing by")
+        """No body is read before its sender and its size are accepted."""
+        active = _get_active(controller)
         async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS):
-            return _respond(await handler(controller.active, request))
+            await authorize_request(active, request, path)
+        if (request.content_length or 0) > max_bytes:
+            raise web.HTTPRequestEntityTooLarge(max_bytes, request.content_length or 0)
+        request = request.clone(client_max_size=max_bytes + 1)
+        await request.read()
+        async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS):
+            return _respond(await handler(_get_active(controller), request))
 
     return handle_request
+
+
+def _get_active(controller: Controller) -> ActiveController:
+    if controller.active is None:
+        raise DeposedError("this controller is standing by")
+    return controller.active
 
 
 @web.middleware
@@ -71,7 +81,7 @@ async def _translate_errors(request: web.Request, handler: RequestHandler) -> we
     except (DeposedError, MetadataUnavailableError, ChunksUnavailableError) as error:
         return _respond_with_error(503, str(error))
     except TimeoutError:
-        return _respond_with_error(503, "waiting for the metadata store or for the nodes to report")
+        return _respond_with_error(503, "waiting for the metadata store, the planner or the nodes")
     except Exception as error:
         logger.exception("%s %s failed", request.method, request.path)
         return _respond_with_error(500, f"the controller failed: {error!r}")

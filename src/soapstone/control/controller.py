@@ -66,6 +66,7 @@ class Controller:
 
     async def _serve_term(self, term: Term) -> None:
         nodes = await asyncio.to_thread(self._metadata.read_nodes)
+        registry = await asyncio.to_thread(self._metadata.load_registry)
         loading = asyncio.ensure_future(asyncio.to_thread(self._metadata.load_jobs))
         while not (await asyncio.wait([loading], timeout=self.options.timeouts.heartbeat_seconds))[
             0
@@ -74,7 +75,13 @@ class Controller:
         jobs = loading.result()
         logger.info("controller %s is active in term %d", self.name, term.number)
         self.active = ActiveController(
-            self.options, self._metadata, self._planners, term, nodes, self._has_seen_active
+            self.options,
+            self._metadata,
+            self._planners,
+            term,
+            nodes,
+            registry,
+            self._has_seen_active,
         )
         self._has_seen_active = True
         try:

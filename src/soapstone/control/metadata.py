@@ -5,6 +5,7 @@
 `term`                     the active controller; a condition of every write
 `pulse`                    a counter that the active controller keeps raising
 `nodes/NAME`               the profile of each node that has joined
+`registry`                 accounts, reservations, drained nodes and usage
 `jobs/ID`                  the job record
 `history/ID/STEP`          one row per committed step, packed later (`history`)
 `blobs/ID/BLOB_ID/PART`    specifications, plans and placements, split into parts
@@ -23,6 +24,7 @@ from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.environment import RecordWrite
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import JobRecord
+from soapstone.protocol.registry import Registry
 from soapstone.protocol.versions import METADATA_VERSION
 from soapstone.spec.cluster import Node
 from soapstone.spec.errors import InputError, SoapstoneError
@@ -56,6 +58,7 @@ class Metadata:
         self.store = store
         self._pulse_counts = count()
         self._stored_records: dict[str, tuple[JobRecord, bytes]] = {}
+        self._stored_registry: bytes | None = None
 
     def check_version(self) -> None:
         """Mark an empty store with the metadata version, and refuse any other version."""
@@ -99,6 +102,20 @@ class Metadata:
     def read_nodes(self) -> list[Node]:
         """Return the profile of every node that has joined."""
         return [decode(value, type=Node) for _, value in self._scan("nodes/", PAGE_SIZE)]
+
+    def load_registry(self) -> Registry:
+        """Return the registry at the start of a term."""
+        value = self._stored_registry = self.store.read_value("registry")
+        return Registry() if value is None else decode(value, type=Registry)
+
+    def write_registry(self, term: Term, registry: Registry) -> None:
+        """Replace the registry that was last loaded or written. It settles like `write_record`."""
+        value = encode(registry)
+        conditions = {"term": encode(term), "registry": self._stored_registry}
+        outcome = self.store.apply(Transaction(conditions, {"registry": value}))
+        if not outcome.is_applied and outcome.values["registry"] != value:
+            raise DeposedError(f"another controller has ended term {term.number}")
+        self._stored_registry = value
 
     def write_record(self, term: Term, write: RecordWrite) -> None:
         """Apply `write`, or raise `DeposedError`.

@@ -28,7 +28,8 @@ class ControllerOptions:
     `secret` and clients with `token`. Port 0 selects a free port; once the controller listens, it
     writes its URL to the file `address` in `directory`. A `host` other than loopback requires
     `etcd`, `certificate_file` and `key_file`. A controller that has just started plans no job
-    until `expected_node_count` nodes have joined, or nodes have stopped joining.
+    until `expected_node_count` nodes have joined, or nodes have stopped joining. Jobs' files must
+    lie under `data_roots`; without any, only operators may submit jobs.
     """
 
     directory: Path
@@ -41,6 +42,7 @@ class ControllerOptions:
     certificate_file: Path | None = None
     key_file: Path | None = None
     expected_node_count: int = 0
+    data_roots: tuple[str, ...] = ()
     rack_uplink_gbit_s: float | None = None
     round_trip_ms: float = 0.1
     timeouts: Timeouts = field(default_factory=Timeouts)

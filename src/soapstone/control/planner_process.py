@@ -6,12 +6,14 @@ import traceback
 
 import msgspec
 
+from soapstone.control.sizing import size_job
 from soapstone.models.build import build_graph
 from soapstone.planner.planning import adapt_plan, plan_job
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import compress_value, decompress_value
-from soapstone.protocol.environment import PlanFailure, PlanOutline, PlanRequest
+from soapstone.protocol.environment import PlanFailure, PlanOutline, PlanRequest, SizingRequest
 from soapstone.protocol.ranges import merge_ranges
+from soapstone.protocol.record import Sizing
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
@@ -52,11 +54,13 @@ def outline_plan(job: Job, plan: Plan) -> PlanOutline:
     )
 
 
-def answer_request(request: PlanRequest) -> PlanOutline | PlanFailure:
-    """Return the plan for `request`, or why there is none."""
+def answer_request(request: PlanRequest | SizingRequest) -> PlanOutline | Sizing | PlanFailure:
+    """Return the plan or sizing for `request`, or why there is none."""
     specification = decompress_value(request.specification, Specification)
-    previous = decompress_value(request.previous, Plan) if request.previous else None
     try:
+        if isinstance(request, SizingRequest):
+            return size_job(specification, request.cluster)
+        previous = decompress_value(request.previous, Plan) if request.previous else None
         return outline_plan(
             specification.job, choose_plan(specification, request.cluster, previous)
         )
@@ -73,7 +77,11 @@ def main() -> None:
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     while prefix := sys.stdin.buffer.read(LENGTH_BYTES):
         body = sys.stdin.buffer.read(decode_length(prefix))
-        output.write(encode_frame(answer_request(msgspec.msgpack.decode(body, type=PlanRequest))))
+        output.write(
+            encode_frame(
+                answer_request(msgspec.msgpack.decode(body, type=PlanRequest | SizingRequest))
+            )
+        )
         output.flush()
 
 

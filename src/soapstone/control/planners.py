@@ -5,15 +5,19 @@ import sys
 import time
 from asyncio.subprocess import PIPE, Process
 from contextlib import suppress
+from typing import Any
 
 import msgspec
 import psutil
 
-from soapstone.protocol.environment import PlanFailure, PlanOutline, PlanRequest
+from soapstone.protocol.environment import PlanFailure, PlanOutline, PlanRequest, SizingRequest
+from soapstone.protocol.record import Sizing
 from soapstone.transport.frames import LENGTH_BYTES, decode_length, encode_frame
 
 COMMAND = (sys.executable, "-m", "soapstone.control.planner_process")
 MAX_FOREGROUND_PROCESSES = 4
+# Submissions leave the other foreground processes to recoveries.
+MAX_SIZING_PROCESSES = 2
 BACKGROUND_COMMAND = ("nice", *COMMAND)
 STALL_SECONDS = 30.0
 TIME_LIMIT_SECONDS = 900.0
@@ -45,7 +49,7 @@ class PlannerPool:
             await asyncio.create_subprocess_exec(*self._command, stdin=PIPE, stdout=PIPE)
         )
 
-    async def plan(self, request: PlanRequest) -> PlanOutline | PlanFailure:
+    async def plan(self, request: PlanRequest | SizingRequest) -> Any:
         """Return the answer to `request`. Cancelling the call kills the process."""
         async with self._slots:
             if not self._idle:
@@ -94,6 +98,7 @@ class Planners:
     def __init__(self) -> None:
         self._foreground = PlannerPool(COMMAND, MAX_FOREGROUND_PROCESSES)
         self._background = PlannerPool(BACKGROUND_COMMAND, 1)
+        self._sizing_slots = asyncio.Semaphore(MAX_SIZING_PROCESSES)
 
     async def start(self) -> None:
         """Start the process that answers the first request."""
@@ -103,19 +108,24 @@ class Planners:
         """Return the answer to `request`."""
         return await (self._background if request.is_background else self._foreground).plan(request)
 
+    async def size_job(self, request: SizingRequest) -> Sizing | PlanFailure:
+        """Return the answer to `request`."""
+        async with self._sizing_slots:
+            return await self._foreground.plan(request)
+
     async def close(self) -> None:
         """Kill the idle processes."""
         await self._foreground.close()
         await self._background.close()
 
 
-async def _exchange_request(process: Process, request: PlanRequest) -> PlanOutline | PlanFailure:
+async def _exchange_request(process: Process, request: PlanRequest | SizingRequest) -> Any:
     assert process.stdin is not None and process.stdout is not None
     process.stdin.write(encode_frame(request))
     await process.stdin.drain()
     length = decode_length(await process.stdout.readexactly(LENGTH_BYTES))
     body = await process.stdout.readexactly(length)
-    return msgspec.msgpack.decode(body, type=PlanOutline | PlanFailure)
+    return msgspec.msgpack.decode(body, type=PlanOutline | Sizing | PlanFailure)
 
 
 def _read_cpu_seconds(process: Process) -> float:

@@ -1,6 +1,7 @@
 """The routes of the HTTP API, which docs/api.md describes."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
@@ -8,8 +9,12 @@ import msgspec
 from aiohttp import web
 
 from soapstone.control.active import ActiveController
+from soapstone.control.admission import admit_job
+from soapstone.control.authorization import authenticate_user, check_owner
 from soapstone.protocol import api, commands, status
+from soapstone.protocol.credentials import CREDENTIAL_SECONDS, derive_credential
 from soapstone.protocol.encoding import decompress_value
+from soapstone.protocol.identity import derive_job_id
 from soapstone.protocol.job import JobMachine
 from soapstone.protocol.record import JobRecord
 from soapstone.spec.errors import InputError
@@ -70,7 +75,12 @@ async def confirm_and_report(active: ActiveController, machine: JobMachine) -> a
 
 async def submit_job(active: ActiveController, request: web.Request) -> api.JobStatus:
     submission = await read_body(request, api.Submission)
-    machine = commands.submit_job(active.coordinator, submission)
+    user, sizing = await authenticate_user(active, request), None
+    if derive_job_id(submission.idempotency_key, user) not in active.coordinator.jobs:
+        if submission.origin is not None:
+            await check_owner(active, user, submission.origin.job_id)
+        sizing = await admit_job(active, submission.specification, user)
+    machine = commands.submit_job(active.coordinator, submission, user, sizing)
     if submission.origin is not None and submission.origin.job_id in active.coordinator.jobs:
         await active.confirm_changes(active.coordinator.jobs[submission.origin.job_id].writer)
     await active.wait_until(lambda: status.is_served(machine))
@@ -97,7 +107,12 @@ async def get_specification(active: ActiveController, request: web.Request) -> a
 async def update_job(active: ActiveController, request: web.Request) -> api.JobStatus:
     specification = await read_body(request, api.Specification)
     machine = await find_served_job(active, request)
-    commands.update_job(machine, specification)
+    if specification != machine.specification:
+        job_id, owner = machine.record.job_id, machine.record.user
+        sizing = await admit_job(active, specification, await authenticate_user(active, request))
+        machine = commands.find_job(active.coordinator, job_id)
+        commands.check_limits(active.coordinator, job_id, specification.job, owner, sizing)
+        commands.update_job(machine, specification, sizing)
     return await confirm_and_report(active, machine)
 
 
@@ -146,7 +161,9 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
     if not survey.is_available(checkpoint):
         raise ChunksUnavailableError(survey.describe_missing(stored))
     location = survey.build_location(checkpoint.key, survey.get_placement(checkpoint))
-    return api.PinnedState(checkpoint, location, active.options.secret)
+    expires_at = int(time.time()) + CREDENTIAL_SECONDS
+    credential = derive_credential(active.options.secret, machine.record.job_id, expires_at)
+    return api.PinnedState(checkpoint, location, credential)
 
 
 async def unpin_step(active: ActiveController, request: web.Request) -> api.JobStatus:

@@ -8,14 +8,9 @@ import msgspec
 import numpy as np
 
 from soapstone.data.documents import summarize_documents
-from soapstone.data.files import (
-    expand_pattern,
-    get_size,
-    is_url,
-    read_range,
-    refuse_unreadable_files,
-)
+from soapstone.data.files import expand_pattern, get_size, read_range, refuse_unreadable_files
 from soapstone.data.formats import TOKEN_DTYPES, freeze_token_file
+from soapstone.data.roots import is_url
 from soapstone.data.token_source import TokenSource
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Dataset, TokenFile

@@ -4,7 +4,6 @@ import functools
 import glob
 import json
 import os
-import re
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
@@ -12,6 +11,7 @@ from typing import Any
 
 import xxhash
 
+from soapstone.data.roots import check_access, check_descriptor, is_url
 from soapstone.spec.errors import DataChangedError, DataUnavailableError, InputError
 from soapstone.spec.job import InputFile
 
@@ -22,11 +22,6 @@ _PROBE_BYTES = 4096
 _PROBE_COUNT = 5
 _MAX_READ_ATTEMPTS = 20
 _VERSION_KEYS = ("size", "mtime", "created", "ino", "ETag", "Last-Modified")
-
-
-def is_url(name: str) -> bool:
-    """Return whether `name` starts with a protocol, as in `s3://`."""
-    return bool(re.match(r"[a-z][a-z0-9+]*://", name))
 
 
 def get_absolute_url(name: str) -> str:
@@ -56,12 +51,26 @@ def _find_filesystem(url: str) -> tuple[Any, str]:
 @contextmanager
 def _open_filesystem(url: str) -> Iterator[tuple[Any, str]]:
     """Yield the filesystem of `url` and the path in it. Failures become DataUnavailableError."""
+    check_access(url)
     filesystem, path = _find_filesystem(url)
     try:
         yield filesystem, path
+    except InputError:
+        raise
     except Exception as error:  # Each fsspec backend raises the exceptions of its own client.
         cause = error.__cause__ or error
         raise DataUnavailableError(f"cannot read {url}: {type(cause).__name__}: {cause}") from error
+
+
+def _read_bytes(url: str, start: int | None = None, stop: int | None = None) -> bytes:
+    with _open_filesystem(url) as (filesystem, path):
+        if is_url(url):
+            return filesystem.cat_file(path, start=start, end=stop)
+        with Path(path).open("rb") as file:
+            check_descriptor(file.fileno(), url)
+            if start:
+                file.seek(start)
+            return file.read(None if stop is None else stop - (start or 0))
 
 
 @contextmanager
@@ -106,8 +115,8 @@ def _glob_remote_files(pattern: str) -> list[str]:
 
 def read_file(url: str) -> bytes:
     """Return the content of a small file."""
-    with refuse_unreadable_files(), _open_filesystem(url) as (filesystem, path):
-        return filesystem.cat_file(path)
+    with refuse_unreadable_files():
+        return _read_bytes(url)
 
 
 def read_json_object(url: str) -> dict[str, Any]:
@@ -141,8 +150,7 @@ def read_range(url: str, start: int, stop: int) -> bytes:
     """Return exactly the bytes from `start` to `stop`."""
     if start == stop:
         return b""
-    with _open_filesystem(url) as (filesystem, path):
-        content = filesystem.cat_file(path, start=start, end=stop)
+    content = _read_bytes(url, start, stop)
     if len(content) != stop - start:
         raise DataUnavailableError(
             f"cannot read {url}: a request for bytes {start} to {stop} returned {len(content)} "

@@ -4,7 +4,8 @@ import re
 from collections.abc import Sequence
 from pathlib import Path
 
-from soapstone.data.files import get_absolute_url, is_url
+from soapstone.data.files import get_absolute_url
+from soapstone.data.roots import is_url
 from soapstone.spec.errors import InputError
 
 

@@ -9,8 +9,9 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from soapstone.data.dataset import freeze_dataset
-from soapstone.data.files import get_absolute_url, is_url
+from soapstone.data.files import get_absolute_url
 from soapstone.data.hub import is_hub_id
+from soapstone.data.roots import is_url
 from soapstone.data.tokenizer import BYTES_TOKENIZER
 from soapstone.jobs.compare import format_changes, list_data_changes, list_model_changes
 from soapstone.kernels.constants import ARITHMETIC_VERSION

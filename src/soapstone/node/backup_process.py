@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from soapstone.data.roots import restrict_process
 from soapstone.graph.graph import Chunk
 from soapstone.jobs.backup import Manifest, write_backup
 from soapstone.models.build import build_graph
@@ -33,6 +34,7 @@ class BackupTask(msgspec.Struct, frozen=True):
     directory: str
     secret: str
     timeout_seconds: float
+    data_roots: tuple[str, ...]
 
 
 def run_backup_process(task: BackupTask, record_progress: Callable[[int], None]) -> None:
@@ -54,6 +56,7 @@ def run_backup_process(task: BackupTask, record_progress: Callable[[int], None])
 
 
 def _write_directory(task: BackupTask, record_progress: Callable[[int], None]) -> None:
+    restrict_process(task.data_roots)
     request = task.request
     job, step = decompress_value(request.job, Job), request.source.key.step
     graph = build_graph(job)

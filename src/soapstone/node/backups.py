@@ -8,8 +8,9 @@ from pathlib import Path
 
 import msgspec
 
-from soapstone.data.files import exists, is_url, read_file
-from soapstone.jobs.backup import MANIFEST_NAME, Manifest
+from soapstone.data.files import exists, read_file
+from soapstone.data.roots import check_access, get_process_roots, is_url
+from soapstone.jobs.backup import MANIFEST_NAME, PART_DIRECTORIES, Manifest
 from soapstone.node.backup_process import BackupTask, run_backup_process
 from soapstone.protocol.messages import WriteBackup
 from soapstone.storage.disk import BUFFER_BYTES
@@ -25,12 +26,14 @@ def back_up_state(
     def record_progress(byte_count: int) -> None:
         if is_cancelled.is_set():
             raise StoreError(f"the backup to {request.url} was cancelled")
+        _check_destination(request.url)
         store.disk.transferred_bytes += byte_count
 
     def write_directory(directory: str) -> None:
-        task = BackupTask(request, directory, secret, store.disk.timeout_seconds)
+        task = BackupTask(request, directory, secret, store.disk.timeout_seconds, get_process_roots())
         run_backup_process(task, record_progress)
 
+    _check_destination(request.url)
     if _is_complete(request):
         return
     if not is_url(request.url):
@@ -39,6 +42,12 @@ def back_up_state(
     with store.disk.create_temporary_directory() as staging_directory:
         write_directory(str(staging_directory))
         _upload_directory(staging_directory, request.url, record_progress)
+
+
+def _check_destination(url: str) -> None:
+    """Files are renamed into place, so only a directory's link could redirect a write."""
+    for relative_path in PART_DIRECTORIES.values():
+        check_access(f"{url}/{relative_path}")
 
 
 def _is_complete(request: WriteBackup) -> bool:

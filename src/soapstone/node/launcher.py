@@ -44,12 +44,14 @@ class EmbeddedCluster:
         shares: MachineShares | None,
         controller_count: int = 1,
         port: int = 0,
+        data_roots: tuple[str, ...] = (),
     ) -> None:
         self._directory = directory
         self._shares = shares
         self._node_count = shares.node_count if shares else 0
         self._controller_count = controller_count
         self._first_port = port
+        self._data_roots = data_roots
         self._controllers: list[ChildMember] = []
         self._etcd_members: list[ChildMember] = []
         self._etcd_urls: dict[str, str] = {}
@@ -146,6 +148,7 @@ class EmbeddedCluster:
                 token=self._token,
                 port=port,
                 etcd=etcd,
+                data_roots=self._data_roots,
                 expected_node_count=len(nodes),
             )
             self._controllers.append(self._start_member(name, ControllerRole(options)))

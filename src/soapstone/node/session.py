@@ -5,6 +5,9 @@ import logging
 from contextlib import suppress
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
+from soapstone.data.roots import restrict_process
 from soapstone.node.backups import back_up_state
 from soapstone.node.link_meter import measure_links
 from soapstone.node.memory import MemoryMeter
@@ -49,6 +52,8 @@ class Session:
         logger.info(
             "node %s joined the controller at %s", self.join.node.name, self.channel.peer_host
         )
+        restrict_process(welcome.data_roots)
+        self.worker_settings = replace(self.worker_settings, data_roots=welcome.data_roots)
         heartbeats = asyncio.create_task(self._send_heartbeats(welcome.heartbeat_seconds))
         try:
             while True:

@@ -63,7 +63,7 @@ class PinnedStep:
         self._chunk_count = pinned.checkpoint.chunk_count
         self._renewed_at = time.monotonic()
         self._reader_scope.close()
-        reader = StateReader(pinned.location, pinned.store_secret)
+        reader = StateReader(pinned.location, pinned.credential)
         self._reader = self._reader_scope.enter_context(reader)
 
     def _read_part(self, chunk: Chunk, part: str = "weights") -> NDArray[np.float32]:

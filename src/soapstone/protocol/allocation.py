@@ -1,16 +1,13 @@
-"""Divides the nodes among the jobs. All functions are pure."""
+"""What a job asks of the queue, and which nodes it gets. All functions are pure."""
 
 from collections.abc import Mapping, Sequence
 from itertools import islice
 
 import msgspec
 
-from soapstone.protocol.shares import Claim, Division, Rules
-from soapstone.spec.cluster import Node
+from soapstone.protocol.identity import OPERATOR
+from soapstone.protocol.shares import Claim
 from soapstone.spec.job import Resources
-
-OPERATOR = "operator"
-"""The user name of the token that the controllers are started with."""
 
 MIN_QUANTUM_SECONDS = 10.0
 QUANTUM_PER_RESTART = 10
@@ -51,13 +48,6 @@ def compute_quantum(start_seconds: float, step_seconds: float) -> float:
     return max(MIN_QUANTUM_SECONDS, QUANTUM_PER_RESTART * (start_seconds + step_seconds))
 
 
-def allocate_nodes(demands: Sequence[Demand], nodes: Sequence[Node]) -> dict[str, list[Node]]:
-    """Return disjoint sets of `nodes` for `demands` of users without any history or limit."""
-    counts = Division(build_claims(demands, len(nodes), {}), len(nodes), Rules()).counts
-    selected = select_nodes(demands, [node.name for node in nodes], counts)
-    return {key: [node for node in nodes if node.name in names] for key, names in selected.items()}
-
-
 def build_claims(
     demands: Sequence[Demand], node_count: int, previous_counts: Mapping[str, int]
 ) -> list[Claim]:
@@ -65,7 +55,8 @@ def build_claims(
     claims = []
     for demand in demands:
         max_nodes = max(demand.min_nodes, demand.resources.max_nodes or node_count)
-        held_count = min(len(demand.held_nodes), max_nodes)
+        held_count = min(max(len(demand.held_nodes), demand.min_nodes), max_nodes)
+        held_count = held_count if demand.is_running else 0
         claim = Claim(
             job_id=demand.job_id,
             user=demand.user,

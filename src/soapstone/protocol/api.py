@@ -3,7 +3,11 @@
 import msgspec
 
 from soapstone.protocol.checkpoint import Address, Checkpoint, HistoryRow, StateLocation
+from soapstone.protocol.credentials import ReadCredential
+from soapstone.protocol.identity import OPERATOR
 from soapstone.protocol.record import FINAL_STATES, JobState, Origin
+from soapstone.protocol.registry import Limits, TokenHash
+from soapstone.protocol.usage import Usage
 from soapstone.protocol.versions import Versions
 from soapstone.spec.cluster import Node
 from soapstone.spec.job import Job
@@ -11,6 +15,8 @@ from soapstone.spec.plan import Plan, StrategyName
 
 API_PREFIX = "/api/v1"
 MAX_REQUEST_BYTES = 64 * 2**20
+"""The limit on a request that carries a job. Other requests have `MAX_SMALL_REQUEST_BYTES`."""
+MAX_SMALL_REQUEST_BYTES = 256 * 2**10
 MAX_HISTORY_ROWS = 1000
 
 
@@ -69,11 +75,50 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     copy_count: int | None
     pending_backup_step: int | None = None
     backup_error: str | None = None
+    user: str = OPERATOR
+    priority: int = 0
 
     @property
     def is_final(self) -> bool:
         """Whether the job has finished, failed or been cancelled."""
         return self.state in FINAL_STATES
+
+
+class QueueEntry(JobStatus, frozen=True, kw_only=True):
+    """A job that has not ended. `estimated_start_at` is in Unix seconds, if it is known."""
+
+    estimated_start_at: float | None
+
+
+def build_queue_entry(status: JobStatus, estimated_start_at: float | None) -> QueueEntry:
+    """Return `status` with an estimate, which only a queued job has."""
+    start_at = estimated_start_at if status.state == "queued" else None
+    return QueueEntry(**msgspec.structs.asdict(status), estimated_start_at=start_at)
+
+
+class UserUsage(msgspec.Struct, frozen=True, kw_only=True):
+    """A user holds `node_count` nodes, and is due `fair_share_nodes` of the unreserved ones."""
+
+    user: str
+    limits: Limits
+    active_job_count: int
+    node_count: int
+    fair_share_nodes: float
+    node_seconds: Usage
+    stored_bytes: int
+
+
+class TokenChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The SHA-256 of an account's new token, in hexadecimal."""
+
+    token_hash: TokenHash
+
+
+class DrainChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Takes the nodes `names` out of service, or returns them to it."""
+
+    names: tuple[str, ...]
+    is_draining: bool
 
 
 class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -108,11 +153,11 @@ class PinRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class PinnedState(msgspec.Struct, frozen=True):
-    """A pinned checkpoint, its connected holders, and the secret that their stores accept."""
+    """A pinned checkpoint, its connected holders, and a credential for reading from them."""
 
     checkpoint: Checkpoint
     location: StateLocation
-    store_secret: str
+    credential: ReadCredential
 
 
 class ControllerStatus(msgspec.Struct, frozen=True):

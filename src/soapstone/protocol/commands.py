@@ -5,12 +5,12 @@ A command changes the desired record. It has taken effect once the returned writ
 
 import msgspec
 
-from soapstone.protocol import api, retention
+from soapstone.protocol import admission, api, retention
 from soapstone.protocol.coordinator import ORIGIN_PIN_PREFIX, Coordinator
 from soapstone.protocol.encoding import compress_value
-from soapstone.protocol.identity import derive_job_id, hash_bytes, hash_mathematics
+from soapstone.protocol.identity import OPERATOR, derive_job_id, hash_bytes, hash_mathematics
 from soapstone.protocol.job import JobMachine
-from soapstone.protocol.record import FINAL_STATES, JobRecord, Origin
+from soapstone.protocol.record import FINAL_STATES, JobRecord, Origin, Sizing
 from soapstone.protocol.versions import VERSIONS
 from soapstone.protocol.writer import RecordWriter
 from soapstone.spec.errors import InputError
@@ -30,13 +30,19 @@ def find_job(coordinator: Coordinator, job_id: str) -> JobMachine:
     return coordinator.jobs[job_id]
 
 
-def submit_job(coordinator: Coordinator, submission: api.Submission) -> JobMachine:
-    """Create the job of `submission`, unless its idempotency key has been used before."""
-    job_id, job = derive_job_id(submission.idempotency_key), submission.specification.job
+def submit_job(
+    coordinator: Coordinator,
+    submission: api.Submission,
+    user: str = OPERATOR,
+    sizing: Sizing | None = None,
+) -> JobMachine:
+    """Create the job of `submission`, unless `user` has used its idempotency key before."""
+    job_id, job = derive_job_id(submission.idempotency_key, user), submission.specification.job
     if job_id in coordinator.deleted:
         raise InputError(f"the job with idempotency_key {submission.idempotency_key!r} was deleted")
     if job_id not in coordinator.jobs:
-        _check_specification(submission.specification)
+        check_specification(submission.specification)
+        check_limits(coordinator, job_id, job, user, sizing)
         if submission.origin is not None:
             _pin_origin(coordinator, job_id, job, submission.origin)
         elif job.start_step > 0 and job.initial_state is None:
@@ -49,6 +55,8 @@ def submit_job(coordinator: Coordinator, submission: api.Submission) -> JobMachi
             start_step=job.start_step,
             last_step=job.last_step,
             specification_id=hash_bytes(blob),
+            user=user,
+            sizing=sizing,
             origin=submission.origin,
             reason="waiting for nodes",
         )
@@ -59,9 +67,20 @@ def submit_job(coordinator: Coordinator, submission: api.Submission) -> JobMachi
     return coordinator.jobs[job_id]
 
 
-def update_job(machine: JobMachine, specification: api.Specification) -> None:
+def check_limits(
+    coordinator: Coordinator, job_id: str, job: Job, user: str, sizing: Sizing | None
+) -> None:
+    """Raise InputError if `job`, as the job `job_id` of `user`, exceeds a quota."""
+    jobs = coordinator.jobs.items()
+    others = [machine for key, machine in jobs if machine.record.user == user and key != job_id]
+    admission.check_limits(job, sizing, user, coordinator.queue.registry.get_limits(user), others)
+
+
+def update_job(
+    machine: JobMachine, specification: api.Specification, sizing: Sizing | None = None
+) -> None:
     """Replace the specification by one with the same mathematics, and re-plan if it differs."""
-    _check_specification(specification)
+    check_specification(specification)
     if hash_mathematics(specification.job) != machine.job_hash:
         raise InputError(
             f"job {machine.record.job_id}: only the name, resources, checkpoint settings, planning "
@@ -70,7 +89,9 @@ def update_job(machine: JobMachine, specification: api.Specification) -> None:
     if specification == machine.specification:
         return
     specification_id = machine.writer.add_blob(compress_value(specification))
-    machine.writer.update(specification_id=specification_id, name=specification.job.name)
+    machine.writer.update(
+        specification_id=specification_id, name=specification.job.name, sizing=sizing
+    )
     machine.load_specification()
     if machine.is_active:
         machine.restart("queued", "the job was updated")
@@ -156,11 +177,13 @@ def _check_prefixes(name: str, *reserved_prefixes: str) -> None:
 def _queue_again(machine: JobMachine, reason: str) -> None:
     machine.policy.reset()
     machine.plans.forget_failure()
+    machine.plans.max_unfit_count = 0
     machine.restart("queued", reason)
     machine.writer.update(is_held=False, is_input_error=False, used_seconds=0.0)
 
 
-def _check_specification(specification: api.Specification) -> None:
+def check_specification(specification: api.Specification) -> None:
+    """Raise InputError if `specification` is invalid on any cluster."""
     job = specification.job
     resources = job.resources
     try:
@@ -176,6 +199,9 @@ def _check_specification(specification: api.Specification) -> None:
         raise InputError(f"last_step {job.last_step} is not after start_step {job.start_step}")
     if len(job.name) > MAX_NAME_LENGTH:
         raise InputError(f"name has {len(job.name)} characters; the limit is {MAX_NAME_LENGTH}")
+    for key in ("min_nodes", "max_nodes", "time_limit_seconds"):
+        if (value := getattr(resources, key)) is not None and value <= 0:
+            raise InputError(f"resources.{key} must be positive, not {value}")
     if resources.max_nodes is not None and resources.max_nodes < (resources.min_nodes or 1):
         raise InputError(
             f"max_nodes {resources.max_nodes} is less than min_nodes {resources.min_nodes or 1}"

@@ -1,13 +1,14 @@
 """The active controller's state machine: the nodes, the jobs, and which job gets which nodes."""
 
 from soapstone.protocol import messages
-from soapstone.protocol.allocation import allocate_nodes
 from soapstone.protocol.context import JobContext
 from soapstone.protocol.environment import Environment, PlanFailure, PlanOutline, PlanRequest
 from soapstone.protocol.job import JobMachine
+from soapstone.protocol.job_queue import JobQueue
 from soapstone.protocol.links import request_link_measurements
 from soapstone.protocol.membership import Membership
 from soapstone.protocol.record import JobRecord
+from soapstone.protocol.registry import Registry
 from soapstone.protocol.timeouts import Timeouts
 from soapstone.protocol.versions import VERSIONS
 from soapstone.protocol.writer import RecordWriter
@@ -31,11 +32,15 @@ class Coordinator:
         timeouts: Timeouts,
         membership: Membership,
         network: Cluster,
+        registry: Registry,
+        data_roots: tuple[str, ...] = (),
     ) -> None:
         self.environment = environment
         self.membership = membership
         self.jobs: dict[str, JobMachine] = {}
         self.deleted: dict[str, RecordWriter] = {}
+        self.queue = JobQueue(environment, membership, network, registry)
+        self._data_roots = data_roots
         self._name = name
         self._timeouts = timeouts
         self._network = network
@@ -58,6 +63,13 @@ class Coordinator:
         """Return the nodes that can run workers."""
         return self._network.select_nodes(self.membership.list_usable())
 
+    def get_known_cluster(self) -> Cluster:
+        """Return the nodes that have run workers, also disconnected and drained ones."""
+        members, known = self.membership.members, self.membership.known
+        names = [name for name in known if name not in members or not members[name].join.draining]
+        nodes = [known[name] for name in sorted(names) if known[name].gflops_per_core > 0]
+        return self._network.select_nodes(nodes)
+
     def check_join(self, join: messages.Join) -> messages.Refusal | None:
         """Return why the node of `join` may not join, or None."""
         name = join.node.name
@@ -78,7 +90,9 @@ class Coordinator:
             self._rejoined.add(name)
         self.membership.add_member(join)
         welcome = messages.Welcome(
-            heartbeat_seconds=timeouts.heartbeat_seconds, timeout_seconds=timeouts.silence_seconds
+            heartbeat_seconds=timeouts.heartbeat_seconds,
+            timeout_seconds=timeouts.silence_seconds,
+            data_roots=self._data_roots,
         )
         self.environment.send([name], welcome)
         for job_id in join.job_ids:
@@ -133,10 +147,7 @@ class Coordinator:
             self.handle_disconnect(name)
         self.membership.end_exclusions()
         request_link_measurements(self.environment, self.membership)
-        demands = [demand for job in self.jobs.values() if (demand := job.get_demand())]
-        allocation = allocate_nodes(demands, self.membership.list_usable()) if demands else {}
-        for job_id, job in self.jobs.items():
-            job.cluster = self._network.select_nodes(allocation.get(job_id, ()))
+        self.queue.grant_nodes(self.jobs.values())
         # Jobs with workers go first, so that they leave a node before another job takes it.
         for job in sorted(self.jobs.values(), key=lambda job: job.run is None):
             self._release_origins(job)

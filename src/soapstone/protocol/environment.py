@@ -28,7 +28,7 @@ class RecordWrite(msgspec.Struct, frozen=True, kw_only=True):
     blobs: dict[str, bytes] = {}
 
 
-class PlanRequest(msgspec.Struct, frozen=True, kw_only=True):
+class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """Plan the compressed `Specification` for `cluster`, by repair if there is a `previous` plan.
 
     A request in the background must not delay the others.
@@ -39,6 +39,13 @@ class PlanRequest(msgspec.Struct, frozen=True, kw_only=True):
     cluster: Cluster
     previous: bytes | None
     is_background: bool
+
+
+class SizingRequest(msgspec.Struct, frozen=True, tag=True):
+    """Find the `Sizing` of the compressed `Specification` on `cluster`."""
+
+    specification: bytes
+    cluster: Cluster
 
 
 class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):

@@ -1,4 +1,4 @@
-"""Content hashes that identify jobs, blobs and the mathematics of a job."""
+"""Content hashes that identify jobs, blobs, tokens and the mathematics of a job."""
 
 import hashlib
 
@@ -7,6 +7,8 @@ import msgspec
 from soapstone.spec.job import Job
 
 NON_MATHEMATICAL_KEYS = ("name", "checkpoint", "resources")
+OPERATOR = "operator"
+"""The user name of the token that the controllers are started with."""
 
 
 def hash_bytes(data: bytes) -> str:
@@ -14,9 +16,15 @@ def hash_bytes(data: bytes) -> str:
     return hashlib.blake2b(data, digest_size=16).hexdigest()
 
 
-def derive_job_id(idempotency_key: str) -> str:
-    """Return the id of the job that is submitted with `idempotency_key`."""
-    return "job-" + hash_bytes(idempotency_key.encode())[:12]
+def hash_token(token: str) -> str:
+    """Return what is stored of a token. Tokens are 256 random bits, so a fast hash suffices."""
+    return hashlib.sha256(token.encode(errors="replace")).hexdigest()
+
+
+def derive_job_id(idempotency_key: str, user: str = OPERATOR) -> str:
+    """Return the id of the job that `user` submits with `idempotency_key`."""
+    prefix = b"" if user == OPERATOR else b"\xff" + user.encode() + b"\xff"
+    return "job-" + hash_bytes(prefix + idempotency_key.encode())[:12]
 
 
 def hash_mathematics(job: Job) -> str:

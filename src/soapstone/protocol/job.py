@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 from soapstone.protocol import messages
-from soapstone.protocol.allocation import Demand
+from soapstone.protocol.allocation import compute_quantum
 from soapstone.protocol.api import Specification
 from soapstone.protocol.backups import Backups
 from soapstone.protocol.checkpoint import StateKey
@@ -18,6 +18,7 @@ from soapstone.protocol.recovery import Obstacle, Recovery, Source
 from soapstone.protocol.replicas import Replicas
 from soapstone.protocol.retention import remove_expired_pins
 from soapstone.protocol.run import Fault, Run, StoredStep
+from soapstone.protocol.scheduler import Grant
 from soapstone.spec.cluster import Cluster
 
 # Nodes that fail together are noticed within this time, and then cost one re-plan.
@@ -28,7 +29,7 @@ class JobMachine:
     """Drives one job from its record, in a new generation.
 
     Handlers record what has happened, and `advance` does whatever has become possible. The
-    coordinator calls `writer.flush` after either. `cluster` holds the nodes allocated to the job.
+    coordinator calls `writer.flush` after either. `cluster` has the nodes that the job may use now.
     """
 
     def __init__(
@@ -43,6 +44,9 @@ class JobMachine:
         self.backups = Backups(context)
         self.policy = FaultPolicy(context.timeouts)
         self.run: Run | None = None
+        self.grant = Grant()
+        plan = self.plans.current
+        self._held_nodes = frozenset(plan.outline.nodes if plan else ())
         self.load_specification()
         self._get_job = get_job
         self._retry_at = 0.0
@@ -63,19 +67,45 @@ class JobMachine:
         """Whether the job should train."""
         return self.record.state not in FINAL_STATES and not self.record.is_held
 
+    @property
+    def needs_nodes(self) -> bool:
+        """Whether the job could use nodes."""
+        return self.is_active and not self._is_missing_chunks
+
+    @property
+    def held_nodes(self) -> frozenset[str]:
+        """The nodes that the job's workers run on, or are about to start on."""
+        if self.run is not None:
+            return frozenset(self.run.outline.nodes)
+        return self._held_nodes if self.record.state == "starting" else frozenset()
+
+    @property
+    def quantum_seconds(self) -> float:
+        """How long a run keeps its nodes against fair share."""
+        plan, run = self.plans.current, self.run
+        step_seconds = plan.outline.step_seconds if plan else 0.0
+        return compute_quantum(run.start_seconds if run else 0.0, step_seconds)
+
+    @property
+    def is_protected(self) -> bool:
+        """Whether the job's run has yet to commit a step or to complete its quantum."""
+        run = self.run
+        if run is None or run.running_at is None or run.step == run.start_step:
+            return True
+        return self.context.environment.get_time() < run.running_at + self.quantum_seconds
+
+    def accept_grant(self, grant: Grant, cluster: Cluster) -> None:
+        """Take the queue's decision. `cluster` describes `grant.available`."""
+        self._held_nodes = grant.available or self.held_nodes & grant.nodes
+        self.grant, self.cluster = grant, cluster
+
     def load_specification(self) -> None:
         """Read the specification that the record refers to."""
         blob = self.writer.blobs[self.record.specification_id]
         self.specification = decompress_value(blob, Specification)
         self.job = self.specification.job
         self.job_hash = hash_mathematics(self.job)
-
-    def get_demand(self) -> Demand | None:
-        """Return the job's request for nodes, or None if it could not use any."""
-        if not self.is_active or self._is_missing_chunks:
-            return None
-        plan_nodes = frozenset(self.plans.current.outline.nodes if self.plans.current else ())
-        return Demand(self.record.job_id, self.job.resources, plan_nodes, self.run is not None)
+        self.plans.max_unfit_count = 0
 
     def advance(self) -> None:
         """Apply timeouts, and start whatever can start."""
@@ -152,10 +182,12 @@ class JobMachine:
             self.replicas,
             source,
             self.cluster,
+            Obstacle("starting" if self.held_nodes else "queued", self.grant.reason),
             lambda: self.plans.find_plan(self.cluster, is_urgent=self._has_run),
         ).try_start()
         if isinstance(outcome, Obstacle):
             self._is_missing_chunks = outcome.is_missing_chunks
+            self._has_run &= outcome.state != "queued"
             self._show_state(outcome.state, outcome.reason)
             self.writer.update(is_input_error=outcome.is_input_error)
         elif outcome is not None:
@@ -195,11 +227,29 @@ class JobMachine:
         elif (name := run.find_failed_store()) is not None:
             problem = self.context.membership.get_problem(name)
             self._handle_fault(Fault("store", f"node {name}: {problem}"))
-        elif not {node.name for node in self.cluster.nodes}.issuperset(run.outline.nodes):
-            self.restart("starting", "its nodes were reassigned")
+        elif self._must_release(run) and not (run.is_running and self._has_sound_nodes(run)):
+            self._release_nodes()
         elif run.is_running:
             self._show_state("running", None)
-            self.plans.search_in_background(self.cluster, self._is_searching())
+            if not self._must_release(run):
+                self.plans.search_in_background(self.cluster, self._is_searching())
+
+    def _must_release(self, run: Run) -> bool:
+        """Return whether the queue has reassigned, or an operator drained, a node of `run`."""
+        drained = self.context.membership.drained - run.drained_at_start
+        return not (
+            self.grant.nodes.issuperset(run.outline.nodes) and drained.isdisjoint(run.nodes)
+        )
+
+    def _has_sound_nodes(self, run: Run) -> bool:
+        """Return whether `run` can be expected to reach its next commit."""
+        return not any(map(self.context.membership.get_problem, run.outline.nodes))
+
+    def _release_nodes(self) -> None:
+        if self._held_nodes:
+            self.restart("starting", "its nodes were reassigned")
+        else:
+            self.restart("queued", self.grant.reason)
 
     def _is_searching(self) -> bool:
         planning = self.specification.planning
@@ -281,6 +331,8 @@ class JobMachine:
             self.restart("finished", None)
         elif limit_seconds is not None and self.record.used_seconds >= limit_seconds:
             self.restart("cancelled", f"the time limit of {limit_seconds:g} s was reached")
+        elif self._must_release(run):
+            self._release_nodes()
         elif self.plans.switch_to_candidate(
             self.cluster, step_count, 2 * run.start_seconds, self._is_searching()
         ):

@@ -33,6 +33,12 @@ class Member:
     job_ids: set[str]
     heartbeat: Heartbeat = field(default_factory=Heartbeat)
     links_due_at: float | None = None
+    is_drained: bool = False
+
+    @property
+    def is_draining(self) -> bool:
+        """Whether the node joined only to serve its store, or an operator has drained it."""
+        return self.join.draining or self.is_drained
 
     @property
     def needs_link_measurement(self) -> bool:
@@ -47,7 +53,7 @@ class Member:
     @property
     def is_reliable_holder(self) -> bool:
         """Whether the node's copies count towards the two that a chunk should keep."""
-        return not self.join.draining and self.heartbeat.store_error is None
+        return not self.is_draining and self.heartbeat.store_error is None
 
 
 @dataclass
@@ -77,6 +83,7 @@ class Membership:
     ) -> None:
         self.members: dict[str, Member] = {}
         self.known = {node.name: node for node in known}
+        self.drained: frozenset[str] = frozenset()
         self.version = 0
         self._environment = environment
         self._timeouts = timeouts
@@ -97,8 +104,16 @@ class Membership:
             self._first_join_at = now
         self._last_join_at = now
         self.members[join.node.name] = Member(join, now, now, set(join.job_ids))
+        self.members[join.node.name].is_drained = join.node.name in self.drained
         self.known[join.node.name] = join.node
         self.version += 1
+
+    def set_drained(self, names: Iterable[str]) -> None:
+        """Make `names` the nodes that an operator has drained."""
+        previous, self.drained = self.drained, frozenset(names)
+        for name in (previous ^ self.drained) & self.members.keys():
+            self.members[name].is_drained = name in self.drained
+            self.version += 1
 
     def remove_member(self, name: str) -> None:
         """End the session of node `name`."""
@@ -171,7 +186,7 @@ class Membership:
 
     def list_usable(self) -> list[Node]:
         """Return the nodes that can run a worker, by name."""
-        return [member.node for member in self.list_writable() if not member.join.draining]
+        return [member.node for member in self.list_writable() if not member.is_draining]
 
     def get_addresses(self, names: Iterable[str]) -> dict[str, Address]:
         """Return the store address of each of the connected nodes `names`."""

@@ -76,10 +76,11 @@ class Join(Message, frozen=True, kw_only=True):
 
 
 class Welcome(Message, frozen=True, kw_only=True):
-    """Accepts a `Join`."""
+    """Accepts a `Join`. The node opens no job's file outside `data_roots`, unless that is empty."""
 
     heartbeat_seconds: float
     timeout_seconds: float
+    data_roots: tuple[str, ...] = ()
 
 
 class Refusal(Message, frozen=True, kw_only=True):

@@ -64,7 +64,7 @@ def choose_partners(owners: Sequence[Node], candidates: Sequence[Member]) -> dic
     Owners hold each other's chunks in pairs, which keeps the number of node sets whose loss
     destroys a chunk at its minimum. An odd owner joins a pair in a cycle of three.
     """
-    racks = {member.node.rack for member in candidates if not member.join.draining}
+    racks = {member.node.rack for member in candidates if not member.is_draining}
 
     def are_separate(first: Node, second: Node) -> bool:
         return first.host != second.host and (len(racks) < 2 or first.rack != second.rack)
@@ -126,7 +126,7 @@ def _choose_target(
     return min(
         (member for member in candidates if member.node.host not in hosts),
         key=lambda member: (
-            member.join.draining,
+            member.is_draining,
             member.node.rack in racks,
             loads[member.node.name],
         ),

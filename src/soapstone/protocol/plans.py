@@ -30,7 +30,11 @@ def build_offer(cluster: Cluster) -> Offer:
 
 
 class PlanSelector:
-    """Holds a job's `current` plan, and a `candidate` that a background search has found."""
+    """Holds a job's `current` plan, and a `candidate` that a background search has found.
+
+    No plan fitted on `max_unfit_count` nodes. If the job `has_declined_growth`, the last larger
+    candidate was not worth a restart.
+    """
 
     def __init__(self, context: JobContext) -> None:
         self._context = context
@@ -42,6 +46,8 @@ class PlanSelector:
         self._requested_at = 0.0
         self._failure: tuple[Offer, str, PlanFailure] | None = None
         self._planner_failure_count = 0
+        self.max_unfit_count = 0
+        self.has_declined_growth = False
         self._searched_offer: Offer | None = None
 
     def find_plan(self, cluster: Cluster, is_urgent: bool) -> PlanOutline | PlanFailure | None:
@@ -86,6 +92,11 @@ class PlanSelector:
                 self._set_current(plan)
         elif not request.is_background:
             self._planner_failure_count += 1
+            if (
+                result.is_input_error
+                and specification_id == self._context.writer.desired.specification_id
+            ):
+                self.max_unfit_count = max(self.max_unfit_count, len(offer))
             if result.is_input_error or self._planner_failure_count >= MAX_PLANNER_FAILURES:
                 self._failure = (offer, specification_id, result)
 
@@ -112,6 +123,8 @@ class PlanSelector:
             is_better = len(candidate.outline.nodes) > len(current.outline.nodes)
         if is_better:
             self._set_current(candidate)
+        elif len(candidate.offer) > len(current.offer):
+            self.has_declined_growth = True
         return is_better
 
     def forget_failure(self) -> None:
@@ -126,6 +139,7 @@ class PlanSelector:
 
     def _set_current(self, plan: StoredPlan) -> None:
         self.current, self.candidate, self._searched_offer = plan, None, None
+        self.has_declined_growth = False
         self.forget_failure()
         writer = self._context.writer
         writer.update(plan_id=writer.add_blob(compress_value(plan)))

@@ -5,6 +5,7 @@ from typing import Literal
 import msgspec
 
 from soapstone.protocol.checkpoint import Checkpoint
+from soapstone.protocol.identity import OPERATOR
 
 JobState = Literal["queued", "starting", "running", "paused", "finished", "failed", "cancelled"]
 FINAL_STATES: tuple[JobState, ...] = ("finished", "failed", "cancelled")
@@ -37,6 +38,19 @@ class Origin(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     step: int
 
 
+class Sizing(msgspec.Struct, frozen=True, tag=True):
+    """The planner's estimates at submission.
+
+    The job fits on `min_nodes`, and its scaling flattens at `max_nodes` (None: not within the
+    cluster), where a step takes `step_node_seconds`. `state_bytes` is one copy of one step.
+    """
+
+    min_nodes: int
+    max_nodes: int | None
+    state_bytes: int
+    step_node_seconds: float
+
+
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The durable state of a job. Fields that end in `_id` name immutable blobs.
 
@@ -54,6 +68,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     start_step: int
     last_step: int
     specification_id: str
+    user: str = OPERATOR
+    sizing: Sizing | None = None
     origin: Origin | None = None
     sequence: int = 0
     generation: int = 0

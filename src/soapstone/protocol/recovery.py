@@ -42,7 +42,8 @@ class Source:
 class Recovery:
     """One evaluation of the conditions for a start. Planning, fencing and the survey overlap.
 
-    `source` is None if the job starts from its initial weights or a backup.
+    `source` is None if the job starts from its initial weights or a backup. `waiting` is the
+    queue's explanation of a `cluster` without nodes.
     """
 
     context: JobContext
@@ -50,6 +51,7 @@ class Recovery:
     replicas: Replicas
     source: Source | None
     cluster: Cluster
+    waiting: Obstacle
     find_plan: Callable[[], PlanOutline | PlanFailure | None]
 
     def try_start(self) -> tuple[Run, Start] | Obstacle | None:
@@ -82,7 +84,7 @@ class Recovery:
         elif usable_count < min_nodes:
             reason = f"{usable_count} nodes can compute, but the job needs {min_nodes}"
         elif not self.cluster.nodes:
-            return Obstacle("queued", "earlier jobs are using the nodes")
+            return self.waiting
         else:
             return None
         return self._wait_for_nodes(reason)

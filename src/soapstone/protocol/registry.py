@@ -6,10 +6,12 @@ import msgspec
 
 from soapstone.protocol.usage import Usage
 
-MAX_ENTRY_COUNT = 1000
-"""The limit on accounts, and on reservations. It keeps the registry within one stored value."""
+# These limits keep the registry within one transaction.
+MAX_ACCOUNT_COUNT = 1000
+MAX_RESERVATION_COUNT = 100
 
-Count = Annotated[int, msgspec.Meta(ge=0, lt=2**63)]
+TokenHash = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
+Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
 
 
 class Limits(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -23,15 +25,15 @@ class Limits(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=Tr
 class Account(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A user. `token_hash` is the SHA-256 of the token, which the cluster never stores."""
 
-    token_hash: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
+    token_hash: TokenHash
     limits: Limits = Limits()
 
 
 class Reservation(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The jobs of `users` come first on `node_count` nodes. Times are in Unix seconds."""
 
-    users: Annotated[tuple[str, ...], msgspec.Meta(min_length=1, max_length=100)]
-    node_count: Annotated[int, msgspec.Meta(ge=1, lt=2**63)]
+    users: Annotated[tuple[str, ...], msgspec.Meta(min_length=1, max_length=50)]
+    node_count: Annotated[int, msgspec.Meta(ge=1, le=2**62)]
     starts_at: float = 0.0
     ends_at: float | None = None
 

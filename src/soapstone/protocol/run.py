@@ -60,7 +60,9 @@ class Run:
         self.outline = outline
         self.nodes = {*outline.nodes, *partners.values()}
         self.is_running = False
-        self.step = 0
+        self.step = self.start_step = 0
+        self.running_at: float | None = None
+        self.drained_at_start = context.membership.drained
         self.peak_memory_bytes = 0
         self.start_seconds = 0.0
         self.busy_seconds: dict[str, float] = {}
@@ -87,7 +89,8 @@ class Run:
 
     def start(self, job: bytes, start: Start) -> None:
         """Start a worker on every node of the plan."""
-        self.step, self._start = start.step, start
+        self.step = self.start_step = start.step
+        self._start = start
         for index, name in enumerate(self.outline.nodes):
             message = messages.StartWorker(
                 job_id=self._context.job_id,
@@ -205,6 +208,7 @@ class Run:
             return
         self.is_running = True
         self.start_seconds = self._end_phase()
+        self.running_at = self._phase_started_at
         self._broadcast(messages.RunSteps)
 
     def _handle_stored(self, name: str, report: messages.StepStored) -> StoredStep | None:

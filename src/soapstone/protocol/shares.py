@@ -46,10 +46,10 @@ class Rules(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class _Increment(NamedTuple):
-    """Raises the node count of `claim` to `count`. `bias` is added to its user's score."""
+    """Raises `claim` to `node_count` nodes. `bias` is added to its user's score."""
 
     claim: Claim
-    count: int
+    node_count: int
     bias: float
 
 

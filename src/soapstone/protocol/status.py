@@ -33,6 +33,8 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     return api.JobStatus(
         job_id=record.job_id,
         name=record.name,
+        user=record.user,
+        priority=machine.job.resources.priority,
         state=record.state,
         reason=record.reason,
         is_input_error=record.is_input_error,
@@ -94,12 +96,16 @@ def list_nodes(coordinator: Coordinator) -> list[api.NodeStatus]:
     for name, node in sorted(membership.known.items()):
         member = membership.members.get(name)
         if member is None:
-            statuses.append(api.NodeStatus(node=node, is_connected=False, is_draining=False))
+            statuses.append(
+                api.NodeStatus(
+                    node=node, is_connected=False, is_draining=name in membership.drained
+                )
+            )
             continue
         status = api.NodeStatus(
             node=node,
             is_connected=True,
-            is_draining=member.join.draining,
+            is_draining=member.is_draining,
             problem=membership.get_problem(name),
             job_id=job_ids.get(name),
             memory_bytes=member.heartbeat.memory_bytes,

@@ -12,6 +12,7 @@ class WorkerSettings(Message, frozen=True, kw_only=True):
     thread_count: int
     cpu_ids: tuple[int, ...] | None
     peer_timeout_seconds: float
+    data_roots: tuple[str, ...] = ()
 
 
 class ProgressReport(Message, frozen=True, kw_only=True):

@@ -10,6 +10,7 @@ from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 
 import msgspec
 
+from soapstone.data.roots import restrict_process
 from soapstone.kernels import pool
 from soapstone.models.weights import load_initial_state
 from soapstone.optimizer.adamw import build_update
@@ -38,6 +39,7 @@ def run_worker(agent_socket: socket.socket) -> None:
     A failed worker keeps its connections open, so that peers do not report it as a second fault.
     """
     link = AgentLink(agent_socket)
+    restrict_process(link.settings.data_roots)
     worker = _Worker(link)
     threading.Thread(target=worker.report_progress, name="progress", daemon=True).start()
     try:

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from soapstone.graph.graph import Chunk
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk, sum_digests
 from soapstone.protocol.checkpoint import StateLocation
+from soapstone.protocol.credentials import ReadCredential
 from soapstone.protocol.ranges import build_ranges, format_ranges, iterate_chunks
 from soapstone.storage import messages
 from soapstone.storage.errors import ChunksUnavailableError, CorruptDataError
@@ -38,11 +39,14 @@ class StateReader:
     def __init__(
         self,
         location: StateLocation,
-        secret: str,
+        secret: str | ReadCredential,
         timeout_seconds: float = messages.DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
         self.digests: dict[int, str] = {}
-        self._location, self._secret, self._timeout_seconds = location, secret, timeout_seconds
+        self._location, self._timeout_seconds = location, timeout_seconds
+        self._secret = secret if isinstance(secret, str) else secret.key
+        self._identity = 0 if isinstance(secret, str) else secret.expires_at
+        self._ticket = None if isinstance(secret, str) else secret.ticket
         self._holders = {n: s.holders for s in location.shards for n in iterate_chunks(s.chunks)}
         self._connections: dict[str, Connection] = {}
         self._unreachable_holders: set[str] = set()
@@ -164,10 +168,16 @@ class StateReader:
         connection = self._connections.pop(holder, None)
         try:
             connection = connection or open_connection(
-                location.stores[holder], self._secret, messages.STORE_LABEL, self._timeout_seconds
+                location.stores[holder],
+                self._secret,
+                messages.STORE_LABEL,
+                self._timeout_seconds,
+                self._identity,
             )
             connection.send(
-                messages.ReadChunks(location.job_id, location.key, tuple(numbers), part)
+                messages.ReadChunks(
+                    location.job_id, location.key, tuple(numbers), part, self._ticket
+                )
             )
             for number in numbers:
                 yield number, self._receive_chunk(connection, number, receiver)

@@ -63,12 +63,14 @@ class ReadChunks(StoreMessage, frozen=True):
     """Send the chunks `numbers` of the state `key`.
 
     With `part`, a chain that is a single snapshot is cut to that third of it.
+    A connection whose identity is the expiry of a `ReadCredential` must show its `ticket`.
     """
 
     job_id: str
     key: StateKey
     numbers: tuple[NonNegativeInt, ...]
     part: Annotated[int, msgspec.Meta(ge=0, le=2)] | None = None
+    ticket: str | None = None
 
 
 class ReadZeros(StoreMessage, frozen=True):

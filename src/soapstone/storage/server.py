@@ -1,5 +1,6 @@
 """Serves a chunk store over authenticated TCP, with one thread for each connection."""
 
+import hmac
 import logging
 import socket
 import threading
@@ -10,6 +11,7 @@ import xxhash
 from msgspec.structs import astuple
 
 from soapstone.optimizer.state import ChunkState, sum_digests
+from soapstone.protocol.credentials import CREDENTIAL_SECONDS, derive_connection_key, derive_credential
 from soapstone.storage import messages
 from soapstone.storage.chain import Link, PieceStream, compute_checksum
 from soapstone.storage.errors import StoreError
@@ -63,17 +65,33 @@ class StoreServer:
         with closing(connection), suppress(OSError):
             connection.socket.settimeout(HANDSHAKE_TIMEOUT_SECONDS)
             connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-            connection.authenticate_as_server(self._secret, messages.STORE_LABEL)
+            identity = connection.authenticate_as_server(self._get_secret, messages.STORE_LABEL)
             try:
                 while not self._is_closed:
-                    self._serve_request(connection)
+                    self._serve_request(connection, identity)
             except StoreError as error:
                 connection.send(messages.Failure(str(error)))
         self._connections.discard(connection)
 
-    def _serve_request(self, connection: Connection) -> None:
-        connection.socket.settimeout(None)  # A step may take any time.
+    def _get_secret(self, identity: int) -> str:
+        """Nodes have no identity. A user's is the expiry of a `ReadCredential`."""
+        return derive_connection_key(self._secret, identity) if identity else self._secret
+
+    def _check_credential(self, request: _Request, expires_at: int) -> None:
+        if not isinstance(request, messages.ReadChunks):
+            raise StoreError("a read credential allows only reading chunks")
+        expected = derive_credential(self._secret, request.job_id, expires_at).ticket
+        if not hmac.compare_digest((request.ticket or "").encode(), expected.encode()):
+            raise StoreError(f"the read credential is not for job {request.job_id}")
+        if time.time() > expires_at:
+            raise StoreError("the read credential has expired")
+
+    def _serve_request(self, connection: Connection, identity: int) -> None:
+        # A node's step may take any time.
+        connection.socket.settimeout(CREDENTIAL_SECONDS if identity else None)
         request = connection.receive(_Request)
+        if identity:
+            self._check_credential(request, identity)
         connection.socket.settimeout(self._timeout_seconds)
         if isinstance(request, messages.WriteSegment):
             self._receive_segment(connection, request)

@@ -1,7 +1,7 @@
 """Authenticated blocking connections: typed messages, and raw bytes without copies."""
 
 import socket
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import cache
 from typing import Any
@@ -51,21 +51,21 @@ class Connection:
         """Release the socket."""
         self.socket.close()
 
-    def authenticate_as_client(self, secret: str, label: str) -> None:
+    def authenticate_as_client(self, secret: str, label: str, identity: int = 0) -> None:
         """Run the client's side of the handshake."""
         configure_socket(self.socket)
-        client = handshake.ClientHandshake(secret, label)
+        client = handshake.ClientHandshake(secret, label, identity)
         self.socket.sendall(client.hello)
         challenge = bytes(self._read_exactly(handshake.CHALLENGE_BYTES))
         self.socket.sendall(client.answer_challenge(challenge))
 
-    def authenticate_as_server(self, secret: str, label: str) -> None:
-        """Run the server's side of the handshake."""
+    def authenticate_as_server(self, get_secret: Callable[[int], str], label: str) -> int:
+        """Run the server's side with the secret of the client's identity, and return that."""
         configure_socket(self.socket)
         hello = bytes(self._read_exactly(handshake.HELLO_BYTES))
-        server = handshake.ServerHandshake(secret, label, hello)
+        server = handshake.ServerHandshake(get_secret(handshake.read_identity(hello)), label, hello)
         self.socket.sendall(server.challenge)
-        server.verify_proof(bytes(self._read_exactly(handshake.PROOF_BYTES)))
+        return server.verify_proof(bytes(self._read_exactly(handshake.PROOF_BYTES)))
 
     def _read_exactly(self, byte_count: int) -> bytearray:
         data = bytearray(byte_count)
@@ -74,12 +74,12 @@ class Connection:
 
 
 def open_connection(
-    address: Address, secret: str, label: str, timeout_seconds: float
+    address: Address, secret: str, label: str, timeout_seconds: float, identity: int = 0
 ) -> Connection:
     """Connect to `address` and authenticate."""
     connection = Connection(socket.create_connection(address, timeout_seconds))
     try:
-        connection.authenticate_as_client(secret, label)
+        connection.authenticate_as_client(secret, label, identity)
     except BaseException:
         connection.close()
         raise

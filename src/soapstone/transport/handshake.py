@@ -63,6 +63,11 @@ class ServerHandshake:
         return self._identity
 
 
+def read_identity(hello: bytes) -> int:
+    """Return the identity that a client claims, before it is authenticated."""
+    return int(_HELLO.unpack(hello)[-1])
+
+
 def _compute_proof(secret: str, role: bytes, transcript: bytes) -> bytes:
     return hmac.digest(secret.encode(), role + transcript, "sha256")
 

@@ -1,0 +1,40 @@
+"""The checks of a submitted or updated job that need files or the planner."""
+
+import asyncio
+
+from soapstone.control.active import ActiveController
+from soapstone.data.roots import check_job_urls
+from soapstone.protocol import accounts
+from soapstone.protocol.api import Specification
+from soapstone.protocol.commands import check_specification
+from soapstone.protocol.encoding import compress_value
+from soapstone.protocol.environment import PlanFailure, SizingRequest
+from soapstone.protocol.record import Sizing
+from soapstone.spec.errors import InputError, SoapstoneError
+
+
+async def admit_job(
+    active: ActiveController, specification: Specification, user: str
+) -> Sizing | None:
+    """Return the job's sizing, or raise InputError if it may not or cannot run.
+
+    Without `data_roots`, only operators name files. A job that an operator submits before the
+    nodes have joined has no sizing, and fails later if it does not fit.
+    """
+    check_specification(specification)
+    coordinator, roots = active.coordinator, active.options.data_roots
+    membership = coordinator.membership
+    is_operator = accounts.is_operator(coordinator.queue.registry, user)
+    if roots or not is_operator:
+        await asyncio.to_thread(check_job_urls, specification.job, roots)
+    if membership.known and not is_operator:
+        await active.wait_until(membership.has_started)
+    if not membership.known or not membership.has_started():
+        return None
+    cluster = coordinator.get_known_cluster()
+    if not cluster.nodes:
+        return None
+    result = await active.estimates.size_job(SizingRequest(compress_value(specification), cluster))
+    if isinstance(result, PlanFailure):
+        raise (InputError if result.is_input_error else SoapstoneError)(result.reason)
+    return result

@@ -1,0 +1,51 @@
+"""Estimates that may take longer than a request. A repeated request finds the same one."""
+
+import asyncio
+import time
+
+from soapstone.control.planners import Planners
+from soapstone.protocol.coordinator import Coordinator
+from soapstone.protocol.environment import PlanFailure, SizingRequest
+from soapstone.protocol.forecast import estimate_starts
+from soapstone.protocol.identity import hash_bytes
+from soapstone.protocol.queue_status import build_queue_model
+from soapstone.protocol.record import Sizing
+
+SIZING_RETENTION_SECONDS = 5.0
+# A forecast is reused until this many times its own duration has passed.
+FORECAST_REUSE_FACTOR = 10
+
+
+class Estimates:
+    """Sizes submitted jobs in a planner process, and forecasts the queue in a thread."""
+
+    def __init__(self, coordinator: Coordinator, planners: Planners) -> None:
+        self._coordinator, self._planners = coordinator, planners
+        self._sizings: dict[tuple[str, int], asyncio.Task[Sizing | PlanFailure]] = {}
+        self._forecast: asyncio.Task[dict[str, float]] | None = None
+        self._forecast_expires_at = 0.0
+
+    async def size_job(self, request: SizingRequest) -> Sizing | PlanFailure:
+        """Return the planner's answer to `request`."""
+        key = hash_bytes(request.specification), len(request.cluster.nodes)
+        if key not in self._sizings:
+            task = self._sizings[key] = asyncio.create_task(self._planners.size_job(request))
+            call_later = task.get_loop().call_later
+            task.add_done_callback(
+                lambda _: call_later(SIZING_RETENTION_SECONDS, self._sizings.pop, key)
+            )
+        return await asyncio.shield(self._sizings[key])
+
+    async def forecast_starts(self) -> dict[str, float]:
+        """Return the estimated start of waiting jobs, in Unix seconds by job id."""
+        task = self._forecast
+        if task is None or (task.done() and time.monotonic() > self._forecast_expires_at):
+            task = self._forecast = asyncio.create_task(self._compute_forecast())
+        return await asyncio.shield(task)
+
+    async def _compute_forecast(self) -> dict[str, float]:
+        started_at = time.monotonic()
+        starts = await asyncio.to_thread(estimate_starts, build_queue_model(self._coordinator))
+        seconds = time.monotonic() - started_at
+        self._forecast_expires_at = started_at + FORECAST_REUSE_FACTOR * seconds
+        return starts

@@ -1,0 +1,93 @@
+"""`data_roots`: the directories and URL prefixes that a cluster may read and write."""
+
+import os
+import re
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from urllib.parse import unquote
+
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Job
+
+# fsspec chains file systems at "::", and servers differ in how they read the others.
+_AMBIGUOUS_PATH = re.compile(r"(^|/)\.\.([/;]|$)|\\|%2[ef5]|%5c|[\x00-\x1f]", re.IGNORECASE)
+
+_process_roots: tuple[str, ...] = ()
+
+
+def is_url(name: str) -> bool:
+    """Return whether `name` starts with a protocol, as in `s3://`."""
+    return bool(re.match(r"[a-z][a-z0-9+]*://", name))
+
+
+def parse_root(text: str) -> str:
+    """Return the operator's `text` as an absolute directory or a URL prefix."""
+    text = text.removeprefix("file://")
+    if not is_url(text):
+        return str(Path(text).absolute())
+    if not re.fullmatch(r"[a-z0-9+]+://[^/?#]+[^?#]*", text) or "::" in text:
+        raise InputError(f"data root {text!r} must name a host or bucket, without a query")
+    return text
+
+
+def is_under_roots(url: str, roots: Sequence[str]) -> bool:
+    """Return whether `url` is in one of `roots`, after `..` and symbolic links are resolved."""
+    if is_url(url):
+        location = url.partition("?")[0] if url.startswith("http") else url
+        if "::" in url or _AMBIGUOUS_PATH.search(unquote(location)):
+            return False
+        return any(f"{location}/".startswith(root.rstrip("/") + "/") for root in roots)
+    if not url.startswith("/") or "\0" in url:
+        return False
+    path = Path(os.path.realpath(url))
+    return any(path.is_relative_to(os.path.realpath(root)) for root in roots if not is_url(root))
+
+
+def check_job_urls(job: Job, roots: Sequence[str]) -> None:
+    """Raise InputError unless everything that nodes read or write for `job` is under `roots`."""
+    for key, url in _iterate_urls(job):
+        if not is_under_roots(url, roots):
+            raise InputError(f"{key}: {_describe_refusal(url, roots)}")
+
+
+def restrict_process(roots: tuple[str, ...]) -> None:
+    """Confine the input files and backups of this process to `roots`, unless that is empty."""
+    global _process_roots
+    _process_roots = roots
+
+
+def get_process_roots() -> tuple[str, ...]:
+    """Return the roots that this process is confined to, for passing to a child."""
+    return _process_roots
+
+
+def check_access(url: str) -> None:
+    """Raise InputError if this process may not open `url`."""
+    if _process_roots and not is_under_roots(url, _process_roots):
+        raise InputError(_describe_refusal(url, _process_roots))
+
+
+def check_descriptor(descriptor: int, url: str) -> None:
+    """Check the file that was opened, because a link may have changed since `check_access`."""
+    if _process_roots and not is_under_roots(f"/proc/self/fd/{descriptor}", _process_roots):
+        raise InputError(_describe_refusal(url, _process_roots))
+
+
+def _describe_refusal(url: str, roots: Sequence[str]) -> str:
+    listed = ", ".join(roots) or "none; an operator sets them with --data-root"
+    return f"{url!r} is outside the cluster's data_roots ({listed})"
+
+
+def _iterate_urls(job: Job) -> Iterator[tuple[str, str]]:
+    for key, dataset in (("data.paths", job.data), ("data.validation_paths", job.validation)):
+        for item in dataset.files if dataset else ():
+            yield from ((key, file.url) for file in (item.file, item.index) if file)
+    yield from (("model.init_from", file.url) for file in job.model.weights)
+    if (state := job.initial_state) is not None:
+        files = (*state.weights, *state.first_moment, *state.second_moment)
+        yield from (("--resume-from", file.url) for file in files)
+    if job.checkpoint.backup_url is not None:
+        yield "checkpoint.backup_url", job.checkpoint.backup_url
+        # Only a backup makes a node read the tokenizer. `bytes` is the built-in one.
+        if job.model.tokenizer not in (None, "bytes"):
+            yield "model.tokenizer", str(job.model.tokenizer)

@@ -1,0 +1,33 @@
+"""Credentials that let a user read one job's chunks from the stores, without the cluster secret."""
+
+import hmac
+
+import msgspec
+
+CREDENTIAL_SECONDS = 3600
+
+
+class ReadCredential(msgspec.Struct, frozen=True):
+    """Until `expires_at` in Unix seconds, `key` opens a read-only connection to any store.
+
+    `ticket` names the one job that the connection may read.
+    """
+
+    expires_at: int
+    key: str
+    ticket: str
+
+
+def derive_credential(secret: str, job_id: str, expires_at: int) -> ReadCredential:
+    """Return the credential for `job_id`. The controller and every store derive the same one."""
+    ticket = _derive_key(secret, f"read ticket {expires_at} {job_id}")
+    return ReadCredential(expires_at, derive_connection_key(secret, expires_at), ticket)
+
+
+def derive_connection_key(secret: str, expires_at: int) -> str:
+    """Return the `key` of the credentials that expire at `expires_at`."""
+    return _derive_key(secret, f"read connection {expires_at}")
+
+
+def _derive_key(secret: str, purpose: str) -> str:
+    return hmac.digest(secret.encode(), purpose.encode(), "sha256").hex()
