@@ -17,7 +17,6 @@ from soapstone.jobs.compare import format_changes, list_changes
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.record import Origin
-from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 

@@ -30,7 +30,9 @@ def back_up_state(
         store.disk.transferred_bytes += byte_count
 
     def write_directory(directory: str) -> None:
-        task = BackupTask(request, directory, secret, store.disk.timeout_seconds, get_process_roots())
+        task = BackupTask(
+            request, directory, secret, store.disk.timeout_seconds, get_process_roots()
+        )
         run_backup_process(task, record_progress)
 
     _check_destination(request.url)

@@ -11,7 +11,11 @@ import xxhash
 from msgspec.structs import astuple
 
 from soapstone.optimizer.state import ChunkState, sum_digests
-from soapstone.protocol.credentials import CREDENTIAL_SECONDS, derive_connection_key, derive_credential
+from soapstone.protocol.credentials import (
+    CREDENTIAL_SECONDS,
+    derive_connection_key,
+    derive_credential,
+)
 from soapstone.storage import messages
 from soapstone.storage.chain import Link, PieceStream, compute_checksum
 from soapstone.storage.errors import StoreError
