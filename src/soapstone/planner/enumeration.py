@@ -18,7 +18,7 @@ BASELINE_NAMES: tuple[BaselineName, ...] = ("data", "fsdp", "pipeline", "tensor"
 IDLE_NODE_PENALTY = 1.02
 """A plan leaves nodes idle only for a gain that is larger than the tasks' jitter."""
 
-MAX_TASK_COUNT = 160_000
+MAX_TASK_COUNT = 200_000
 """Longer schedules take too long to order, simulate and distribute."""
 
 _MAX_WIDTH = 16
@@ -50,12 +50,13 @@ def sort_candidates(candidates: Iterable[Candidate]) -> list[Candidate]:
 
 
 def select_distinct_shapes(candidates: Iterable[Candidate]) -> list[Candidate]:
-    """Return the first candidate for each width, stage count and group count."""
-    shapes: dict[tuple[int, int, int], Candidate] = {}
+    """Return the first candidate for each width, stage count, group count and last group."""
+    shapes: dict[tuple[int, int, int, bool], Candidate] = {}
     for candidate in candidates:
         stages = candidate.strategy.stages
         group_count = len({stage.replicas[0] for stage in stages})
-        shapes.setdefault((stages[0].width, len(stages), group_count), candidate)
+        is_closed = stages[0].replicas == stages[-1].replicas
+        shapes.setdefault((stages[0].width, len(stages), group_count, is_closed), candidate)
     return list(shapes.values())
 
 
@@ -226,7 +227,7 @@ class Enumerator:
             depth = len(sizes)
             options = [(1, False)]
             if depth > 1 and count > max(sizes):
-                options += [(1, True), (2, True), (2, False), (4, True)]
+                options += [(1, True), (2, True), (2, False), (3, True), (4, True)]
             for stages_per_group, is_deferred in options:
                 stage_count = depth * stages_per_group
                 is_short = stages_per_group == 1 or (
@@ -234,7 +235,10 @@ class Enumerator:
                     and stage_count * count * (2 + is_deferred) <= MAX_TASK_COUNT
                 )
                 if is_short:
-                    yield Layout(style, tokens, sizes, stages_per_group, True, True, is_deferred)
+                    layout = Layout(style, tokens, sizes, stages_per_group, True, True, is_deferred)
+                    yield layout
+                    if stages_per_group > 1 and is_deferred:
+                        yield layout._replace(is_looped=True)
 
     def _list_group_sizes(self, width: int, micro_batch_count: int) -> list[tuple[int, ...]]:
         """Return even divisions of the replicas, and divisions at rack boundaries."""

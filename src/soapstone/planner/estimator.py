@@ -22,8 +22,9 @@ from soapstone.spec.plan import Strategy
 _QUEUEING_FRACTION = 0.9
 """How much longer a micro-batch takes through stages that are busy with others."""
 
-_FILL_LOSS_FRACTION = 0.37
-"""Time lost to the granularity of tasks while a pipeline fills and drains, per round trip."""
+_FILL_LOSS_FRACTION = 0.5
+"""Time lost to the granularity of tasks while a pipeline fills and drains, per round trip.
+Several stages on a node make the tasks smaller in proportion."""
 
 _IRREGULAR_LOSS_FRACTION = 0.14
 """Further loss per round trip when micro-batches do not follow parallel, equal pipelines."""
@@ -193,20 +194,25 @@ def _get_stalled_seconds(positions: list[_Position], share: int, limits: list[in
 
 
 def _get_idle_seconds(positions: list[_Position], limits: list[int], is_irregular: bool) -> float:
-    """Return the waits for the first gradient to return, and for earlier stages to finish."""
+    """Return the waits until the first micro-batch returns and until the last one has left."""
     first, last = positions[0], positions[-1]
-    forward = deferred = own = 0.0
-    for (load, *_), limit in zip(positions, limits, strict=True):
-        forward += (limit - 1) * load.forward_seconds
-        deferred += limit * load.deferred_seconds
+    own = forward = fill_wait = 0.0
+    for (load, start_seconds, _, _), limit in zip(positions, limits, strict=True):
+        fill_wait = max(fill_wait, start_seconds - first.start_seconds - forward)
+        forward += limit * load.forward_seconds
         own += load.forward_seconds + load.backward_seconds
-    turn_seconds = last.round_trip_seconds - last.load.forward_seconds - last.load.backward_seconds
-    lap_seconds = first.round_trip_seconds - own - turn_seconds
-    loss_fraction = _FILL_LOSS_FRACTION + _IRREGULAR_LOSS_FRACTION * is_irregular
-    waits = loss_fraction * (first.round_trip_seconds - own) * (limits[0] > 1)
-    waits += max(0.0, turn_seconds - forward)
-    waits += max(0.0, lap_seconds / 2 - (limits[0] - 1) * first.load.forward_seconds)
-    return waits + max(0.0, first.return_seconds + lap_seconds / 2 - _BACKLOG_FRACTION * deferred)
+    turn_seconds = last.start_seconds + last.round_trip_seconds - last.load.backward_seconds
+    fill_wait = max(fill_wait, turn_seconds - first.start_seconds - forward)
+    backward = drain_wait = 0.0
+    for (load, _, return_seconds, _), limit in zip(positions, limits, strict=True):
+        drain_wait = max(
+            drain_wait,
+            return_seconds - backward - _BACKLOG_FRACTION * limit * load.deferred_seconds,
+        )
+        backward += limit * (load.backward_seconds + load.deferred_seconds)
+    loss_fraction = (_FILL_LOSS_FRACTION + _IRREGULAR_LOSS_FRACTION * is_irregular) / len(positions)
+    loss = loss_fraction * (first.round_trip_seconds - own) * (limits[0] > 1)
+    return fill_wait + drain_wait + loss
 
 
 def _get_exchange_seconds(positions: list[_Position]) -> float:

@@ -21,10 +21,10 @@ _CUT_WINDOW = 6
 class Layout(NamedTuple):
     """Groups of `group_sizes` replicas, each with `stages_per_group` stages.
 
-    The model runs through the groups forth and back, so that with two stages a group the first
-    group has both ends of the model, and tied embeddings stay on it. With `is_uniform`, neither
-    placement nor cuts consider the nodes' speeds. Cuts balance a blend of time and, with
-    `memory_weight` from 0 to 1, parameters per node.
+    The model runs through the groups forth and back, so that the first group has both ends of the
+    model and tied embeddings stay on it. With `is_looped` it always runs forth, which needs half as
+    many micro-batches to fill. With `is_uniform`, neither placement nor cuts consider the nodes'
+    speeds. Cuts balance a blend of time and, with `memory_weight` up to 1, parameters per node.
     """
 
     style: Style
@@ -36,6 +36,7 @@ class Layout(NamedTuple):
     defer_weight_gradients: bool = False
     is_uniform: bool = False
     memory_weight: float = 0.0
+    is_looped: bool = False
 
 
 def divide_evenly(total: int, part_count: int) -> tuple[int, ...]:
@@ -109,7 +110,12 @@ class LayoutBuilder:
 
     def _place_stages(self, layout: Layout) -> tuple[list[Replicas], list[int]]:
         """Return the replicas of each stage, and the operator numbers that bound the stages."""
-        key = Layout(*layout[:4], is_uniform=layout.is_uniform, memory_weight=layout.memory_weight)
+        key = Layout(
+            *layout[:4],
+            is_uniform=layout.is_uniform,
+            memory_weight=layout.memory_weight,
+            is_looped=layout.is_looped,
+        )
         if key not in self._strategies:
             width = layout.style.width
             order = self._uniform_order
@@ -123,7 +129,8 @@ class LayoutBuilder:
                 tuple(tuple(order[i * width : (i + 1) * width]) for i in range(start, stop))
                 for start, stop in pairwise(accumulate(layout.group_sizes, initial=0))
             ]
-            laps = (groups[:: -1 if lap % 2 else 1] for lap in range(layout.stages_per_group))
+            turns = [1, 1 if layout.is_looped else -1]
+            laps = (groups[:: turns[lap % 2]] for lap in range(layout.stages_per_group))
             placement = [replicas for lap in laps for replicas in lap]
             cuts = self.cut_stages(
                 placement,
