@@ -33,7 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--precision", choices=SETTINGS["setups"], default="fp32")
     add("--setups", nargs="+", choices=SETTINGS["setups"]["fp32"], default=["tuned", "durable"])
     add("--rounds", type=int, default=3)
-    add("--timed-steps", type=int, default=2, help="steps measured in each run")
+    add("--timed-steps", type=int, default=4, help="steps measured in each run")
     add("--cores", type=int, default=16, help="the first cores of this process's affinity set")
     add("--torch-options", default="", metavar="'--ranks 8 ...'", help="override every set-up")
     add("--soapstone-options", default="", metavar="'--nodes 4 ...'", help="for main_job.py")
