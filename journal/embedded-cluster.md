@@ -78,3 +78,14 @@ test flips one bit in a moment and expects a refusal.
 Of 29 variants of a job file and 25 of a cluster file (byte-order marks, CRLF, other spellings), none
 was misread. Two findings were fixed: a no-break space gave only a line and a column, so the message now
 shows the escaped line; and printing a non-ASCII name failed in an ASCII locale.
+
+## The equality matrix
+
+`python -m benchmarks.equality_matrix --parallel 2` ran 600 steps for 2, 3, 5 and 8 nodes, five strategies
+and both targets, with families and 1 to 3 threads rotating. All 40 cases equalled the reference in every
+digest and in the exported bytes. That run preceded the change of the fixed-point scale to 2^30; the five
+cases in `tests/end_to_end/test_equality.py` cover each value of each axis on every run of the tests.
+
+The cases took 23 to 363 s each on four shared cores, far more than their arithmetic: on six cores a step
+of the tiny Llama took 18 ms in the reference and 48 to 123 ms on four data-parallel nodes. A worker's
+profile had no single hot spot; its time went to many small kernel calls, messages and thread hand-offs.
