@@ -5,6 +5,7 @@ import random
 import shutil
 import time
 
+from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
 from tests.faults import disks
 from tests.faults.scenario import start_scenario
@@ -16,6 +17,8 @@ STRATEGIES = ("data", "fsdp", "pipeline", "tensor", "random", "search")
 DURATIONS_SECONDS = (0.0, 0.05, 0.3, 1.0, 2.5, 5.0, 7.0)
 GAPS_SECONDS = (0.0, 0.02, 0.1, 0.3, 1.0)
 MAX_OVERLAP_COUNT = 3
+DATA_LOSS_PROBABILITY, PAUSE_PROBABILITY, LONG_FAULT_PROBABILITY = 0.3, 0.1, 0.04
+LONG_FAULT_SECONDS = 23.0  # Beyond the timeout of disks and connections.
 
 
 def run_campaign(launcher, directory, seed, fault_count, snapshot_interval):
@@ -58,30 +61,39 @@ class Campaign:
     def __init__(self, scenario, generator):
         self.fault_count = 0
         self._scenario, self._cluster, self._random = scenario, scenario.cluster, generator
-        self._busy_members = set()
+        self._busy_members, self._leaders = set(), {}
 
     def run_episode(self):
         draws = [self._draw_process_fault] * 6 + [self._draw_disk_fault, self._draw_power_loss]
         chosen = self._random.choices(draws, k=self._random.randint(1, MAX_OVERLAP_COUNT))
-        if self._random.random() < 0.3:
+        if self._random.random() < DATA_LOSS_PROBABILITY:
             chosen[self._random.randrange(len(chosen))] = self._draw_data_loss
             self._wait_for_replication()
+        client, job_id = self._scenario.client, self._scenario.recorder.status.job_id
+        if self._random.random() < PAUSE_PROBABILITY:
+            with contextlib.suppress(InputError):  # The job has just finished.
+                client.pause_job(job_id)
+        self._inject_faults(chosen)
+        client.resume_job(job_id)
+        self._scenario.wait_for_progress()
+
+    def _inject_faults(self, draws):
         self._leaders = {
             "controller": self._cluster.find_active_controller(),
             "etcd": self._cluster.find_etcd_leader(),
         }
         self._busy_members, faults = set(), []
-        for draw_fault in chosen:
+        for draw_fault in draws:
             if (fault := draw_fault()) is not None:
                 faults.append(contextlib.ExitStack())
                 faults[-1].enter_context(fault)
                 time.sleep(self._random.choice(GAPS_SECONDS))
-        time.sleep(self._random.choice(DURATIONS_SECONDS))
+        is_long = self._random.random() < LONG_FAULT_PROBABILITY
+        time.sleep(LONG_FAULT_SECONDS if is_long else self._random.choice(DURATIONS_SECONDS))
         for fault in self._random.sample(faults, len(faults)):
             fault.close()
             time.sleep(self._random.choice(GAPS_SECONDS))
         self.fault_count += len(faults)
-        self._scenario.wait_for_progress()
 
     def _wait_for_replication(self):
         for status in self._scenario.client.list_jobs():

@@ -3,7 +3,7 @@ import contextlib
 import pytest
 
 from tests.faults.launcher import Launcher
-from tests.faults.scenario import start_scenario
+from tests.faults.scenario import REDO_LOG_INTERVAL, start_scenario
 
 
 @pytest.fixture(scope="session")
@@ -12,9 +12,10 @@ def launcher():
         yield launcher
 
 
-@pytest.fixture(params=[1, 5], ids=["full-state", "redo-log"])
-def snapshot_interval(request):
-    return request.param
+@pytest.fixture
+def snapshot_interval():
+    """Tests that depend on the durable format override this with `in_both_formats`."""
+    return REDO_LOG_INTERVAL
 
 
 @pytest.fixture

@@ -3,6 +3,7 @@
 import contextlib
 import signal
 
+import pytest
 from msgspec.structs import replace
 
 from tests.faults import checker, disks
@@ -16,6 +17,11 @@ from tests.support.jobs import build_tiny_job
 # A hang, also on an overloaded machine. Recovery times are measured in benchmarks/recovery.py.
 RECOVERY_LIMIT_SECONDS = 180
 ENDLESS_STEP_COUNT = 1_000_000
+FULL_STATE_INTERVAL, REDO_LOG_INTERVAL = 1, 5
+
+in_both_formats = pytest.mark.parametrize(
+    "snapshot_interval", [FULL_STATE_INTERVAL, REDO_LOG_INTERVAL], ids=["full-state", "redo-log"]
+)
 
 
 def check_recorded_run(recorder, limit_seconds=RECOVERY_LIMIT_SECONDS) -> list[checker.Violation]:

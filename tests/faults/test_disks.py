@@ -5,6 +5,9 @@ import shutil
 import pytest
 
 from tests.faults import disks
+from tests.faults.scenario import in_both_formats
+
+pytestmark = in_both_formats
 
 
 def flip_chunk_byte(copy):

@@ -1,13 +1,16 @@
 """Losses of both holders, of the metadata store, and of processes that others start."""
 
+import contextlib
+import resource
 import shutil
 
 import pytest
 
 from tests.faults import checker, disks, history
-from tests.faults.scenario import check_recorded_run
+from tests.faults.scenario import check_recorded_run, in_both_formats
 
 
+@in_both_formats
 def test_job_pauses_without_both_holders_and_resumes_with_one(create_scenario):
     scenario = create_scenario()
     status = scenario.pause_job()
@@ -36,6 +39,7 @@ def test_running_job_pauses_while_its_holders_are_frozen(create_scenario):
     scenario.check_promises()
 
 
+@in_both_formats
 def test_job_shrinks_to_two_nodes_one_loss_at_a_time(create_scenario):
     scenario = create_scenario(node_count=5, strategy="random")
     nodes = scenario.cluster.nodes
@@ -71,6 +75,35 @@ def test_zygote_is_frozen(create_scenario):
         scenario.inject_fault("kill", "worker", node),
     ):
         scenario.wait_for_progress()
+    scenario.check_promises()
+
+
+@pytest.mark.parametrize("phase", ["compute", "fence", "load"])
+def test_thread_hangs_while_its_process_reports(create_scenario, phase):
+    scenario = create_scenario()
+    node = scenario.find_computing_node()
+    with (
+        scenario.recorder.record_fault("hung thread", phase),
+        scenario.cluster.set_breakpoint(phase) as wait_for_member,
+        contextlib.nullcontext()
+        if phase == "compute"
+        else scenario.inject_fault("kill", "worker", node),
+    ):
+        wait_for_member()
+        scenario.wait_for_progress()
+    scenario.check_promises()
+
+
+def test_sqlite_cannot_write(create_scenario):
+    """The limit on file sizes lets the log grow, but not the write-ahead log, which is longer."""
+    scenario = create_scenario()
+    (controller,) = scenario.cluster.controllers
+    limits = controller.process.rlimit(resource.RLIMIT_FSIZE)
+    with scenario.recorder.record_fault("full disk", controller.name):
+        size_limit = controller.log_path.stat().st_size + 4096
+        controller.process.rlimit(resource.RLIMIT_FSIZE, (size_limit, limits[1]))
+        scenario.wait_until(lambda: controller.log_path.read_text().count("repeating") >= 5)
+        controller.process.rlimit(resource.RLIMIT_FSIZE, limits)
     scenario.check_promises()
 
 

@@ -5,7 +5,7 @@ import contextlib
 import pytest
 
 from soapstone.spec.job import Checkpoint
-from tests.faults.scenario import ENDLESS_STEP_COUNT
+from tests.faults.scenario import ENDLESS_STEP_COUNT, FULL_STATE_INTERVAL, REDO_LOG_INTERVAL
 from tests.support.jobs import build_tiny_job
 
 PHASE_GROUPS = {
@@ -15,6 +15,12 @@ PHASE_GROUPS = {
 }
 PHASES_WITHOUT_WORKERS = ("raise_generation", "fence", "plan")
 STRATEGIES = {"step": "pipeline", "commit": "data", "recovery": "fsdp"}
+# Each role meets both durable formats, and a kill of a node's process meets both.
+FAULTS = [
+    *(("kill", role, REDO_LOG_INTERVAL) for role in ("worker", "agent", "controller", "etcd")),
+    *(("freeze", role, FULL_STATE_INTERVAL) for role in ("worker", "agent", "controller", "etcd")),
+    *(("kill", role, FULL_STATE_INTERVAL) for role in ("worker", "agent")),
+]
 
 
 def find_target(scenario, role):
@@ -50,10 +56,9 @@ def run_phase(scenario, action, role, phase):
 
 
 @pytest.mark.parametrize("group", PHASE_GROUPS)
-@pytest.mark.parametrize("role", ["worker", "agent", "controller", "etcd"])
-@pytest.mark.parametrize("action", ["kill", "freeze"])
+@pytest.mark.parametrize(("action", "role", "snapshot_interval"), FAULTS)
 def test_fault_at_each_phase(create_scenario, tmp_path, action, role, group):
-    checkpoint = Checkpoint(keep_every=2, keep_latest=3)
+    checkpoint = Checkpoint(keep_every=4, keep_latest=3)
     scenario = create_scenario(
         job=build_tiny_job(tmp_path, "gpt2", last_step=ENDLESS_STEP_COUNT, checkpoint=checkpoint),
         strategy=STRATEGIES[group],

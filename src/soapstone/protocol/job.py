@@ -148,9 +148,7 @@ class JobMachine:
         self.writer.confirm()
         self.replicas.send_retain()
         run, record = self.run, self.writer.confirmed
-        if run is None or record is None or record.latest is None:
-            return
-        if record.latest.checkpoint.key == StateKey(run.step + 1, run.generation):
+        if run is not None and record is not None and run.is_awaiting_commit(record):
             run.release_step()
 
     def restart(self, state: JobState, reason: str | None, floor: int = 0) -> None:
@@ -219,7 +217,7 @@ class JobMachine:
             self.writer.update(state=state, reason=reason)
 
     def _supervise_run(self, run: Run) -> None:
-        if not self.writer.is_idle:
+        if run.is_awaiting_commit(self.record):  # Other writes, such as pins, are no progress.
             run.note_progress()
         fault = run.find_fault(self.policy.get_silence_seconds(), self.policy.get_stall_seconds())
         if fault is not None:

@@ -7,12 +7,13 @@ import msgspec
 
 from soapstone.optimizer.state import sum_digests
 from soapstone.protocol import messages
-from soapstone.protocol.checkpoint import Address, StateLocation
+from soapstone.protocol.checkpoint import Address, StateKey, StateLocation
 from soapstone.protocol.context import JobContext
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.environment import PlanOutline
 from soapstone.protocol.placement import build_placement
 from soapstone.protocol.ranges import merge_ranges
+from soapstone.protocol.record import JobRecord
 from soapstone.spec.metrics import StepMetrics
 
 
@@ -136,6 +137,11 @@ class Run:
             self.note_progress()
         self._progress[name] = worker
         self.peak_memory_bytes = max(self.peak_memory_bytes, heartbeat.peak_memory_bytes)
+
+    def is_awaiting_commit(self, record: JobRecord) -> bool:
+        """Return whether `record` commits the step that the workers are waiting to build on."""
+        key = StateKey(self.step + 1, self.generation)
+        return record.latest is not None and record.latest.checkpoint.key == key
 
     def release_step(self) -> None:
         """Let the workers build on the step that `handle_message` returned last."""

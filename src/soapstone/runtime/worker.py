@@ -75,7 +75,7 @@ class _Worker:
         self._recorder: _PeerRecorder | None = None
         self._storer = ThreadPoolExecutor(1, "state-writer")
         self._set_up_clock = time.pthread_getcpuclockid(threading.get_ident())
-        self._set_up_microseconds = 0
+        self._set_up_seconds = 0
 
     def train_job(self) -> None:
         start, settings = self._start, self._settings
@@ -126,11 +126,14 @@ class _Worker:
             time.sleep(PROGRESS_INTERVAL_SECONDS)
 
     def _count_progress(self) -> int:
-        """Set-up has no instructions to count, so the main thread's CPU time stands for them."""
+        """Set-up has no instructions to count, so the main thread's CPU time stands for them.
+
+        Only whole seconds count, so a thread that merely polls makes no progress.
+        """
         if self._writer is None:
-            self._set_up_microseconds = time.clock_gettime_ns(self._set_up_clock) // 1000
+            self._set_up_seconds = int(time.clock_gettime(self._set_up_clock))
         return (
-            self._set_up_microseconds
+            self._set_up_seconds
             + (self._engine.progress_count if self._engine else 0)
             + (len(self._reader.digests) if self._reader else 0)
             + (self._writer.progress_count if self._writer else 0)
