@@ -18,7 +18,7 @@ BASELINE_NAMES: tuple[BaselineName, ...] = ("data", "fsdp", "pipeline", "tensor"
 IDLE_NODE_PENALTY = 1.02
 """A plan leaves nodes idle only for a gain that is larger than the tasks' jitter."""
 
-MAX_TASK_COUNT = 200_000
+MAX_TASK_COUNT = 160_000
 """Longer schedules take too long to order, simulate and distribute."""
 
 _MAX_WIDTH = 16

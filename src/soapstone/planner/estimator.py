@@ -22,9 +22,9 @@ from soapstone.spec.plan import Strategy
 _QUEUEING_FRACTION = 0.9
 """How much longer a micro-batch takes through stages that are busy with others."""
 
-_FILL_LOSS_FRACTION = 0.5
+_FILL_LOSS_FRACTION = 0.37
 """Time lost to the granularity of tasks while a pipeline fills and drains, per round trip.
-Several stages on a node make the tasks smaller in proportion."""
+It shrinks with the longest task, when a node has several stages."""
 
 _IRREGULAR_LOSS_FRACTION = 0.14
 """Further loss per round trip when micro-batches do not follow parallel, equal pipelines."""
@@ -89,12 +89,10 @@ class Estimator:
         for position in _list_positions(loads):
             groups[position.load.group].append(position)
         busy_seconds = max(_get_busy_seconds(positions, count) for positions in groups.values())
-        is_irregular = len({len(group.replicas) for group in groups}) > 1 or any(
-            max(group.speeds) > 1.05 * min(group.speeds) for group in groups
-        )
+        loss_fraction = _get_loss_fraction(groups)
         seconds, ratios, are_bound = zip(
             *(
-                self._estimate_group(group, count, busy_seconds, is_irregular)
+                self._estimate_group(group, count, busy_seconds, loss_fraction)
                 for group in groups.values()
             ),
             strict=True,
@@ -108,7 +106,7 @@ class Estimator:
         )
 
     def _estimate_group(
-        self, positions: list[_Position], count: int, busy_seconds: float, is_irregular: bool
+        self, positions: list[_Position], count: int, busy_seconds: float, loss_fraction: float
     ) -> tuple[float, float, bool]:
         """Return when the group finishes its step, its memory ratio and whether that binds."""
         loads, first = [position.load for position in positions], positions[0]
@@ -128,7 +126,7 @@ class Estimator:
             share * load.link_seconds + load.fetch.seconds + load.flush.seconds for load in loads
         )
         seconds = max(
-            max(busy + _get_idle_seconds(positions, limits, is_irregular), stalled_seconds)
+            max(busy + _get_idle_seconds(positions, limits, loss_fraction), stalled_seconds)
             + first.start_seconds
             + _get_exchange_seconds(positions),
             link_seconds,
@@ -156,6 +154,19 @@ def _list_positions(loads: list[StageLoad]) -> list[_Position]:
         back += load.backward_seconds
         round_trip -= load.forward_seconds + load.backward_seconds
     return positions
+
+
+def _get_loss_fraction(groups: dict[NodeGroup, list[_Position]]) -> float:
+    """Return the part of a round trip that the pipeline loses to its longest tasks."""
+    is_irregular = len({len(group.replicas) for group in groups}) > 1 or any(
+        max(group.speeds) > 1.05 * min(group.speeds) for group in groups
+    )
+    granularity = 0.0
+    for positions in groups.values():
+        loads = [position.load for position in positions]
+        longest = max(max(3 * load.forward_seconds, load.task_seconds) for load in loads)
+        granularity = max(granularity, longest / sum(load.task_seconds for load in loads))
+    return (_FILL_LOSS_FRACTION + _IRREGULAR_LOSS_FRACTION * is_irregular) * min(1.5, granularity)
 
 
 def _get_busy_seconds(positions: list[_Position], count: int) -> float:
@@ -193,7 +204,7 @@ def _get_stalled_seconds(positions: list[_Position], share: int, limits: list[in
     return seconds + positions[0].return_seconds
 
 
-def _get_idle_seconds(positions: list[_Position], limits: list[int], is_irregular: bool) -> float:
+def _get_idle_seconds(positions: list[_Position], limits: list[int], loss_fraction: float) -> float:
     """Return the waits until the first micro-batch returns and until the last one has left."""
     first, last = positions[0], positions[-1]
     own = forward = fill_wait = 0.0
@@ -210,7 +221,6 @@ def _get_idle_seconds(positions: list[_Position], limits: list[int], is_irregula
             return_seconds - backward - _BACKLOG_FRACTION * limit * load.deferred_seconds,
         )
         backward += limit * (load.backward_seconds + load.deferred_seconds)
-    loss_fraction = (_FILL_LOSS_FRACTION + _IRREGULAR_LOSS_FRACTION * is_irregular) / len(positions)
     loss = loss_fraction * (first.round_trip_seconds - own) * (limits[0] > 1)
     return fill_wait + drain_wait + loss
 

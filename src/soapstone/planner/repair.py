@@ -17,6 +17,7 @@ _TOLERATED_SLOWDOWN, _TOLERATED_LARGE_SLOWDOWN = 1.1, 1.25
 The comparison takes seconds beyond _LARGE_NODE_COUNT nodes."""
 
 _LARGE_NODE_COUNT = 64
+_MAX_DONOR_COUNT = 4
 
 _RESHAPE_PENALTY = 1.05
 """Owners stay where they are, so a new shape sends more than its estimate assumes."""
@@ -57,14 +58,27 @@ def _map_nodes(problem: Problem, previous: Plan) -> dict[int, int]:
 
 
 def _list_repairs(problem: Problem, enumerator: Enumerator, previous: Plan) -> Iterator[Strategy]:
-    """Yield the repaired strategy with its old cuts, and with cuts for the new speeds."""
+    """Yield repairs with the surviving groups, and with one replica moved to the most reduced."""
     strategy = previous.strategy
     groups = _repair_groups(enumerator, strategy, _map_nodes(problem, previous))
+    if strategy.racks:
+        strategy = SetRacks(problem.hardware.list_rack_numbers()).apply(strategy)
+    yield from _list_cuts(problem, enumerator, strategy, groups)
+    reduced = min(groups, key=lambda old: len(groups[old]) / len(old))
+    donors = [old for old in groups if len(groups[old]) > 1 and len(old[0]) == len(reduced[0])]
+    for donor in donors[:_MAX_DONOR_COUNT] if len(groups[reduced]) < len(reduced) else ():
+        if donor != reduced:
+            moved = {donor: groups[donor][:-1], reduced: groups[reduced] + groups[donor][-1:]}
+            yield from _list_cuts(problem, enumerator, strategy, groups | moved)
+
+
+def _list_cuts(
+    problem: Problem, enumerator: Enumerator, strategy: Strategy, groups: dict[Replicas, Replicas]
+) -> Iterator[Strategy]:
+    """Yield `strategy` on the new `groups` with its old cuts, and with cuts for their speeds."""
     stages = [
         replace(s, replicas=groups[s.replicas]) for s in strategy.stages if groups[s.replicas]
     ]
-    if strategy.racks:
-        strategy = SetRacks(problem.hardware.list_rack_numbers()).apply(strategy)
     if len(stages) == len(strategy.stages):
         yield replace(strategy, stages=tuple(stages))
     if stages and len({stage.width for stage in strategy.stages}) == 1:
