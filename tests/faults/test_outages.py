@@ -3,11 +3,14 @@
 import contextlib
 import resource
 import shutil
+import time
 
 import pytest
 
 from tests.faults import checker, disks, history
 from tests.faults.scenario import check_recorded_run, in_both_formats
+
+CRASH_INTERVAL_SECONDS = 2
 
 
 @in_both_formats
@@ -172,3 +175,23 @@ def test_export_survives_a_fault_while_it_reads(create_scenario, role):
         if request.operation == "export" and request.sent_at < fault_time < request.received_at
     )
     assert isinstance(export.reply, history.Exported), export
+
+
+def test_paused_job_is_repaired_while_another_node_keeps_crashing(create_scenario):
+    scenario = create_scenario()
+    cluster, status = scenario.cluster, scenario.pause_job()
+    lost, holder = (cluster.get_member(copy.node_name) for copy in scenario.find_copies(status))
+    crashing, spare = (node for node in cluster.nodes if node not in (lost, holder))
+
+    def restart_node_and_count_copies():
+        with scenario.kill_members("kill node", [crashing]):
+            pass
+        time.sleep(CRASH_INTERVAL_SECONDS)
+        return len(
+            disks.find_valid_copies([holder, crashing, spare], status.job_id, status.latest)[0]
+        )
+
+    with scenario.kill_members("kill node", [lost]):
+        scenario.wait_until(lambda: restart_node_and_count_copies() >= 2)
+    scenario.client.resume_job(status.job_id)
+    scenario.check_promises()

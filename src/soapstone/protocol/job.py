@@ -115,7 +115,7 @@ class JobMachine:
         self.writer.update(pins=pins)
         if self.run is not None:
             self._supervise_run(self.run)
-        is_overdue = now - context.membership.departed_at > context.timeouts.repair_seconds
+        is_overdue = not context.membership.is_awaiting_return()
         self.replicas.advance(may_repair=self.run.is_running if self.run else is_overdue)
         if self.replicas.is_verified:
             self.backups.advance(self.job, self.replicas.survey)

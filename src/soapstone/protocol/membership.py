@@ -94,7 +94,7 @@ class Membership:
         self._excluded: set[str] = set()
         self._has_started = False
         now = environment.get_time()
-        self.started_at = self.departed_at = self._checked_at = now
+        self.started_at = self._departed_at = self._checked_at = now
         self._first_join_at = self._last_join_at = now
 
     def add_member(self, join: Join) -> None:
@@ -118,8 +118,17 @@ class Membership:
     def remove_member(self, name: str) -> None:
         """End the session of node `name`."""
         del self.members[name]
-        self.departed_at = self._environment.get_time()
+        now = self._environment.get_time()
+        if now - self._departed_at >= 2 * self._timeouts.repair_seconds:
+            self._departed_at = now
         self.version += 1
+
+    def is_awaiting_return(self) -> bool:
+        """Return whether repairs should wait, because a node has left and may only be restarting.
+
+        This is true at most half of the time, so a node that keeps crashing blocks no repair.
+        """
+        return self._environment.get_time() - self._departed_at <= self._timeouts.repair_seconds
 
     def record_heartbeat(self, name: str, heartbeat: Heartbeat) -> None:
         """Keep `heartbeat` as the last one of node `name`."""
