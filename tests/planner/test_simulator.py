@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from soapstone.planner import rates
 from soapstone.planner.hardware import Resource
 from soapstone.planner.planning import build_plan, find_plan, plan_job, simulate_plan
-from tests.support.planning import describe_cluster, describe_job
+from tests.support.planning import FULL_STATE, describe_cluster, describe_job
 
 
 def get_link_bytes(simulated, kind, location, gbit_s):
@@ -27,14 +27,16 @@ def test_one_node_takes_about_six_flops_per_weight_and_token():
 
 
 def test_data_parallel_traffic_is_weights_gradients_and_the_second_copy():
-    simulated = find_plan(describe_job(is_tied=True), describe_cluster(4), "data")
+    simulated = find_plan(
+        describe_job(is_tied=True, checkpoint=FULL_STATE), describe_cluster(4), "data"
+    )
     count = simulated.problem.graph.parameter_count
     expected = count * (3 / 4 * (4 + rates.PACKED_GRADIENT_BYTES) + 12 / 4)
     assert get_link_bytes(simulated, "NIC out", "host0", 10) == pytest.approx(expected, rel=0.02)
 
 
 def test_pipeline_traffic_is_the_activations_that_cross_the_cut():
-    simulated = find_plan(describe_job(), describe_cluster(2), "pipeline")
+    simulated = find_plan(describe_job(checkpoint=FULL_STATE), describe_cluster(2), "pipeline")
     cut = len(simulated.plan.strategy.stages[0].splits)
     activation_bytes = 4 * 24 * 256 * simulated.problem.structure.live_features[cut]
     expected = activation_bytes + 12 * simulated.assembly.owned_elements[0]
@@ -74,7 +76,9 @@ def test_sending_takes_the_cpu_of_a_single_core_node():
 
 
 def test_a_slow_disk_bounds_the_step():
-    simulated = find_plan(describe_job(), describe_cluster(2, disk_write_mb_s=5.0), "data")
+    simulated = find_plan(
+        describe_job(checkpoint=FULL_STATE), describe_cluster(2, disk_write_mb_s=5.0), "data"
+    )
     write_seconds = 12 * simulated.problem.graph.parameter_count / 5e6
     assert simulated.plan.predicted.step_seconds == pytest.approx(write_seconds, rel=0.02)
 

@@ -2,9 +2,10 @@
 
 from soapstone.models.config import get_default_blocks
 from soapstone.spec.cluster import Cluster, Node
-from soapstone.spec.job import Dataset, Job, Model
+from soapstone.spec.job import Checkpoint, Dataset, Job, Model
 
 GIB = 1 << 30
+FULL_STATE = Checkpoint(snapshot_every=1)
 
 
 def describe_job(

@@ -3,7 +3,28 @@
 from math import ceil
 
 from soapstone.planner import rates
+from soapstone.planner.hardware import Hardware
+from soapstone.planner.workload import get_step_tokens
 from soapstone.spec.job import Job
+
+_INTERVALS = (1, 4, 8)
+"""Longer ones save few bytes, and lengthen recovery (journal/redo-log.md)."""
+
+_MAX_CORE_FRACTION = 0.01
+_MAX_TRANSFER_FRACTION = 0.5
+"""The parts of a step for which storing it may occupy the cores, and the disks or links."""
+
+_DRIVE_WRITES_PER_DAY = 1.0
+_NEGLIGIBLE_DRIVE_WRITES = 10.0
+"""The wear that a job may cause: the usual rating of a server's SSD, or this much in all."""
+
+_MAX_DISK_FRACTION = 0.5
+"""The rest is for uneven owners, default kept checkpoints and exports."""
+
+_MIN_LOGGED_NODE_BYTES = 8 << 20
+"""For a smaller state on each node, a commit's fixed costs exceed those of its bytes."""
+
+_FLOPS_PER_PARAMETER_AND_TOKEN = 6
 
 
 def get_written_bytes_per_element(snapshot_interval: int) -> float:
@@ -20,3 +41,42 @@ def get_disk_bytes_per_element(job: Job, snapshot_interval: int) -> int:
     snapshot_bytes = rates.STATE_BYTES_PER_ELEMENT * (2 + (job.checkpoint.keep_latest or 0))
     log_bytes = (snapshot_interval - 1) * get_written_bytes_per_element(snapshot_interval)
     return 2 * (snapshot_bytes + ceil(log_bytes))
+
+
+def choose_snapshot_interval(job: Job, parameter_count: int, hardware: Hardware) -> int:
+    """Return the shortest interval that is cheap in time and wear, or the longest that fits."""
+    if not hardware.nodes:
+        return 1
+    node_elements = parameter_count / len(hardware)
+    if node_elements * rates.STATE_BYTES_PER_ELEMENT < _MIN_LOGGED_NODE_BYTES:
+        return 1
+    disk_bytes = _MAX_DISK_FRACTION * min(node.disk_bytes for node in hardware.nodes)
+    fitting = [
+        i for i in _INTERVALS if node_elements * get_disk_bytes_per_element(job, i) <= disk_bytes
+    ]
+    cheap = (i for i in fitting if _is_cheap(job, parameter_count, hardware, i))
+    return next(cheap, max(fitting, default=1))
+
+
+def _is_cheap(job: Job, parameter_count: int, hardware: Hardware, snapshot_interval: int) -> bool:
+    """The choice precedes the search, so the step time is that of matrix products alone."""
+    nodes = range(len(hardware))
+    gflops = sum(map(hardware.get_gflops, nodes))
+    step_seconds = (
+        _FLOPS_PER_PARAMETER_AND_TOKEN * parameter_count * get_step_tokens(job) / (gflops * 1e9)
+    )
+    step_bytes = 2 * parameter_count * get_written_bytes_per_element(snapshot_interval)
+    core_seconds = step_bytes * rates.STORE_SECONDS_PER_BYTE * rates.REFERENCE_GFLOPS / gflops
+    disk_rate = sum(1 / (hardware.disk_byte_seconds[n] * hardware.nodes_per_disk[n]) for n in nodes)
+    link_rates = {
+        node.host: 1 / hardware.nic_byte_seconds[n] for n, node in enumerate(hardware.nodes)
+    }
+    transfer_seconds = step_bytes / min(disk_rate, 2 * sum(link_rates.values()))
+    step_count = job.last_step - job.start_step
+    drive_writes = step_count * step_bytes / sum(node.disk_bytes for node in hardware.nodes)
+    rated_writes = _DRIVE_WRITES_PER_DAY * step_count * step_seconds / 86400
+    return (
+        core_seconds <= _MAX_CORE_FRACTION * step_seconds
+        and transfer_seconds <= _MAX_TRANSFER_FRACTION * step_seconds
+        and drive_writes <= max(rated_writes, _NEGLIGIBLE_DRIVE_WRITES)
+    )

@@ -12,12 +12,16 @@ from soapstone.spec.job import Job
 
 
 class Problem:
-    """What to plan for. `snapshot_interval` applies unless the job sets its own."""
+    """What to plan for. The job's `snapshot_every` overrides `snapshot_interval`."""
 
     def __init__(self, job: Job, cluster: Cluster, snapshot_interval: int | None = None) -> None:
         self.job, self.graph, self.hardware = job, build_graph(job), Hardware(cluster)
         self.chunk_sizes = [chunk.region.element_count for chunk in self.graph.chunks]
-        self.snapshot_interval = job.checkpoint.snapshot_every or snapshot_interval or 1
+        self.snapshot_interval = (
+            job.checkpoint.snapshot_every
+            or snapshot_interval
+            or durability.choose_snapshot_interval(job, self.graph.parameter_count, self.hardware)
+        )
         self.written_bytes_per_element = durability.get_written_bytes_per_element(
             self.snapshot_interval
         )
