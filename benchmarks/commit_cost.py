@@ -12,6 +12,7 @@ import json
 import statistics
 import tempfile
 import time
+from itertools import pairwise
 from pathlib import Path
 
 import psutil
@@ -28,7 +29,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--config", type=Path, default=MODELS / "llama_135m.json")
     add("--global-batch", type=int, default=8)
     add("--sequence-length", type=int, default=512)
-    add("--steps", type=int, default=10, help="the workers are killed two steps before the end")
+    add("--steps", type=int, default=9, help="the workers are killed two steps before the end")
     add("--nodes", type=int, default=2)
     add("--cores-per-node", type=int, default=2)
     add("--intervals", type=int, nargs="+", default=[1, 4])
@@ -67,9 +68,7 @@ def measure_run(options: argparse.Namespace, train: BackgroundCommand, output: P
     changes = [stop - start for start, stop in zip(start_counters, read_counters(), strict=True)]
     names = ("stores_cpu_seconds", "workers_cpu_seconds", "written_gb")
     figures = {n: c / (last_step - first_step) for n, c in zip(names, changes, strict=True)}
-    seconds = [
-        b["committed_at"] - a["committed_at"] for a, b in zip(rows[1:], rows[2:], strict=False)
-    ]
+    seconds = [b["committed_at"] - a["committed_at"] for a, b in pairwise(rows[1:])]
     return figures | {
         "step_seconds": statistics.median(seconds),
         "peak_disk_gb": peak_bytes / 1e9,
