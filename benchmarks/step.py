@@ -1,0 +1,148 @@
+"""Time the training step of one node, without commits, and split it by operator and phase.
+
+Run it from the repository's root on idle cores:
+`taskset -c 0-7 python -m benchmarks.step benchmarks/models/llama_135m.json`.
+"""
+
+import argparse
+import json
+import os
+import tempfile
+import time
+from collections import defaultdict
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+
+from soapstone.data.dataset import freeze_dataset
+from soapstone.graph.graph import Graph
+from soapstone.kernels import loading, peak, pool
+from soapstone.kernels.constants import ARITHMETIC_VERSION
+from soapstone.models.build import build_graph
+from soapstone.models.config import get_default_blocks
+from soapstone.models.weights import load_initial_weights
+from soapstone.program.instructions import Compute
+from soapstone.runtime.engine import Engine
+from soapstone.runtime.executor import Executor
+from soapstone.spec.job import Job, Model
+from soapstone.spec.plan import Phase, Plan, Prediction, Schedule, Split, Stage, Strategy, Task
+from tests.support.mesh import create_mesh_factories
+
+
+class Profile:
+    """The seconds and matrix-product FLOPs of the executor's instructions, by kind."""
+
+    def __init__(self, graph: Graph) -> None:
+        self.seconds: dict[str, float] = defaultdict(float)
+        self.flops: dict[str, float] = defaultdict(float)
+        self._graph = graph
+        execute = Executor._execute
+
+        def execute_timed(executor: Executor, program: Any, binding: Any, instruction: Any) -> None:
+            start = time.perf_counter()
+            execute(executor, program, binding, instruction)
+            self._record_instruction(instruction, time.perf_counter() - start)
+
+        Executor._execute = execute_timed
+
+    def _record_instruction(self, instruction: Any, seconds: float) -> None:
+        kind = type(instruction).__name__
+        if isinstance(instruction, Compute):
+            operator, work = self._graph.operators[instruction.operator], instruction.work
+            kind = f"{type(operator).__name__} {work.phase.name.lower()} {work.cost.kind}"
+            self.flops[kind] += work.cost.flops * (work.cost.kind != "rowwise")
+        self.seconds[kind] += seconds
+
+
+def create_job(options: argparse.Namespace, token_path: Path) -> Job:
+    """Return a job on Zipf-distributed tokens, which are written to `token_path`."""
+    config = json.loads(options.model.read_text())
+    if options.layers:
+        config["num_hidden_layers"] = options.layers
+    vocabulary_size, length = config["vocab_size"], options.sequence_length
+    (np.random.default_rng(0).zipf(1.1, 10**6) % vocabulary_size).astype("u4").tofile(token_path)
+    token_block, feature_block = get_default_blocks(config, length)
+    return Job(
+        name="step",
+        seed=1,
+        last_step=options.steps + 1,
+        model=Model(config),
+        data=freeze_dataset(
+            [str(token_path)], "uint32", length, "concatenate", None, vocabulary_size
+        ),
+        global_batch_size=options.micro_batches * options.tokens // length,
+        token_block=token_block,
+        feature_block=feature_block,
+        arithmetic_version=ARITHMETIC_VERSION,
+        precision=options.precision,
+    )
+
+
+def create_engine(job: Job, options: argparse.Namespace) -> Engine:
+    """Return a started engine that runs all of `job` on one node."""
+    graph, count = build_graph(job), options.micro_batches
+    tasks = tuple(Task(0, index, phase) for index in range(count) for phase in list(Phase)[:2])
+    plan = Plan(
+        nodes=("node",),
+        node_count=1,
+        strategy=Strategy((Stage((Split(),) * len(graph.operators), ((0,),)),), options.tokens),
+        schedule=Schedule(((0,) * count,), tasks),
+        owners=((len(graph.chunks), 0),),
+        predicted=Prediction(0, 0, 0),
+        search_seconds=0,
+    )
+    engine = Engine(job, plan, 0, create_mesh_factories(1)[0])
+    load_initial_weights(job, engine.graph, {n: s.weights for n, s in engine.states.items()})
+    engine.start(0)
+    return engine
+
+
+def report_steps(engine: Engine, options: argparse.Namespace) -> None:
+    """Run one step to warm up, then print the mean time of the others and its parts."""
+    engine.apply_update(engine.compute_gradients(1))
+    profile, start = Profile(engine.graph), time.perf_counter()
+    for step in range(2, options.steps + 2):
+        metrics = engine.compute_gradients(step)
+        engine.apply_update(metrics)
+    seconds = time.perf_counter() - start
+    profile.seconds["Optimizer and interpreter"] = seconds - sum(profile.seconds.values())
+    peak_flops = 1e9 * peak.measure_fma_peak(0.5)
+    for kind in sorted(profile.seconds, key=lambda kind: -profile.seconds[kind])[: options.lines]:
+        share = profile.flops[kind] / profile.seconds[kind] / peak_flops
+        milliseconds = 1e3 * profile.seconds[kind] / options.steps
+        print(f"{milliseconds:7.1f} ms {kind}" + (f", {share:.0%} of peak" if share else ""))
+    token_count = options.steps * options.micro_batches * options.tokens
+    print(
+        f"{pool.get_thread_count()} threads: {1e3 * seconds / options.steps:.0f} ms,",
+        f"{token_count / seconds:.0f} tokens/s,",
+        f"{sum(profile.flops.values()) / seconds / peak_flops:.1%} of the float32 peak of",
+        f"{peak_flops / 1e9:.0f} GFLOP/s, loss {metrics.loss}",
+    )
+
+
+def main() -> None:
+    """Parse the command line and print the profile."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("model", type=Path, help="a Llama config.json")
+    parser.add_argument("--layers", type=int, help="override the model's layer count")
+    parser.add_argument("--sequence-length", type=int, default=512)
+    parser.add_argument("--tokens", type=int, default=2048, help="per micro-batch")
+    parser.add_argument("--micro-batches", type=int, default=2, help="per step")
+    parser.add_argument("--steps", type=int, default=2)
+    parser.add_argument("--precision", choices=("fp32", "bf16"), default="fp32")
+    parser.add_argument("--lines", type=int, default=18, help="of the profile")
+    options = parser.parse_args()
+    loading.load_kernels()
+    cores = sorted(os.sched_getaffinity(0))
+    pool.start_threads(len(cores), cores)
+    with tempfile.TemporaryDirectory() as directory:
+        engine = create_engine(create_job(options, Path(directory) / "tokens.bin"), options)
+        try:
+            report_steps(engine, options)
+        finally:
+            engine.close()
+
+
+if __name__ == "__main__":
+    main()
