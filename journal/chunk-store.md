@@ -51,8 +51,7 @@ unless the sender's core is the limit.
 
 Not built: the owner's own copy also crosses a socket. Writing it by direct I/O from the arena would
 remove close to half of the cost, but needs page-aligned chunks and a second write path with the same
-fencing. Storing gradients instead of the state would divide all of it by three; the index has a `kind`
-for that.
+fencing. Storing gradients instead of the state is the subject of `redo-log.md`.
 
 ## Decisions about faults
 
