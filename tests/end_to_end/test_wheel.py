@@ -57,6 +57,7 @@ def test_wheel_runs_the_example_without_pytorch(tmp_path, monkeypatch):
     subprocess.run(
         [*PIP, "--python", python, "install", *offline, *Path().glob("*.whl")], check=True
     )
+    assert list(environment.rglob("dashboard/static/index.html"))
     link_dependencies(Path(sysconfig.get_path("purelib", vars={"base": environment})))
     assert subprocess.run([python, "-c", "import torch"], capture_output=True).returncode == 1
 

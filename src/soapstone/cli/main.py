@@ -13,6 +13,7 @@ from soapstone.cli import (
     export,
     jobs,
     members,
+    operations,
     operators,
     plan,
     queue,
@@ -48,6 +49,8 @@ COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
     },
     "Running a cluster": {
         "local": members.run_local,
+        "init": operations.run_init,
+        "doctor": operations.run_doctor,
         "controller": members.run_controller,
         "node": members.run_node,
         "nodes": reports.run_nodes,

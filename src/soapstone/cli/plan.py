@@ -31,6 +31,9 @@ def run_plan(
     timeline: Annotated[
         Path | None, typer.Option(metavar="FILE", help="Write one simulated step, for Perfetto.")
     ] = None,
+    picture: Annotated[
+        Path | None, typer.Option(metavar="PLAN.svg", help="Draw the plan, as the web page does.")
+    ] = None,
     without_data: Annotated[
         bool,
         typer.Option("--without-data", help="Read no token files; assume full-length samples."),
@@ -51,6 +54,7 @@ def run_plan(
 
     from soapstone.atomic_files import write_json
     from soapstone.cli.admission import select_allowed_nodes
+    from soapstone.control.dashboard.picture import draw_plan
     from soapstone.jobs.resolve import resolve_job
     from soapstone.node.machine import divide_machine
     from soapstone.planner.explain import explain_simulated_plan
@@ -83,6 +87,9 @@ def run_plan(
     if timeline is not None:
         timeline.parent.mkdir(parents=True, exist_ok=True)
         write_json(timeline, build_predicted_trace(simulated))
+    if picture is not None:
+        picture.parent.mkdir(parents=True, exist_ok=True)
+        picture.write_text(draw_plan(simulated.plan), encoding="utf-8")
     explanation = explain_simulated_plan(simulated)
     if as_json:
         options.print_json({**asdict(explanation), "predicted": simulated.plan.predicted})

@@ -74,7 +74,7 @@ def list_checkpoints(record: JobRecord) -> list[api.CheckpointStatus]:
 
 def compare_compute_times(coordinator: Coordinator) -> dict[str, float]:
     """Return each computing node's time in a step, relative to the median of its job."""
-    ratios = {}
+    ratios: dict[str, float] = {}
     for run in filter(None, (job.run for job in coordinator.jobs.values())):
         if times := {name: seconds for name, seconds in run.busy_seconds.items() if seconds > 0}:
             median_seconds = median(times.values())

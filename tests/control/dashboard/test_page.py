@@ -78,6 +78,7 @@ def test_a_running_job(page, tmp_path):
         sign_in(page, token)
         expect(page.locator("#queue a")).to_have_text(MARKUP_NAME)
         expect(page.locator("#queue .label")).to_have_text("running")
+        expect(page.locator("#queue td").nth(1)).to_have_text("operator")
         page.screenshot(path=tmp_path / "queue.png", full_page=True)
 
         page.click("#queue a")

@@ -8,24 +8,25 @@ from math import prod
 from soapstone.spec.plan import Phase, Plan, Split, Stage, Task
 
 WIDTH, MARGIN, HEADER_HEIGHT, FOOTER_HEIGHT = 1100, 20, 72, 62
-SPLITS_LEFT, SPLITS_WIDTH = 230, 340
+SPLITS_LEFT, SPLITS_WIDTH = 245, 330
 TASKS_LEFT, TASKS_WIDTH = 600, 480
 MIN_ROW_HEIGHT, MAX_ROW_HEIGHT, PREFERRED_ROWS_HEIGHT, ROW_GAP = 20, 72, 420, 8
 MIN_LANE_HEIGHT = 3
 
 SPLIT_KINDS = {
     "whole": "whole",
-    "tokens": "cut by tokens",
+    "tokens": "by tokens",
     "features": "by features",
     "both": "by both",
 }
-PHASE_KINDS = {"forward": "forward", "input": "backward", "weight": "deferred weight gradient"}
+PHASE_KINDS = {"forward": "forward", "input": "backward", "weight": "weight gradient"}
+TASK_KINDS = PHASE_KINDS | {"other": "other stage"}
 STYLE = """
 svg{--paper:#fff;--ink:#1c2530;--muted:#66727f;--track:#eef1f4;font:12px system-ui,sans-serif}
 @media(prefers-color-scheme:dark){svg{--paper:#181d24;--ink:#e4e9ef;--muted:#93a0ad;--track:#232a33}}
 text{fill:var(--muted);dominant-baseline:central}.strong{fill:var(--ink);font-weight:600}
 .title{font-size:15px}.paper{fill:var(--paper)}.track{fill:var(--track)}
-.whole{fill:#9aa9b8}.tokens{fill:#e9b44c}.features{fill:#8d7ae0}.both{fill:#dd6b8f}
+.other{fill:var(--muted);opacity:.3}.whole{fill:#9aa9b8}.tokens{fill:#e9b44c}.features{fill:#8d7ae0}.both{fill:#dd6b8f}
 .recomputed{fill:var(--ink)}.forward{fill:#4c8fe0}.input{fill:#2aa88a}.weight{fill:#a9d9a0}
 """
 
@@ -55,13 +56,13 @@ def draw_plan(plan: Plan) -> str:
     legends = [
         (SPLITS_LEFT, bottom + 14, SPLIT_KINDS),
         (SPLITS_LEFT, bottom + 36, {"recomputed": "underlined: recomputed instead of saved"}),
-        (TASKS_LEFT, bottom + 14, PHASE_KINDS),
+        (TASKS_LEFT, bottom + 14, TASK_KINDS),
     ]
     for left, middle, kinds in legends:
         for kind, label in kinds.items():
             boxes.append((kind, left, middle - 5, 10, 10))
             texts.append(_draw_text(left + 15, middle, label))
-            left += 26 + 6 * len(label)
+            left += 32 + 6 * len(label)
     return (
         f'<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 {WIDTH} {bottom + FOOTER_HEIGHT}">'
         + "\n".join([f"<style>{STYLE}</style>", *_draw_boxes(boxes), *texts, "</svg>\n"])
@@ -109,8 +110,8 @@ def _draw_stage_label(
         lines.append("weights resident" if stage.resident_weights else "weights gathered")
     top = middle - 7 * (len(lines) - 1)
     return [
-        _draw_text(MARGIN, top, f"Stage {index + 1}", "strong"),
-        *(_draw_text(MARGIN + 64, top + 14 * row, line) for row, line in enumerate(lines)),
+        _draw_text(MARGIN, top, f"Stage {index}", "strong"),
+        *(_draw_text(MARGIN + 70, top + 14 * row, line) for row, line in enumerate(lines)),
     ]
 
 
@@ -124,32 +125,42 @@ def _build_split_boxes(stage: Stage, top: float, height: float) -> Iterator[Box]
     """Several ranks share a lane if the stage is too wide for its row."""
     lane_count = min(stage.width, int(height // MIN_LANE_HEIGHT))
     lane_height, column_width = height / lane_count, SPLITS_WIDTH / len(stage.splits)
-    gap = 1 if column_width > 4 else 0
-    lanes = [{rank * lane_count // stage.width for rank in split.ranks} for split in stage.splits]
-    for index, split in enumerate(stage.splits):
-        left, width = SPLITS_LEFT + index * column_width, column_width - gap
-        for lane in sorted(lanes[index]):
-            yield _get_split_kind(split), left, top + lane * lane_height, width, lane_height - 1
-        if split.recompute:
+    left = float(SPLITS_LEFT)
+    for (kind, ranks, is_recomputed), splits in groupby(
+        stage.splits, lambda split: (_get_split_kind(split), set(split.ranks), split.recompute)
+    ):
+        width = len(list(splits)) * column_width
+        for lane in sorted({rank * lane_count // stage.width for rank in ranks}):
+            yield kind, left, top + lane * lane_height, width, lane_height - 1
+        if is_recomputed:
             yield "recomputed", left, top + height, width, 2
+        left += width
 
 
 def _build_task_boxes(plan: Plan, tops: range, height: float) -> Iterator[Box]:
-    spans, kinds = time_tasks(plan), list(PHASE_KINDS)
+    """A stage's row has all tasks of one of its nodes, which may be in other stages too."""
+    spans, kinds, stages = time_tasks(plan), list(PHASE_KINDS), plan.strategy.stages
+    routes = plan.schedule.routes
+    drawn = [stage.replicas[route[0]][0] for stage, route in zip(stages, routes, strict=True)]
+    rows = {
+        nodes: [row for row, node in enumerate(drawn) if node in nodes]
+        for stage in stages
+        for nodes in stage.replicas
+    }
     scale = TASKS_WIDTH / max(end for _, end in spans.values())
     for task, (start, end) in spans.items():
-        routes = plan.schedule.routes[task.stage]
-        if routes[task.micro_batch] == routes[0]:
+        for row in rows[stages[task.stage].replicas[routes[task.stage][task.micro_batch]]]:
+            kind = kinds[task.phase] if row == task.stage else "other"
             width = (end - start) * scale
             width -= 1 if width > 4 else 0
-            yield kinds[task.phase], TASKS_LEFT + start * scale, tops[task.stage], width, height
+            yield kind, TASKS_LEFT + start * scale, tops[row], width, height
 
 
 def _draw_boxes(boxes: list[Box]) -> Iterator[str]:
     """Yield one path per class, backgrounds first."""
-    order = ["paper", "track", *SPLIT_KINDS, "recomputed", *PHASE_KINDS]
+    order = ["paper", "track", *SPLIT_KINDS, "recomputed", *TASK_KINDS]
     for kind, group in groupby(sorted(boxes, key=lambda box: order.index(box[0])), lambda b: b[0]):
-        outline = "".join(f"M{x:.5g} {y:.5g}h{w:.3g}v{h:.4g}H{x:.5g}z" for _, x, y, w, h in group)
+        outline = "".join(f"M{x:.5g} {y:.5g}h{w:.4g}v{h:.4g}H{x:.5g}z" for _, x, y, w, h in group)
         yield f'<path class="{kind}" d="{outline}"/>'
 
 

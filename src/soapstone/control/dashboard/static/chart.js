@@ -1,10 +1,11 @@
 // Line charts over steps, as SVG.
 
 import { createCard, createElement, createLabel, fillElement } from "./elements.js";
-import { formatCompact, formatInteger } from "./formats.js";
+import { formatInteger } from "./formats.js";
 
+const TICK_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 6 });
 const HEIGHT = 230;
-const MARGIN = { left: 50, right: 18, top: 10, bottom: 24 };
+const MARGIN = { left: 50, right: 32, top: 10, bottom: 24 };
 
 function createShape(tag, attributes, ...children) {
   return fillElement(document.createElementNS("http://www.w3.org/2000/svg", tag), attributes, children);
@@ -58,7 +59,7 @@ export function createChart(title, points, series, { format, width = 560, includ
   const scaleY = createScale(ticks[0], ticks.at(-1), HEIGHT - MARGIN.bottom, MARGIN.top);
   const yAxis = ticks.flatMap((tick) => [
     createShape("path", { class: "grid", d: `M${MARGIN.left} ${scaleY(tick)}H${width - MARGIN.right}` }),
-    createShape("text", { x: MARGIN.left - 8, y: scaleY(tick), "text-anchor": "end" }, formatCompact(tick)),
+    createShape("text", { x: MARGIN.left - 8, y: scaleY(tick), "text-anchor": "end" }, TICK_FORMAT.format(tick)),
   ]);
   const xAxis = listTicks(firstStep, lastStep, width / 80)
     .filter((step) => Number.isInteger(step) && step >= firstStep && step <= lastStep)

@@ -25,11 +25,11 @@ function createFigures(job, predicted) {
   const remaining = Number.isFinite(remainingSeconds) ? `, ${formatSeconds(remainingSeconds)} left` : "";
   return createTiles([
     ["Step", formatInteger(job.step), `of ${formatInteger(job.last_step)}${remaining}`],
-    ["Loss", formatLoss(job.loss), `gradient norm ${formatCompact(job.latest?.metrics.gradient_norm)}`],
-    ["Tokens per second", formatCompact(job.tokens_per_second), `on ${formatInteger(job.latest?.node_count)} nodes`],
+    ["Loss", formatLoss(job.loss), job.latest && `gradient norm ${formatCompact(job.latest.metrics.gradient_norm)}`],
+    ["Tokens per second", formatCompact(job.tokens_per_second), job.latest && `on ${formatInteger(job.latest.node_count)} nodes`],
     ["Last step", formatSeconds(seconds),
-      `${formatRatio(seconds / predicted?.step_seconds)} the predicted ${formatSeconds(predicted?.step_seconds)}`],
-    ["Peak memory", formatBytes(job.peak_memory_bytes || null), `predicted ${formatBytes(predicted?.peak_memory_bytes)}`],
+      predicted && `${formatRatio(seconds / predicted.step_seconds)} the predicted ${formatSeconds(predicted.step_seconds)}`],
+    ["Peak memory", formatBytes(job.peak_memory_bytes || null), predicted && `predicted ${formatBytes(predicted.peak_memory_bytes)}`],
     ["Copies", formatInteger(job.copy_count), `recoveries: ${job.recovery_count}`],
   ]);
 }
@@ -60,7 +60,7 @@ function createCharts({ points, is_complete }, predicted) {
 export async function buildJobView(fetchJson, jobId) {
   const [job, curves, nodes] = await Promise.all([`jobs/${jobId}`, `jobs/${jobId}/curves`, "nodes"].map(fetchJson));
   const plan = await loadPlan(fetchJson, job);
-  const details = [job.job_id, job.reason, job.backup_error].filter(Boolean);
+  const details = [job.job_id, job.user, job.reason, job.backup_error].filter(Boolean);
   return {
     isPartial: !curves.is_complete,
     elements: [

@@ -8,6 +8,7 @@ const CURRENT_STATES = ["running", "starting", "paused", "queued"];
 
 const COLUMNS = {
   Job: (job) => createElement("a", { class: "name", href: `#/jobs/${job.job_id}`, title: job.name }, job.name || job.job_id),
+  User: (job) => job.user,
   State: (job) => createLabel(job.state),
   Step: (job) => [
     createElement("progress", { max: job.last_step, value: job.step }),
@@ -17,8 +18,13 @@ const COLUMNS = {
   "Tokens/s": (job) => formatCompact(job.state === "running" ? job.tokens_per_second : null),
   Nodes: (job) => formatInteger(job.nodes.length || null),
   Submitted: (job) => `${formatSeconds(Math.max(1, Math.round(Date.now() / 1000 - job.submitted_at)))} ago`,
-  Reason: (job) => createElement("span", { class: "reason" }, job.reason),
+  Reason: (job) => createElement("span", { class: "reason" }, job.reason, describeStart(job)),
 };
+
+function describeStart(job) {
+  if (!job.estimated_start_at) return null;
+  return ` (starts in about ${formatSeconds(Math.max(1, job.estimated_start_at - Date.now() / 1000))})`;
+}
 
 function createTotals(jobs, nodes) {
   const countJobs = (state) => jobs.filter((job) => job.state === state).length;
@@ -35,8 +41,8 @@ function createTotals(jobs, nodes) {
 }
 
 export async function buildQueueView(fetchJson) {
-  const [jobs, nodes] = await Promise.all([fetchJson("jobs"), fetchJson("nodes")]);
-  const current = CURRENT_STATES.flatMap((state) => jobs.filter((job) => job.state === state));
+  const [jobs, queue, nodes] = await Promise.all(["jobs", "queue", "nodes"].map(fetchJson));
+  const current = CURRENT_STATES.flatMap((state) => queue.filter((job) => job.state === state));
   const ended = jobs.filter((job) => !CURRENT_STATES.includes(job.state)).reverse();
   return {
     elements: [

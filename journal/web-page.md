@@ -1,0 +1,33 @@
+# The web page
+
+## Problem
+
+The page must stay usable with 1,000 nodes and 100,000 steps, on a controller whose event loop also
+commits steps. It may load nothing from other hosts, and job names come from other users.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Rendering | Server-side templates; a framework with a build step; plain modules | Plain modules that call the API. The wheel needs no Node.js, and there is no second way to authenticate. |
+| Token | In the URL; a cookie; session storage and a header | The header. A URL ends up in history and logs, and a cookie would need protection against forged requests on the routes that write. |
+| Names | Escape each use; never parse markup | Text nodes only. The security policy requires Trusted Types, so a later `innerHTML` throws. |
+| Curves | Send all rows (22 MB as MessagePack for 100,000); every n-th row; mean and range | Mean and range of 2^k steps. Sampling hides the one-step spike that a user is looking for. |
+| Nodes | One table; a map and pages | 1,000 cells by rack, and tables of 50 rows with problems first |
+| The plan | Drawn in the browser; drawn by the controller | The controller. The 470-node plan has 147,456 tasks, and its picture took 0.6 s and 220 KB. `plan --picture` shares the code. |
+
+The controller keeps each viewed job's points, and reads only new rows. A first view reads for at most
+0.5 s a request and draws what it has, because responses time out after 2.5 s.
+
+## What the screenshots and tests showed
+
+- The first picture of the 470-node plan looked half idle, although the simulator predicted 8% idle
+  time. Each node is in two stages, and a row showed only one. Rows now show the other stage's tasks in grey.
+- `/metrics` had no charset, so a client decoded a job named `naïve` as Latin-1.
+- The last label of the step axis was cut off at 100,000.
+
+## Known weakness
+
+A straggler is measured against the median of its job, not against the plan's prediction for that node.
+On a three-stage pipeline of equal nodes, the ratios were 0.74, 1.00 and 1.17, close to the threshold
+of 1.25.

@@ -1,0 +1,107 @@
+"""Commands that set up a real cluster and check it: `init` and `doctor`."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from soapstone.cli import options
+from soapstone.cli.connection import create_client
+from soapstone.control.options import EtcdOptions
+from soapstone.operations.site import Site
+from soapstone.spec.errors import InputError
+
+
+def _build_etcd_file_option(variable: str, description: str) -> object:
+    return typer.Option(envvar=variable, exists=True, dir_okay=False, help=description)
+
+
+def run_init(
+    output: options.OutputPath,
+    controllers: Annotated[
+        list[str],
+        typer.Option(
+            "--controller", metavar="IP", help="Runs a controller and etcd. Give 3 or 5, or 1."
+        ),
+    ],
+    data_roots: Annotated[
+        list[str],
+        typer.Option(
+            "--data-root", metavar="PATH|URL", help="Jobs may use files here. May be repeated."
+        ),
+    ],
+    dns_names: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--dns-name", help="A name for the controllers' certificates. May be repeated."
+        ),
+    ] = None,
+    port: Annotated[
+        int, typer.Option(min=1024, max=65531, help="The API's port. The next four are used too.")
+    ] = Site.port,
+    user: Annotated[str, typer.Option(help="The account that runs the services.")] = Site.user,
+    executable: Annotated[Path, typer.Option(help="On the servers.")] = Site.executable,
+    etcd_executable: Annotated[Path, typer.Option(help="On the servers.")] = Site.etcd_executable,
+    config_directory: Annotated[Path, typer.Option(help="On the servers.")] = Site.config_directory,
+    state_directory: Annotated[Path, typer.Option(help="On the servers.")] = Site.state_directory,
+) -> None:
+    """Write a cluster's secrets, certificates, config and systemd units. A rerun keeps secrets."""
+    from soapstone.operations.bundles import write_bundles
+
+    site = Site(
+        controllers=tuple(controllers),
+        data_roots=tuple(data_roots),
+        dns_names=tuple(dns_names or ()),
+        port=port,
+        user=user,
+        executable=executable,
+        etcd_executable=etcd_executable,
+        config_directory=config_directory,
+        state_directory=state_directory,
+    )
+    write_bundles(site, output)
+    for address in controllers:
+        print(f"copy {output}/controller-{address}/* to {config_directory} on {address}")
+    print(f"copy {output}/node/* to {config_directory} on every node")
+    print(f"enable the units there, then run: . {output}/operator.sh && soapstone doctor")
+
+
+def run_doctor(
+    address: options.Address = None,
+    ca_file: options.CaFile = None,
+    etcd: Annotated[
+        str | None,
+        typer.Option(envvar="ETCDCTL_ENDPOINTS", metavar="URLS", help="Every member of etcd."),
+    ] = None,
+    etcd_ca_file: Annotated[
+        Path | None, _build_etcd_file_option("ETCDCTL_CACERT", "The authority of etcd.")
+    ] = None,
+    etcd_certificate_file: Annotated[
+        Path | None, _build_etcd_file_option("ETCDCTL_CERT", "A client certificate.")
+    ] = None,
+    etcd_key_file: Annotated[
+        Path | None, _build_etcd_file_option("ETCDCTL_KEY", "Its private key.")
+    ] = None,
+    as_json: options.AsJson = False,
+) -> None:
+    """Check etcd, controllers, versions, nodes, ports, disks and copies. Exit with 1 on errors."""
+    from soapstone.operations.doctor import examine_cluster
+
+    client = create_client(address, ca_file)
+    if (etcd_certificate_file is None) != (etcd_key_file is None):
+        raise InputError("--etcd-certificate-file and --etcd-key-file must be given together")
+    etcd_options = None
+    if etcd:
+        etcd_options = EtcdOptions(
+            endpoints=tuple(url.strip() for url in etcd.split(",")),
+            ca_file=etcd_ca_file,
+            certificate_file=etcd_certificate_file,
+            key_file=etcd_key_file,
+        )
+    findings = examine_cluster(client, str(address), ca_file, etcd_options)
+    if as_json:
+        options.print_json(findings)
+    else:
+        for finding in findings:
+            print(f"{finding.level:<8} {finding.check:<12} {finding.message}")
+    raise typer.Exit(int(any(finding.level == "error" for finding in findings)))

@@ -1,0 +1,96 @@
+"""A private certificate authority, and the certificates of controller hosts."""
+
+import ipaddress
+from collections.abc import Sequence
+from datetime import UTC, datetime, timedelta
+from typing import NamedTuple
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+AUTHORITY_LIFETIME = timedelta(days=7300)
+HOST_LIFETIME = timedelta(days=825)
+"""The longest that every browser accepts from a private authority."""
+CLOCK_TOLERANCE = timedelta(days=1)
+
+
+class KeyPair(NamedTuple):
+    """A certificate and its private key, as PEM."""
+
+    certificate: bytes
+    key: bytes
+
+
+def create_authority() -> KeyPair:
+    """Return a new self-signed authority."""
+    key = ec.generate_private_key(ec.SECP256R1())
+    builder = _start_certificate("Soapstone authority", key, is_authority=True)
+    return _sign_certificate(builder.issuer_name(_build_name("Soapstone authority")), key, key)
+
+
+def issue_certificate(authority: KeyPair, address: str, dns_names: Sequence[str]) -> KeyPair:
+    """Return a server and client certificate for the controller and etcd member at `address`.
+
+    It covers loopback too, over which etcd's JSON gateway may call its own member.
+    """
+    key = ec.generate_private_key(ec.SECP256R1())
+    authority_key = serialization.load_pem_private_key(authority.key, None)
+    if not isinstance(authority_key, ec.EllipticCurvePrivateKey):
+        raise ValueError("the authority's key is not an elliptic-curve key")
+    addresses = [x509.IPAddress(ipaddress.ip_address(text)) for text in (address, "127.0.0.1")]
+    builder = _start_certificate(f"Soapstone {address}", key, is_authority=False)
+    builder = builder.issuer_name(x509.load_pem_x509_certificate(authority.certificate).subject)
+    for extension in (
+        x509.SubjectAlternativeName([*addresses, *map(x509.DNSName, dns_names)]),
+        x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]),
+        x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key()),
+    ):
+        builder = builder.add_extension(extension, critical=False)
+    return _sign_certificate(builder, key, authority_key)
+
+
+def _build_name(text: str) -> x509.Name:
+    """There is no common name, which etcd would take for a user name."""
+    return x509.Name([x509.NameAttribute(NameOID.ORGANIZATION_NAME, text)])
+
+
+def _start_certificate(
+    subject: str, key: ec.EllipticCurvePrivateKey, is_authority: bool
+) -> x509.CertificateBuilder:
+    start = datetime.now(UTC) - CLOCK_TOLERANCE
+    usage = x509.KeyUsage(
+        digital_signature=True,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        key_cert_sign=is_authority,
+        crl_sign=is_authority,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    return (
+        x509.CertificateBuilder()
+        .subject_name(_build_name(subject))
+        .public_key(key.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(start)
+        .not_valid_after(start + (AUTHORITY_LIFETIME if is_authority else HOST_LIFETIME))
+        .add_extension(x509.BasicConstraints(ca=is_authority, path_length=None), critical=True)
+        .add_extension(usage, critical=True)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+    )
+
+
+def _sign_certificate(
+    builder: x509.CertificateBuilder,
+    key: ec.EllipticCurvePrivateKey,
+    signing_key: ec.EllipticCurvePrivateKey,
+) -> KeyPair:
+    pem, key_format = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
+    return KeyPair(
+        builder.sign(signing_key, hashes.SHA256()).public_bytes(pem),
+        key.private_bytes(pem, key_format, serialization.NoEncryption()),
+    )

@@ -1,0 +1,105 @@
+"""Checks a cluster from the outside, and changes nothing."""
+
+import socket
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from soapstone.client import Client, ClusterUnavailableError, parse_address
+from soapstone.control.options import EtcdOptions
+from soapstone.operations.controller_checks import Probe, judge_controllers, probe_controllers
+from soapstone.operations.etcd_checks import check_etcd
+from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, report_items
+from soapstone.protocol.api import JobStatus, NodeStatus
+from soapstone.protocol.checkpoint import Address
+from soapstone.spec.units import format_bytes
+
+MIN_FREE_DISK_FRACTION = 0.1
+PORT_THREAD_COUNT = 128
+
+
+def examine_cluster(
+    client: Client, address: str, ca_file: Path | None, etcd: EtcdOptions | None
+) -> list[Finding]:
+    """Return the findings of all checks that are possible. `client` is a client of `address`."""
+    results = probe_controllers(address.split(","), ca_file)
+    findings = check_etcd(etcd) + judge_controllers(results)
+    probes = {name: result for name, result in results.items() if isinstance(result, Probe)}
+    try:
+        if not any(probe.status.is_active for probe in probes.values()):
+            raise ClusterUnavailableError("no controller is active")
+        nodes, jobs = client.list_nodes(), client.list_jobs()
+    except ClusterUnavailableError as error:
+        return [*findings, Finding("nodes", "error", f"nodes and jobs not checked: {error}")]
+    listeners = {
+        f"controller {name}": (str(parse_address(name).hostname), probe.status.channel_port)
+        for name, probe in probes.items()
+    }
+    listeners |= {node.node.name: node.store_address for node in nodes if node.store_address}
+    findings += judge_nodes(nodes) + check_ports(listeners)
+    return findings + judge_disks(nodes) + judge_replication(jobs)
+
+
+def judge_nodes(nodes: Sequence[NodeStatus]) -> list[Finding]:
+    """Check that the nodes are connected and healthy, and are on enough hosts for two copies."""
+    absent = [node.node.name for node in nodes if not node.is_connected and not node.is_draining]
+    title = "disconnected (down, cut off or of another version; see their logs)"
+    findings = report_items("nodes", "warning", title, absent)
+    problems = [f"{node.node.name} ({node.problem})" for node in nodes if node.problem]
+    findings += report_items("nodes", "error", "given no work", problems)
+    hosts = {node.node.host for node in nodes if node.is_connected and not node.problem}
+    if len(hosts) < 2:
+        findings.append(Finding("nodes", "error", f"healthy hosts: {len(hosts)}; jobs need 2"))
+    message = f"{sum(node.is_connected for node in nodes)} connected, on {len(hosts)} hosts"
+    return findings or [Finding("nodes", "ok", message)]
+
+
+def check_ports(listeners: dict[str, Address]) -> list[Finding]:
+    """Check that this machine can connect to each of `listeners`."""
+
+    def find_failure(name: str) -> str | None:
+        host, port = listeners[name]
+        try:
+            socket.create_connection((host, port), PROBE_TIMEOUT_SECONDS).close()
+        except OSError as error:
+            return f"{name} at {host}:{port} ({error})"
+        return None
+
+    with ThreadPoolExecutor(PORT_THREAD_COUNT) as executor:
+        failures = list(filter(None, executor.map(find_failure, listeners)))
+    return report_items("ports", "error", "not reachable from this machine", failures) or [
+        Finding("ports", "ok", f"{len(listeners)} channel and store ports accept connections")
+    ]
+
+
+def judge_disks(nodes: Sequence[NodeStatus]) -> list[Finding]:
+    """Check the free space of the connected nodes' stores."""
+    connected = [node for node in nodes if node.is_connected]
+    full = [
+        f"{node.node.name} ({format_bytes(node.free_disk_bytes)} free)"
+        for node in connected
+        if node.free_disk_bytes < MIN_FREE_DISK_FRACTION * node.node.disk_bytes
+    ]
+    if findings := report_items("disks", "warning", "nearly full", full):
+        return findings
+    least_bytes = min((node.free_disk_bytes for node in connected), default=0)
+    message = f"every store has at least {format_bytes(least_bytes)} free"
+    return [Finding("disks", "ok", message)] if connected else []
+
+
+def judge_replication(jobs: Sequence[JobStatus]) -> list[Finding]:
+    """Check that each job's committed step has two copies, and that its backups succeed."""
+    stored = [job for job in jobs if job.latest is not None]
+
+    def list_jobs(copy_count: int | None) -> list[str]:
+        return [job.job_id for job in stored if job.copy_count == copy_count]
+
+    backups = [f"{job.job_id} ({job.backup_error})" for job in jobs if job.backup_error]
+    findings = [
+        *report_items("replication", "error", "chunks with no reachable copy", list_jobs(0)),
+        *report_items("replication", "error", "chunks with one copy", list_jobs(1)),
+        *report_items("replication", "warning", "copies not counted yet", list_jobs(None)),
+        *report_items("replication", "warning", "failing backups", backups),
+    ]
+    message = f"every job with a committed step has two copies of it (jobs: {len(stored)})"
+    return findings or [Finding("replication", "ok", message)]

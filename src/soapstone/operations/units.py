@@ -1,0 +1,103 @@
+"""The systemd units of a site, and the environment files that configure them."""
+
+from collections.abc import Mapping
+
+from soapstone.operations.site import Site, format_url
+
+ETCD_QUOTA_BYTES = 8 * 2**30
+
+UNIT = """\
+[Unit]
+Description=Soapstone {role}
+Wants=network-online.target
+After=network-online.target
+RequiresMountsFor={site.state_directory}/{role}
+StartLimitIntervalSec=0
+
+[Service]
+Type=exec
+User={site.user}
+EnvironmentFile={site.config_directory}/{role}.env
+{guard}ExecStart={command}
+Restart=always
+RestartSec=2
+KillMode=mixed
+TimeoutStopSec=30
+OOMPolicy=continue
+LimitNOFILE=524288
+NoNewPrivileges=yes
+ProtectSystem=full
+
+[Install]
+WantedBy=multi-user.target
+"""
+
+
+def build_etcd_files(site: Site, address: str) -> dict[str, str]:
+    """Return the unit and the configuration of the etcd member at `address`, by file name."""
+    client_url, peer_url = (format_url(address, p) for p in (site.etcd_port, site.etcd_peer_port))
+    members = (f"{name}={format_url(name, site.etcd_peer_port)}" for name in site.controllers)
+    variables = {
+        "ETCD_NAME": address,
+        "ETCD_DATA_DIR": site.state_directory / "etcd",
+        "ETCD_LISTEN_CLIENT_URLS": client_url,
+        "ETCD_ADVERTISE_CLIENT_URLS": client_url,
+        "ETCD_LISTEN_PEER_URLS": peer_url,
+        "ETCD_INITIAL_ADVERTISE_PEER_URLS": peer_url,
+        "ETCD_INITIAL_CLUSTER": ",".join(members),
+        "ETCD_QUOTA_BACKEND_BYTES": ETCD_QUOTA_BYTES,
+    }
+    for prefix in ("ETCD_", "ETCD_PEER_"):
+        variables |= {
+            f"{prefix}CERT_FILE": site.config_directory / "host.crt",
+            f"{prefix}KEY_FILE": site.config_directory / "host.key",
+            f"{prefix}TRUSTED_CA_FILE": site.config_directory / "ca.crt",
+            f"{prefix}CLIENT_CERT_AUTH": "true",
+        }
+    guard = (
+        "# A member that has lost its disk must not vote under its old identity.\n"
+        f"ExecStartPre=test -d {site.state_directory}/etcd/member\n"
+    )
+    return _build_service(site, "etcd", [str(site.etcd_executable)], variables, guard)
+
+
+def build_controller_files(site: Site, address: str) -> dict[str, str]:
+    """Return the unit and the configuration of the controller at `address`, by file name."""
+    config = site.config_directory
+    command = [
+        f"{site.executable} controller --directory {site.state_directory}/controller",
+        f"--bind {address} --port {site.port} --channel-port {site.channel_port}",
+        f"--secret-file {config}/secret --token-file {config}/token",
+        f"--certificate-file {config}/host.crt --key-file {config}/host.key",
+        f"--etcd {site.list_urls(site.etcd_port)} --etcd-ca-file {config}/ca.crt",
+        f"--etcd-certificate-file {config}/host.crt --etcd-key-file {config}/host.key",
+        "$OPTIONS",
+    ]
+    variables = {
+        "OPTIONS": " ".join(f"--data-root {root}" for root in site.data_roots),
+        "XDG_CACHE_HOME": site.state_directory / "cache",
+    }
+    return _build_service(site, "controller", command, variables)
+
+
+def build_node_files(site: Site) -> dict[str, str]:
+    """Return the unit and the configuration of a node, by file name."""
+    command = [
+        f"{site.executable} node --directory {site.state_directory}/node --port {site.store_port}",
+        f"--secret-file {site.config_directory}/secret --ca-file {site.config_directory}/ca.crt",
+        "$OPTIONS",
+    ]
+    variables = {
+        "OPTIONS": "",
+        "SOAPSTONE_ADDRESS": site.list_urls(site.port),
+        "XDG_CACHE_HOME": site.state_directory / "cache",
+    }
+    return _build_service(site, "node", command, variables)
+
+
+def _build_service(
+    site: Site, role: str, command: list[str], variables: Mapping[str, object], guard: str = ""
+) -> dict[str, str]:
+    unit = UNIT.format(site=site, role=role, guard=guard, command=" \\\n    ".join(command))
+    environment = "".join(f'{name}="{value}"\n' for name, value in variables.items())
+    return {f"soapstone-{role}.service": unit, f"{role}.env": environment}

@@ -1,0 +1,81 @@
+"""The verdicts of `doctor` on states that are slow or impossible to produce in a real cluster."""
+
+import socket
+from types import SimpleNamespace
+
+from msgspec.structs import replace
+
+from soapstone.operations.controller_checks import Probe, judge_controllers
+from soapstone.operations.doctor import check_ports, judge_disks, judge_nodes, judge_replication
+from soapstone.operations.etcd_checks import MemberStatus, judge_members
+from soapstone.protocol.api import ControllerStatus, NodeStatus
+from soapstone.protocol.versions import VERSIONS
+from tests.simulation.world import build_node
+
+
+def describe_findings(findings):
+    return [f"{finding.level}: {finding.message}" for finding in findings]
+
+
+def test_etcd_that_is_filling_up_or_split():
+    member = MemberStatus("1", 3, "3.4", 2**20, 2**31, [])
+    results = {
+        "a": member,
+        "b": member._replace(size_bytes=2**31, errors=["alarm:NOSPACE"]),
+        "c": member._replace(cluster_id="2"),
+    }
+    assert describe_findings(judge_members(results)) == [
+        "error: errors: b (alarm:NOSPACE)",
+        "error: the endpoints belong to different clusters",
+        "warning: 2.0 GiB of 2.0 GiB used: delete old jobs and defragment",
+    ]
+
+
+def test_an_expiring_certificate_and_another_version():
+    old = ControllerStatus("b", False, 1, replace(VERSIONS, storage=0))
+    results = {"a": Probe(ControllerStatus("a", True, 1, VERSIONS), 9.0), "b": Probe(old, 90.0)}
+    expiry, versions = describe_findings(judge_controllers(results))
+    assert expiry == "warning: certificates expire: a (in 9 days)"
+    assert versions.startswith("error")
+    assert versions.endswith(f"b has storage version 0, expected {VERSIONS.storage}")
+
+
+def test_a_closed_port():
+    with socket.create_server(("127.0.0.1", 0)) as listening, socket.socket() as closed:
+        closed.bind(("127.0.0.1", 0))
+        (finding,) = check_ports({"a": listening.getsockname(), "b": closed.getsockname()})
+    assert finding.level == "error"
+    assert finding.message.startswith("not reachable from this machine: b at 127.0.0.1:")
+
+
+def test_a_nearly_full_disk():
+    nodes = [
+        NodeStatus(
+            node=build_node(name), is_connected=True, is_draining=False, free_disk_bytes=free
+        )
+        for name, free in [("a", 2**29), ("b", 2**20)]
+    ]
+    assert describe_findings(judge_disks(nodes)) == ["warning: nearly full: b (1.0 MiB free)"]
+
+
+def test_a_disconnected_node_is_reported_unless_it_is_drained():
+    nodes = [
+        NodeStatus(node=build_node(name), is_connected=name == "a", is_draining=name == "c")
+        for name in "abc"
+    ]
+    absent, hosts = describe_findings(judge_nodes(nodes))
+    assert absent.startswith("warning: disconnected")
+    assert absent.endswith(": b")
+    assert hosts == "error: healthy hosts: 1; jobs need 2"
+
+
+def test_missing_copies():
+    jobs = [
+        SimpleNamespace(job_id=f"job{count}", latest=object(), copy_count=count, backup_error=None)
+        for count in (0, 1, 2, None)
+    ]
+    assert describe_findings(judge_replication(jobs)) == [
+        "error: chunks with no reachable copy: job0",
+        "error: chunks with one copy: job1",
+        "warning: copies not counted yet: jobNone",
+    ]

@@ -1,0 +1,76 @@
+"""The files that `soapstone init` writes."""
+
+import stat
+import subprocess
+
+import pytest
+
+from tests.support.commands import get_refusal, read_tree, run_command
+
+CONTROLLERS = ("--controller", "10.0.0.1", "--controller", "10.0.0.2", "--controller", "10.0.0.3")
+
+
+def run_init(directory, *options):
+    arguments = ("--output", directory, *CONTROLLERS, "--data-root", "/srv/shared", *options)
+    return run_command("init", *arguments)
+
+
+def test_units_pass_systemd_and_certificates_pass_openssl(tmp_path):
+    run_init(tmp_path, "--executable", "/bin/true", "--dns-name", "soapstone.example.org")
+    bundle = tmp_path / "controller-10.0.0.2"
+    units = [*bundle.glob("*.service"), *tmp_path.glob("node/*.service")]
+    assert len(units) == 3
+    result = subprocess.run(["systemd-analyze", "verify", *units], capture_output=True, text=True)
+    assert (result.returncode, "soapstone" in result.stderr) == (0, False), result.stderr
+    verify = ["openssl", "verify", "-x509_strict", "-CAfile", tmp_path / "ca.crt"]
+    for options, is_valid in [
+        (["-purpose", "sslserver", "-verify_ip", "10.0.0.2"], True),
+        (["-purpose", "sslclient", "-verify_hostname", "soapstone.example.org"], True),
+        (["-verify_ip", "10.0.0.1"], False),
+    ]:
+        result = subprocess.run([*verify, *options, bundle / "host.crt"], capture_output=True)
+        assert (result.returncode == 0) == is_valid
+
+
+def test_secrets_are_private_reach_only_their_users_and_survive_a_rerun(tmp_path):
+    output = run_init(tmp_path).stdout
+    files = read_tree(tmp_path)
+
+    def list_holders(name):
+        secret = files[tmp_path / name].strip()
+        assert secret.decode() not in output
+        paths = [path for path, content in files.items() if secret in content]
+        assert {stat.S_IMODE(path.stat().st_mode) for path in paths} == {0o600}
+        return {str(path.parent.relative_to(tmp_path)) for path in paths}
+
+    hosts = {".", *(f"controller-10.0.0.{index}" for index in (1, 2, 3))}
+    assert list_holders("ca.key") == {"."}
+    assert list_holders("token") == hosts
+    assert list_holders("secret") == hosts | {"node"}
+    run_init(tmp_path)
+    changed = {path.name for path, content in read_tree(tmp_path).items() if files[path] != content}
+    assert changed == {"host.crt", "host.key"}
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        (("--controller", "10.0.0.4"), "expected 1, 3 or 5 different addresses"),
+        (("--controller", "10.0.0.1") * 2, "expected 1, 3 or 5 different addresses"),
+        (("--controller", "server4"), "--controller 'server4': expected the IPv4 address"),
+        (("--data-root", "shared"), "--data-root shared: expected an absolute path"),
+        (("--state-directory", "/my disk"), "--state-directory '/my disk': expected letters"),
+        (("--dns-name", "a b"), "--dns-name 'a b'"),
+    ],
+)
+def test_bad_options_are_refused_before_any_write(tmp_path, options, expected):
+    arguments = ("--output", tmp_path / "site", *CONTROLLERS, "--data-root", "/srv", *options)
+    assert expected in get_refusal("init", *arguments)
+    assert not (tmp_path / "site").exists()
+
+
+def test_a_lost_secret_is_not_replaced_silently(tmp_path):
+    run_init(tmp_path)
+    (tmp_path / "secret").unlink()
+    arguments = ("--output", tmp_path, *CONTROLLERS, "--data-root", "/srv")
+    assert "secret not found" in get_refusal("init", *arguments)
