@@ -21,7 +21,7 @@ const COLUMNS = {
 };
 
 export function getNodeState(status) {
-  if (!status.is_connected) return "disconnected";
+  if (!status.is_connected) return status.is_draining ? "draining" : "disconnected";
   if (status.problem !== null) return "faulty";
   if (status.relative_compute_time >= STRAGGLER_RATIO) return "straggler";
   if (status.is_draining) return "draining";

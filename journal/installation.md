@@ -1,0 +1,34 @@
+# `init`, `doctor` and the operator's guide
+
+## Problem
+
+A real controller takes 14 options, and etcd 17 settings with mutual TLS. A mistake in them shows up
+only as a cluster that does not start, or as an etcd that anyone may write to.
+
+## Decisions
+
+| Question | Options | Choice |
+|---|---|---|
+| Installing | `init` connects to the servers; `init` writes files | Files. Labs have their own tools for copying, and files can be reviewed. |
+| Configuration | A TOML schema beside the options; environment files | Environment files with `OPTIONS`. etcd reads its settings that way, and a second schema would repeat every option. |
+| Authorities | One for the API and one for etcd; one for both | One. It signs only controller hosts, which are exactly etcd's clients and peers. |
+| `doctor` and etcd | Ask the controller; ask each member | Each member. When etcd is broken, no controller is active to ask. |
+| Pausing all jobs | `pause --all` and `resume --all`; a list in a file | A list. `resume --all` would also resume what users had paused. |
+
+With `Restart=always`, a member whose disk was wiped would start by itself under its old identity. The
+unit therefore requires the directory `member`, which only the operator creates.
+
+## How the guide was checked
+
+Its command blocks were extracted and run in order, on six servers made of network, mount and host-name
+namespaces on one bridge. Each had its own `/etc`, `/opt` and `/var/lib`, installed the built wheels,
+and ran the services as the account `soapstone`. A job ran through the disk replacement, the etcd
+replacement, the upgrade and the certificate renewal; the digests of its 247 steps equalled the reference's.
+
+Not real in that run: `ssh` and `systemctl` were small scripts that entered the namespaces and ran the
+units' commands, the Debian packages were installed already, the new disk was an emptied directory, and
+the upgrade installed the same release again. The units pass `systemd-analyze verify`, but have not run
+under systemd. `tests/operations/test_site.py` repeats the installation and a wiped server on loopback.
+
+The run showed that `doctor` reports no problem while a new node has not joined yet, because it cannot
+know of that node. The guide now says to compare `nodes` with the list of servers.
