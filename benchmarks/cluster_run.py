@@ -180,6 +180,12 @@ def write_details(directory, observer, rows):
         (directory / f"{name}.json").write_bytes(msgspec.json.encode(value))
 
 
+def wait_for_nodes(client, node_count):
+    while (joined_count := len(client.get_cluster().nodes)) < node_count:
+        print(f"{joined_count} of {node_count} nodes have joined", file=sys.stderr, flush=True)
+        time.sleep(2)
+
+
 def parse_arguments():
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
@@ -189,6 +195,7 @@ def parse_arguments():
     parser.add_argument("--ca-file", type=Path)
     parser.add_argument("--reference", type=Path, help="the reference's steps.jsonl")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--nodes", type=int, default=0, help="first wait for this many nodes")
     parser.add_argument("--strategy")
     parser.add_argument("--plan", type=Path)
     parser.add_argument("--seconds", type=float, default=math.inf, help="cancel after this long")
@@ -199,12 +206,15 @@ def parse_arguments():
 
 def main():
     arguments, is_stopped = parse_arguments(), threading.Event()
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(signal_number, lambda *_: is_stopped.set())
     client = create_client(arguments.address, arguments.ca_file)
     planning = build_planning(arguments.strategy, 0, arguments.plan)
     job = resolve_job(arguments.job, arguments.set)
+    wait_for_nodes(client, arguments.nodes)
+    submitted_at = time.monotonic()
     job_id = client.submit_job(job, strategy=planning.strategy, plan=planning.plan)
+    print(f"submitted {job_id} in {time.monotonic() - submitted_at:.1f} s", file=sys.stderr)
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, lambda *_: is_stopped.set())
     observer, deadline = Observer(client, job_id), time.monotonic() + arguments.seconds
     while not observer.status.is_final:
         if is_stopped.is_set() or time.monotonic() > deadline:

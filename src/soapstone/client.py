@@ -261,6 +261,8 @@ class Client:
     def _call(self, method: str, path: str, response_type: type[T], request: object = None) -> T:
         body = None if request is None else msgspec.json.encode(request)
         status, response = self._send_to_active(method, path, body)
+        while status == 202:  # The controller is checking a job, which is not a timeout.
+            status, response = self._send_to_active(method, path, body)
         if status == 200:
             return msgspec.json.decode(response, type=response_type)
         raise (InputError if status < 500 else SoapstoneError)(_decode_error(status, response))

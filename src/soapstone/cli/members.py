@@ -17,7 +17,8 @@ from soapstone.cli import options
 from soapstone.cli.connection import TOKEN_VARIABLE
 from soapstone.control.options import ControllerOptions, EtcdOptions
 from soapstone.data.roots import parse_root
-from soapstone.node.options import NodeOptions
+from soapstone.node.options import DEFAULT_IO_TIMEOUT_SECONDS, NodeOptions
+from soapstone.protocol.timeouts import Timeouts
 from soapstone.spec.errors import InputError, SoapstoneError
 
 SECRET_VARIABLE = "SOAPSTONE_SECRET"
@@ -116,6 +117,12 @@ def run_controller(
         float | None, typer.Option(min=0.001, help="A rack's uplink, for the planner.")
     ] = None,
     data_roots: DataRoots = None,
+    silence_seconds: Annotated[
+        float, typer.Option(min=2, help="A member that is silent for this long has failed.")
+    ] = Timeouts().silence_seconds,
+    stall_seconds: Annotated[
+        float, typer.Option(min=2, help="A job without progress for this long is restarted.")
+    ] = Timeouts().stall_seconds,
 ) -> None:
     """Run one controller of a real cluster."""
     from soapstone.control import server
@@ -147,6 +154,7 @@ def run_controller(
             expected_node_count=expected_node_count,
             data_roots=tuple(map(parse_root, data_roots or ())),
             rack_uplink_gbit_s=rack_uplink_gbit_s,
+            timeouts=Timeouts(silence_seconds=silence_seconds, stall_seconds=stall_seconds),
         )
     )
 
@@ -177,6 +185,9 @@ def run_node(
         str | None, typer.Option(help="The address that other nodes use. Default: --bind.")
     ] = None,
     port: Annotated[int, _build_port_option("The first node's store port. 0: any.")] = 0,
+    io_timeout_seconds: Annotated[
+        float, typer.Option(min=1, help="A disk or peer without progress for this long has failed.")
+    ] = DEFAULT_IO_TIMEOUT_SECONDS,
 ) -> None:
     """Run one node of a real cluster, or several that share this host."""
     from soapstone.node import agent, roles
@@ -196,6 +207,7 @@ def run_node(
         bind_host=bind,
         advertise_host=advertise,
         port=port,
+        io_timeout_seconds=io_timeout_seconds,
     )
     shares = divide_machine(directory, count, core_count, memory_bytes)
     roles.configure_logging()

@@ -11,6 +11,7 @@ from soapstone.control.active import ActiveController
 from soapstone.control.authorization import authorize_request
 from soapstone.control.controller import Controller
 from soapstone.control.dashboard import routes as dashboard
+from soapstone.control.estimates import SizingInProgressError
 from soapstone.control.metadata import DeposedError
 from soapstone.control.queue_routes import QUEUE_ROUTES
 from soapstone.control.routes import ROUTES, ChunksUnavailableError, Handler
@@ -80,6 +81,8 @@ async def _translate_errors(request: web.Request, handler: RequestHandler) -> we
         return _respond_with_error(404 if isinstance(error, UnknownJobError) else 400, str(error))
     except (DeposedError, MetadataUnavailableError, ChunksUnavailableError) as error:
         return _respond_with_error(503, str(error))
+    except SizingInProgressError as error:
+        return _respond_with_error(202, str(error))
     except TimeoutError:
         return _respond_with_error(503, "waiting for the metadata store, the planner or the nodes")
     except Exception as error:

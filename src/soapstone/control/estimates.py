@@ -11,9 +11,14 @@ from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.queue_status import build_queue_model
 from soapstone.protocol.record import Sizing
 
+SIZING_WAIT_SECONDS = 1.5
 SIZING_RETENTION_SECONDS = 5.0
 # A forecast is reused until this many times its own duration has passed.
 FORECAST_REUSE_FACTOR = 10
+
+
+class SizingInProgressError(Exception):
+    """The planner is still working on a request, within its own time limit."""
 
 
 class Estimates:
@@ -26,7 +31,7 @@ class Estimates:
         self._forecast_expires_at = 0.0
 
     async def size_job(self, request: SizingRequest) -> Sizing | PlanFailure:
-        """Return the planner's answer to `request`."""
+        """Return the planner's answer to `request`, or raise SizingInProgressError."""
         key = hash_bytes(request.specification), len(request.cluster.nodes)
         if key not in self._sizings:
             task = self._sizings[key] = asyncio.create_task(self._planners.size_job(request))
@@ -34,7 +39,11 @@ class Estimates:
             task.add_done_callback(
                 lambda _: call_later(SIZING_RETENTION_SECONDS, self._sizings.pop, key)
             )
-        return await asyncio.shield(self._sizings[key])
+        task = self._sizings[key]
+        await asyncio.wait([task], timeout=SIZING_WAIT_SECONDS)
+        if not task.done():
+            raise SizingInProgressError("the planner is checking the job; repeat the request")
+        return task.result()
 
     async def forecast_starts(self) -> dict[str, float]:
         """Return the estimated start of waiting jobs, in Unix seconds by job id."""

@@ -3,7 +3,7 @@
 from bisect import bisect_left
 from functools import cache
 
-from soapstone.planner.enumeration import Enumerator
+from soapstone.planner.enumeration import Candidate, Enumerator
 from soapstone.planner.fit import check_totals
 from soapstone.planner.planning import adapt_plan, check_fit, pause_collector
 from soapstone.planner.problem import Problem
@@ -43,12 +43,11 @@ def size_job(specification: Specification, cluster: Cluster) -> Sizing:
         except InputError:
             return None
         enumerator = Enumerator(problem)
-        if planning.strategy == "search" or planning.strategy == "random":
-            candidates = enumerator.list_regular()
-        else:
-            candidates = enumerator.list_baseline(planning.strategy)
-        estimates = (item.estimate for item in candidates if item.estimate.memory_ratio <= 1)
-        return min((estimate.step_seconds for estimate in estimates), default=None)
+        if planning.strategy != "search" and planning.strategy != "random":
+            return _find_best_seconds(enumerator.list_baseline(planning.strategy))
+        # Uniform plans are estimated four times as fast, and a user waits for this answer.
+        uniform_seconds = _find_best_seconds(enumerator.list_baseline("3d"))
+        return uniform_seconds or _find_best_seconds(enumerator.list_regular())
 
     counts = sorted({min(2**power, len(nodes)) for power in range(len(nodes).bit_length() + 1)})
     count = next((count for count in counts if estimate_seconds(count) is not None), None)
@@ -64,3 +63,8 @@ def size_job(specification: Specification, cluster: Cluster) -> Sizing:
             return Sizing(min_nodes, count, state_bytes, seconds * count)
         count, seconds = 2 * count, doubled_seconds
     return Sizing(min_nodes, None, state_bytes, seconds * count)
+
+
+def _find_best_seconds(candidates: list[Candidate]) -> float | None:
+    estimates = (item.estimate for item in candidates if item.estimate.memory_ratio <= 1)
+    return min((estimate.step_seconds for estimate in estimates), default=None)

@@ -10,7 +10,7 @@ import signal
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
-from soapstone.client import find_channel_address
+from soapstone.node.discovery import MAX_RETRY_SECONDS, MIN_RETRY_SECONDS, connect_to_controller
 from soapstone.node.memory import MemoryMeter
 from soapstone.node.options import NodeOptions
 from soapstone.node.profiler import get_core_count, profile_node
@@ -24,13 +24,8 @@ from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.storage.service import StoreService
 from soapstone.storage.store import ChunkStore
 from soapstone.transport.address import get_listener_address, open_listener
-from soapstone.transport.channel import Channel, open_channel
 
 logger = logging.getLogger(__name__)
-
-MIN_RETRY_SECONDS = 0.02
-MAX_RETRY_SECONDS = 0.5
-CONNECT_TIMEOUT_SECONDS = 5.0
 
 _WILDCARD_HOSTS = ("0.0.0.0", "::")
 
@@ -87,7 +82,7 @@ class _Agent:
 
     async def _run_sessions(self, supervisor: Supervisor, gflops_per_core: float) -> None:
         options, store = self._options, self._store
-        channel = await self._connect()
+        channel = await connect_to_controller(options)
         settings = self._build_worker_settings(channel.local_host)
         store_address = settings.advertise_host, self._start_store_server(settings.bind_host)
         self._meter.measure_memory(None, refresh_base=True)
@@ -113,29 +108,7 @@ class _Agent:
                 logger.warning("node %s lost its controller: %r", node.name, error)
             node = self._session.node
             await asyncio.sleep(random.uniform(MIN_RETRY_SECONDS, MAX_RETRY_SECONDS / 2))
-            channel = await self._connect()
-
-    async def _connect(self) -> Channel:
-        """Return a channel to the active controller, however long that takes."""
-        options, retry_seconds, last_failure = self._options, MIN_RETRY_SECONDS, None
-        ca_file = Path(options.ca_file) if options.ca_file else None
-        while True:
-            try:
-                address = await asyncio.to_thread(
-                    find_channel_address, options.controllers, ca_file
-                )
-                if address is None:
-                    raise ConnectionError(f"none of {', '.join(options.controllers)} is active")
-                async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-                    return await open_channel(
-                        address, options.secret, messages.CHANNEL_LABEL, messages.ToAgent
-                    )
-            except OSError as error:
-                if repr(error) != last_failure:
-                    last_failure = repr(error)
-                    logger.info("waiting for a controller: %s", last_failure)
-            await asyncio.sleep(retry_seconds * random.uniform(0.5, 1.0))
-            retry_seconds = min(1.3 * retry_seconds, MAX_RETRY_SECONDS)
+            channel = await connect_to_controller(options)
 
     def _build_worker_settings(self, local_host: str) -> WorkerSettings:
         options = self._options

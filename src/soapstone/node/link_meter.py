@@ -43,10 +43,7 @@ def measure_links(
     """Download from the stores at `addresses` for `seconds`. Return None if that fails."""
     with suppress(OSError), ExitStack() as stack:
         start = time.monotonic()
-        connections = [
-            stack.enter_context(closing(open_connection(a, secret, messages.STORE_LABEL, seconds)))
-            for a in addresses
-        ]
+        connections = [stack.enter_context(closing(_connect(a, secret))) for a in addresses]
         interface = find_interface(connections[0].socket.getsockname()[0])
         round_trip_seconds = min(map(_time_round_trip, connections * ROUND_TRIP_COUNT))
         stop = max(start + seconds, time.monotonic() + seconds / 2)
@@ -67,6 +64,11 @@ def measure_links(
                 round_trip_ms=1e3 * round_trip_seconds,
             )
     return None
+
+
+def _connect(address: Address, secret: str) -> Connection:
+    """The first packet to a peer can take seconds, so the timeout is that of any store call."""
+    return open_connection(address, secret, messages.STORE_LABEL, messages.DEFAULT_TIMEOUT_SECONDS)
 
 
 def _time_round_trip(connection: Connection) -> float:

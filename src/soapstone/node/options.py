@@ -2,6 +2,8 @@
 
 import msgspec
 
+DEFAULT_IO_TIMEOUT_SECONDS = 20.0
+
 
 class NodeOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Arguments of `run_node`. None selects the default.
@@ -45,5 +47,5 @@ class NodeOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     advertise_host: str | None = None
     port: int = 0
     store_only: bool = False
-    io_timeout_seconds: float = 20.0
+    io_timeout_seconds: float = DEFAULT_IO_TIMEOUT_SECONDS
     scrub_interval_seconds: float = 600.0

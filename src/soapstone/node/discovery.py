@@ -1,0 +1,70 @@
+"""Finds the active controller and connects to it.
+
+Each controller is polled by itself, so a frozen one delays nothing and the timeout can be long.
+It must exceed the time that a controller needs to answer every node once: otherwise all nodes give
+up on their queued requests and repeat them (journal/scaling.md).
+"""
+
+import asyncio
+import logging
+import random
+from collections.abc import Iterator
+from pathlib import Path
+
+from soapstone.client import find_channel_address
+from soapstone.node.options import NodeOptions
+from soapstone.protocol import messages
+from soapstone.transport.address import Address
+from soapstone.transport.channel import Channel, open_channel
+
+logger = logging.getLogger(__name__)
+
+MIN_RETRY_SECONDS = 0.02
+MAX_RETRY_SECONDS = 0.5
+CONNECT_TIMEOUT_SECONDS = 8.0
+
+
+async def connect_to_controller(options: NodeOptions) -> Channel:
+    """Return a channel to the active controller, however long that takes."""
+    logger.info("waiting for an active controller among %s", ", ".join(options.controllers))
+    delays, last_failure = _generate_delays(), None
+    while True:
+        address = await _find_active_controller(options)
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
+                return await open_channel(
+                    address, options.secret, messages.CHANNEL_LABEL, messages.ToAgent
+                )
+        except OSError as error:
+            if repr(error) != last_failure:
+                last_failure = repr(error)
+                logger.info("waiting for a controller: %s", last_failure)
+        await asyncio.sleep(next(delays))
+
+
+async def _find_active_controller(options: NodeOptions) -> Address:
+    ca_file = Path(options.ca_file) if options.ca_file else None
+    polls = [asyncio.create_task(_wait_until_active(url, ca_file)) for url in options.controllers]
+    try:
+        finished, _ = await asyncio.wait(polls, return_when=asyncio.FIRST_COMPLETED)
+        return finished.pop().result()
+    finally:
+        for poll in polls:
+            poll.cancel()
+
+
+async def _wait_until_active(url: str, ca_file: Path | None) -> Address:
+    delays = _generate_delays()
+    while True:
+        if address := await asyncio.to_thread(
+            find_channel_address, [url], ca_file, CONNECT_TIMEOUT_SECONDS
+        ):
+            return address
+        await asyncio.sleep(next(delays))
+
+
+def _generate_delays() -> Iterator[float]:
+    seconds = MIN_RETRY_SECONDS
+    while True:
+        yield seconds * random.uniform(0.5, 1.0)
+        seconds = min(1.3 * seconds, MAX_RETRY_SECONDS)
