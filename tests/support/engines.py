@@ -1,6 +1,7 @@
 """Runs the engines of a plan on threads of this process, over real sockets and without disks."""
 
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
+from functools import partial
 
 import msgspec
 
@@ -38,13 +39,16 @@ def run_reference(job):
     return [trainer.run_step(step) for step in range(1, job.last_step + 1)]
 
 
-def run_engines(job, plan, timeout_seconds=300):
+def run_engines(job, plan, timeout_seconds=300, before_step=lambda index, engine, step: None):
     """Return (metrics, digest) for each step of `plan`, on which all nodes must agree."""
     factories = create_mesh_factories(len(plan.nodes))
     engines = [Engine(job, plan, index, factory) for index, factory in enumerate(factories)]
     with ThreadPoolExecutor(len(engines)) as threads:
         try:
-            futures = [threads.submit(_train, job, engine) for engine in engines]
+            futures = [
+                threads.submit(_train, job, engine, partial(before_step, index))
+                for index, engine in enumerate(engines)
+            ]
             finished, unfinished = wait(futures, timeout_seconds, FIRST_EXCEPTION)
             for future in finished:
                 future.result()
@@ -59,12 +63,13 @@ def run_engines(job, plan, timeout_seconds=300):
     return steps
 
 
-def _train(job, engine):
+def _train(job, engine, before_step):
     states = engine.states
     load_initial_weights(job, engine.graph, {n: state.weights for n, state in states.items()})
     engine.start(0)
     reports = []
     for step in range(1, job.last_step + 1):
+        before_step(engine, step)
         metrics = engine.compute_gradients(step)
         engine.apply_update(metrics)
         if job.is_validation_step(step):

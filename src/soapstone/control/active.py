@@ -16,7 +16,7 @@ from soapstone.control.planners import Planners
 from soapstone.control.store import MetadataUnavailableError
 from soapstone.protocol import messages
 from soapstone.protocol.coordinator import Coordinator
-from soapstone.protocol.environment import PlanFailure, PlanRequest, RecordWrite
+from soapstone.protocol.environment import PlanFailure, PlanRequest, RebalanceRequest, RecordWrite
 from soapstone.protocol.membership import Membership
 from soapstone.protocol.record import JobRecord
 from soapstone.protocol.registry import Registry
@@ -174,6 +174,9 @@ class ActiveController:
             self._plan_tasks[key].cancel()
         self._plan_tasks[key] = self._start_task(self._plan(request))
 
+    def request_rebalance(self, request: RebalanceRequest) -> None:
+        self._start_task(self._rebalance(request))
+
     async def _receive_messages(self, name: str, channel: Channel) -> None:
         while True:
             message = await channel.receive()
@@ -224,6 +227,14 @@ class ActiveController:
             logger.warning("job %s has no plan: %s", request.job_id, result.reason)
         self.coordinator.handle_plan(request, result)
         self._has_event.set()
+
+    async def _rebalance(self, request: RebalanceRequest) -> None:
+        result = await self._planners.rebalance(request)
+        if isinstance(result, PlanFailure):
+            logger.warning("job %s has no new schedule: %s", request.job_id, result.reason)
+        else:
+            logger.info("job %s: rebalancing gains %.3f", request.job_id, result.relative_gain)
+        self.coordinator.handle_rebalance(request, result)
 
     async def _pulse_forever(self) -> None:
         """Keep the term. A controller without metadata releases its nodes to one that has it."""

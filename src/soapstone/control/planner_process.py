@@ -9,15 +9,24 @@ import msgspec
 from soapstone.control.sizing import size_job
 from soapstone.models.build import build_graph
 from soapstone.planner.planning import adapt_plan, plan_job
+from soapstone.planner.rebalance import rebalance_plan, search_with_eviction
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import compress_value, decompress_value
-from soapstone.protocol.environment import PlanFailure, PlanOutline, PlanRequest, SizingRequest
+from soapstone.protocol.environment import (
+    PlanFailure,
+    PlanOutline,
+    Rebalance,
+    RebalanceRequest,
+    Request,
+    SizingRequest,
+)
 from soapstone.protocol.ranges import merge_ranges
 from soapstone.protocol.record import Sizing
+from soapstone.protocol.speeds import scale_cluster
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
-from soapstone.spec.plan import Plan
+from soapstone.spec.plan import Plan, Schedule
 from soapstone.transport.frames import LENGTH_BYTES, decode_length, encode_frame
 
 STATE_BYTES_PER_PARAMETER = 12
@@ -54,16 +63,37 @@ def outline_plan(job: Job, plan: Plan) -> PlanOutline:
     )
 
 
-def answer_request(request: PlanRequest | SizingRequest) -> PlanOutline | Sizing | PlanFailure:
-    """Return the plan or sizing for `request`, or why there is none."""
+def find_replacement(specification: Specification, cluster: Cluster, running: Plan) -> PlanOutline:
+    """Return a searched plan, and what the `running` one achieves on the same `cluster`."""
+    job, seed = specification.job, specification.planning.search_seed
+    outline = outline_plan(job, search_with_eviction(job, cluster, seed))
+    if not {node.name for node in cluster.nodes}.issuperset(running.nodes):
+        return outline
+    seconds = rebalance_plan(job, cluster, running, running.schedule).step_seconds
+    return msgspec.structs.replace(outline, running_step_seconds=seconds)
+
+
+def find_rebalance(job: Job, cluster: Cluster, request: RebalanceRequest) -> Rebalance:
+    """Return the best schedule for the workers of `request.plan` on `cluster`."""
+    plan = decompress_value(request.plan, Plan)
+    running = decompress_value(request.schedule, Schedule) if request.schedule else plan.schedule
+    schedule, step_seconds, running_step_seconds = rebalance_plan(job, cluster, plan, running)
+    return Rebalance(compress_value(schedule), 1 - step_seconds / running_step_seconds)
+
+
+def answer_request(request: Request) -> PlanOutline | Rebalance | Sizing | PlanFailure:
+    """Return the plan, schedule or sizing for `request`, or why there is none."""
     specification = decompress_value(request.specification, Specification)
     try:
         if isinstance(request, SizingRequest):
             return size_job(specification, request.cluster)
+        cluster, planning = scale_cluster(request.cluster, request.speeds), specification.planning
+        if isinstance(request, RebalanceRequest):
+            return find_rebalance(specification.job, cluster, request)
+        if request.running and planning.strategy == "search" and planning.plan is None:
+            return find_replacement(specification, cluster, decompress_value(request.running, Plan))
         previous = decompress_value(request.previous, Plan) if request.previous else None
-        return outline_plan(
-            specification.job, choose_plan(specification, request.cluster, previous)
-        )
+        return outline_plan(specification.job, choose_plan(specification, cluster, previous))
     except InputError as error:
         return PlanFailure(str(error), is_input_error=True)
     except Exception as error:
@@ -77,11 +107,7 @@ def main() -> None:
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     while prefix := sys.stdin.buffer.read(LENGTH_BYTES):
         body = sys.stdin.buffer.read(decode_length(prefix))
-        output.write(
-            encode_frame(
-                answer_request(msgspec.msgpack.decode(body, type=PlanRequest | SizingRequest))
-            )
-        )
+        output.write(encode_frame(answer_request(msgspec.msgpack.decode(body, type=Request))))
         output.flush()
 
 

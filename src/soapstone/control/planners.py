@@ -10,13 +10,21 @@ from typing import Any
 import msgspec
 import psutil
 
-from soapstone.protocol.environment import PlanFailure, PlanOutline, PlanRequest, SizingRequest
+from soapstone.protocol.environment import (
+    PlanFailure,
+    PlanOutline,
+    PlanRequest,
+    Rebalance,
+    RebalanceRequest,
+    Request,
+    SizingRequest,
+)
 from soapstone.protocol.record import Sizing
 from soapstone.transport.frames import LENGTH_BYTES, decode_length, encode_frame
 
 COMMAND = (sys.executable, "-m", "soapstone.control.planner_process")
 MAX_FOREGROUND_PROCESSES = 4
-# Submissions leave the other foreground processes to recoveries.
+# Submissions and rebalancing leave the other foreground processes to recoveries.
 MAX_SIZING_PROCESSES = 2
 BACKGROUND_COMMAND = ("nice", *COMMAND)
 STALL_SECONDS = 30.0
@@ -49,7 +57,7 @@ class PlannerPool:
             await asyncio.create_subprocess_exec(*self._command, stdin=PIPE, stdout=PIPE)
         )
 
-    async def plan(self, request: PlanRequest | SizingRequest) -> Any:
+    async def plan(self, request: Request) -> Any:
         """Return the answer to `request`. Cancelling the call kills the process."""
         async with self._slots:
             if not self._idle:
@@ -108,6 +116,11 @@ class Planners:
         """Return the answer to `request`."""
         return await (self._background if request.is_background else self._foreground).plan(request)
 
+    async def rebalance(self, request: RebalanceRequest) -> Rebalance | PlanFailure:
+        """Return the answer to `request`."""
+        async with self._sizing_slots:
+            return await self._foreground.plan(request)
+
     async def size_job(self, request: SizingRequest) -> Sizing | PlanFailure:
         """Return the answer to `request`."""
         async with self._sizing_slots:
@@ -119,13 +132,13 @@ class Planners:
         await self._background.close()
 
 
-async def _exchange_request(process: Process, request: PlanRequest | SizingRequest) -> Any:
+async def _exchange_request(process: Process, request: Request) -> Any:
     assert process.stdin is not None and process.stdout is not None
     process.stdin.write(encode_frame(request))
     await process.stdin.drain()
     length = decode_length(await process.stdout.readexactly(LENGTH_BYTES))
     body = await process.stdout.readexactly(length)
-    return msgspec.msgpack.decode(body, type=PlanOutline | Sizing | PlanFailure)
+    return msgspec.msgpack.decode(body, type=PlanOutline | Rebalance | Sizing | PlanFailure)
 
 
 def _read_cpu_seconds(process: Process) -> float:

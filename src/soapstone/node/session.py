@@ -78,7 +78,7 @@ class Session:
 
     def _dispatch_message(self, message: messages.ToAgent) -> None:
         match message:
-            case messages.StepCommitted() | messages.ConnectMesh() | messages.RunSteps():
+            case _ if isinstance(message, messages.ToWorker):
                 self.supervisor.forward_message(message)
             case messages.MeasureLinks():
                 self._loop.run_in_executor(None, self._measure_links, message)

@@ -17,13 +17,18 @@ def get_attention_tokens(job: Job, graph: Graph) -> float:
     return job.data.mean_sample_tokens * flops[False] / flops[True]
 
 
+def get_sample_cost(length: float, attention_tokens: float) -> float:
+    """Return the work of a sample of `length` tokens, in tokens without attention."""
+    return length * (1 + length / attention_tokens)
+
+
 def pack_samples(
     lengths: Sequence[int], token_budget: int, micro_batch_count: int, attention_tokens: float
 ) -> list[list[int]]:
     """Return the sample positions of each micro-batch, balanced by cost within `token_budget`.
 
     The count is the smallest multiple of `micro_batch_count` that was found to fit, and some
-    micro-batches may be empty. A sample of n tokens costs n * (1 + n / attention_tokens).
+    micro-batches may be empty.
     """
     if max(lengths, default=0) > token_budget:
         raise ValueError(f"a sample of {max(lengths)} tokens exceeds token_budget={token_budget}")
@@ -39,7 +44,7 @@ def pack_samples(
             if not loads:
                 break
             cost, index, tokens = loads[0]
-            cost += length * (1 + length / attention_tokens)
+            cost += get_sample_cost(length, attention_tokens)
             heapq.heapreplace(loads, (cost, index, tokens + length))
             batches[index].append(position)
             for load in full:

@@ -2,7 +2,14 @@
 
 from soapstone.protocol import messages
 from soapstone.protocol.context import JobContext
-from soapstone.protocol.environment import Environment, PlanFailure, PlanOutline, PlanRequest
+from soapstone.protocol.environment import (
+    Environment,
+    PlanFailure,
+    PlanOutline,
+    PlanRequest,
+    Rebalance,
+    RebalanceRequest,
+)
 from soapstone.protocol.job import JobMachine
 from soapstone.protocol.job_queue import JobQueue
 from soapstone.protocol.links import request_link_measurements
@@ -139,6 +146,12 @@ class Coordinator:
         """Pass the planner's `result` to the job that asked for it."""
         if request.job_id in self.jobs:
             self.jobs[request.job_id].plans.handle_plan(request, result)
+
+    def handle_rebalance(self, request: RebalanceRequest, result: Rebalance | PlanFailure) -> None:
+        """Pass the planner's `result` to the job that asked for it, if it is still running."""
+        job = self.jobs.get(request.job_id)
+        if job is not None and job.plans.rebalancer and job.plans.rebalancer.run is job.run:
+            job.plans.rebalancer.handle_rebalance(request, result)
 
     def advance(self) -> None:
         """Apply timeouts, divide the nodes among the jobs, and let every job proceed."""

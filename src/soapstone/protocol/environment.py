@@ -13,6 +13,7 @@ from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.messages import ToAgent
 from soapstone.protocol.ranges import ChunkRanges
 from soapstone.protocol.record import JobRecord
+from soapstone.protocol.speeds import Speeds
 from soapstone.spec.cluster import Cluster
 
 
@@ -31,7 +32,8 @@ class RecordWrite(msgspec.Struct, frozen=True, kw_only=True):
 class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """Plan the compressed `Specification` for `cluster`, by repair if there is a `previous` plan.
 
-    A request in the background must not delay the others.
+    A request in the background must not delay the others. It is to replace the `running` plan.
+    `speeds` correct the profiles in `cluster`.
     """
 
     job_id: str
@@ -39,6 +41,26 @@ class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     cluster: Cluster
     previous: bytes | None
     is_background: bool
+    speeds: Speeds = {}
+    running: bytes | None = None
+
+
+class RebalanceRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
+    """Find a schedule at `speeds` for the workers of `plan`, which run `schedule` or its own."""
+
+    job_id: str
+    specification: bytes
+    cluster: Cluster
+    speeds: Speeds
+    plan: bytes
+    schedule: bytes | None
+
+
+class Rebalance(msgspec.Struct, frozen=True, tag=True):
+    """A compressed `Schedule`, and the part of the running one's step time that it saves."""
+
+    schedule: bytes
+    relative_gain: float
 
 
 class SizingRequest(msgspec.Struct, frozen=True, tag=True):
@@ -48,10 +70,14 @@ class SizingRequest(msgspec.Struct, frozen=True, tag=True):
     cluster: Cluster
 
 
+Request = PlanRequest | RebalanceRequest | SizingRequest
+
+
 class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """A compressed `Plan`, and the few facts about it that the controller needs.
 
     `owned_chunks` is indexed like `nodes`. `state_bytes` is the size of one copy of one step.
+    `running_step_seconds` is that of the request's `running` plan, rebalanced for the same speeds.
     """
 
     plan: bytes
@@ -61,6 +87,7 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     chunk_count: int
     state_bytes: int
     step_seconds: float
+    running_step_seconds: float | None = None
 
 
 class PlanFailure(msgspec.Struct, frozen=True, tag=True):
@@ -93,3 +120,6 @@ class Environment(Protocol):
 
         The job's previous request with the same `is_background` may be cancelled.
         """
+
+    def request_rebalance(self, request: RebalanceRequest) -> None:
+        """Start planning, and later call `handle_rebalance` with `request` and its result."""

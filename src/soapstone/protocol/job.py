@@ -301,6 +301,7 @@ class JobMachine:
     def _handle_stored_step(self, run: Run, step: StoredStep) -> None:
         latest = self.record.latest
         self.policy.reset()
+        self.plans.observe_step(run, step, self.cluster, self.specification.planning)
         if latest is None or step.metrics.step > latest.step:
             commit_step(self.context, self.job, self.job_hash, run, step)
         elif step.metrics.step < latest.step:

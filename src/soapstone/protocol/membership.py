@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from soapstone.protocol.checkpoint import Address
 from soapstone.protocol.environment import Environment
 from soapstone.protocol.messages import Heartbeat, Join, LinksMeasured
+from soapstone.protocol.speeds import SpeedTracker
 from soapstone.protocol.timeouts import Timeouts
 from soapstone.spec.cluster import Node
 
@@ -84,6 +85,7 @@ class Membership:
         self.members: dict[str, Member] = {}
         self.known = {node.name: node for node in known}
         self.drained: frozenset[str] = frozenset()
+        self.speeds = SpeedTracker()
         self.version = 0
         self._environment = environment
         self._timeouts = timeouts
@@ -106,6 +108,7 @@ class Membership:
         self.members[join.node.name] = Member(join, now, now, set(join.job_ids))
         self.members[join.node.name].is_drained = join.node.name in self.drained
         self.known[join.node.name] = join.node
+        self.speeds.forget_node(join.node.name)
         self.version += 1
 
     def set_drained(self, names: Iterable[str]) -> None:

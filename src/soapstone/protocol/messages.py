@@ -43,6 +43,7 @@ from soapstone.protocol.ranges import ChunkRanges
 from soapstone.protocol.versions import Versions
 from soapstone.spec.cluster import Node
 from soapstone.spec.metrics import StepMetrics
+from soapstone.spec.plan import Task
 
 CHANNEL_LABEL = "controller"
 
@@ -276,23 +277,55 @@ class RunSteps(JobMessage, frozen=True, kw_only=True):
     """Train from `StartWorker.step + 1` to the last step, then serve peers until killed."""
 
 
+class Span(msgspec.Struct, frozen=True, array_like=True):
+    """`task_count` tasks from `task` on, or the whole step. Time 0 is the end of the step."""
+
+    start_seconds: float
+    stop_seconds: float
+    wait_seconds: float = 0.0
+    task: Task | None = None
+    task_count: int = 1
+
+
+class StepWork(msgspec.Struct, frozen=True):
+    """A worker's compute time in a step. At `Node.gflops_per_core` = 1 it should take
+    `gflop_per_core` seconds. All workers send `spans` in the same few steps.
+    """
+
+    busy_seconds: float = 0.0
+    gflop_per_core: float = 0.0
+    spans: tuple[Span, ...] = ()
+
+
 class StepStored(JobMessage, frozen=True, kw_only=True):
     """The worker's chunks of `metrics.step` are fsynced in the stores of the nodes `holders`.
 
     Every worker sends it, also one without chunks. `holders` are the names in the stores'
-    acknowledgements. `busy_seconds` is the worker's compute time in this step.
+    acknowledgements. To send `stored_bytes` to each, the worker waited `store_seconds[holder]`.
     """
 
     metrics: StepMetrics
     partial_digest: str
     holders: tuple[str, ...]
-    busy_seconds: float = 0.0
+    work: StepWork = StepWork()
+    stored_bytes: int = 0
+    store_seconds: dict[str, float] = {}
 
 
 class StepCommitted(JobMessage, frozen=True, kw_only=True):
     """The worker may apply the update of `step + 1`."""
 
     step: int
+
+
+class Reschedule(JobMessage, frozen=True, kw_only=True):
+    """Use the compressed `schedule` from the first step before which all workers have it.
+
+    `number` rises with each schedule of a generation. There is no answer.
+    """
+
+    number: int
+    schedule: bytes
 
 
 class StopWorker(JobMessage, frozen=True, kw_only=True):
@@ -321,7 +354,7 @@ class WorkerFailed(JobMessage, frozen=True, kw_only=True):
     peer: str | None = None
 
 
-ToWorker = ConnectMesh | RunSteps | StepCommitted
+ToWorker = ConnectMesh | RunSteps | StepCommitted | Reschedule
 FromWorker = WorkerListening | WorkerLoaded | StepStored | WorkerFailed
 ToAgent = (
     Welcome

@@ -2,10 +2,20 @@
 
 import msgspec
 
+from soapstone.protocol.adaptation import MIN_SEARCH_DEPARTURE, Rebalancer, SearchTrigger
+from soapstone.protocol.api import Planning
 from soapstone.protocol.context import JobContext
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.environment import PlanFailure, PlanOutline, PlanRequest
 from soapstone.protocol.identity import hash_bytes
+from soapstone.protocol.run import Run, StoredStep
+from soapstone.protocol.speeds import (
+    MIN_SAMPLE_SECONDS,
+    Speed,
+    Speeds,
+    SpeedSampler,
+    get_max_departure,
+)
 from soapstone.spec.cluster import Cluster
 
 # The nodes that the planner could choose from, as (name, cores, memory bytes).
@@ -16,12 +26,13 @@ MAX_PLANNER_FAILURES = 3
 
 
 class StoredPlan(msgspec.Struct, frozen=True):
-    """A plan, and the specification and nodes that it was made for."""
+    """A plan, and the specification, nodes and speeds that it was made for."""
 
     outline: PlanOutline
     specification_id: str
     offer: Offer
     is_repair: bool
+    speeds: Speeds = {}
 
 
 def build_offer(cluster: Cluster) -> Offer:
@@ -33,7 +44,7 @@ class PlanSelector:
     """Holds a job's `current` plan, and a `candidate` that a background search has found.
 
     No plan fitted on `max_unfit_count` nodes. If the job `has_declined_growth`, the last larger
-    candidate was not worth a restart.
+    candidate was not worth a restart. `rebalancer` belongs to the last run that stored a step.
     """
 
     def __init__(self, context: JobContext) -> None:
@@ -49,6 +60,10 @@ class PlanSelector:
         self.max_unfit_count = 0
         self.has_declined_growth = False
         self._searched_offer: Offer | None = None
+        self._searched_speeds = self.current.speeds if self.current else {}
+        self._search_trigger = SearchTrigger(context.environment.get_time())
+        self._sampler = SpeedSampler()
+        self.rebalancer: Rebalancer | None = None
 
     def find_plan(self, cluster: Cluster, is_urgent: bool) -> PlanOutline | PlanFailure | None:
         """Return a plan for `cluster` or why there is none, or None while it is being planned.
@@ -75,6 +90,33 @@ class PlanSelector:
         if not offer <= current.offer or (current.is_repair and is_searching):
             self._request_plan(cluster, None, True)
 
+    def observe_step(
+        self, run: Run, step: StoredStep, cluster: Cluster, planning: Planning
+    ) -> None:
+        """Update the nodes' speeds, and ask for the schedule or the search that they call for.
+
+        A plan that the user has given runs as it is, and a fixed strategy keeps its shape.
+        """
+        membership, now = self._context.membership, self._context.environment.get_time()
+        if self.rebalancer is None or self.rebalancer.run is not run:
+            speeds = self.current.speeds if self.current else {}
+            self.rebalancer, self._sampler = Rebalancer(self._context, run, speeds), SpeedSampler()
+        self._sampler.add_step(step.reports, step.seconds)
+        if self._sampler.seconds < MIN_SAMPLE_SECONDS:
+            return
+        sampler, self._sampler = self._sampler, SpeedSampler()
+        names, tracker = [node.name for node in cluster.nodes], membership.speeds
+        tracker.add_sample(sampler.compute_sample(membership.known), now)
+        tracker.expire_estimates(names, now, sampler.seconds)
+        if planning.plan is not None:
+            return
+        self.rebalancer.check_speeds(cluster)
+        may_search = planning.strategy == "search" and True not in self._awaited
+        if may_search and self._search_trigger.check_departure(
+            self._searched_speeds, tracker.get_lasting(names), names, now, run
+        ):
+            self._request_plan(cluster, None, True)
+
     def handle_plan(self, request: PlanRequest, result: PlanOutline | PlanFailure) -> None:
         """Take the planner's `result`."""
         if self._awaited.get(request.is_background) is not request:
@@ -83,9 +125,10 @@ class PlanSelector:
         specification_id = hash_bytes(request.specification)
         offer = build_offer(request.cluster)
         if request.is_background:
-            self._searched_offer = offer
+            self._searched_offer, self._searched_speeds = offer, request.speeds
         if isinstance(result, PlanOutline):
-            plan = StoredPlan(result, specification_id, offer, request.previous is not None)
+            is_repair = request.previous is not None
+            plan = StoredPlan(result, specification_id, offer, is_repair, request.speeds)
             if request.is_background:
                 self.candidate = plan
             else:
@@ -115,10 +158,14 @@ class PlanSelector:
         if not _can_run(candidate, build_offer(cluster)):
             self._searched_offer = None
             return False
-        gain_seconds = current.outline.step_seconds - candidate.outline.step_seconds
+        running_seconds = candidate.outline.running_step_seconds or current.outline.step_seconds
+        gain_seconds = running_seconds - candidate.outline.step_seconds
         if is_searching:
-            min_gain_seconds = MIN_RELATIVE_GAIN * current.outline.step_seconds
+            min_gain_seconds = MIN_RELATIVE_GAIN * running_seconds
             is_better = gain_seconds > min_gain_seconds and gain_seconds * step_count > cost_seconds
+            if is_better and self._has_stale_speeds(candidate):
+                self._searched_speeds = current.speeds
+                return False
         else:
             is_better = len(candidate.outline.nodes) > len(current.outline.nodes)
         if is_better:
@@ -131,6 +178,17 @@ class PlanSelector:
         """Let the planner try again for a cluster that it has failed on."""
         self._failure, self._planner_failure_count = None, 0
 
+    def _has_stale_speeds(self, candidate: StoredPlan) -> bool:
+        """Return whether a straggler that `candidate` was planned around has changed since."""
+        normal = Speed()
+        names = [
+            name
+            for name, speed in candidate.speeds.items()
+            if speed.get_departure(normal) > MIN_SEARCH_DEPARTURE
+        ]
+        speeds = self._context.membership.speeds.get_lasting(names)
+        return get_max_departure(candidate.speeds, speeds, names) > MIN_SEARCH_DEPARTURE**2
+
     def _get_valid_plan(self) -> StoredPlan | None:
         specification_id = self._context.writer.desired.specification_id
         if self.current is not None and self.current.specification_id == specification_id:
@@ -139,7 +197,7 @@ class PlanSelector:
 
     def _set_current(self, plan: StoredPlan) -> None:
         self.current, self.candidate, self._searched_offer = plan, None, None
-        self.has_declined_growth = False
+        self.has_declined_growth, self._searched_speeds = False, plan.speeds
         self.forget_failure()
         writer = self._context.writer
         writer.update(plan_id=writer.add_blob(compress_value(plan)))
@@ -163,6 +221,8 @@ class PlanSelector:
             cluster=cluster,
             previous=previous,
             is_background=is_background,
+            speeds=self._context.membership.speeds.get_lasting(n.name for n in cluster.nodes),
+            running=self.current.outline.plan if is_background and self.current else None,
         )
         self._awaited[is_background] = request
         if not is_background:

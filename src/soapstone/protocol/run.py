@@ -31,6 +31,7 @@ class StoredStep(msgspec.Struct, frozen=True):
     metrics: StepMetrics
     digest: str
     seconds: float
+    reports: dict[str, messages.StepStored]
 
 
 class Start(msgspec.Struct, frozen=True):
@@ -225,8 +226,8 @@ class Run:
             self.report_fault(Fault("store", reason, (name,)))
             return None
         self._reports[name] = report
-        average = self.busy_seconds.get(name, report.busy_seconds)
-        self.busy_seconds[name] = average + BUSY_WEIGHT * (report.busy_seconds - average)
+        average = self.busy_seconds.get(name, report.work.busy_seconds)
+        self.busy_seconds[name] = average + BUSY_WEIGHT * (report.work.busy_seconds - average)
         if len(self._reports) < len(self._holders):
             return None
         # Encoded values are compared, so that a NaN validation loss equals itself.
@@ -235,7 +236,7 @@ class Run:
             self.report_fault(Fault("internal", reason))
             return None
         digest = sum_digests(item.partial_digest for item in self._reports.values())
-        return StoredStep(report.metrics, digest, self._end_phase())
+        return StoredStep(report.metrics, digest, self._end_phase(), self._reports)
 
     def _end_phase(self) -> float:
         now = self._context.environment.get_time()

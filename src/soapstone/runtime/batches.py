@@ -2,13 +2,20 @@
 
 from collections.abc import Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from soapstone.data.reader import SampleReader
 from soapstone.graph.batch import MicroBatch
-from soapstone.program.packing import pack_samples
+from soapstone.program.packing import get_sample_cost, pack_samples
 from soapstone.runtime.coverage import Coverage, get_step_coverage
 from soapstone.spec.job import Dataset, Job
-from soapstone.spec.plan import Plan
+
+
+class FilledBatch(NamedTuple):
+    """A micro-batch, and its work relative to a full one of samples of mean length."""
+
+    tokens: MicroBatch
+    fill: float
 
 
 @dataclass(frozen=True)
@@ -17,38 +24,46 @@ class Batch:
 
     target_tokens: int
     coverage: Coverage
-    runs: list[dict[int, MicroBatch]]
+    runs: list[dict[int, FilledBatch]]
 
 
 class BatchLoader:
-    """Packs samples as every other node does, and reads those of `local_micro_batches`."""
+    """Packs samples as every other node does, and reads those that this node needs."""
 
     def __init__(
         self,
         job: Job,
         dataset: Dataset,
-        plan: Plan,
-        local_micro_batches: set[int],
+        token_budget: int,
         attention_tokens: float,
     ) -> None:
         self._reader, self._token_block = SampleReader(dataset), job.token_block
-        self._token_budget = plan.strategy.micro_batch_tokens
-        self._count, self._local = plan.schedule.micro_batch_count, local_micro_batches
+        self._token_budget = token_budget
         self._attention_tokens = attention_tokens
+        mean = job.data.mean_sample_tokens
+        self._full_cost = token_budget / mean * get_sample_cost(mean, attention_tokens)
 
-    def load_batch(self, sample_ids: Sequence[tuple[int, int]]) -> Batch:
-        """Return the batch of the (epoch, index) samples."""
+    def load_batch(
+        self, sample_ids: Sequence[tuple[int, int]], count: int, local: set[int]
+    ) -> Batch:
+        """Return the (epoch, index) samples in runs of `count` micro-batches, and read `local`."""
         lengths = self._reader.get_input_counts([index for _, index in sample_ids])
-        packed = pack_samples(lengths, self._token_budget, self._count, self._attention_tokens)
+        packed = pack_samples(lengths, self._token_budget, count, self._attention_tokens)
         runs = [
             {
-                number: self._read_micro_batch([sample_ids[position] for position in positions])
-                for number, positions in enumerate(packed[start : start + self._count])
-                if positions and number in self._local
+                number: FilledBatch(
+                    self._read_micro_batch([sample_ids[position] for position in positions]),
+                    self._compute_fill([lengths[position] for position in positions]),
+                )
+                for number, positions in enumerate(packed[start : start + count])
+                if positions and number in local
             }
-            for start in range(0, len(packed), self._count)
+            for start in range(0, len(packed), count)
         ]
         return Batch(sum(lengths), get_step_coverage(sample_ids, lengths, self._token_block), runs)
+
+    def _compute_fill(self, lengths: list[int]) -> float:
+        return sum(get_sample_cost(n, self._attention_tokens) for n in lengths) / self._full_cost
 
     def _read_micro_batch(self, sample_ids: list[tuple[int, int]]) -> MicroBatch:
         samples = [(epoch, index, self._reader.read_tokens(index)) for epoch, index in sample_ids]

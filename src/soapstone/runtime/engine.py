@@ -1,5 +1,6 @@
 """One node's share of training: its program, its chunks and the optimizer step."""
 
+import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
@@ -9,20 +10,22 @@ from soapstone.optimizer import adamw
 from soapstone.program.arena_layout import ArenaLayout
 from soapstone.program.gradient_routes import GradientRoutes
 from soapstone.program.lowering import lower_strategy
-from soapstone.program.node_program import Program
 from soapstone.program.packing import get_attention_tokens
+from soapstone.protocol.messages import StepWork
 from soapstone.runtime.all_reduce import AllReduce
 from soapstone.runtime.arena import Arena
+from soapstone.runtime.assignment import Assignment
 from soapstone.runtime.batches import Batch, BatchLoader
 from soapstone.runtime.channels import Channels
-from soapstone.runtime.executor import Executor, TaskTiming
+from soapstone.runtime.executor import Executor
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.parameters import Parameters
 from soapstone.runtime.peers import Peers
+from soapstone.runtime.work_meter import WorkMeter
 from soapstone.spec.errors import GradientOverflowError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
-from soapstone.spec.plan import Plan
+from soapstone.spec.plan import Plan, Schedule
 from soapstone.transport.mesh import Mesh, MeshHandler
 
 
@@ -30,39 +33,40 @@ class Engine:
     """Trains steps together with the plan's other nodes, and knows nothing of disks or commits.
 
     Fill `states` and call `start`. Then all nodes call `compute_gradients`, `apply_update` and,
-    when it is due, `compute_validation_loss` for each step.
+    when it is due, `compute_validation_loss` for each step. `work` describes the last step.
     """
 
     def __init__(
         self, job: Job, plan: Plan, node_index: int, create_mesh: Callable[[MeshHandler], Mesh]
     ) -> None:
         self._job, self.graph, owners = job, build_graph(job), plan.list_owners()
-        self._programs = {
-            training: Program(
-                lower_strategy(job, self.graph, plan.strategy, training), plan.schedule
-            )
+        self._node_index, self._node_count = node_index, len(plan.nodes)
+        self._lowerings = {
+            training: lower_strategy(job, self.graph, plan.strategy, training)
             for training in ([True, False] if job.validation else [True])
         }
-        self._node_programs = {key: p.expand_node(node_index) for key, p in self._programs.items()}
+        self._assignment = Assignment(self._lowerings, plan.schedule, node_index, 0)
+        self._offered: Future[Assignment] | None = None
+        self._task_bytes = self._assignment.task_bytes
+        templates = self._assignment.programs[True].get_templates(node_index)
         layout = ArenaLayout(
             self.graph,
-            self._programs[True].get_templates(node_index).values(),
-            max(program.task_bytes for program in self._node_programs.values()),
+            templates.values(),
+            self._task_bytes,
             [chunk for chunk in self.graph.chunks if owners[chunk.number] == node_index],
         )
         arena, monitor = Arena(layout.size_bytes), Monitor()
         self._monitor, self._peers = monitor, Peers(node_index, monitor)
-        routes = GradientRoutes(self._programs[True].lowering)
+        routes = GradientRoutes(self._lowerings[True])
         self._parameters = Parameters(
             self.graph, owners, routes, arena, layout, self._peers, monitor
         )
         channels = Channels(self._peers, monitor)
         self._executor = Executor(job.seed, arena, self._parameters, channels, monitor)
         self._all_reduce = AllReduce(self._peers, monitor, len(plan.nodes))
-        local = {action.task.micro_batch for action in self._node_programs[True].actions}
         attention_tokens = get_attention_tokens(job, self.graph)
         self._loaders = {
-            training: BatchLoader(job, dataset, plan, local, attention_tokens)
+            training: BatchLoader(job, dataset, plan.strategy.micro_batch_tokens, attention_tokens)
             for training, dataset in ((True, job.data), (False, job.validation))
             if dataset
         }
@@ -70,7 +74,8 @@ class Engine:
         self._batches: dict[int, Future[Batch]] = {}
         self.states = self._parameters.states
         self.gradients = self._parameters.gradients
-        self.timings: list[TaskTiming] = []
+        self._meter, self.work = WorkMeter(job, templates, len(plan.nodes)), StepWork()
+        self._step_end_time: float | None = None
         self._peers.connect(create_mesh)
 
     @property
@@ -88,10 +93,13 @@ class Engine:
         """The fraction of the current step's instructions that have run."""
         return self._executor.completed_fraction
 
-    @property
-    def busy_seconds(self) -> float:
-        """The time that the last step's tasks took, without waits."""
-        return sum(t.stop_time - t.start_time - t.wait_seconds for t in self.timings)
+    def offer_schedule(self, number: int, schedule: Schedule) -> Future[Assignment]:
+        """Prepare `schedule` in the background. Any thread may call this, with a rising `number`.
+
+        The nodes change to it together, after the first step at whose end all have it ready.
+        """
+        self._offered = self._reader.submit(self._prepare_assignment, number, schedule)
+        return self._offered
 
     def start(self, step: int) -> None:
         """Declare that `states` hold the update of `step`."""
@@ -105,10 +113,11 @@ class Engine:
 
         Until `before_overwrite` returns, `gradients` stay as the last update used them.
         """
+        start_time = self._step_end_time or time.time()
         batch = self._batches.pop(step).result()
         self._prefetch_batch(step + 1)
         loss_sum, overflow = self._run_batch(batch, training=True)
-        self.timings, square_sum = self._executor.timings, 0
+        square_sum = 0
         if before_overwrite is not None:
             before_overwrite()
         # The backward pass completes the last chunks first.
@@ -117,7 +126,18 @@ class Engine:
             gradient = self.gradients[number]
             square_sum += adamw.convert_gradient(gradient, sums.reshape(-1), batch.target_tokens)
         self._parameters.collector.check_step_end()
-        loss_sum, square_sum = self._sum_over_nodes(step, overflow, loss_sum, square_sum)
+        offered = self._get_ready_assignment()
+        loss_sum, square_sum, *votes = self._sum_over_nodes(
+            step, overflow, loss_sum, square_sum, offered.number, offered.number**2
+        )
+        self._step_end_time = time.time()
+        timings = self._executor.timings
+        self.work = self._meter.measure_step(step, timings, start_time, self._step_end_time)
+        # The nodes' numbers are all equal exactly if their variance is zero.
+        if offered is not self._assignment and votes[0] ** 2 == self._node_count * votes[1]:
+            self._assignment = offered
+            if stale := self._batches.pop(step + 1, None):
+                stale.cancel()
         return adamw.build_metrics(self._job, step, loss_sum, square_sum, batch.target_tokens)
 
     def apply_update(self, metrics: StepMetrics) -> None:
@@ -136,7 +156,9 @@ class Engine:
         loss_sum, target_tokens, overflow = 0, 0, False
         for start in range(0, sample_count, self._job.global_batch_size):
             indices = range(start, min(start + self._job.global_batch_size, sample_count))
-            batch = self._loaders[False].load_batch([(0, index) for index in indices])
+            batch = self._loaders[False].load_batch(
+                [(0, index) for index in indices], *self._assignment.micro_batches
+            )
             batch_loss, batch_overflow = self._run_batch(batch, training=False)
             loss_sum, target_tokens = loss_sum + batch_loss, target_tokens + batch.target_tokens
             overflow |= batch_overflow
@@ -151,9 +173,23 @@ class Engine:
         self._reader.shutdown(wait=False)
 
     def _run_batch(self, batch: Batch, training: bool) -> tuple[int, bool]:
+        assignment = self._assignment
         return self._executor.run_batch(
-            self._programs[training], self._node_programs[training], batch
+            assignment.programs[training], assignment.node_programs[training], batch
         )
+
+    def _prepare_assignment(self, number: int, schedule: Schedule) -> Assignment:
+        assignment = Assignment(self._lowerings, schedule, self._node_index, number)
+        if assignment.task_bytes > self._task_bytes:
+            raise ValueError(
+                f"schedule {number} needs task_bytes={assignment.task_bytes}, "
+                f"but the arena has {self._task_bytes}"
+            )
+        return assignment
+
+    def _get_ready_assignment(self) -> Assignment:
+        offered = self._offered
+        return offered.result() if offered is not None and offered.done() else self._assignment
 
     def _sum_over_nodes(self, step: int, overflow: bool, *values: int) -> list[int]:
         self._parameters.wait_for_transfers()
@@ -173,4 +209,6 @@ class Engine:
         job = self._job
         if step <= job.last_step and step not in self._batches:
             sample_ids = list_sample_ids(job.seed, job.data.sample_count, job.get_positions(step))
-            self._batches[step] = self._reader.submit(self._loaders[True].load_batch, sample_ids)
+            self._batches[step] = self._reader.submit(
+                self._loaders[True].load_batch, sample_ids, *self._assignment.micro_batches
+            )

@@ -34,12 +34,16 @@ from soapstone.spec.plan import Task
 
 
 class TaskTiming(NamedTuple):
-    """When a task ran, in Unix seconds, and how much of that time it waited for other nodes."""
+    """When a task ran, in Unix seconds, and how much of that time it waited for other nodes.
+
+    `fill` is the work of its micro-batch relative to a full one of samples of mean length.
+    """
 
     task: Task
     start_time: float
     stop_time: float
     wait_seconds: float
+    fill: float
 
 
 class _Binding(NamedTuple):
@@ -49,6 +53,7 @@ class _Binding(NamedTuple):
     action: Action
     context: PassContext
     coverage: BatchCoverage
+    fill: float
 
 
 class Executor:
@@ -83,7 +88,7 @@ class Executor:
             if binding.action.kind == ActionKind.RUN:
                 waited = self._monitor.wait_seconds - earlier_wait_seconds
                 self.timings.append(
-                    TaskTiming(binding.action.task, start_time, time.time(), waited)
+                    TaskTiming(binding.action.task, start_time, time.time(), waited, binding.fill)
                 )
         return sum(c.loss_sum for c in contexts), any(c.overflow for c in contexts)
 
@@ -97,10 +102,14 @@ class Executor:
         for micro_batches in batch.runs:
             self._run_count += 1
             bound = {
-                number: (PassContext(tokens, self._seed, training, limit), BatchCoverage(tokens))
-                for number, tokens in micro_batches.items()
+                number: (
+                    PassContext(tokens, self._seed, training, limit),
+                    BatchCoverage(tokens),
+                    fill,
+                )
+                for number, (tokens, fill) in micro_batches.items()
             }
-            contexts += [context for context, _ in bound.values()]
+            contexts += [context for context, _, _ in bound.values()]
             bindings += [
                 _Binding(self._run_count, action, *bound[action.task.micro_batch])
                 for action in node_program.actions

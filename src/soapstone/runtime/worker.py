@@ -23,7 +23,7 @@ from soapstone.runtime.engine import Engine
 from soapstone.runtime.worker_link import AgentLink
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
-from soapstone.spec.plan import Plan
+from soapstone.spec.plan import Plan, Schedule
 from soapstone.storage.client import StateReader
 from soapstone.storage.snapshots import SnapshotSchedule
 from soapstone.storage.writer import AppliedGradient, StateWriter
@@ -97,6 +97,9 @@ class _Worker:
         sizes = {number: len(state.weights) for number, state in engine.states.items()}
         self._snapshots = SnapshotSchedule(job, start.step + 1, self._plan.snapshot_interval, sizes)
         engine.start(start.step)
+        self._link.handle_reschedule = lambda message: engine.offer_schedule(
+            message.number, decompress_value(message.schedule, Schedule)
+        )
         self._link.send_report(messages.WorkerLoaded, partial_digest=partial_digest)
         gc.freeze()
         self._link.wait_for_run()
@@ -171,7 +174,6 @@ class _Worker:
         # Until its commit, the previous step's gradients may still be on their way to the stores.
         is_logging = self._plan.snapshot_interval > 1
         metrics = engine.compute_gradients(self._step, wait_for_commit if is_logging else None)
-        busy_seconds = engine.busy_seconds
         wait_for_commit()
         engine.apply_update(metrics)
         key = StateKey(self._step, self._start.generation)
@@ -179,7 +181,7 @@ class _Worker:
             writer.write_state, key, self._get_logged_gradients(job, engine, metrics)
         )
         final_metrics: Future[StepMetrics] = Future()
-        self._storer.submit(self._store_step, write_state, final_metrics, busy_seconds)
+        self._storer.submit(self._store_step, writer, write_state, final_metrics, engine.work)
         try:
             if job.is_validation_step(self._step):
                 loss = engine.compute_validation_loss(self._step)
@@ -201,9 +203,10 @@ class _Worker:
 
     def _store_step(
         self,
+        writer: StateWriter,
         write_state: Callable[[], tuple[str, tuple[str, ...]]],
         metrics: Future[StepMetrics],
-        busy_seconds: float,
+        work: messages.StepWork,
     ) -> None:
         try:
             partial_digest, holders = write_state()
@@ -212,7 +215,9 @@ class _Worker:
                 metrics=metrics.result(),
                 partial_digest=partial_digest,
                 holders=holders,
-                busy_seconds=busy_seconds,
+                work=work,
+                stored_bytes=writer.sent_bytes,
+                store_seconds=writer.holder_seconds,
             )
         except CancelledError:
             pass

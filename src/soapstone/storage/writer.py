@@ -1,5 +1,6 @@
 """Streams an owner's chunks from live memory to the stores of their holders."""
 
+import time
 from collections.abc import Iterable, Iterator, Mapping
 from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
@@ -30,7 +31,8 @@ class StateWriter:
     """Writes the current content of `states`, by chunk number, to each store in `holders`.
 
     One thread sends each piece to every store in turn, so it reads memory once, and the socket
-    buffers keep all stores busy. After a StoreWriteError the writer is unusable.
+    buffers keep all stores busy. After a StoreWriteError the writer is unusable. The last
+    write sent `sent_bytes` to each store, and spent `holder_seconds[holder]` on its connection.
     """
 
     def __init__(
@@ -41,7 +43,8 @@ class StateWriter:
         secret: str,
         timeout_seconds: float = messages.DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
-        self.progress_count = 0
+        self.progress_count = self.sent_bytes = 0
+        self.holder_seconds: dict[str, float] = {}
         self._job_id, self._holders = job_id, holders
         self._secret, self._timeout_seconds = secret, timeout_seconds
         self._connections: dict[str, Connection] = {}
@@ -57,6 +60,7 @@ class StateWriter:
         Chunks in `gradients` extend their chains. The others get a snapshot, as does each chunk
         whose chain a store reports as broken.
         """
+        self.sent_bytes, self.holder_seconds = 0, dict.fromkeys(self._holders, 0.0)
         digest, replies = self._write_segment(key, self._states, gradients)
         if broken := {number for reply in replies for number in reply.broken_chunks}:
             _, replies = self._write_segment(key, sorted(broken), {})
@@ -109,6 +113,7 @@ class StateWriter:
             with self._use_connection(holder) as connection:
                 connection.send_buffers(self._batch)
         self.progress_count += self._batch_bytes
+        self.sent_bytes += self._batch_bytes
         self._batch, self._batch_bytes = [], 0
 
     def _send_message(self, message: Any) -> None:
@@ -130,7 +135,9 @@ class StateWriter:
                 self._connections[holder] = open_connection(
                     self._holders[holder], self._secret, messages.STORE_LABEL, self._timeout_seconds
                 )
+            start_time = time.perf_counter()
             yield self._connections[holder]
+            self.holder_seconds[holder] += time.perf_counter() - start_time
         except OSError as error:
             raise StoreWriteError(holder, self._read_refusal(holder) or error) from error
 

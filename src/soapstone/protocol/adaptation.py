@@ -1,0 +1,112 @@
+"""Decides when measured speeds call for a new schedule, and when for a search."""
+
+from collections.abc import Sequence
+from math import log
+from statistics import median_low
+
+from soapstone.protocol import messages
+from soapstone.protocol.context import JobContext
+from soapstone.protocol.environment import PlanFailure, Rebalance, RebalanceRequest
+from soapstone.protocol.run import Run
+from soapstone.protocol.speeds import MIN_JUMP, Speed, Speeds, get_max_departure
+from soapstone.spec.cluster import Cluster
+
+MIN_REBALANCE_CHANGE, REBALANCE_JITTER_MULTIPLE = 0.04, 1.5
+MIN_REBALANCE_GAIN = 0.02
+MIN_IDLE_RATIO, MAX_IDLE_RATIO = 4, 64
+"""The planner idles for this multiple of its last answer's time, doubled by each useless answer."""
+
+MIN_SEARCH_DEPARTURE = 1.25
+MIN_SEARCH_INTERVAL_SECONDS, SEARCH_INTERVAL_STARTS, MAX_SEARCH_DOUBLINGS = 30.0, 10, 6
+
+
+class Rebalancer:
+    """Keeps the schedule of `run`, which was planned for `speeds`, matched to recent speeds."""
+
+    def __init__(self, context: JobContext, run: Run, speeds: Speeds) -> None:
+        self.run = run
+        self._context = context
+        self._examined = speeds
+        self._schedule: bytes | None = None
+        self._schedule_number = 0
+        self._request: RebalanceRequest | None = None
+        self._requested_at = self._idle_until = 0.0
+        self._idle_ratio = MIN_IDLE_RATIO
+
+    def check_speeds(self, cluster: Cluster) -> None:
+        """Ask the planner if a node's speed has changed by more than its jitter explains.
+
+        A jump does not wait for the end of the planner's idle time.
+        """
+        context, names = self._context, self.run.outline.nodes
+        if self._request is not None:
+            return
+        tracker, now = context.membership.speeds, context.environment.get_time()
+        speeds, normal = tracker.get_recent(names), Speed()
+        min_change = MIN_JUMP if now < self._idle_until else MIN_REBALANCE_CHANGE
+        if not any(
+            abs(log(speeds.get(name, normal).cpu / self._examined.get(name, normal).cpu))
+            > max(min_change, REBALANCE_JITTER_MULTIPLE * tracker.get_jitter(name))
+            for name in names
+        ):
+            return
+        nodes = [context.membership.known[name] for name in names]
+        self._examined, self._requested_at = speeds, now
+        self._request = RebalanceRequest(
+            job_id=context.job_id,
+            specification=context.writer.blobs[context.writer.desired.specification_id],
+            cluster=cluster.select_nodes(nodes),
+            speeds=speeds,
+            plan=self.run.outline.plan,
+            schedule=self._schedule,
+        )
+        context.environment.request_rebalance(self._request)
+
+    def handle_rebalance(self, request: RebalanceRequest, result: Rebalance | PlanFailure) -> None:
+        """Send the new schedule to the workers if it gains more than jitter could feign."""
+        if request is not self._request:
+            return
+        context, names = self._context, self.run.outline.nodes
+        jitter = median_low(map(context.membership.speeds.get_jitter, names))
+        min_gain = max(MIN_REBALANCE_GAIN, jitter / 2)
+        if isinstance(result, Rebalance) and result.relative_gain > min_gain:
+            self._schedule, self._idle_ratio = result.schedule, MIN_IDLE_RATIO
+            self._schedule_number += 1
+            message = messages.Reschedule(
+                job_id=context.job_id,
+                generation=self.run.generation,
+                number=self._schedule_number,
+                schedule=result.schedule,
+            )
+            context.environment.send(names, message)
+        else:
+            self._idle_ratio = min(2 * self._idle_ratio, MAX_IDLE_RATIO)
+        now, self._request = context.environment.get_time(), None
+        self._idle_until = now + self._idle_ratio * (now - self._requested_at)
+
+
+class SearchTrigger:
+    """Starts a search when lasting speeds depart from those of the last one, at rising intervals.
+
+    The interval returns to its minimum after four intervals without a departure.
+    """
+
+    def __init__(self, now: float) -> None:
+        self._searched_at = self._departed_at = now
+        self._doublings = 0
+
+    def check_departure(
+        self, searched: Speeds, speeds: Speeds, names: Sequence[str], now: float, run: Run
+    ) -> bool:
+        """Return whether to search now, because `speeds` differ from `searched`."""
+        seconds = max(MIN_SEARCH_INTERVAL_SECONDS, SEARCH_INTERVAL_STARTS * run.start_seconds)
+        seconds *= 2**self._doublings
+        if get_max_departure(searched, speeds, names) <= MIN_SEARCH_DEPARTURE:
+            if now - self._departed_at > 4 * seconds:
+                self._doublings = 0
+            return False
+        self._departed_at = now
+        if now - self._searched_at < seconds:
+            return False
+        self._searched_at, self._doublings = now, min(self._doublings + 1, MAX_SEARCH_DOUBLINGS)
+        return True

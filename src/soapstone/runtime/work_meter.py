@@ -1,0 +1,63 @@
+"""Describes a step's tasks for the controller: their expected work, and when they ran."""
+
+from collections.abc import Mapping, Sequence
+from math import ceil
+
+from soapstone.kernels import pool
+from soapstone.planner.rates import Work
+from soapstone.planner.stage_profile import PhaseProfile
+from soapstone.program.instructions import Template
+from soapstone.protocol.messages import Span, StepWork
+from soapstone.runtime.executor import TaskTiming
+from soapstone.spec.job import Job
+from soapstone.spec.plan import Phase
+
+MAX_SPAN_COUNT = 20_000
+"""About the most spans of one step on all nodes together."""
+
+TRACE_INTERVAL_STEPS = 64
+
+
+class WorkMeter:
+    """Applies the planner's cost model to the tasks of a node with `templates`, by stage."""
+
+    def __init__(self, job: Job, templates: Mapping[int, Template], node_count: int) -> None:
+        self._last_step, self._step_count = job.last_step, 0
+        self._max_span_count = max(1, MAX_SPAN_COUNT // node_count)
+        self._full_work = {
+            (stage, phase): PhaseProfile([template], stage, phase, 1.0).work[0]
+            for stage, template in templates.items()
+            for phase in Phase
+        }
+
+    def measure_step(
+        self, step: int, timings: Sequence[TaskTiming], start_time: float, stop_time: float
+    ) -> StepWork:
+        """Return the work of `timings`, in a step that ends on all nodes at `stop_time`.
+
+        Spans are included in the first steps of a worker, and then at rising intervals.
+        """
+        work = Work()
+        for timing in timings:
+            full = self._full_work[timing.task.stage, timing.task.phase]
+            work = work.add(full._replace(parallel_seconds=full.parallel_seconds * timing.fill))
+        self._step_count += 1
+        is_due = self._step_count.bit_count() == 1 or step % TRACE_INTERVAL_STEPS == 0
+        is_traced = is_due or step == self._last_step
+        return StepWork(
+            busy_seconds=sum(t.stop_time - t.start_time - t.wait_seconds for t in timings),
+            gflop_per_core=work.get_seconds(pool.get_thread_count(), 1.0),
+            spans=self._build_spans(timings, start_time, stop_time) if is_traced else (),
+        )
+
+    def _build_spans(
+        self, timings: Sequence[TaskTiming], start_time: float, stop_time: float
+    ) -> tuple[Span, ...]:
+        """Return a span for the step, then its tasks, merged if there are too many."""
+        spans = [Span(start_time - stop_time, 0.0)]
+        size = max(1, ceil(len(timings) / self._max_span_count))
+        for group in (timings[index : index + size] for index in range(0, len(timings), size)):
+            start, stop = group[0].start_time - stop_time, group[-1].stop_time - stop_time
+            wait_seconds = sum(timing.wait_seconds for timing in group)
+            spans.append(Span(start, stop, wait_seconds, group[0].task, len(group)))
+        return tuple(spans)

@@ -1,0 +1,71 @@
+from random import Random
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.planner.planning import plan_job
+from soapstone.planner.rebalance import rebalance_plan
+from soapstone.protocol.speeds import Speed, scale_cluster
+from soapstone.spec.plan import Schedule
+from tests.support.engines import build_cluster, run_engines, run_reference
+from tests.support.jobs import build_tiny_job
+
+
+def route_to_replica(schedule, replica):
+    """Return the single-stage `schedule` with every micro-batch on `replica`, one at a time."""
+    order = sorted(schedule.order, key=lambda task: (task.micro_batch, task.phase))
+    return Schedule(((replica,) * schedule.micro_batch_count,), tuple(order))
+
+
+def test_nodes_change_schedule_together_once_the_last_one_has_it(tmp_path):
+    job = build_tiny_job(tmp_path, last_step=7, global_batch_size=9)
+    plan = plan_job(job, build_cluster(3), "data")
+    is_busy = {}
+
+    def offer_schedules(index, engine, step):
+        is_busy[step - 1, index] = engine.work.gflop_per_core > 0
+        if step == 1 + index:
+            engine.offer_schedule(1, route_to_replica(plan.schedule, 0)).result()
+        if step == (5 if index else 4):
+            engine.offer_schedule(2, route_to_replica(plan.schedule, 2)).result()
+
+    assert run_engines(job, plan, before_step=offer_schedules) == run_reference(job)
+    (first,), _, (last,) = plan.strategy.stages[0].replicas
+    busy_nodes = [[index for index in range(3) if is_busy[step, index]] for step in range(1, 7)]
+    assert busy_nodes == [[0, 1, 2]] * 3 + [[first]] * 2 + [[last]]
+
+
+def test_rebalanced_random_strategies_equal_the_reference(tmp_path):
+    job = build_tiny_job(
+        tmp_path,
+        "qwen2",
+        packing="document",
+        global_batch_size=12,
+        validation_token_count=400,
+        validate_every=2,
+    )
+    cluster, expected, change_count = build_cluster(5), run_reference(job), 0
+    for seed in range(12):
+        plan, random = plan_job(job, cluster, "random", seed), Random(seed)
+        schedules = [plan.schedule]
+        for _ in range(job.last_step):
+            speeds = {node.name: Speed(random.choice([0.1, 0.5, 1])) for node in cluster.nodes}
+            result = rebalance_plan(job, scale_cluster(cluster, speeds), plan, schedules[-1])
+            change_count += result.schedule != schedules[-1]
+            schedules.append(result.schedule)
+
+        def offer_schedule(index, engine, step, schedules=schedules):
+            engine.offer_schedule(step, schedules[step]).result()
+
+        assert run_engines(job, plan, before_step=offer_schedule) == expected, seed
+    assert change_count >= 12
+
+
+def test_a_schedule_that_exceeds_the_arena_is_refused(tmp_path):
+    job = build_tiny_job(tmp_path, global_batch_size=9)
+    plan = plan_job(job, build_cluster(3), "data")
+    idle_plan = replace(plan, schedule=route_to_replica(plan.schedule, 0))
+    with pytest.raises(ValueError, match="schedule 1 needs task_bytes="):
+        run_engines(
+            job, idle_plan, before_step=lambda _, e, __: e.offer_schedule(1, plan.schedule).result()
+        )
