@@ -34,6 +34,17 @@ def kill_processes(processes):
     wait_until_ended(processes)
 
 
+def stop_processes(processes):
+    """Return once all of `processes` have stopped. Their threads run on until one takes SIGSTOP."""
+
+    def is_running(process):
+        with contextlib.suppress(psutil.NoSuchProcess):
+            return process.status() not in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
+
+    send_signal(processes, signal.SIGSTOP)
+    wait_until(lambda: not any(map(is_running, processes)))
+
+
 def _get_etcd_status(url):
     with contextlib.closing(
         http.client.HTTPConnection(url.split("//")[1], timeout=5)

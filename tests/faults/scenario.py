@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.faults import checker, disks
-from tests.faults.cluster import TOKEN, Cluster, kill_processes, send_signal
+from tests.faults.cluster import TOKEN, Cluster, kill_processes, send_signal, stop_processes
 from tests.faults.history import read_events
 from tests.faults.patches import get_disk_fault_path
 from tests.faults.recorder import Recorder
@@ -149,7 +149,7 @@ class Scenario:
     def freeze_processes(self, kind, member, processes):
         """Stop `processes` of `member`, whose connections stay open, and wake them at the end."""
         with self.recorder.record_fault(kind, member.name):
-            send_signal(processes, signal.SIGSTOP)
+            stop_processes(processes)
             try:
                 yield
             finally:

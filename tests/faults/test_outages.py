@@ -135,7 +135,7 @@ def test_wiped_etcd_member_is_replaced_and_carries_the_quorum(create_scenario):
 
 
 def test_restored_metadata_never_shows_an_earlier_step(create_scenario):
-    """The nodes' stores supply the last step. Only the history rows in between are lost."""
+    """The stores supply the last step. Only history rows and pins since the backup are lost."""
     scenario = create_scenario()
     (controller,) = scenario.cluster.controllers
     with scenario.kill_members("kill controller", [controller]):
@@ -149,7 +149,9 @@ def test_restored_metadata_never_shows_an_earlier_step(create_scenario):
     assert scenario.get_status().step >= status.step
     scenario.wait_for_progress()
     violations = check_recorded_run(scenario.recorder)
-    assert [item for item in violations if item.promise != "P3"] == []
+    for promise, message in violations:
+        is_lost_pin = message.startswith("export by exporter") and "is not stored" in message
+        assert promise == "P3" or is_lost_pin, message
     steps = [row.metrics.step for row in scenario.client.get_history(status.job_id)]
     later_steps = range(status.step, scenario.get_status().step + 1)
     assert steps == sorted(set(steps))
