@@ -45,6 +45,12 @@ class WeightData(_Message):
     request: int
 
 
+class WeightAck(_Message):
+    """The payload of `request` has arrived."""
+
+    request: int
+
+
 class GradientOffer(_Message):
     """The sender has a sum over `block_count` token blocks for the part of `chunks` in `region`."""
 
@@ -90,6 +96,7 @@ Message = (
     | ActivationData
     | WeightRequest
     | WeightData
+    | WeightAck
     | GradientOffer
     | GradientCredit
     | GradientData

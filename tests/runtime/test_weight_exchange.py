@@ -1,0 +1,43 @@
+"""An owner's window, with a mesh that only records what is sent."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from soapstone.models.build import build_graph
+from soapstone.runtime import weight_exchange
+from soapstone.runtime.monitor import Monitor
+from soapstone.runtime.ownership import Ownership
+from soapstone.runtime.peers import Peers, WeightAck, WeightRequest
+from tests.support.jobs import build_tiny_job
+
+OWNER, NODE_COUNT = 40, 100
+
+
+class RecordingMesh:
+    def __init__(self):
+        self.receivers = []
+
+    def send(self, peer, *_):
+        self.receivers.append(peer)
+
+
+@pytest.mark.parametrize(("window_chunks", "expected_count"), [(10, 10), (1, 4)])
+def test_an_owner_serves_one_window_at_a_time_from_its_successor_on(
+    tmp_path, monkeypatch, window_chunks, expected_count
+):
+    graph, monitor, mesh = build_graph(build_tiny_job(tmp_path)), Monitor(), RecordingMesh()
+    region = graph.chunks[0].region
+    weights = np.zeros((region.row_count, region.column_count), np.float32)
+    monkeypatch.setattr(weight_exchange, "WINDOW_BYTES", window_chunks * weights.nbytes)
+    peers, ownership = Peers(OWNER, monitor), Ownership(graph, [OWNER] * len(graph.chunks))
+    exchange = weight_exchange.WeightExchange(peers, monitor, ownership, {0: weights})
+    peers.connect(lambda _: mesh)
+    expected_order = [*range(OWNER + 1, NODE_COUNT), *range(OWNER)]
+    for peer in sorted(expected_order):
+        peers.handle_message(peer, msgspec.msgpack.encode(WeightRequest(7, 0, [0], region)))
+    exchange.publish_chunks(0, 0)
+    for acknowledged_count, peer in enumerate(expected_order):
+        assert mesh.receivers == expected_order[: acknowledged_count + expected_count]
+        peers.handle_message(peer, msgspec.msgpack.encode(WeightAck(7)))
+    monitor.wait_until(lambda: True)
