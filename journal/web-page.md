@@ -31,3 +31,15 @@ The controller keeps each viewed job's points, and reads only new rows. A first 
 A straggler is measured against the median of its job, not against the plan's prediction for that node.
 On a three-stage pipeline of equal nodes, the ratios were 0.74, 1.00 and 1.17, close to the threshold
 of 1.25.
+
+## Measured
+
+With 1,000 nodes (999 stubs that send a heartbeat every 5 s), 120 jobs and SQLite, and with Chromium on
+the same two Zen 5 cores, three runs:
+
+| | Seconds |
+|---|---|
+| The queue view | 0.12 to 0.19 |
+| A job of 100,000 steps, first view | 1.4 (one run) |
+| The same job again | 0.10 to 0.11 (two runs) |
+| `/metrics` | 0.08 to 0.14 |
