@@ -1,8 +1,8 @@
 """The one kernel behind all matrix products: its queues and its software pipeline.
 
 A thread claims the units of its own queue and then helps with the fullest other queues. While a
-tile multiplies, it prefetches its own output and a share of the operands of the next unit and the
-next phase; after the tile, that share is packed into the spare buffers.
+row of tiles multiplies, it prefetches a share of the operands of the next unit and the next phase;
+after the row, that share is packed into the spare buffers.
 """
 
 from typing import Any, NamedTuple
@@ -22,10 +22,9 @@ from soapstone.kernels.matmul_packing import (
     get_region,
     list_cache_lines,
     pack_rows,
-    prefetch_output,
 )
 from soapstone.kernels.matmul_partition import STRIP_ROWS
-from soapstone.kernels.matmul_tile import multiply_tile
+from soapstone.kernels.matmul_tile import multiply_tile_row
 from soapstone.kernels.pool import kernel
 from soapstone.kernels.simd import system
 from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
@@ -139,23 +138,23 @@ def _get_empty_block() -> Block:
 
 
 @inline_function
-def _get_share(pipeline: _Pipeline, tile_count: int) -> int:
-    """Return the source rows per tile that finish the upcoming block in `tile_count` tiles."""
-    return -(-max(pipeline.upcoming.region.row_count - pipeline.finished_rows, 0) // tile_count)
+def _get_share(pipeline: _Pipeline, part_count: int) -> int:
+    """Return the source rows per part that finish the upcoming block in `part_count` parts."""
+    return -(-max(pipeline.upcoming.region.row_count - pipeline.finished_rows, 0) // part_count)
 
 
 @inline_function
 def _list_prefetches(
     scratch: int, sums: Region, left: _Pipeline, left_rows: int, right: _Pipeline, right_rows: int
 ) -> int:
-    """Write the addresses that the next tile prefetches, and return the end of that list."""
+    """Write the addresses that the next row of tiles prefetches, and return the end of that list."""
     start = scratch + partition.PREFETCH_LIST
     limit = start + partition.PREFETCH_LIST_BYTES
-    end = list_cache_lines(start, limit, sums, 0, sums.row_count)
     row = left.finished_rows
-    end = list_cache_lines(end, limit, left.upcoming.region, row, row + left_rows)
+    end = list_cache_lines(start, limit, left.upcoming.region, row, row + left_rows)
     row = right.finished_rows
     end = list_cache_lines(end, limit, right.upcoming.region, row, row + right_rows)
+    end = list_cache_lines(end, limit, sums, 0, sums.row_count)
     simd.store(end, simd.broadcast(np.int64, start))  # The tile stays on these cached entries.
     return end
 
@@ -168,11 +167,13 @@ def _run_unit(
     left, right = pipelines
     group, steps = product.groups[unit.group], product.steps
     panel_count = (unit.column_count + TILE_COLUMNS - 1) // TILE_COLUMNS
-    strip_tiles = panel_count * (STRIP_ROWS // TILE_ROWS)
-    tile_count = panel_count * ((unit.row_count + TILE_ROWS - 1) // TILE_ROWS)
-    left_share = _get_share(left, tile_count)
-    right_share = _get_share(right, tile_count + strip_tiles * max(unit.phase_stop - index - 2, 0))
-    stack += (index - unit.phase_start) * strip_tiles * product.stack_depth * TILE_BYTES
+    panels = Region(right.buffer, product.right.panel_bytes, panel_count, 0)
+    tile_rows, strip_tile_rows = -(-unit.row_count // TILE_ROWS), STRIP_ROWS // TILE_ROWS
+    left_share = _get_share(left, tile_rows)
+    later_strips = max(unit.phase_stop - index - 2, 0)
+    right_share = _get_share(right, tile_rows + strip_tile_rows * later_strips)
+    stack_stride = product.stack_depth * TILE_BYTES
+    stack += (index - unit.phase_start) * strip_tile_rows * panel_count * stack_stride
     stack_offset = group[schedule.FIRST_LEVEL] * TILE_BYTES
     stack_bytes = group[schedule.STOP_LEVEL] * TILE_BYTES - stack_offset
     is_left_packed = _is_packed(product.left, unit.left)
@@ -183,31 +184,30 @@ def _run_unit(
     element_bytes = 8 if product.accumulate else 4
     is_flagged = False
     for row in range(0, unit.row_count, TILE_ROWS):
-        row_address = product.output_address + (unit.row + row) * product.output_stride
-        for panel in range(panel_count):
-            output = Region(
-                row_address + (unit.column + panel * TILE_COLUMNS) * element_bytes,
-                product.output_stride,
-                min(TILE_ROWS, unit.row_count - row),
-                min(TILE_COLUMNS, unit.column_count - panel * TILE_COLUMNS) * element_bytes,
-            )
-            if group[schedule.HAS_OUTPUT]:
-                prefetch_output(output)
-            partial_sums = Region(stack + stack_offset, 0, 1, stack_bytes)
-            end = _list_prefetches(scratch, partial_sums, left, left_share, right, right_share)
-            is_flagged |= multiply_tile(
-                scratch,
-                steps[unit.left.first_step : unit.left.stop_step],
-                (left_address + row * left_stride, left_stride, is_left_packed),
-                right.buffer + panel * product.right.panel_bytes,
-                stack,
-                output,
-                end,
-                (product.accumulate, product.limit, product.left.bfloat16),
-            )
-            left = _pack_upcoming(left, product.left, steps, left.finished_rows + left_share)
-            right = _pack_upcoming(right, product.right, steps, right.finished_rows + right_share)
-            stack += product.stack_depth * TILE_BYTES
+        output = Region(
+            product.output_address
+            + (unit.row + row) * product.output_stride
+            + unit.column * element_bytes,
+            product.output_stride,
+            min(TILE_ROWS, unit.row_count - row),
+            unit.column_count * element_bytes,
+        )
+        stacks = Region(stack, stack_stride, panel_count, stack_stride)
+        stack += panel_count * stack_stride
+        next_sums = Region(stack + stack_offset, stack_stride, panel_count, stack_bytes)
+        is_flagged |= multiply_tile_row(
+            scratch,
+            steps[unit.left.first_step : unit.left.stop_step],
+            (left_address + row * left_stride, left_stride, is_left_packed),
+            panels,
+            stacks,
+            output,
+            group[schedule.HAS_OUTPUT] != 0,
+            _list_prefetches(scratch, next_sums, left, left_share, right, right_share),
+            (product.accumulate, product.limit, product.left.bfloat16),
+        )
+        left = _pack_upcoming(left, product.left, steps, left.finished_rows + left_share)
+        right = _pack_upcoming(right, product.right, steps, right.finished_rows + right_share)
     return is_flagged, (left, right)
 
 

@@ -1,4 +1,4 @@
-"""One register tile of a matrix product: its FMA chains, its stack and its epilogues."""
+"""A row of register tiles of a matrix product: FMA chains, stacks, prefetches and epilogues."""
 
 from typing import Any
 
@@ -6,7 +6,7 @@ import numpy as np
 
 from soapstone.kernels import simd
 from soapstone.kernels.compiler import inline_function, native_function
-from soapstone.kernels.matmul_packing import PANEL_ROW_BYTES, Region
+from soapstone.kernels.matmul_packing import PANEL_ROW_BYTES, Region, prefetch_output
 from soapstone.kernels.matmul_partition import LOCAL_STACK, PREFETCH_LIST
 from soapstone.kernels.matmul_schedule import (
     DESTINATION,
@@ -24,6 +24,9 @@ from soapstone.kernels.simd import system
 from soapstone.kernels.simd import tile as tiles
 from soapstone.kernels.simd.tile import HAS_BFLOAT16_PAIRS, TILE_BYTES, TILE_COLUMNS, TILE_ROWS
 
+_FRACTION_BITS = 8
+"""A cursor is an address in the prefetch list, in fixed point. It advances every 4 words."""
+
 
 @inline_function
 def _run_chain(
@@ -31,12 +34,13 @@ def _run_chain(
 ) -> tuple[Any, int]:
     """Add `word_count` outer products to `tile`; return it and the prefetch list's new cursor."""
     left, left_stride, right = operands
-    cursor, list_end = prefetch_list
+    cursor, increment, last_cursor = prefetch_list
     stop = left + 4 * word_count
     while left + 16 <= stop:
-        simd.prefetch(simd.load_scalar(np.int64, cursor))
-        simd.prefetch(simd.load_scalar(np.int64, cursor + 8))
-        cursor = min(cursor + 16, list_end)
+        entry = (cursor >> _FRACTION_BITS) & -8
+        simd.prefetch(simd.load_scalar(np.int64, entry))
+        simd.prefetch(simd.load_scalar(np.int64, entry + 8))
+        cursor = min(cursor + increment, last_cursor)
         tile = tiles.update_tile(tile, left, left_stride, right, 4, bfloat16)
         left, right = left + 16, right + 4 * PANEL_ROW_BYTES
     while left < stop:
@@ -64,22 +68,21 @@ def _write_output(output: Region, source: int, accumulate: bool, limit: float) -
     return is_flagged
 
 
-@native_function
-def multiply_tile(
-    scratch: int,
+@inline_function
+def _multiply_tile(
+    local_stack: int,
     steps: Any,
     left: Any,
     panel: int,
     block_stack: int,
     output: Region,
-    list_end: int,
+    prefetch_list: Any,
     options: Any,
-) -> bool:
-    """Run one group's steps for one tile of the output."""
-    system.prevent_inlining()
+) -> tuple[bool, int]:
+    """Run one group's steps for one tile; return the overflow flag and the new cursor."""
     left_address, left_stride, is_left_packed = left
     accumulate, limit, bfloat16 = options
-    local_stack, cursor = scratch + LOCAL_STACK, scratch + PREFETCH_LIST
+    cursor, increment, last_cursor = prefetch_list
     is_whole = output.row_count == TILE_ROWS and output.row_bytes == PANEL_ROW_BYTES << accumulate
     is_flagged = False
     for index in range(len(steps)):
@@ -93,10 +96,11 @@ def multiply_tile(
         words = left_address + 4 * steps[index, WORD_START if is_left_packed else START]
         operands = words, left_stride, panel + steps[index, WORD_START] * PANEL_ROW_BYTES
         word_count = steps[index, WORD_COUNT]
+        prefetch_list = cursor, increment, last_cursor
         if bfloat16 and HAS_BFLOAT16_PAIRS:
-            tile, cursor = _run_chain(tile, operands, word_count, (cursor, list_end), True)
+            tile, cursor = _run_chain(tile, operands, word_count, prefetch_list, True)
         else:
-            tile, cursor = _run_chain(tile, operands, word_count, (cursor, list_end), False)
+            tile, cursor = _run_chain(tile, operands, word_count, prefetch_list, False)
         while top > level:
             top -= 1
             stack = block_stack if top < local_level else local_stack
@@ -111,4 +115,47 @@ def multiply_tile(
             tiles.store_tile(stack + level * TILE_BYTES, PANEL_ROW_BYTES, tile)
             if destination == TO_OUTPUT:
                 is_flagged |= _write_output(output, stack + level * TILE_BYTES, accumulate, limit)
+    return is_flagged, cursor
+
+
+@native_function
+def multiply_tile_row(
+    scratch: int,
+    steps: Any,
+    left: Any,
+    panels: Region,
+    stacks: Region,
+    output: Region,
+    has_output: bool,
+    list_end: int,
+    options: Any,
+) -> bool:
+    """Run one group's steps for adjacent tiles, each with one row of `panels` and of `stacks`.
+
+    The prefetch list is spread over the first 3/4 of the time, at up to 2 lines per 4 words.
+    """
+    system.prevent_inlining()
+    list_start, last_step = scratch + PREFETCH_LIST, len(steps) - 1
+    word_count = panels.row_count * (steps[last_step, WORD_START] + steps[last_step, WORD_COUNT])
+    increment = ((list_end - list_start) << _FRACTION_BITS) // (word_count * 3 // 16 + 1)
+    increment = min(increment, 16 << _FRACTION_BITS)
+    cursor, row_bytes = list_start << _FRACTION_BITS, PANEL_ROW_BYTES << options[0]
+    is_flagged = False
+    for index in range(panels.row_count):
+        offset = index * row_bytes
+        tile_bytes = min(row_bytes, output.row_bytes - offset)
+        tile_output = Region(output.address + offset, output.stride, output.row_count, tile_bytes)
+        if has_output:
+            prefetch_output(tile_output)
+        flag, cursor = _multiply_tile(
+            scratch + LOCAL_STACK,
+            steps,
+            left,
+            panels.address + index * panels.stride,
+            stacks.address + index * stacks.stride,
+            tile_output,
+            (cursor, increment, list_end << _FRACTION_BITS),
+            options,
+        )
+        is_flagged |= flag
     return is_flagged

@@ -7,6 +7,7 @@ from llvmlite import ir
 from numba import types
 from numba.extending import intrinsic
 
+from soapstone.kernels.cache import has_cpu_feature
 from soapstone.kernels.constants import FIXED_POINT_BITS, LANE_COUNT
 from soapstone.kernels.simd.codegen import (
     FLOAT32_VECTOR,
@@ -125,6 +126,24 @@ def bitcast(typing: Any, dtype: Any, value: Any) -> Any:
     return replace_element(value, dtype.instance_type)(dtype, value), lower
 
 
+def _emit_int64_rounding(builder: Any, vector: Any) -> Any:
+    """Emit the nearest int64, ties to even, of float32 lanes whose magnitude is below 2 ** 63."""
+    integers = ir.VectorType(INT64, LANE_COUNT)
+    if has_cpu_feature("avx512dq"):
+        return emit_call(builder, "llvm.llrint.v16i64.v16f32", integers, [vector])
+    # LLVM would convert lane by lane. Adding 1.5 * 2 ** (52 + n) rounds a float64 to a multiple of
+    # 2 ** n and leaves that multiple in the low mantissa bits.
+    doubles = ir.VectorType(ir.DoubleType(), LANE_COUNT)
+    high_bias, low_bias = (doubles([1.5 * 2.0**exponent] * LANE_COUNT) for exponent in (84, 52))
+    wide = builder.fpext(vector, doubles)
+    high = builder.fadd(wide, high_bias)
+    low = builder.fadd(builder.fsub(wide, builder.fsub(high, high_bias)), low_bias)
+    return builder.add(
+        builder.shl(builder.bitcast(high, integers), integers([32] * LANE_COUNT)),
+        builder.sub(builder.bitcast(low, integers), builder.bitcast(low_bias, integers)),
+    )
+
+
 def emit_fixed_point(builder: Any, vector: Any, limit: Any) -> tuple[Any, Any]:
     """Emit the int64 fixed-point value of a float32 vector and the mask of its flagged lanes."""
     limit = builder.select(
@@ -138,8 +157,7 @@ def emit_fixed_point(builder: Any, vector: Any, limit: Any) -> tuple[Any, Any]:
     scaled = builder.fmul(vector, vector.type([2.0**FIXED_POINT_BITS] * LANE_COUNT))
     is_flagged = builder.fcmp_unordered(">=", emit_math(builder, "fabs", scaled), bound)
     scaled = builder.select(is_flagged, vector.type(None), scaled)
-    result_type = ir.VectorType(INT64, LANE_COUNT)
-    return emit_call(builder, "llvm.llrint.v16i64.v16f32", result_type, [scaled]), is_flagged
+    return _emit_int64_rounding(builder, scaled), is_flagged
 
 
 @intrinsic

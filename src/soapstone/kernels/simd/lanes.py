@@ -87,6 +87,31 @@ def emit_transpose(builder: Any, rows: Sequence[Any]) -> list[Any]:
     return rows
 
 
+def emit_four_columns(builder: Any, addresses: Sequence[Any]) -> list[Any]:
+    """Emit the 4 columns of the 16 rows of 4 float32 values at `addresses`.
+
+    Unlike `emit_transpose`, this fits the 16 registers of AVX2.
+    """
+
+    def concatenate(parts: list[Any]) -> Any:
+        if len(parts) == 1:
+            return parts[0]
+        low, high = concatenate(parts[: len(parts) // 2]), concatenate(parts[len(parts) // 2 :])
+        return emit_shuffle(builder, low, high, range(2 * low.type.count))
+
+    def interleave(first: Any, second: Any, pattern: tuple[int, ...]) -> list[Any]:
+        lanes = [group + lane for group in range(0, LANE_COUNT, 4) for lane in pattern]
+        return [emit_shuffle(builder, first, second, [i + half for i in lanes]) for half in (0, 2)]
+
+    row_type = ir.VectorType(ir.FloatType(), 4)
+    rows = [emit_load(builder, row_type, address) for address in addresses]
+    vectors = [concatenate(rows[first::4]) for first in range(4)]
+    upper = interleave(vectors[0], vectors[1], (0, LANE_COUNT, 1, LANE_COUNT + 1))
+    lower = interleave(vectors[2], vectors[3], (0, LANE_COUNT, 1, LANE_COUNT + 1))
+    pattern = (0, 1, LANE_COUNT, LANE_COUNT + 1)
+    return [*interleave(upper[0], lower[0], pattern), *interleave(upper[1], lower[1], pattern)]
+
+
 @intrinsic
 def transpose_tile(
     typing: Any,

@@ -28,12 +28,13 @@ from soapstone.kernels.simd.codegen import (
     emit_shuffle,
     emit_store,
 )
-from soapstone.kernels.simd.lanes import emit_transpose
+from soapstone.kernels.simd.lanes import emit_four_columns, emit_transpose
 
 HAS_BFLOAT16_PAIRS = has_cpu_feature("avx512bf16")
+HAS_WIDE_VECTORS = has_cpu_feature("avx512f")
 TILE_ROWS = 6
-# The accumulators take 24 of 32 registers with AVX-512 and NEON, and 12 of 16 with AVX2.
-TILE_VECTORS = 4 if has_cpu_feature("avx512f") else 1
+# The accumulators take 24 of 32 registers with AVX-512, and 12 of 16 with AVX2.
+TILE_VECTORS = 4 if HAS_WIDE_VECTORS else 1
 TILE_COLUMNS = TILE_VECTORS * LANE_COUNT
 TILE_BYTES = 4 * TILE_ROWS * TILE_COLUMNS
 
@@ -215,6 +216,21 @@ def _emit_words(builder: Any, load: Any, row: int, is_sum_contiguous: bool, bflo
     return emit_shuffle(builder, rounded, rounded, [lane ^ 1 for lane in range(LANE_COUNT)])
 
 
+def _emit_narrow_transpose(
+    builder: Any, addresses: list[Any], is_sum_contiguous: bool, bfloat16: bool
+) -> None:
+    """Emit a transposing `pack_block` for a CPU without AVX-512, 4 source columns at a time."""
+    target, target_stride, source, source_stride = addresses
+    row_swap, column_swap = bfloat16 and not is_sum_contiguous, bfloat16 and is_sum_contiguous
+    rows = [_emit_offset(builder, source, i ^ row_swap, source_stride) for i in range(LANE_COUNT)]
+    for first in range(0, LANE_COUNT, 4):
+        columns = emit_four_columns(builder, [builder.add(row, INT64(4 * first)) for row in rows])
+        for column, values in enumerate(columns, start=first):
+            words = _emit_bfloat16_rounding(builder, values) if bfloat16 else values
+            address = _emit_offset(builder, target, column ^ column_swap, target_stride)
+            emit_store(builder, address, words)
+
+
 @intrinsic(prefer_literal=True)
 def pack_block(
     typing: Any, addresses: Any, is_sum_contiguous: Any, transpose: Any, bfloat16: Any
@@ -226,16 +242,18 @@ def pack_block(
     """
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> None:
-        target, target_stride, source, source_stride = cgutils.unpack_tuple(builder, values[0])
+        operands = cgutils.unpack_tuple(builder, values[0])
+        target, target_stride, source, source_stride = operands
+        layout = is_sum_contiguous.literal_value, bfloat16.literal_value
+        if transpose.literal_value and not HAS_WIDE_VECTORS:
+            _emit_narrow_transpose(builder, operands, *layout)
+            return
 
         def load(row: int, vector: int) -> Any:
             address = _emit_offset(builder, source, row, source_stride)
             return emit_load(builder, _FLOATS, builder.add(address, INT64(64 * vector)))
 
-        rows = [
-            _emit_words(builder, load, row, is_sum_contiguous.literal_value, bfloat16.literal_value)
-            for row in range(LANE_COUNT)
-        ]
+        rows: Any = (_emit_words(builder, load, row, *layout) for row in range(LANE_COUNT))
         if transpose.literal_value:
             rows = emit_transpose(builder, rows)
         for row, words in enumerate(rows):
