@@ -7,9 +7,10 @@ import time
 import numpy as np
 import pytest
 
-from soapstone.kernels import pool
+from soapstone.kernels import pool, simd
 from soapstone.kernels.compiler import Float32Array, Int64Matrix
 from soapstone.kernels.pool import kernel
+from soapstone.kernels.simd import system
 
 
 @pytest.fixture(autouse=True)
@@ -100,3 +101,20 @@ def test_pinning_leaves_the_affinity_of_the_caller_unchanged():
     (thread,) = (thread for thread in threading.enumerate() if thread.name == "kernel-1")
     assert os.sched_getaffinity(thread.native_id) == {min(cores)}
     assert os.sched_getaffinity(0) == cores
+
+
+@kernel
+def wait_for_predecessor(item: int, scratch: int, finished_count: Int64Matrix):
+    address = simd.get_address(finished_count)
+    while system.atomic_load(address) < item:
+        system.yield_cpu()
+    system.atomic_add(address, 1)
+
+
+@pytest.mark.parametrize("thread_count", [1, 5])
+def test_ordered_items_may_wait_for_earlier_ones(thread_count):
+    pool.start_threads(thread_count)
+    for item_count in range(40):
+        finished_count = np.zeros((1, 1), np.int64)
+        wait_for_predecessor.run_in_order(item_count, finished_count)
+        assert finished_count[0, 0] == item_count

@@ -1,5 +1,7 @@
 """The vector intrinsics against NumPy."""
 
+import platform
+
 import numpy as np
 import pytest
 
@@ -7,6 +9,7 @@ from soapstone.kernels import simd
 from soapstone.kernels.compiler import Float32Array, Float32Matrix, Int64Array, Int64Matrix
 from soapstone.kernels.constants import FIXED_POINT_BITS
 from soapstone.kernels.pool import kernel
+from tests.kernels.processes import AVX2_ENVIRONMENT, run_python
 
 
 @kernel
@@ -130,3 +133,19 @@ def test_fixed_point_flags_values_beyond_the_limit(value, limit):
     totals = np.zeros(16, np.int64)
     assert accumulate.run(1, totals, np.full(16, value, np.float32), limit)
     assert not totals.any()
+
+
+def test_fixed_point_is_exact_at_every_magnitude():
+    generator = np.random.default_rng(0)
+    mantissas = [1, 1.5, 1.25, 1.75, 2 - 2.0**-23, 1 + 2.0**-23, *generator.uniform(1, 2, 2)]
+    for exponent in range(-2, 63):
+        scaled = np.outer([1, -1], np.float32(mantissas)).ravel() * 2.0**exponent
+        totals = np.zeros(16, np.int64)
+        assert not accumulate.run(1, totals, np.float32(scaled / 2**FIXED_POINT_BITS), 2.0**63)
+        assert totals.tolist() == [round(value) for value in scaled.tolist()]
+
+
+@pytest.mark.skipif(platform.machine() != "x86_64", reason="AVX2 needs an x86-64 CPU")
+def test_fixed_point_is_exact_with_avx2():
+    function = test_fixed_point_is_exact_at_every_magnitude.__name__
+    run_python(f"from tests.kernels.test_simd import {function}; {function}()", AVX2_ENVIRONMENT)

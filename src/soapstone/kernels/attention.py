@@ -57,7 +57,7 @@ def compute_attention(
     blocks = _list_query_blocks(tuple(problem.sample_boundaries.tolist()), problem.rows, block_size)
     settings = (problem.rows.start, problem.window, problem.scale, *problem.dropout)
     arrays = (query, key, value, output, log_sums)
-    attend_query_block.run(len(blocks) * head_count, blocks, *settings, *arrays)
+    attend_query_block.run_in_order(len(blocks) * head_count, blocks, *settings, *arrays)
 
 
 def compute_deltas(output: Float32Matrix, gradient: Float32Matrix, deltas: Float32Matrix) -> None:
@@ -83,7 +83,8 @@ def compute_attention_gradients(
     blocks = _list_key_blocks(boundaries, problem.rows, problem.window, block_size)
     progress = np.zeros((len(blocks) * head_count, 16), np.int64)  # Two cache lines per item.
     settings = (problem.rows.start, problem.window, problem.scale, *problem.dropout)
-    differentiate_key_block.run(len(progress), blocks, progress, *settings, *arrays[:7], *terms)
+    arguments = (blocks, progress, *settings, *arrays[:7], *terms)
+    differentiate_key_block.run_in_order(len(progress), *arguments)
     if group_heads > 1:
         for gradient, head_terms in zip(gradients, terms, strict=True):
             width = gradient.shape[1]

@@ -5,8 +5,8 @@ value's gradient is one FMA chain over its queries, last to first. Masked pairs 
 depends on the tiling.
 
 A work item is a block of keys for one head, in panels with one column per key. It continues the
-query gradients that the sample's previous block stored, and waits for each tile of them. The pool
-starts items in order, so the awaited item is always running or finished.
+query gradients that the sample's previous block stored, and waits for each tile of them. Items
+start in order (`run_in_order`), so the awaited item is always running or finished.
 """
 
 from typing import NamedTuple

@@ -13,6 +13,8 @@ from soapstone.kernels.rows import get_vector, load_columns
 
 _MAX_STRIP_COLUMNS = 4096
 _MIN_ITEM_ELEMENTS = 8192
+_PREFETCH_COLUMNS = 1024
+"""The prefetch distance, in elements of the strip."""
 
 
 @kernel
@@ -30,7 +32,7 @@ def _accumulate_strip(
 ) -> bool:
     start = item * strip_columns
     width = min(strip_columns, len(sums) - start)
-    overflow = False
+    overflow, rows_ahead = False, _PREFETCH_COLUMNS // width + 1
     for block in range(len(boundaries) - 1):
         for column in range(0, width, LANE_COUNT):
             simd.store(scratch + 4 * column, simd.broadcast(np.float32, 0.0))
@@ -38,6 +40,8 @@ def _accumulate_strip(
             gradient_row = simd.get_row_address(gradient, row) + 4 * start
             source_row = simd.get_row_address(source, row) + 4 * start
             for column in range(0, width, LANE_COUNT):
+                simd.prefetch(gradient_row + rows_ahead * gradient.strides[0] + 4 * column)
+                simd.prefetch(source_row + rows_ahead * source.strides[0] + 4 * column)
                 total = simd.load(np.float32, scratch + 4 * column)
                 terms = load_columns(gradient_row, column, width)
                 if is_weighted:

@@ -1,8 +1,12 @@
 """The native side of the thread pool: how work items are published, claimed and completed.
 
-The threads share a control block. A thread claims an item by decrementing `_UNCLAIMED` and reads
-the job's description only afterwards: the job cannot end before that item does. So the caller never
-waits for a thread that holds no item.
+The threads share a control block. A job has one ticket for each thread that may take part. A thread
+claims a ticket by decrementing `_UNCLAIMED` and reads the job's description only afterwards: the
+job cannot end before the ticket is returned. So the caller never waits for a thread without one.
+
+The items are cut into contiguous ranges. A ticket's holder claims the items of its own range, in
+order, and then those left in the others. Consecutive jobs thus give a thread the same rows, which
+are still in its cache.
 """
 
 from typing import Any
@@ -10,14 +14,16 @@ from typing import Any
 import numpy as np
 
 from soapstone.kernels.compiler import inline_function, native_function
+from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
 from soapstone.kernels.simd import load_scalar, store, system
 
 # Byte offsets in the control block. Words that different threads write have their own cache line.
 _UNCLAIMED = 0
-_ADAPTER, _BODY, _ARGUMENTS, _ITEM_COUNT = 128, 136, 144, 152
+_ADAPTER, _BODY, _ARGUMENTS, _RANGE_COUNT, _FIRST_SCRATCH = 128, 136, 144, 152, 160
 _UNFINISHED, _STATUS, _IS_CALLER_ASLEEP = 256, 264, 272
 _WAKE_COUNT, _SLEEPER_COUNT, _IS_STOPPING = 384, 392, 400
-CONTROL_BYTES = 512
+_RANGES, _RANGE_BYTES = 512, 128
+_NEXT_ITEM, _STOP_ITEM = 0, 8  # Within a range.
 
 # A waiting thread spins for about 10 us, yields its core for about 200 us and then sleeps.
 _PAUSE_ROUNDS = 500
@@ -32,18 +38,38 @@ def _spin_once(round_index: int) -> None:
         system.yield_cpu()
 
 
+def get_control_bytes(thread_count: int) -> int:
+    """Return the size of the control block of a pool of `thread_count` threads."""
+    return _RANGES + _RANGE_BYTES * thread_count
+
+
+@inline_function
+def _drain_ranges(control: int, scratch: int) -> int:
+    """Run items until no range has an unclaimed one; return the OR of their statuses."""
+    range_count, status = load_scalar(np.int64, control + _RANGE_COUNT), 0
+    thread = (scratch - load_scalar(np.int64, control + _FIRST_SCRATCH)) // SCRATCH_BYTES_PER_THREAD
+    for index in range(thread, thread + range_count):
+        items = control + _RANGES + _RANGE_BYTES * (index % range_count)
+        stop = load_scalar(np.int64, items + _STOP_ITEM)
+        while system.atomic_load(items + _NEXT_ITEM) < stop:
+            item = system.atomic_add(items + _NEXT_ITEM, 1)
+            if item < stop:
+                status |= system.call_adapter(
+                    load_scalar(np.int64, control + _ADAPTER),
+                    load_scalar(np.int64, control + _BODY),
+                    load_scalar(np.int64, control + _ARGUMENTS),
+                    item,
+                    scratch,
+                )
+    return status
+
+
 @native_function
 def _run_claimed_items(control: int, scratch: int) -> None:
     finished_count = status = 0
     unclaimed = system.atomic_add(control + _UNCLAIMED, -1)
     while unclaimed > 0:
-        status |= system.call_adapter(
-            load_scalar(np.int64, control + _ADAPTER),
-            load_scalar(np.int64, control + _BODY),
-            load_scalar(np.int64, control + _ARGUMENTS),
-            load_scalar(np.int64, control + _ITEM_COUNT) - unclaimed,
-            scratch,
-        )
+        status |= _drain_ranges(control, scratch)
         finished_count += 1
         unclaimed = system.atomic_add(control + _UNCLAIMED, -1)
     if finished_count == 0:
@@ -90,17 +116,29 @@ def request_stop(control: int) -> None:
 
 
 def run_job(
-    control: int, scratch: int, adapter: int, body: int, arguments: int, item_count: int
+    control: int,
+    scratch: int,
+    adapter: int,
+    body: int,
+    arguments: int,
+    item_count: int,
+    ticket_count: int,
+    range_count: int,
 ) -> int:
     """Publish a job, take part in it, wait for its end and return the OR of its items' statuses."""
     previous_mode = system.exchange_float_mode(system.KERNEL_FLOAT_MODE)
     store(control + _ADAPTER, adapter)
     store(control + _BODY, body)
     store(control + _ARGUMENTS, arguments)
-    store(control + _ITEM_COUNT, item_count)
-    store(control + _UNFINISHED, item_count)
-    system.atomic_exchange(control + _UNCLAIMED, item_count)
-    _wake_workers(control, item_count - 1)
+    store(control + _RANGE_COUNT, range_count)
+    store(control + _FIRST_SCRATCH, scratch)
+    for index in range(range_count):
+        items = control + _RANGES + _RANGE_BYTES * index
+        store(items + _NEXT_ITEM, item_count * index // range_count)
+        store(items + _STOP_ITEM, item_count * (index + 1) // range_count)
+    store(control + _UNFINISHED, ticket_count)
+    system.atomic_exchange(control + _UNCLAIMED, ticket_count)
+    _wake_workers(control, ticket_count - 1)
     _run_claimed_items(control, scratch)
     round_index = 0
     unfinished = system.atomic_load(control + _UNFINISHED)
@@ -118,10 +156,26 @@ def run_job(
 
 
 def launch_job(
-    runner: int, body: int, control: int, scratch: int, item_count: int, arguments: Any
+    runner: int,
+    body: int,
+    control: int,
+    scratch: int,
+    item_count: int,
+    ticket_count: int,
+    range_count: int,
+    arguments: Any,
 ) -> int:
     """Call `run_job` at the address `runner`. This is the only code compiled per argument list."""
     adapter = system.get_adapter_address(arguments)
     arguments_address = system.store_on_stack(arguments)
-    job = (control, scratch, adapter, body, arguments_address, item_count)
+    job = (
+        control,
+        scratch,
+        adapter,
+        body,
+        arguments_address,
+        item_count,
+        ticket_count,
+        range_count,
+    )
     return system.call_function(runner, job)

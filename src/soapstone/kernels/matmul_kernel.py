@@ -147,7 +147,7 @@ def _get_share(pipeline: _Pipeline, part_count: int) -> int:
 def _list_prefetches(
     scratch: int, sums: Region, left: _Pipeline, left_rows: int, right: _Pipeline, right_rows: int
 ) -> int:
-    """Write the addresses that the next row of tiles prefetches, and return the end of that list."""
+    """Write the addresses that the next row of tiles prefetches; return the end of that list."""
     start = scratch + partition.PREFETCH_LIST
     limit = start + partition.PREFETCH_LIST_BYTES
     row = left.finished_rows

@@ -94,6 +94,12 @@ def _assign_rectangles(
     return [rectangles for rectangles in queues if rectangles]
 
 
+def _get_middle_row(rectangles: list[tuple[int, int, int, int]]) -> float:
+    """Return the middle row of the tallest of `rectangles`."""
+    first, stop, *_ = max(rectangles, key=lambda rectangle: rectangle[1] - rectangle[0])
+    return (first + stop) / 2
+
+
 @functools.lru_cache(maxsize=1024)
 def build_partition(
     shape: tuple[int, int, int], sum_layout: tuple[int, int, int], thread_count: int
@@ -114,7 +120,10 @@ def build_partition(
     block_count = _choose_block_count(row_count, panel_count, max_panels, group_count, queue_count)
     blocks = _split_evenly(0, panel_count, block_count)
     segments, queues, unit = [], [], 0
-    for rectangles in _assign_rectangles(row_tiles, blocks, queue_count):
+    # Row-wise kernels give thread i the i-th range of rows, and so does this order, if it can.
+    for rectangles in sorted(
+        _assign_rectangles(row_tiles, blocks, queue_count), key=_get_middle_row
+    ):
         first_unit = unit
         for first_tile, stop_tile, first_panel, stop_panel in rectangles:
             max_tiles = min(

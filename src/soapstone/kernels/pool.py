@@ -58,7 +58,7 @@ def _compile_native(function: Callable[..., Any]) -> Any:
 
 @functools.cache
 def _compile_launcher(argument_types: tuple[Any, ...]) -> Any:
-    parameter_types = (*[types.int64] * 5, types.Tuple(argument_types))
+    parameter_types = (*[types.int64] * 7, types.Tuple(argument_types))
     return compile_function(dispatch.launch_job, parameter_types, is_python_callable=True)
 
 
@@ -76,7 +76,8 @@ class Pool:
         self._caller_core = cores[0] if cores else None
         self._scratch_memory = allocate_huge_pages(thread_count * SCRATCH_BYTES_PER_THREAD)
         self._control_memory = np.frombuffer(
-            mmap.mmap(-1, dispatch.CONTROL_BYTES, flags=mmap.MAP_PRIVATE), np.uint8
+            mmap.mmap(-1, dispatch.get_control_bytes(thread_count), flags=mmap.MAP_PRIVATE),
+            np.uint8,
         )
         self.scratch = self._scratch_memory.ctypes.data
         self.control = self._control_memory.ctypes.data
@@ -205,17 +206,26 @@ class Kernel:
                 return self.run_on(get_pool(), item_count, arguments)
         return self.run_serial(item_count, *arguments)
 
+    def run_in_order(self, item_count: int, *arguments: Any) -> bool:
+        """Like `run`, but no item starts before all earlier ones have, so it may wait for them."""
+        with get_lock():
+            return self.run_on(get_pool(), item_count, arguments, is_ordered=True)
+
     def run_serial(self, item_count: int, *arguments: Any) -> bool:
         """Like `run`, in order on the calling thread. Safe on any thread while the pool is busy."""
         return self.run_on(_state.get_serial_pool(), item_count, arguments)
 
-    def run_on(self, pool: Pool, item_count: int, arguments: tuple[Any, ...]) -> bool:
-        """Like `run`, on the result of `get_pool`."""
+    def run_on(
+        self, pool: Pool, item_count: int, arguments: tuple[Any, ...], *, is_ordered: bool = False
+    ) -> bool:
+        """Like `run` or `run_in_order`, on the result of `get_pool`."""
         self._check_arrays(arguments)
         if item_count <= 0:
             return False
         pool.move_caller()
-        status = self.load()(pool.control, pool.scratch, item_count, arguments)
+        ticket_count = min(item_count, pool.thread_count)
+        counts = item_count, ticket_count, 1 if is_ordered else ticket_count
+        status = self.load()(pool.control, pool.scratch, *counts, arguments)
         if status & EXCEPTION_STATUS:
             raise RuntimeError(f"a work item of {self.name} raised an exception")
         return bool(status)
