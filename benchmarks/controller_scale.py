@@ -23,7 +23,7 @@ from soapstone.control.server import run_controller
 from soapstone.models.config import get_default_blocks, read_model
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.protocol.encoding import decompress_value
+from soapstone.protocol.encoding import decompress_broadcast
 from soapstone.protocol.ranges import build_ranges
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.cluster import Node
@@ -50,7 +50,7 @@ class EmulatedCluster:
     def get_owned_chunks(self, start):
         if start.generation not in self._owned_chunks:
             chunks = defaultdict(list)
-            for chunk, owner in enumerate(decompress_value(start.plan, Plan).list_owners()):
+            for chunk, owner in enumerate(decompress_broadcast(start.plan, Plan).list_owners()):
                 chunks[owner].append(chunk)
             self._owned_chunks[start.generation], self.plan_bytes = chunks, len(start.plan)
         return build_ranges(self._owned_chunks[start.generation][start.node_index])

@@ -9,7 +9,10 @@ import pytest
 from soapstone.control.planners import COMMAND, PlannerPool
 from soapstone.models.build import build_graph
 from soapstone.protocol.api import Planning, Specification
-from soapstone.protocol.encoding import compress_value, decompress_value
+from soapstone.protocol.encoding import (
+    compress_value,
+    decompress_broadcast,
+)
 from soapstone.protocol.environment import PlanFailure, PlanRequest
 from soapstone.protocol.ranges import iterate_chunks
 from soapstone.spec.cluster import Cluster
@@ -37,7 +40,7 @@ def test_a_given_plan_is_used_and_repaired_once_it_has_lost_a_node(job):
     async def request_plans():
         pool = PlannerPool(COMMAND, 1)
         first = await pool.plan(build_request(job, "abc", Planning("data")))
-        given = Planning(plan=decompress_value(first.plan, Plan))
+        given = Planning(plan=decompress_broadcast(first.plan, Plan))
         requests = [("xyz", given), ("xy", given), ("ab", given, first.plan)]
         results = [await pool.plan(build_request(job, *arguments)) for arguments in requests]
         await pool.close()

@@ -12,7 +12,7 @@ from soapstone.optimizer.state import format_digest
 from soapstone.planner.planning import plan_job
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import Shard, StateKey, StateLocation
-from soapstone.protocol.encoding import compress_value
+from soapstone.protocol.encoding import compress_broadcast, compress_value
 from soapstone.spec.cluster import Cluster
 from tests.support.engines import run_reference
 from tests.support.jobs import build_tiny_job
@@ -58,7 +58,7 @@ class Generation:
                     job_id=JOB_ID,
                     generation=self.number,
                     job=compress_value(self.job),
-                    plan=compress_value(self.plan),
+                    plan=compress_broadcast(self.plan),
                     node_index=index,
                     step=key.step if key else 0,
                     source=source,

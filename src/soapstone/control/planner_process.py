@@ -11,7 +11,11 @@ from soapstone.models.build import build_graph
 from soapstone.planner.planning import adapt_plan, plan_job
 from soapstone.planner.rebalance import rebalance_plan, search_with_eviction
 from soapstone.protocol.api import Specification
-from soapstone.protocol.encoding import compress_value, decompress_value
+from soapstone.protocol.encoding import (
+    compress_broadcast,
+    decompress_broadcast,
+    decompress_value,
+)
 from soapstone.protocol.environment import (
     PlanFailure,
     PlanOutline,
@@ -53,7 +57,7 @@ def outline_plan(job: Job, plan: Plan) -> PlanOutline:
         start += chunk_count
     parameter_count = sum(chunk.region.element_count for chunk in build_graph(job).chunks)
     return PlanOutline(
-        plan=compress_value(plan),
+        plan=compress_broadcast(plan),
         nodes=plan.nodes,
         node_count=plan.node_count,
         owned_chunks=tuple(merge_ranges(ranges) for ranges in spans),
@@ -75,10 +79,12 @@ def find_replacement(specification: Specification, cluster: Cluster, running: Pl
 
 def find_rebalance(job: Job, cluster: Cluster, request: RebalanceRequest) -> Rebalance:
     """Return the best schedule for the workers of `request.plan` on `cluster`."""
-    plan = decompress_value(request.plan, Plan)
-    running = decompress_value(request.schedule, Schedule) if request.schedule else plan.schedule
+    plan = decompress_broadcast(request.plan, Plan)
+    running = (
+        decompress_broadcast(request.schedule, Schedule) if request.schedule else plan.schedule
+    )
     schedule, step_seconds, running_step_seconds = rebalance_plan(job, cluster, plan, running)
-    return Rebalance(compress_value(schedule), 1 - step_seconds / running_step_seconds)
+    return Rebalance(compress_broadcast(schedule), 1 - step_seconds / running_step_seconds)
 
 
 def answer_request(request: Request) -> PlanOutline | Rebalance | Sizing | PlanFailure:
@@ -91,8 +97,10 @@ def answer_request(request: Request) -> PlanOutline | Rebalance | Sizing | PlanF
         if isinstance(request, RebalanceRequest):
             return find_rebalance(specification.job, cluster, request)
         if request.running and planning.strategy == "search" and planning.plan is None:
-            return find_replacement(specification, cluster, decompress_value(request.running, Plan))
-        previous = decompress_value(request.previous, Plan) if request.previous else None
+            return find_replacement(
+                specification, cluster, decompress_broadcast(request.running, Plan)
+            )
+        previous = decompress_broadcast(request.previous, Plan) if request.previous else None
         return outline_plan(specification.job, choose_plan(specification, cluster, previous))
     except InputError as error:
         return PlanFailure(str(error), is_input_error=True)

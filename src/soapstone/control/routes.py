@@ -13,7 +13,7 @@ from soapstone.control.admission import admit_job
 from soapstone.control.authorization import authenticate_user, check_owner
 from soapstone.protocol import api, commands, status
 from soapstone.protocol.credentials import CREDENTIAL_SECONDS, derive_credential
-from soapstone.protocol.encoding import decompress_value
+from soapstone.protocol.encoding import decompress_broadcast
 from soapstone.protocol.identity import derive_job_id
 from soapstone.protocol.job import JobMachine
 from soapstone.protocol.record import JobRecord
@@ -118,7 +118,7 @@ async def update_job(active: ActiveController, request: web.Request) -> api.JobS
 
 async def get_plan(active: ActiveController, request: web.Request) -> Plan | None:
     plan = (await find_served_job(active, request)).plans.current
-    return await asyncio.to_thread(decompress_value, plan.outline.plan, Plan) if plan else None
+    return await asyncio.to_thread(decompress_broadcast, plan.outline.plan, Plan) if plan else None
 
 
 async def get_history(active: ActiveController, request: web.Request) -> object:

@@ -121,6 +121,7 @@ class _Agent:
             thread_count=get_core_count(options),
             cpu_ids=options.cores if isinstance(options.cores, tuple) else None,
             peer_timeout_seconds=options.io_timeout_seconds,
+            niceness=options.worker_niceness,
         )
 
     def _start_store_server(self, bind_host: str) -> int:

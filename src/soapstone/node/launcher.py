@@ -21,6 +21,7 @@ from soapstone.node.member import ChildMember, Member, NodeGroup, stop_members
 from soapstone.node.options import NodeOptions
 from soapstone.node.roles import ControllerRole, LocalNode, ProgramRole, Role
 from soapstone.outputs.directory import OutputDirectory
+from soapstone.protocol.timeouts import Timeouts
 from soapstone.spec.errors import InputError, SoapstoneError
 
 ETCD_MEMBER_COUNT = 3
@@ -49,6 +50,7 @@ class EmbeddedCluster:
         self._directory = directory
         self._shares = shares
         self._node_count = shares.node_count if shares else 0
+        self._timeout_factor = shares.timeout_factor if shares else 1.0
         self._controller_count = controller_count
         self._first_port = port
         self._data_roots = data_roots
@@ -89,7 +91,7 @@ class EmbeddedCluster:
         if nodes[0].pid is None:
             report("loading kernels; the first start on a machine compiles them")
         self._wait_until(lambda: all(node.pid for node in nodes))
-        join_deadline = time.monotonic() + JOIN_TIMEOUT_SECONDS
+        join_deadline = time.monotonic() + JOIN_TIMEOUT_SECONDS * self._timeout_factor
         self._wait_until(lambda: has_all_nodes() or time.monotonic() > join_deadline)
         self._write_description()
 
@@ -150,6 +152,7 @@ class EmbeddedCluster:
                 etcd=etcd,
                 data_roots=self._data_roots,
                 expected_node_count=len(nodes),
+                timeouts=Timeouts().scale_detection(self._timeout_factor),
             )
             self._controllers.append(self._start_member(name, ControllerRole(options)))
         if etcd is not None:

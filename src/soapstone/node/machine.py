@@ -1,5 +1,6 @@
 """Divides this machine's cores, memory and disk among several nodes."""
 
+import math
 import os
 import shutil
 from dataclasses import dataclass
@@ -16,6 +17,12 @@ from soapstone.spec.units import format_bytes
 
 USABLE_FRACTION = 0.9
 
+# With more threads on each CPU than these, workers lower their priority so that agents and
+# controllers still run, and timeouts grow (journal/scaling.md).
+MAX_NORMAL_PRIORITY_THREADS = 8
+MAX_NORMAL_TIMEOUT_THREADS = 16
+NICENESS_WEIGHT_RATIO = 1.25
+
 # Typical figures, which are used only until the nodes have measured their own.
 ASSUMED_GFLOPS_PER_CORE = 100.0
 ASSUMED_DISK_WRITE_MB_S = 500.0
@@ -30,6 +37,16 @@ class MachineShares:
     memory_bytes: int
     disk_bytes: int
 
+    @property
+    def threads_per_cpu(self) -> float:
+        """The number of computing threads that share one CPU."""
+        return self.node_count * self.core_count / len(os.sched_getaffinity(0))
+
+    @property
+    def timeout_factor(self) -> float:
+        """How many times longer than usual a sound process may have to wait for a CPU."""
+        return max(1.0, self.threads_per_cpu / MAX_NORMAL_TIMEOUT_THREADS)
+
     def build_node(self, index: int, options: NodeOptions) -> LocalNode:
         """Return node `index`: `options` with its share of the machine.
 
@@ -42,8 +59,14 @@ class MachineShares:
         if is_disjoint:
             cpu_ids = cpu_ids[index * range_size : (index + 1) * range_size]
         cores = cpu_ids if is_disjoint and range_size == self.core_count else self.core_count
+        excess = max(1.0, self.threads_per_cpu / MAX_NORMAL_PRIORITY_THREADS)
         options = replace(
-            options, cores=cores, memory_bytes=self.memory_bytes, disk_bytes=self.disk_bytes
+            options,
+            cores=cores,
+            memory_bytes=self.memory_bytes,
+            disk_bytes=self.disk_bytes,
+            worker_niceness=round(math.log(excess, NICENESS_WEIGHT_RATIO)),
+            io_timeout_seconds=options.io_timeout_seconds * self.timeout_factor,
         )
         return LocalNode(options, cpu_ids)
 

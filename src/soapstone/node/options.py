@@ -28,6 +28,7 @@ class NodeOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         advertise_host: Where other nodes connect. Defaults to the listening address.
         port: The store's port, or 0 for any. Workers listen on any port.
         store_only: Serve the stored chunks, and run no worker.
+        worker_niceness: How far the worker lowers its priority below the agent's.
         io_timeout_seconds: A disk, store or connection without progress for this long has failed.
         scrub_interval_seconds: The pause between two verifications of all stored chunks.
     """
@@ -47,5 +48,6 @@ class NodeOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     advertise_host: str | None = None
     port: int = 0
     store_only: bool = False
+    worker_niceness: int = 0
     io_timeout_seconds: float = DEFAULT_IO_TIMEOUT_SECONDS
     scrub_interval_seconds: float = 600.0

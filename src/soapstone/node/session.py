@@ -53,7 +53,11 @@ class Session:
             "node %s joined the controller at %s", self.join.node.name, self.channel.peer_host
         )
         restrict_process(welcome.data_roots)
-        self.worker_settings = replace(self.worker_settings, data_roots=welcome.data_roots)
+        self.worker_settings = replace(
+            self.worker_settings,
+            data_roots=welcome.data_roots,
+            progress_interval_seconds=welcome.heartbeat_seconds / 2,
+        )
         heartbeats = asyncio.create_task(self._send_heartbeats(welcome.heartbeat_seconds))
         try:
             while True:

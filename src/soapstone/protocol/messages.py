@@ -237,7 +237,7 @@ class DeleteJob(Message, frozen=True, kw_only=True):
 class StartWorker(JobMessage, frozen=True, kw_only=True):
     """Kill the node's worker, whatever its job, and start one as node `node_index` of the plan.
 
-    `job` and `plan` are a `Job` and a `Plan`, for `encoding.decompress_value`. The worker begins
+    `job` is for `decompress_value`, and `plan` for `decompress_broadcast`. The worker begins
     with the state of `step`. It reads its own chunks from `source`, whose job may be another one,
     or initializes them if `source` is None. It writes each later step N under
     `StateKey(N, generation)` to the two stores in `holders`, of which the first is its own node's.

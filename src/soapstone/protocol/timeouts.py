@@ -28,3 +28,12 @@ class Timeouts(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=
     retry_seconds: float = 1.0
     exclusion_seconds: float = 30.0
     repair_seconds: float = 5.0
+
+    def scale_detection(self, factor: float) -> "Timeouts":
+        """Return these timeouts for a cluster whose members respond `factor` times as slowly."""
+        return msgspec.structs.replace(
+            self,
+            heartbeat_seconds=factor * self.heartbeat_seconds,
+            silence_seconds=factor * self.silence_seconds,
+            stall_seconds=factor * self.stall_seconds,
+        )

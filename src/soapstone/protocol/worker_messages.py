@@ -12,6 +12,8 @@ class WorkerSettings(Message, frozen=True, kw_only=True):
     thread_count: int
     cpu_ids: tuple[int, ...] | None
     peer_timeout_seconds: float
+    niceness: int = 0
+    progress_interval_seconds: float = 0.25
     data_roots: tuple[str, ...] = ()
 
 

@@ -2,6 +2,7 @@
 
 import functools
 import gc
+import os
 import socket
 import threading
 import time
@@ -17,7 +18,7 @@ from soapstone.optimizer.adamw import build_update
 from soapstone.optimizer.state import format_digest, hash_chunk
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.protocol.encoding import decompress_value
+from soapstone.protocol.encoding import decompress_broadcast, decompress_value
 from soapstone.protocol.worker_messages import ProgressReport
 from soapstone.runtime.engine import Engine
 from soapstone.runtime.worker_link import AgentLink
@@ -30,8 +31,6 @@ from soapstone.storage.writer import AppliedGradient, StateWriter
 from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.mesh import Mesh, MeshHandler
 
-PROGRESS_INTERVAL_SECONDS = 0.25
-
 
 def run_worker(agent_socket: socket.socket) -> None:
     """Run the worker that the agent describes on `agent_socket`, until the process is killed.
@@ -42,6 +41,7 @@ def run_worker(agent_socket: socket.socket) -> None:
     restrict_process(link.settings.data_roots)
     worker = _Worker(link)
     threading.Thread(target=worker.report_progress, name="progress", daemon=True).start()
+    os.nice(link.settings.niceness)  # Affects only this thread and those that it starts later.
     try:
         worker.train_job()
     except Exception as error:
@@ -83,7 +83,7 @@ class _Worker:
         address = settings.advertise_host, get_listener_address(self._listener)[1]
         self._link.send_report(messages.WorkerListening, address=address)
         job = decompress_value(start.job, Job)
-        self._plan = decompress_value(start.plan, Plan)
+        self._plan = decompress_broadcast(start.plan, Plan)
         pool.start_threads(settings.thread_count, settings.cpu_ids)
         engine = self._engine = Engine(job, self._plan, start.node_index, self._create_mesh)
         partial_digest = self._load_state(job, engine)
@@ -98,7 +98,7 @@ class _Worker:
         self._snapshots = SnapshotSchedule(job, start.step + 1, self._plan.snapshot_interval, sizes)
         engine.start(start.step)
         self._link.handle_reschedule = lambda message: engine.offer_schedule(
-            message.number, decompress_value(message.schedule, Schedule)
+            message.number, decompress_broadcast(message.schedule, Schedule)
         )
         self._link.send_report(messages.WorkerLoaded, partial_digest=partial_digest)
         gc.freeze()
@@ -126,7 +126,7 @@ class _Worker:
                 is_waiting=self._link.is_waiting or bool(engine and engine.is_waiting),
             )
             self._link.send_message(ProgressReport(progress=progress))
-            time.sleep(PROGRESS_INTERVAL_SECONDS)
+            time.sleep(self._settings.progress_interval_seconds)
 
     def _count_progress(self) -> int:
         """Set-up has no instructions to count, so the main thread's CPU time stands for them.
