@@ -14,6 +14,7 @@ import subprocess
 import sys
 import tempfile
 from collections.abc import Iterator
+from itertools import pairwise
 from pathlib import Path
 from statistics import median
 
@@ -69,7 +70,8 @@ def run_mode(job_path: Path, output: Path, mode: str, options: argparse.Namespac
 
 def summarize_run(rows: list[dict], options: argparse.Namespace) -> dict:
     """Return the median step time of each phase, and what the remaining capacity allows."""
-    seconds, count = [row["step_seconds"] for row in rows], options.phase_steps
+    times, count = [row["committed_at"] for row in rows], options.phase_steps
+    seconds = [later - earlier for earlier, later in pairwise([times[0], *times])]
     normal, slowed, recovered = (
         median(seconds[start + ADAPTATION_STEPS : start + count]) for start in (0, count, 2 * count)
     )
@@ -79,8 +81,8 @@ def summarize_run(rows: list[dict], options: argparse.Namespace) -> dict:
         "slowed_seconds": round(slowed, 3),
         "slowed_over_allowed": round(slowed / allowed, 3),
         "recovered_seconds": round(recovered, 3),
-        "generations": len({row["generation"] for row in rows}),
-        "step_seconds": [round(value, 2) for value in seconds],
+        "node_counts": sorted({row["node_count"] for row in rows}),
+        "step_seconds": [round(value, 2) for value in seconds[1:]],
     }
 
 

@@ -147,6 +147,10 @@ class Client:
         """Return the job's current plan, or None before it has one."""
         return self._call("GET", _get_job_path(job_id, "plan"), Plan | None)  # type: ignore[arg-type]
 
+    def get_timeline(self, job_id: str) -> api.MeasuredStep | None:
+        """Return the job's last traced step, or None if the active controller has seen none."""
+        return self._call("GET", _get_job_path(job_id, "timeline"), api.MeasuredStep | None)  # type: ignore[arg-type]
+
     def get_history(self, job_id: str, after_step: int = 0) -> list[HistoryRow]:
         """Return the rows of all committed steps after `after_step`, in order."""
         rows: list[HistoryRow] = []

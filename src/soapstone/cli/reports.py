@@ -10,6 +10,7 @@ import typer
 from soapstone.cli import options
 from soapstone.cli.connection import create_client, open_job
 from soapstone.protocol.api import JobStatus, NodeStatus
+from soapstone.protocol.speeds import Speed
 from soapstone.spec.cluster_file import format_cluster
 from soapstone.spec.errors import SoapstoneError
 from soapstone.spec.units import format_bytes, format_seconds
@@ -81,7 +82,18 @@ def run_nodes(
     if as_json:
         options.print_json(statuses)
         return
-    header = ("NAME", "HOST", "RACK", "CORES", "GFLOP/S", "MEMORY", "FREE DISK", "JOB", "STATE")
+    header = (
+        "NAME",
+        "HOST",
+        "RACK",
+        "CORES",
+        "GFLOP/S",
+        "SPEED",
+        "MEMORY",
+        "FREE DISK",
+        "JOB",
+        "STATE",
+    )
     print_table(header, map(_format_node, statuses))
 
 
@@ -139,11 +151,17 @@ def _format_node(status: NodeStatus) -> Sequence[str]:
         node.rack or "",
         str(node.cores),
         f"{node.cores * node.gflops_per_core:,.0f}",
+        _format_speed(status.speed) if status.speed else "",
         f"{format_bytes(status.memory_bytes)} / {format_bytes(node.memory_bytes)}",
         format_bytes(status.free_disk_bytes),
         status.job_id or "",
         connected_state if status.is_connected else "disconnected",
     )
+
+
+def _format_speed(speed: Speed) -> str:
+    slow = [("link", speed.link), ("disk", speed.disk)]
+    return ", ".join([f"{speed.cpu:.0%}", *(f"{key} {rate:.0%}" for key, rate in slow if rate < 1)])
 
 
 def print_table(header: Sequence[str], rows: Iterable[Sequence[str]]) -> None:

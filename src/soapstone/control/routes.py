@@ -17,6 +17,7 @@ from soapstone.protocol.encoding import decompress_broadcast
 from soapstone.protocol.identity import derive_job_id
 from soapstone.protocol.job import JobMachine
 from soapstone.protocol.record import JobRecord
+from soapstone.protocol.speeds import scale_cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.plan import Plan
 
@@ -121,6 +122,15 @@ async def get_plan(active: ActiveController, request: web.Request) -> Plan | Non
     return await asyncio.to_thread(decompress_broadcast, plan.outline.plan, Plan) if plan else None
 
 
+async def get_timeline(active: ActiveController, request: web.Request) -> api.MeasuredStep | None:
+    if (traced := (await find_served_job(active, request)).plans.traced) is None:
+        return None
+    plan = await asyncio.to_thread(decompress_value, traced.plan.outline.plan, Plan)
+    spans = [traced.step.reports[name].work.spans for name in plan.nodes]
+    cluster = scale_cluster(traced.cluster, traced.plan.speeds)
+    return api.MeasuredStep(traced.step.metrics.step, plan, cluster, spans)
+
+
 async def get_history(active: ActiveController, request: web.Request) -> object:
     text = request.query.get("after_step", "0")
     if not (text.isascii() and text.isdigit() and len(text) <= len(str(MAX_STEP))):
@@ -188,6 +198,7 @@ ROUTES: tuple[tuple[str, str, Handler], ...] = (
     ("GET", "/jobs/{job_id}/specification", get_specification),
     ("PUT", "/jobs/{job_id}/specification", update_job),
     ("GET", "/jobs/{job_id}/plan", get_plan),
+    ("GET", "/jobs/{job_id}/timeline", get_timeline),
     ("GET", "/jobs/{job_id}/history", get_history),
     ("GET", "/jobs/{job_id}/checkpoints", list_checkpoints),
     ("PUT", "/jobs/{job_id}/pins/{name}", pin_step),

@@ -24,6 +24,8 @@ class OutputDirectory:
         self.steps_path = self.path / "steps.jsonl"
         self.events_path = self.path / "tensorboard"
         self.plan_path = self.path / "plan.json"
+        self.timeline_path = self.path / "timeline.json"
+        self.predicted_timeline_path = self.path / "predicted_timeline.json"
         self.summary_path = self.path / "summary.json"
         self.cluster_path = self.path / "cluster.json"
         self.state_path = self.path / "state"

@@ -11,6 +11,7 @@ from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.progress import ProgressDisplay
 from soapstone.outputs.step_log import StepLog
 from soapstone.outputs.summary import build_summary
+from soapstone.outputs.timeline import write_timelines
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.errors import InputError, SoapstoneError
@@ -18,6 +19,7 @@ from soapstone.spec.job import Job
 from soapstone.spec.units import format_bytes, format_seconds
 
 POLL_SECONDS = 0.1
+TIMELINE_INTERVAL_SECONDS = 60.0
 
 Monitor = Callable[[JobStatus | None, ProgressDisplay], None]
 """Called after each poll with the status, or None if no controller answered. It may raise."""
@@ -47,6 +49,8 @@ class JobFollower:
         self._display = display
         self._rows: list[HistoryRow] = []
         self._status: JobStatus | None = None
+        self._traced_step: int | None = None
+        self._timeline_due_at = time.monotonic() + TIMELINE_INTERVAL_SECONDS
         self._cleanup = contextlib.ExitStack()
         self._log = self._cleanup.enter_context(StepLog(directory, job)) if directory else None
 
@@ -83,6 +87,8 @@ class JobFollower:
         known_step = self._rows[-1].metrics.step if self._rows else self._job.start_step
         if status.step > known_step:
             self._record_rows(self._client.get_history(self._job_id, known_step))
+        if status.is_final or time.monotonic() >= self._timeline_due_at:
+            self._record_timeline()
         is_changed = previous is None or (status.state, status.reason) != (
             previous.state,
             previous.reason,
@@ -106,6 +112,14 @@ class JobFollower:
             f"{format_seconds(predicted.step_seconds)} a step, "
             f"{format_bytes(predicted.peak_memory_bytes)} on the largest node"
         )
+
+    def _record_timeline(self) -> None:
+        self._timeline_due_at = time.monotonic() + TIMELINE_INTERVAL_SECONDS
+        if self._directory is not None:
+            measured = self._client.get_timeline(self._job_id)
+            if measured is not None and measured.step != self._traced_step:
+                write_timelines(self._directory, self._job, measured)
+                self._traced_step = measured.step
 
     def _record_rows(self, rows: list[HistoryRow]) -> None:
         self._rows += rows

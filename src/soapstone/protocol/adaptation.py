@@ -12,7 +12,7 @@ from soapstone.protocol.speeds import MIN_JUMP, Speed, Speeds, get_max_departure
 from soapstone.spec.cluster import Cluster
 
 MIN_REBALANCE_CHANGE, REBALANCE_JITTER_MULTIPLE = 0.04, 1.5
-MIN_REBALANCE_GAIN = 0.02
+MIN_REBALANCE_GAIN, MIN_GAIN_JITTER_MULTIPLE = 0.02, 1.0
 MIN_IDLE_RATIO, MAX_IDLE_RATIO = 4, 64
 """The planner idles for this multiple of its last answer's time, doubled by each useless answer."""
 
@@ -68,7 +68,7 @@ class Rebalancer:
             return
         context, names = self._context, self.run.outline.nodes
         jitter = median_low(map(context.membership.speeds.get_jitter, names))
-        min_gain = max(MIN_REBALANCE_GAIN, jitter / 2)
+        min_gain = max(MIN_REBALANCE_GAIN, MIN_GAIN_JITTER_MULTIPLE * jitter)
         if isinstance(result, Rebalance) and result.relative_gain > min_gain:
             self._schedule, self._idle_ratio = result.schedule, MIN_IDLE_RATIO
             self._schedule_number += 1
@@ -85,8 +85,18 @@ class Rebalancer:
         self._idle_until = now + self._idle_ratio * (now - self._requested_at)
 
 
+def have_stragglers_recovered(planned: Speeds, speeds: Speeds) -> bool:
+    """Return whether the nodes that are outliers in `planned` are over halfway back to normal."""
+    normal, before, after = Speed(), 0.0, 0.0
+    for name, speed in planned.items():
+        if (departure := speed.get_departure(normal)) > MIN_SEARCH_DEPARTURE:
+            before += log(departure)
+            after += log(speeds.get(name, normal).get_departure(normal))
+    return after < before / 2
+
+
 class SearchTrigger:
-    """Starts a search when lasting speeds depart from those of the last one, at rising intervals.
+    """Starts a search when speeds depart from those of the last one, at rising intervals.
 
     The interval returns to its minimum after four intervals without a departure.
     """

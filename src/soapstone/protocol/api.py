@@ -5,11 +5,13 @@ import msgspec
 from soapstone.protocol.checkpoint import Address, Checkpoint, HistoryRow, StateLocation
 from soapstone.protocol.credentials import ReadCredential
 from soapstone.protocol.identity import OPERATOR
+from soapstone.protocol.messages import Span
 from soapstone.protocol.record import FINAL_STATES, JobState, Origin
 from soapstone.protocol.registry import Limits, TokenHash
+from soapstone.protocol.speeds import Speed
 from soapstone.protocol.usage import Usage
 from soapstone.protocol.versions import Versions
-from soapstone.spec.cluster import Node
+from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.job import Job
 from soapstone.spec.plan import Plan, StrategyName
 
@@ -125,6 +127,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     """A node that has joined. `problem` says why a connected node gets no work.
 
     `relative_compute_time` is its compute time in recent steps over the median of its job's nodes.
+    `speed` is measured in steps, relative to the figures in `node`.
     """
 
     node: Node
@@ -136,6 +139,16 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     free_disk_bytes: int = 0
     store_address: Address | None = None
     relative_compute_time: float | None = None
+    speed: Speed | None = None
+
+
+class MeasuredStep(msgspec.Struct, frozen=True):
+    """The `spans` of each of `plan.nodes` in `step`, and the `cluster` that `plan` assumed."""
+
+    step: int
+    plan: Plan
+    cluster: Cluster
+    spans: list[tuple[Span, ...]]
 
 
 class CheckpointStatus(msgspec.Struct, frozen=True):

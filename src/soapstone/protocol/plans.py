@@ -1,8 +1,10 @@
 """Decides when a job needs a new plan, and whether by repair or by search."""
 
+from collections.abc import Iterable
+
 import msgspec
 
-from soapstone.protocol.adaptation import MIN_SEARCH_DEPARTURE, Rebalancer, SearchTrigger
+from soapstone.protocol.adaptation import Rebalancer, SearchTrigger, have_stragglers_recovered
 from soapstone.protocol.api import Planning
 from soapstone.protocol.context import JobContext
 from soapstone.protocol.encoding import compress_value, decompress_value
@@ -11,10 +13,8 @@ from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.run import Run, StoredStep
 from soapstone.protocol.speeds import (
     MIN_SAMPLE_SECONDS,
-    Speed,
     Speeds,
     SpeedSampler,
-    get_max_departure,
 )
 from soapstone.spec.cluster import Cluster
 
@@ -23,6 +23,7 @@ Offer = frozenset[tuple[str, int, int]]
 
 MIN_RELATIVE_GAIN = 0.05
 MAX_PLANNER_FAILURES = 3
+LONG_STEP_STARTS = 2
 
 
 class StoredPlan(msgspec.Struct, frozen=True):
@@ -35,6 +36,14 @@ class StoredPlan(msgspec.Struct, frozen=True):
     speeds: Speeds = {}
 
 
+class TracedStep(msgspec.Struct, frozen=True):
+    """A step whose reports have spans, its plan, and the profiles of that plan's nodes."""
+
+    step: StoredStep
+    plan: StoredPlan
+    cluster: Cluster
+
+
 def build_offer(cluster: Cluster) -> Offer:
     """Return what identifies `cluster` for planning. Measured speeds vary from join to join."""
     return frozenset((node.name, node.cores, node.memory_bytes) for node in cluster.nodes)
@@ -45,6 +54,7 @@ class PlanSelector:
 
     No plan fitted on `max_unfit_count` nodes. If the job `has_declined_growth`, the last larger
     candidate was not worth a restart. `rebalancer` belongs to the last run that stored a step.
+    `traced` is the last step with spans.
     """
 
     def __init__(self, context: JobContext) -> None:
@@ -62,8 +72,9 @@ class PlanSelector:
         self._searched_offer: Offer | None = None
         self._searched_speeds = self.current.speeds if self.current else {}
         self._search_trigger = SearchTrigger(context.environment.get_time())
-        self._sampler = SpeedSampler()
+        self._sampler, self._has_long_steps = SpeedSampler(), False
         self.rebalancer: Rebalancer | None = None
+        self.traced: TracedStep | None = None
 
     def find_plan(self, cluster: Cluster, is_urgent: bool) -> PlanOutline | PlanFailure | None:
         """Return a plan for `cluster` or why there is none, or None while it is being planned.
@@ -101,19 +112,23 @@ class PlanSelector:
         if self.rebalancer is None or self.rebalancer.run is not run:
             speeds = self.current.speeds if self.current else {}
             self.rebalancer, self._sampler = Rebalancer(self._context, run, speeds), SpeedSampler()
+        if self.current is not None and step.reports[run.outline.nodes[0]].work.spans:
+            nodes = [membership.known[name] for name in run.outline.nodes]
+            self.traced = TracedStep(step, self.current, cluster.select_nodes(nodes))
         self._sampler.add_step(step.reports, step.seconds)
         if self._sampler.seconds < MIN_SAMPLE_SECONDS:
             return
         sampler, self._sampler = self._sampler, SpeedSampler()
         names, tracker = [node.name for node in cluster.nodes], membership.speeds
-        tracker.add_sample(sampler.compute_sample(membership.known), now)
+        tracker.add_sample(sampler.compute_sample(membership.known), run.outline.nodes, now)
         tracker.expire_estimates(names, now, sampler.seconds)
+        self._has_long_steps = step.seconds > LONG_STEP_STARTS * run.start_seconds
         if planning.plan is not None:
             return
         self.rebalancer.check_speeds(cluster)
         may_search = planning.strategy == "search" and True not in self._awaited
         if may_search and self._search_trigger.check_departure(
-            self._searched_speeds, tracker.get_lasting(names), names, now, run
+            self._searched_speeds, self._get_speeds(names), names, now, run
         ):
             self._request_plan(cluster, None, True)
 
@@ -127,6 +142,8 @@ class PlanSelector:
         if request.is_background:
             self._searched_offer, self._searched_speeds = offer, request.speeds
         if isinstance(result, PlanOutline):
+            if self.current is None or request.running != self.current.outline.plan:
+                result = msgspec.structs.replace(result, running_step_seconds=None)
             is_repair = request.previous is not None
             plan = StoredPlan(result, specification_id, offer, is_repair, request.speeds)
             if request.is_background:
@@ -163,7 +180,8 @@ class PlanSelector:
         if is_searching:
             min_gain_seconds = MIN_RELATIVE_GAIN * running_seconds
             is_better = gain_seconds > min_gain_seconds and gain_seconds * step_count > cost_seconds
-            if is_better and self._has_stale_speeds(candidate):
+            speeds = self._context.membership.speeds.get_recent(candidate.speeds)
+            if is_better and have_stragglers_recovered(candidate.speeds, speeds):
                 self._searched_speeds = current.speeds
                 return False
         else:
@@ -178,16 +196,10 @@ class PlanSelector:
         """Let the planner try again for a cluster that it has failed on."""
         self._failure, self._planner_failure_count = None, 0
 
-    def _has_stale_speeds(self, candidate: StoredPlan) -> bool:
-        """Return whether a straggler that `candidate` was planned around has changed since."""
-        normal = Speed()
-        names = [
-            name
-            for name, speed in candidate.speeds.items()
-            if speed.get_departure(normal) > MIN_SEARCH_DEPARTURE
-        ]
-        speeds = self._context.membership.speeds.get_lasting(names)
-        return get_max_departure(candidate.speeds, speeds, names) > MIN_SEARCH_DEPARTURE**2
+    def _get_speeds(self, names: Iterable[str]) -> Speeds:
+        """Waiting for lasting speeds is not worth it if one step costs more than a restart."""
+        tracker = self._context.membership.speeds
+        return tracker.get_recent(names) if self._has_long_steps else tracker.get_lasting(names)
 
     def _get_valid_plan(self) -> StoredPlan | None:
         specification_id = self._context.writer.desired.specification_id
@@ -221,7 +233,7 @@ class PlanSelector:
             cluster=cluster,
             previous=previous,
             is_background=is_background,
-            speeds=self._context.membership.speeds.get_lasting(n.name for n in cluster.nodes),
+            speeds=self._get_speeds(node.name for node in cluster.nodes),
             running=self.current.outline.plan if is_background and self.current else None,
         )
         self._awaited[is_background] = request

@@ -17,14 +17,13 @@ from soapstone.spec.cluster import Cluster, Node
 MIN_SAMPLE_SECONDS = 0.5
 """Shorter steps are summed into one sample, because their times are mostly scheduling noise."""
 
-MEAN_WEIGHT, DEVIATION_WEIGHT = 0.2, 0.15
+MEAN_WEIGHT, DEVIATION_WEIGHT = 0.3, 0.15
 MIN_JUMP, JUMP_DEVIATIONS = log(1.4), 4.0
 LASTING_SAMPLE_COUNT = 5
 MIN_STORE_DELAY_FRACTION = 0.25
 """A store or link that delays a write by less than this part of a step counts as normal."""
 
 MIN_RETRY_SECONDS, RETRY_SAMPLE_COUNT, MAX_RETRY_DOUBLINGS = 120.0, 40, 6
-NORMAL_SPEED = 0.8
 
 
 class Speed(msgspec.Struct, frozen=True):
@@ -156,6 +155,13 @@ class _Estimate:
         self._count = 1 if abs(error) > limit else self._count + 1
         self.mean += error * max(MEAN_WEIGHT, 1 / self._count)
         self.sampled_at = now
+        self._append_sample(sample)
+
+    def repeat_sample(self) -> None:
+        """Let the last sample stand for a time in which the node had no work."""
+        self._append_sample(self._samples[-1])
+
+    def _append_sample(self, sample: Speed) -> None:
         self._samples.append(sample)
         if len(self._samples) > LASTING_SAMPLE_COUNT // 2:
             columns = zip(*map(msgspec.structs.astuple, self._samples), strict=True)
@@ -167,27 +173,29 @@ class SpeedTracker:
 
     def __init__(self) -> None:
         self._estimates: dict[str, _Estimate] = defaultdict(_Estimate)
-        self._retry_counts: dict[str, int] = defaultdict(int)
+        self._retries: dict[str, tuple[float, int]] = {}  # The last one's time, and the doublings.
 
-    def add_sample(self, sample: Speeds, now: float) -> None:
-        """Update the estimates of the nodes in `sample`."""
+    def add_sample(self, sample: Speeds, workers: Iterable[str], now: float) -> None:
+        """Update the estimates of `workers`. One that is not in `sample` has lost its share."""
+        for name in (self._estimates.keys() & workers) - sample.keys():
+            self._estimates[name].repeat_sample()
         for name, speed in sample.items():
             self._estimates[name].add_sample(speed, now)
-            lasting = self._estimates[name].lasting
-            if lasting is not None and min(lasting.cpu, lasting.link, lasting.disk) > NORMAL_SPEED:
-                self._retry_counts.pop(name, None)
 
     def expire_estimates(self, names: Iterable[str], now: float, sample_seconds: float) -> None:
         """Forget those of `names` that have long had no work, so that they are tried again.
 
-        The interval doubles each time, until the node has been measured at a normal speed.
+        The interval doubles each time, unless the node has worked for four intervals since.
         """
         interval_seconds = max(MIN_RETRY_SECONDS, RETRY_SAMPLE_COUNT * sample_seconds)
         for name in self._estimates.keys() & names:
-            doublings = min(self._retry_counts.get(name, 0), MAX_RETRY_DOUBLINGS)
-            if now - self._estimates[name].sampled_at > interval_seconds * 2**doublings:
+            retried_at, doublings = self._retries.get(name, (now, 0))
+            sampled_at = self._estimates[name].sampled_at
+            if sampled_at - retried_at > 4 * interval_seconds * 2**doublings:
+                doublings = 0
+            if now - sampled_at > interval_seconds * 2**doublings:
                 self.forget_node(name)
-                self._retry_counts[name] += 1
+                self._retries[name] = (now, min(doublings + 1, MAX_RETRY_DOUBLINGS))
 
     def forget_node(self, name: str) -> None:
         """Return node `name` to the speed of its profile."""

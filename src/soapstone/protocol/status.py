@@ -92,6 +92,7 @@ def list_nodes(coordinator: Coordinator) -> list[api.NodeStatus]:
         for name in job.run.outline.nodes
     }
     compute_times = compare_compute_times(coordinator)
+    speeds = membership.speeds.get_recent(membership.members)
     statuses = []
     for name, node in sorted(membership.known.items()):
         member = membership.members.get(name)
@@ -112,6 +113,7 @@ def list_nodes(coordinator: Coordinator) -> list[api.NodeStatus]:
             free_disk_bytes=member.heartbeat.free_disk_bytes,
             store_address=member.join.store_address,
             relative_compute_time=compute_times.get(name),
+            speed=speeds.get(name),
         )
         statuses.append(status)
     return statuses

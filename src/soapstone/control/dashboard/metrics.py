@@ -38,6 +38,10 @@ NODE_GAUGES: dict[str, tuple[str, Callable[[NodeStatus], float | None]]] = {
         "Compute time in a step over the median of the job's nodes.",
         lambda node: node.relative_compute_time,
     ),
+    "cpu_speed": (
+        "CPU speed in recent steps, relative to the node's profile.",
+        lambda node: node.speed.cpu if node.speed else None,
+    ),
 }
 
 Samples = Sequence[tuple[Sequence[str], float | None]]

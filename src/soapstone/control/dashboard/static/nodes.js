@@ -13,6 +13,7 @@ const COLUMNS = {
   Rack: ({ node }) => node.rack,
   Job: ({ job_id }) => job_id && createElement("a", { href: `#/jobs/${job_id}` }, job_id),
   "Compute time": (status) => formatRatio(status.relative_compute_time),
+  Speed: ({ speed }) => speed && formatRatio(speed.cpu),
   Cores: ({ node }) => node.cores,
   Memory: (status) => status.is_connected
     ? `${formatBytes(status.memory_bytes)} of ${formatBytes(status.node.memory_bytes)}` : null,
@@ -24,6 +25,7 @@ export function getNodeState(status) {
   if (!status.is_connected) return status.is_draining ? "draining" : "disconnected";
   if (status.problem !== null) return "faulty";
   if (status.relative_compute_time >= STRAGGLER_RATIO) return "straggler";
+  if (status.speed && Math.min(...Object.values(status.speed)) * STRAGGLER_RATIO <= 1) return "straggler";
   if (status.is_draining) return "draining";
   return status.job_id === null ? "idle" : "busy";
 }

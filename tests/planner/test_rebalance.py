@@ -1,0 +1,54 @@
+from collections import Counter
+
+import pytest
+
+from soapstone.planner.planning import plan_job, simulate_plan
+from soapstone.planner.rebalance import rebalance_plan, search_with_eviction
+from soapstone.protocol.speeds import Speed, scale_cluster
+from soapstone.spec.job import Resources
+from tests.support.planning import describe_cluster, describe_job
+
+
+@pytest.mark.parametrize("strategy", ["data", "search"])
+def test_one_slow_node_of_32_costs_little_more_than_its_capacity(strategy):
+    job, cluster = describe_job(batch_size=512), describe_cluster(32)
+    plan = plan_job(job, cluster, strategy)
+    slowed = scale_cluster(cluster, {"node5": Speed(1 / 3)})
+    result = rebalance_plan(job, slowed, plan, plan.schedule)
+    assert result.running_step_seconds > 2.5 * plan.predicted.step_seconds
+    assert result.step_seconds < 1.1 * plan.predicted.step_seconds * 32 / (31 + 1 / 3)
+    assert rebalance_plan(job, slowed, plan, result.schedule).schedule == result.schedule
+    recovered = rebalance_plan(job, cluster, plan, result.schedule)
+    assert recovered.step_seconds <= plan.predicted.step_seconds
+
+
+def test_shares_are_in_proportion_to_speed():
+    job, cluster = describe_job(batch_size=48), describe_cluster(3)
+    plan = plan_job(job, cluster, "data")
+    slowed = scale_cluster(cluster, {"node0": Speed(1 / 3), "node1": Speed(2 / 3)})
+    schedule = rebalance_plan(job, slowed, plan, plan.schedule).schedule
+    counts = Counter(plan.strategy.stages[0].replicas[r][0] for r in schedule.routes[0])
+    shares = [counts[node] / schedule.micro_batch_count for node in range(3)]
+    assert shares == pytest.approx([1 / 6, 2 / 6, 3 / 6], abs=0.03)
+
+
+def test_the_planned_schedule_is_simulated_as_the_planner_did():
+    job, cluster = describe_job(), describe_cluster(4)
+    plan = plan_job(job, cluster, "3d")
+    expected = simulate_plan(job, cluster, plan).plan.predicted.step_seconds
+    result = rebalance_plan(job, cluster, plan, plan.schedule)
+    assert result.running_step_seconds == pytest.approx(expected)
+
+
+@pytest.mark.parametrize("speed", [Speed(cpu=0.001), Speed(link=1e-4), Speed(disk=1e-4)])
+def test_a_very_slow_node_costs_no_more_than_its_absence(speed):
+    job, cluster = describe_job(), describe_cluster(5)
+    plan = search_with_eviction(job, scale_cluster(cluster, {"node4": speed}), 0)
+    without = plan_job(job, describe_cluster(4))
+    assert plan.predicted.step_seconds <= without.predicted.step_seconds
+
+
+def test_eviction_respects_min_nodes():
+    job = describe_job(resources=Resources(min_nodes=5))
+    cluster = scale_cluster(describe_cluster(5), {"node4": Speed(link=1e-4)})
+    assert len(search_with_eviction(job, cluster, 0).nodes) == 5

@@ -1,0 +1,53 @@
+import pytest
+
+from soapstone.protocol.messages import StepStored, StepWork
+from soapstone.protocol.speeds import Speed, SpeedSampler, SpeedTracker
+from tests.support.planning import describe_cluster
+
+NODES = {node.name: node for node in describe_cluster(6).nodes}
+STORED_BYTES = 10**9
+
+
+def sample_stores(get_seconds):
+    """Return the speeds after a 10 s step in which each node also writes to the next one."""
+    names, sampler = list(NODES), SpeedSampler()
+    reports = {
+        name: StepStored(
+            job_id="job",
+            generation=1,
+            metrics=None,
+            partial_digest="",
+            holders=(name, partner),
+            work=StepWork(5.0, 400.0),
+            stored_bytes=STORED_BYTES,
+            store_seconds={holder: get_seconds(name, holder) for holder in (name, partner)},
+        )
+        for name, partner in zip(names, names[1:] + names[:1], strict=True)
+    }
+    sampler.add_step(reports, 10.0)
+    return {n: speed for n, speed in sampler.compute_sample(NODES).items() if speed != Speed()}
+
+
+def test_a_slow_disk_is_not_blamed_on_links_or_on_its_writers():
+    speeds = sample_stores(lambda _, holder: 10.0 if holder == "node2" else 1.0)
+    assert list(speeds) == ["node2"]
+    assert speeds["node2"].get_departure(Speed(disk=0.1)) == pytest.approx(1)
+
+
+def test_a_slow_link_is_blamed_on_the_node_that_all_slow_writes_share():
+    speeds = sample_stores(lambda *ends: 8.2 if ends.count("node2") == 1 else 1.0)
+    assert list(speeds) == ["node2"]
+    assert speeds["node2"].get_departure(Speed(link=0.1)) == pytest.approx(1)
+
+
+def test_store_delays_that_are_short_beside_the_step_are_ignored():
+    assert sample_stores(lambda _, holder: 2.0 if holder == "node2" else 0.01) == {}
+
+
+def test_the_recent_speed_jumps_at_once_and_the_lasting_one_after_three_samples():
+    tracker, speeds = SpeedTracker(), []
+    for cpu in [1, 1, 1, 1, 1, 0.3, 0.3, 0.3]:
+        tracker.add_sample({"a": Speed(cpu)}, ["a"], 0.0)
+        speeds.append((tracker.get_recent(["a"])["a"].cpu, tracker.get_lasting(["a"]).get("a")))
+    assert [recent for recent, _ in speeds] == pytest.approx([1] * 5 + [0.3] * 3)
+    assert [lasting for _, lasting in speeds] == [None] * 2 + [Speed()] * 5 + [Speed(0.3)]
