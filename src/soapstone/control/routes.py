@@ -125,7 +125,7 @@ async def get_plan(active: ActiveController, request: web.Request) -> Plan | Non
 async def get_timeline(active: ActiveController, request: web.Request) -> api.MeasuredStep | None:
     if (traced := (await find_served_job(active, request)).plans.traced) is None:
         return None
-    plan = await asyncio.to_thread(decompress_value, traced.plan.outline.plan, Plan)
+    plan = await asyncio.to_thread(decompress_broadcast, traced.plan.outline.plan, Plan)
     spans = [traced.step.reports[name].work.spans for name in plan.nodes]
     cluster = scale_cluster(traced.cluster, traced.plan.speeds)
     return api.MeasuredStep(traced.step.metrics.step, plan, cluster, spans)
