@@ -128,6 +128,8 @@ def main() -> None:
     report_errors("step time", records, "predicted_seconds", "measured_seconds")
     report_errors("step time without contention", records, "ideal_seconds", "measured_seconds")
     report_errors("peak memory", records, "predicted_bytes", "measured_bytes")
+    if large := [record for record in records if record["measured_bytes"] >= 2**30]:
+        report_errors("peak memory from 1 GiB", large, "predicted_bytes", "measured_bytes")
 
 
 if __name__ == "__main__":

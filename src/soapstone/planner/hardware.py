@@ -8,7 +8,7 @@ from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
 from soapstone.planner.rates import MESSAGE_SECONDS, REFERENCE_GFLOPS, Work
 from soapstone.spec.cluster import Cluster, Node
 
-WORKER_BYTES = 190 * 10**6
+WORKER_BYTES = 175 * 10**6
 """An upper bound on a worker's memory without its arena, kernel scratch and programs."""
 
 Usage = defaultdict[int, float]

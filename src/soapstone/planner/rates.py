@@ -19,7 +19,7 @@ KERNEL_CALL_SECONDS = 22e-6
 THREAD_WAKE_SECONDS = 15e-6
 """Time to start and join the threads of one kernel call, for each doubling of their count."""
 
-MESSAGE_SECONDS = 60e-6
+MESSAGE_SECONDS = 100e-6
 """CPU time of one transfer on each side, with the request or credit that precedes it."""
 
 MEMORY_SECONDS_PER_BYTE = 0.1e-9
