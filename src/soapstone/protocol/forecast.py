@@ -14,6 +14,7 @@ MAX_FORECAST_DECISIONS = 400
 # The interval between decisions, as a fraction of the time that a forecast has covered.
 FORECAST_RESOLUTION = 0.05
 _ROUNDING_STEPS = 1e-3
+_MAX_DECISIONS_AT_ONCE = 8
 
 
 @dataclass(kw_only=True)
@@ -88,13 +89,13 @@ class QueueModel:
 
     def start_jobs(self) -> None:
         """Make a decision, and start the jobs whose nodes are idle."""
-        while True:
+        for remaining_count in reversed(range(_MAX_DECISIONS_AT_ONCE)):
             demands = [job.build_demand(self.now) for job in self.jobs]
             self._grants = self.scheduler.schedule_jobs(
                 demands, self.names, self.registry, self.now
             )
             moving = [job for job in self.jobs if self._can_move_now(job)]
-            if not moving:
+            if not (moving and remaining_count):
                 return
             for job in moving:
                 job.move_to(self._grants[job.job_id].available, self.now)

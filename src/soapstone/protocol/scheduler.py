@@ -137,14 +137,17 @@ class Scheduler:
 def _find_light_jobs(
     demands: Sequence[Demand], usages: dict[str, Usage], node_count: int
 ) -> set[str]:
-    """Return one small new job of each light user who holds no nodes."""
+    """Return one small new job of each light user whose other jobs hold no nodes.
+
+    It stays urgent until its first commit, so that two such jobs cannot keep displacing each other.
+    """
     if not usages:
         return set()
     limit = LIGHT_USAGE_FRACTION * fmean(usage.decayed for usage in usages.values())
     users = {user for user, usage in usages.items() if usage.decayed < limit}
-    users -= {demand.user for demand in demands if demand.is_running}
+    users -= {demand.user for demand in demands if demand.is_running and not demand.is_new}
     small = [d for d in demands if d.user in users and d.is_new and 2 * d.min_nodes <= node_count]
-    small.sort(key=lambda demand: -demand.resources.priority)
+    small.sort(key=lambda demand: (not demand.is_running, -demand.resources.priority))
     return set({demand.user: demand.job_id for demand in reversed(small)}.values())
 
 

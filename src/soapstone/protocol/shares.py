@@ -4,7 +4,7 @@ import heapq
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from itertools import groupby
-from math import ceil
+from math import ceil, inf
 from typing import NamedTuple
 
 import msgspec
@@ -115,9 +115,10 @@ class Division:
         return self._user_counts[user] - self.reserved_counts[user]
 
     def _iterate_urgent(self, claims: list[Claim]) -> Iterator[_Increment]:
+        """Urgent jobs that have their nodes come before all that do not."""
         for claim in claims:
-            if claim.job_id in self._rules.urgent_job_ids:
-                yield from self._iterate_up_to(claim, claim.min_nodes)
+            if claim.job_id in self._rules.urgent_job_ids and not self.counts[claim.job_id]:
+                yield _Increment(claim, claim.min_nodes, -inf if claim.kept_count else 0.0)
 
     def _iterate_protected(self, claims: list[Claim]) -> Iterator[_Increment]:
         """No job is protected while its own user has one of higher priority waiting."""

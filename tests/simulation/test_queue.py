@@ -1,0 +1,127 @@
+"""Several users' jobs in the fault simulator."""
+
+import pytest
+
+from soapstone.protocol import accounts, api, commands, queue_status
+from soapstone.protocol.record import Sizing
+from soapstone.protocol.registry import Account, Limits
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Model, Resources
+from tests.simulation.schedules import Schedule
+from tests.simulation.training import build_job
+from tests.simulation.world import World
+
+
+def submit_job(world, user, key="job", last_step=200, sizing=None, **overrides):
+    job = build_job(last_step, **overrides)
+    submission = api.Submission(api.Specification(job), key)
+    job_id = commands.submit_job(world.coordinator, submission, user, sizing).record.job_id
+    world.seeds[job_id] = job.seed
+    return job_id
+
+
+def wait_for_node_count(world, job_id, count):
+    world.run_until(lambda: len(getattr(world.get_status(job_id), "nodes", ())) == count, 120)
+
+
+class SharedSchedule(Schedule):
+    """Random faults while jobs of three users shrink, grow, are preempted and leave nodes."""
+
+    def _submit_jobs(self):
+        for index in range(4):
+            resources = Resources(
+                self.random.choice([1, 2]), self.random.choice([None, 2]), index % 2
+            )
+            user, last_step = f"user{index % 3}", self.random.randint(4, 16)
+            job_id = submit_job(self.world, user, str(index), last_step, resources=resources)
+            self._job_ids.append(job_id)
+        self.world.run_until(lambda: len(self.world.checker.records) == 4)
+
+    def inject_drain(self):
+        if self.world.controllers:
+            queue = self.world.coordinator.queue
+            queue.update_registry(drained_nodes=(self._choose_agent().name,))
+            self.queue.schedule(
+                self.queue.draw_delay(4.0), lambda: queue.update_registry(drained_nodes=())
+            )
+
+    def _has_last_backups(self):
+        return True
+
+
+@pytest.mark.parametrize("first_seed", range(0, 100, 25))
+def test_random_schedules_of_several_users_keep_the_promises(first_seed):
+    for seed in range(first_seed, first_seed + 25):
+        try:
+            SharedSchedule(seed).run()
+        except Exception as error:
+            error.add_note(f"SharedSchedule({seed}).run() repeats this failure")
+            raise
+
+
+def test_a_job_shrinks_for_another_user_at_a_commit_and_grows_back():
+    world = World(seed=1, node_count=4)
+    first = submit_job(world, "a")
+    step = world.wait_for_status(first, "running", 3).step
+    second = submit_job(world, "b", last_step=5, resources=Resources(2, 2))
+    wait_for_node_count(world, second, 2)
+    assert step < world.get_status(first).step <= step + 2
+    world.wait_for_status(second, "finished")
+    wait_for_node_count(world, first, 4)
+    assert world.wait_for_status(first, "finished", seconds=600).recovery_count == 0
+    world.checker.check_history(first)
+
+
+def test_max_nodes_defaults_to_the_sizing_unless_the_job_is_alone():
+    world = World(seed=1, node_count=6)
+    first = submit_job(world, "a", sizing=Sizing(1, 2, 1000, 4.0))
+    wait_for_node_count(world, first, 6)
+    wait_for_node_count(world, submit_job(world, "a", "second"), 4)
+    wait_for_node_count(world, first, 2)
+
+
+def test_a_job_asks_for_more_nodes_after_no_plan_fitted():
+    world = World(seed=1, node_count=4)
+    submit_job(world, "a", last_step=1000)
+    large = submit_job(world, "b", last_step=5, model=Model({"min_plan_nodes": 3}))
+    assert world.wait_for_status(large, "finished", seconds=300).latest.node_count >= 3
+
+
+def test_a_job_waits_for_disk_space():
+    world = World(seed=1, node_count=4)
+    job_id = submit_job(world, "a", sizing=Sizing(1, None, 2**31, 4.0))
+    world.queue.run_for(10)
+    status = world.get_status(job_id)
+    assert (status.state, status.reason) == ("queued", "waiting for 8.0 GiB of free disk space")
+
+
+def test_a_storage_quota_refuses_new_jobs_and_holds_running_ones():
+    world = World(seed=1, node_count=4)
+    coordinator, sizing = world.coordinator, Sizing(1, None, 1000, 4.0)
+    accounts.add_account(coordinator, "a", Account("0" * 64, Limits(storage_quota_bytes=7000)))
+    job_id = submit_job(world, "a", last_step=90, sizing=sizing)
+    with pytest.raises(InputError, match=r"needs 3.9 KiB .* take 3.9 KiB of the quota of 6.8 KiB"):
+        submit_job(world, "a", "second", last_step=90, sizing=sizing)
+    world.wait_for_status(job_id, "running", 2)
+    accounts.set_limits(coordinator, "a", Limits(storage_quota_bytes=100))
+    assert "more than the quota of 100 B" in world.wait_for_status(job_id, "queued").reason
+    accounts.set_limits(coordinator, "a", Limits())
+    world.wait_for_status(job_id, "finished", seconds=300)
+
+
+@pytest.mark.parametrize("max_nodes", [1, None])
+def test_drained_nodes_can_be_destroyed_together(max_nodes):
+    world = World(seed=1, node_count=5)
+    finished = submit_job(world, "a", last_step=3)
+    world.wait_for_status(finished, "finished")
+    running = submit_job(world, "b", last_step=40, resources=Resources(max_nodes=max_nodes))
+    world.wait_for_status(running, "running", 2)
+    names = ["node1", "node2", "node3"]
+    accounts.set_drained(world.coordinator, names, True)
+    world.run_until(lambda: all(queue_status.is_drained(world.coordinator, n) for n in names))
+    for name in names:
+        world.agents.pop(name).kill()
+    for job_id in (finished, running):
+        key = world.checker.records[job_id].latest.checkpoint.key
+        assert world.checker.count_copies(job_id, key) == 2
+    assert world.wait_for_status(running, "finished", seconds=300).recovery_count == 0
