@@ -8,6 +8,7 @@ import random
 import statistics
 from collections import Counter
 from collections.abc import Sequence
+from copy import copy
 from dataclasses import dataclass, field
 from math import ceil
 
@@ -119,32 +120,55 @@ def draw_trace(seed: int, seconds: float) -> list[tuple[float, ModelledJob]]:
 
 
 @dataclass
+class Shares:
+    """What users held, and their equal parts of it, while at least two of them had a backlog."""
+
+    held: Counter[str] = field(default_factory=Counter)
+    equal: Counter[str] = field(default_factory=Counter)
+
+    def add_interval(self, backlog: set[str], counts: Counter[str], seconds: float) -> None:
+        """Add a time in which users held `counts` nodes."""
+        for user in backlog if len(backlog) > 1 else ():
+            self.held[user] += counts[user] * seconds
+            self.equal[user] += statistics.fmean(counts[other] for other in backlog) * seconds
+
+    def get_worst_deviation(self) -> float:
+        """Return the largest relative difference between a user's share and the equal one."""
+        return max(abs(self.held[user] / self.equal[user] - 1) for user in self.equal)
+
+
+@dataclass
 class Totals:
-    """Sums over a replay. Shares are summed while at least two heavy users have a backlog."""
+    """Sums over a replay.
+
+    A backlog is either jobs that can use half of the cluster (`by_demand`), or a queued job
+    (`by_queue`). The second omits the turns in which all of a user's jobs run.
+    """
 
     waiting_seconds: float = 0.0
     allocated: float = 0.0
     loading: float = 0.0
-    held: Counter[str] = field(default_factory=Counter)
-    equal: Counter[str] = field(default_factory=Counter)
+    by_demand: Shares = field(default_factory=Shares)
+    by_queue: Shares = field(default_factory=Shares)
     idle_since: dict[str, float] = field(default_factory=dict)
     longest_idle_seconds: float = 0.0
 
-    def add_interval(self, runs: list[tuple[str, int, float]], start: float, stop: float) -> None:
-        """Add a time in which the jobs had the (user, node count, end of loading) `runs`."""
+    def add_interval(self, jobs: list[ModelledJob], start: float, stop: float) -> None:
+        """Add a time in which `jobs` did not change."""
         counts: Counter[str] = Counter()
-        for user, count, running_at in runs:
-            counts[user] += count
-            self.loading += count * max(0.0, min(stop, running_at) - start)
-        backlog = {user for user, count, _ in runs if not count}
-        if backlog:
+        demands: Counter[str] = Counter()
+        for job in jobs:
+            counts[job.user] += len(job.nodes)
+            demands[job.user] += job.resources.max_nodes
+            self.loading += len(job.nodes) * max(0.0, min(stop, job.running_at) - start)
+        queued = {job.user for job in jobs if not job.nodes}
+        if queued:
             self.waiting_seconds += stop - start
             self.allocated += counts.total() * (stop - start)
-        if len(heavy := backlog.intersection(HEAVY_USERS)) > 1:
-            for user in heavy:
-                self.held[user] += counts[user] * (stop - start)
-                self.equal[user] += statistics.fmean(map(counts.get, heavy)) * (stop - start)
-        self.idle_since = {u: self.idle_since.get(u, start) for u in backlog if not counts[u]}
+        demanding = {user for user in HEAVY_USERS if 2 * demands[user] >= NODE_COUNT}
+        self.by_demand.add_interval(demanding, counts, stop - start)
+        self.by_queue.add_interval(queued.intersection(HEAVY_USERS), counts, stop - start)
+        self.idle_since = {u: self.idle_since.get(u, start) for u in queued if not counts[u]}
         oldest = min(self.idle_since.values(), default=stop)
         self.longest_idle_seconds = max(self.longest_idle_seconds, stop - oldest)
 
@@ -163,10 +187,10 @@ def replay_trace(policy: str, seed: int, seconds: float) -> str:
                 limits[job.job_id] = 10 + max((run.step_seconds for run in runs), default=0)
             model.jobs.append(job)
         model.start_jobs()
-        start, runs = model.now, [(job.user, len(job.nodes), job.running_at) for job in model.jobs]
+        start, jobs = model.now, list(map(copy, model.jobs))
         next_arrival = arrivals[-1][0] if arrivals else seconds
         finished_count += len(model.advance_time(min(next_arrival, start + DECISION_SECONDS)))
-        totals.add_interval(runs, start, model.now)
+        totals.add_interval(jobs, start, model.now)
     waits = {
         job.job_id: (seconds if job.started_at is None else job.started_at) - arrival
         for arrival, job in trace
@@ -179,7 +203,8 @@ def replay_trace(policy: str, seed: int, seconds: float) -> str:
             f"{finished_count} / {len(trace)}",
             f"{totals.allocated / (NODE_COUNT * totals.waiting_seconds):.1%}",
             f"{totals.loading / (NODE_COUNT * seconds):.1%}",
-            f"{max(abs(totals.held[user] / totals.equal[user] - 1) for user in totals.equal):.1%}",
+            f"{totals.by_demand.get_worst_deviation():.1%} / "
+            f"{totals.by_queue.get_worst_deviation():.1%}",
             f"{percentiles[49]:,.0f} / {percentiles[98]:,.0f}",
             f"{statistics.fmean(waits[key] <= limit for key, limit in limits.items()):.1%}",
             f"{totals.longest_idle_seconds / 3600:.1f} |",
@@ -196,7 +221,8 @@ def main() -> None:
     arguments = parser.parse_args()
     print(
         "| Policy (simulated) | Jobs finished | Allocated while work waits | Spent loading "
-        "| Worst share against equal | Light wait, median / p99 (s) "
+        "| Worst share against equal, by demand / by queue "
+        "| Light wait, median / p99 (s) "
         "| Light starts within a step + 10 s | Longest time without a node (h) |\n"
         + "|---" * 8
         + "|"
