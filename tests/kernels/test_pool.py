@@ -118,3 +118,18 @@ def test_ordered_items_may_wait_for_earlier_ones(thread_count):
         finished_count = np.zeros((1, 1), np.int64)
         wait_for_predecessor.run_in_order(item_count, finished_count)
         assert finished_count[0, 0] == item_count
+
+
+@pytest.mark.parametrize("thread_count", [1, 3])
+def test_recorded_jobs_run_only_when_their_launches_are_called(thread_count):
+    pool.start_threads(thread_count)
+    visits, serial_visits = np.zeros((2, 4, 1), np.int64)
+    with pool.record_launches() as launches:
+        assert not count_visits.run(4, visits, 2)
+        assert not pool.submit_launch(lambda: visits.sum() == 4)
+        count_visits.run(1, visits, 2)
+        assert count_visits.run_serial(4, serial_visits, 2)
+    assert not visits.any()
+    assert [launch() for launch in launches] == [True, True, False]
+    assert visits[:, 0].tolist() == [2, 1, 1, 1]
+    assert count_visits.run(4, visits, 2)

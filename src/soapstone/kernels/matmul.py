@@ -100,24 +100,23 @@ def _run_schedule(
 ) -> bool:
     if output.size == 0:
         return False
-    with pool.get_lock():
-        threads = pool.get_pool()
-        partition = build_partition(
-            (*output.shape, sum_length),
-            (len(schedule.groups), schedule.group_words, schedule.block_stack_depth),
-            threads.thread_count,
-        )
-        arguments = (
-            _NO_OUTPUT if accumulate else output,
-            output if accumulate else _NO_ACCUMULATOR,
-            left,
-            right,
-            transpose_right,
-            limit,
-            bfloat16,
-            *schedule,
-            partition.segments,
-            partition.queues.copy(),
-            threads.scratch,
-        )
-        return multiply_queues.run_on(threads, len(partition.queues), arguments)
+    threads = pool.get_pool()
+    partition = build_partition(
+        (*output.shape, sum_length),
+        (len(schedule.groups), schedule.group_words, schedule.block_stack_depth),
+        threads.thread_count,
+    )
+    arguments = (
+        _NO_OUTPUT if accumulate else output,
+        output if accumulate else _NO_ACCUMULATOR,
+        left,
+        right,
+        transpose_right,
+        limit,
+        bfloat16,
+        *schedule,
+        partition.segments,
+        partition.queues.copy(),
+        threads.scratch,
+    )
+    return multiply_queues.run_on(threads, len(partition.queues), arguments)

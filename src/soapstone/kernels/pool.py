@@ -24,7 +24,7 @@ import functools
 import mmap
 import os
 import threading
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -161,14 +161,47 @@ def get_thread_count() -> int:
     return pool.thread_count if pool else 1
 
 
-def get_lock() -> threading.Lock:
-    """Return the lock that admits one job at a time to the pool."""
-    return _state.lock
-
-
 def get_pool() -> Pool:
-    """Return the pool, for a kernel whose items share scratch memory. Hold `get_lock()`."""
+    """Return the pool, for a kernel whose items share scratch memory."""
     return _state.pool or _state.get_serial_pool()
+
+
+Launch = Callable[[], bool]
+"""A kernel's job with checked arguments. It returns whether any item returned True."""
+
+
+@contextlib.contextmanager
+def record_launches() -> Iterator[list[Launch]]:
+    """Collect this thread's jobs instead of running them, except those of `run_serial`.
+
+    The recorded calls return False. The same thread must then call each launch once, in order.
+    """
+    launches: list[Launch] = []
+    _state.local.launches = launches
+    try:
+        yield launches
+    finally:
+        del _state.local.launches
+
+
+def submit_launch(launch: Launch) -> bool:
+    """Call `launch` now, or record it. Python code that reads a job's output goes through this."""
+    if (launches := getattr(_state.local, "launches", None)) is None:
+        return launch()
+    launches.append(launch)
+    return False
+
+
+def _run_job(name: str, pool: Pool, start: Callable[[], int]) -> bool:
+    if pool.thread_count == 1:
+        status = start()
+    else:
+        with _state.lock:
+            pool.move_caller()
+            status = start()
+    if status & EXCEPTION_STATUS:
+        raise RuntimeError(f"a work item of {name} raised an exception")
+    return bool(status)
 
 
 class Kernel:
@@ -201,34 +234,33 @@ class Kernel:
 
     def run(self, item_count: int, *arguments: Any) -> bool:
         """Run items 0 to `item_count` - 1 on the pool; return whether any of them returned True."""
-        if item_count > 1 and _state.pool:
-            with get_lock():
-                return self.run_on(get_pool(), item_count, arguments)
-        return self.run_serial(item_count, *arguments)
+        pool = get_pool() if item_count > 1 else _state.get_serial_pool()
+        return self.run_on(pool, item_count, arguments)
 
     def run_in_order(self, item_count: int, *arguments: Any) -> bool:
         """Like `run`, but no item starts before all earlier ones have, so it may wait for them."""
-        with get_lock():
-            return self.run_on(get_pool(), item_count, arguments, is_ordered=True)
+        return self.run_on(get_pool(), item_count, arguments, is_ordered=True)
 
     def run_serial(self, item_count: int, *arguments: Any) -> bool:
         """Like `run`, in order on the calling thread. Safe on any thread while the pool is busy."""
-        return self.run_on(_state.get_serial_pool(), item_count, arguments)
+        return self._build_launch(_state.get_serial_pool(), item_count, arguments, True)()
 
     def run_on(
         self, pool: Pool, item_count: int, arguments: tuple[Any, ...], *, is_ordered: bool = False
     ) -> bool:
         """Like `run` or `run_in_order`, on the result of `get_pool`."""
+        return submit_launch(self._build_launch(pool, item_count, arguments, is_ordered))
+
+    def _build_launch(
+        self, pool: Pool, item_count: int, arguments: tuple[Any, ...], is_ordered: bool
+    ) -> Launch:
         self._check_arrays(arguments)
         if item_count <= 0:
-            return False
-        pool.move_caller()
+            return lambda: False
         ticket_count = min(item_count, pool.thread_count)
         counts = item_count, ticket_count, 1 if is_ordered else ticket_count
-        status = self.load()(pool.control, pool.scratch, *counts, arguments)
-        if status & EXCEPTION_STATUS:
-            raise RuntimeError(f"a work item of {self.name} raised an exception")
-        return bool(status)
+        start = functools.partial(self.load(), pool.control, pool.scratch, *counts, arguments)
+        return functools.partial(_run_job, self.name, pool, start)
 
     def _check_arrays(self, arguments: tuple[Any, ...]) -> None:
         for index, dtype, dimension_count in self._array_parameters:

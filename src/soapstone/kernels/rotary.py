@@ -12,7 +12,7 @@ from soapstone.kernels.rows import count_row_items, get_item_rows, load_columns,
 def build_rotation_table(frequencies: Float32Array, position_count: int) -> Float32Matrix:
     """Return, for each position, the cosines and then the sines of its float32 angles."""
     table = np.empty((position_count, 2 * len(frequencies)), np.float32)
-    _fill_table_row.run(position_count, table, frequencies)
+    _fill_table_row.run_serial(position_count, table, frequencies)
     return table
 
 

@@ -69,12 +69,16 @@ class LinearCrossEntropy(Operator):
 
         def run_loss(context: PassContext, maxima: Matrix, sums: Matrix) -> None:
             from soapstone.kernels.cross_entropy import sum_losses
+            from soapstone.kernels.pool import submit_launch
 
-            if vocabulary.start == 0:
+            def add_loss() -> bool:
                 blocks = context.batch.get_block_boundaries(tokens)
                 loss_sum, overflow = sum_losses(maxima, sums, blocks, context.block_limit)
                 context.loss_sum += loss_sum
-                context.overflow |= overflow
+                return overflow
+
+            if vocabulary.start == 0:
+                context.overflow |= submit_launch(add_loss)
 
         def run_gradient(
             context: PassContext, logits: Matrix, maxima: Matrix, sums: Matrix
