@@ -22,7 +22,8 @@ from soapstone.protocol.scheduler import Grant
 from soapstone.spec.cluster import Cluster
 
 # Nodes that fail together are noticed within this time, and then cost one re-plan.
-FAULT_BATCH_SECONDS = 0.05
+# A repair for a large job takes seconds, so it is worth waiting longer for further losses.
+FAULT_BATCH_SECONDS, FAULT_BATCH_SECONDS_PER_NODE = 0.05, 0.001
 
 
 class JobMachine:
@@ -267,7 +268,8 @@ class JobMachine:
         else:
             self._count_recovery(fault.reason)
             self.restart("starting", self.record.reason)
-        delay_seconds = max(reaction.delay_seconds, FAULT_BATCH_SECONDS)
+        batch_seconds = FAULT_BATCH_SECONDS_PER_NODE * len(self.cluster.nodes)
+        delay_seconds = max(reaction.delay_seconds, FAULT_BATCH_SECONDS, batch_seconds)
         self._retry_at = self.context.environment.get_time() + delay_seconds
 
     def _count_recovery(self, reason: str) -> None:
