@@ -24,8 +24,11 @@ from soapstone.kernels.simd import system
 from soapstone.kernels.simd import tile as tiles
 from soapstone.kernels.simd.tile import HAS_BFLOAT16_PAIRS, TILE_BYTES, TILE_COLUMNS, TILE_ROWS
 
+_ITERATION_WORDS = 4 if tiles.HAS_WIDE_VECTORS else 8
+"""The words of one iteration of the inner loop, which takes 48 cycles either way."""
+
 _FRACTION_BITS = 8
-"""A cursor is an address in the prefetch list, in fixed point. It advances every 4 words."""
+"""A cursor is an address in the prefetch list, in fixed point. It advances every iteration."""
 
 
 @inline_function
@@ -36,13 +39,13 @@ def _run_chain(
     left, left_stride, right = operands
     cursor, increment, last_cursor = prefetch_list
     stop = left + 4 * word_count
-    while left + 16 <= stop:
+    for _ in range(word_count // _ITERATION_WORDS):
         entry = (cursor >> _FRACTION_BITS) & -8
         simd.prefetch(simd.load_scalar(np.int64, entry))
         simd.prefetch(simd.load_scalar(np.int64, entry + 8))
         cursor = min(cursor + increment, last_cursor)
-        tile = tiles.update_tile(tile, left, left_stride, right, 4, bfloat16)
-        left, right = left + 16, right + 4 * PANEL_ROW_BYTES
+        tile = tiles.update_tile(tile, left, left_stride, right, _ITERATION_WORDS, bfloat16)
+        left, right = left + 4 * _ITERATION_WORDS, right + _ITERATION_WORDS * PANEL_ROW_BYTES
     while left < stop:
         tile = tiles.update_tile(tile, left, left_stride, right, 1, bfloat16)
         left, right = left + 4, right + PANEL_ROW_BYTES
@@ -132,12 +135,13 @@ def multiply_tile_row(
 ) -> bool:
     """Run one group's steps for adjacent tiles, each with one row of `panels` and of `stacks`.
 
-    The prefetch list is spread over the first 3/4 of the time, at up to 2 lines per 4 words.
+    The prefetch list is spread over the first 3/4 of the time, at up to 2 lines per iteration.
     """
     system.prevent_inlining()
     list_start, last_step = scratch + PREFETCH_LIST, len(steps) - 1
     word_count = panels.row_count * (steps[last_step, WORD_START] + steps[last_step, WORD_COUNT])
-    increment = ((list_end - list_start) << _FRACTION_BITS) // (word_count * 3 // 16 + 1)
+    iteration_count = 3 * word_count // (4 * _ITERATION_WORDS) + 1
+    increment = ((list_end - list_start) << _FRACTION_BITS) // iteration_count
     increment = min(increment, 16 << _FRACTION_BITS)
     cursor, row_bytes = list_start << _FRACTION_BITS, PANEL_ROW_BYTES << options[0]
     is_flagged = False

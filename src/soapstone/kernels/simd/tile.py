@@ -147,13 +147,15 @@ def update_tile(
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         sums = cgutils.unpack_tuple(builder, values[0])
-        rows = [_emit_offset(builder, values[1], row, values[2]) for row in range(TILE_ROWS)]
+        # Pointer offsets, unlike integer sums, become displacements in the loads.
+        right_rows = builder.inttoptr(values[3], _FLOATS.as_pointer())
+        addresses = [_emit_offset(builder, values[1], row, values[2]) for row in range(TILE_ROWS)]
+        rows = [builder.inttoptr(address, ir.FloatType().as_pointer()) for address in addresses]
         for word in range(count.literal_value):
-            right_row = builder.add(values[3], INT64(4 * TILE_COLUMNS * word))
-            vectors = _emit_vector_loads(builder, right_row, TILE_VECTORS)
-            for row, address in enumerate(rows):
-                scalar = emit_load(builder, ir.FloatType(), builder.add(address, INT64(4 * word)))
-                factor = emit_broadcast(builder, scalar)
+            indices = map(INT64, range(TILE_VECTORS * word, TILE_VECTORS * (word + 1)))
+            vectors = [builder.load(builder.gep(right_rows, [i]), align=1) for i in indices]
+            for row, pointer in enumerate(rows):
+                factor = emit_broadcast(builder, builder.load(builder.gep(pointer, [INT64(word)])))
                 for index, vector in enumerate(vectors, start=row * TILE_VECTORS):
                     sums[index] = emit_product(builder, factor, vector, sums[index])
         return cgutils.pack_array(builder, sums)
