@@ -1,6 +1,7 @@
 """Gradients of vector parameters: a float32 sum over each token block, added in fixed point.
 
-Each column's sum takes the block's rows in order. Work items are strips of columns.
+Each column's sum takes the block's rows in order. A work item is a strip of columns of a range of
+blocks, so that a thread mostly reads the rows that it wrote in the preceding kernel.
 """
 
 import numpy as np
@@ -10,6 +11,7 @@ from soapstone.kernels.compiler import Float32Matrix, Int64Array, Int64Matrix
 from soapstone.kernels.constants import LANE_COUNT
 from soapstone.kernels.pool import get_thread_count, kernel
 from soapstone.kernels.rows import get_vector, load_columns
+from soapstone.kernels.simd import system
 
 _MAX_STRIP_COLUMNS = 4096
 _MIN_ITEM_ELEMENTS = 8192
@@ -29,11 +31,16 @@ def _accumulate_strip(
     boundaries: Int64Array,
     limit: float,
     strip_columns: int,
+    item_blocks: int,
 ) -> bool:
-    start = item * strip_columns
+    block_range, strip = divmod(item, -(-len(sums) // strip_columns))
+    start, first_block = strip * strip_columns, block_range * item_blocks
     width = min(strip_columns, len(sums) - start)
     overflow, rows_ahead = False, _PREFETCH_COLUMNS // width + 1
-    for block in range(len(boundaries) - 1):
+    integers = scratch + 4 * _MAX_STRIP_COLUMNS
+    for column in range(0, width, LANE_COUNT):
+        simd.store(integers + 8 * column, simd.broadcast(np.int64, 0))
+    for block in range(first_block, min(first_block + item_blocks, len(boundaries) - 1)):
         for column in range(0, width, LANE_COUNT):
             simd.store(scratch + 4 * column, simd.broadcast(np.float32, 0.0))
         for row in range(boundaries[block], boundaries[block + 1]):
@@ -52,8 +59,11 @@ def _accumulate_strip(
                 simd.store(scratch + 4 * column, total)
         for column in range(0, width, LANE_COUNT):
             total = simd.load(np.float32, scratch + 4 * column)
-            address = simd.get_address(sums) + 8 * (start + column)
+            address = integers + 8 * column
             overflow |= simd.accumulate_fixed_point(address, total, limit, width - column)
+    for column in range(width):
+        integer = simd.load_scalar(np.int64, integers + 8 * column)
+        system.atomic_add(simd.get_address(sums) + 8 * (start + column), integer)
     return overflow
 
 
@@ -72,11 +82,15 @@ def accumulate_column_sums(
     row_count, column_count = gradient.shape
     if boundaries[0] != 0 or boundaries[-1] != row_count:
         raise ValueError(f"boundaries={boundaries.tolist()} do not cover {row_count} rows")
-    strip_count = max(1, min(get_thread_count(), gradient.size // _MIN_ITEM_ELEMENTS))
+    item_count = max(1, min(get_thread_count(), gradient.size // _MIN_ITEM_ELEMENTS))
+    block_count = max(1, len(boundaries) - 1)
+    item_blocks = -(-block_count // item_count)
+    range_count = -(-block_count // item_blocks)
+    strip_count = item_count // range_count
     strip_vectors = -(-column_count // (LANE_COUNT * strip_count))
     strip_columns = min(_MAX_STRIP_COLUMNS, LANE_COUNT * strip_vectors)
     return _accumulate_strip.run(
-        -(-column_count // strip_columns),
+        range_count * -(-column_count // strip_columns),
         get_vector(sums, column_count),
         gradient,
         *(normalization or (gradient, gradient)),
@@ -84,4 +98,5 @@ def accumulate_column_sums(
         boundaries,
         limit,
         strip_columns,
+        item_blocks,
     )
