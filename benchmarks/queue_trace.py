@@ -61,7 +61,7 @@ def main() -> None:
     """Play the trace, and print its figures."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--nodes", type=int, default=8)
-    parser.add_argument("--steps", type=int, default=150, help="mean steps of a heavy user's job")
+    parser.add_argument("--steps", type=int, default=100, help="mean steps of a heavy user's job")
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
     options = TraceOptions(
