@@ -1,6 +1,7 @@
 """The planner's processes."""
 
 import asyncio
+import subprocess
 import sys
 
 import psutil
@@ -17,6 +18,7 @@ from soapstone.protocol.environment import PlanFailure, PlanRequest
 from soapstone.protocol.ranges import iterate_chunks
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.plan import Plan
+from soapstone.transport.frames import encode_frame
 from tests.simulation.world import build_node
 from tests.support.jobs import build_tiny_job
 
@@ -95,3 +97,12 @@ def test_a_process_in_an_endless_loop_is_killed_at_the_time_limit(job):
     pool = PlannerPool((sys.executable, "-c", "while True: pass"), 1, 2.0, time_limit_seconds=3.0)
     result = asyncio.run(pool.plan(build_request(job, "ab", Planning())))
     assert result == PlanFailure("the planner was killed: it gave no answer in 3 s", False)
+
+
+def test_a_planner_whose_controller_has_ended_exits_without_a_traceback(job):
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    with subprocess.Popen(COMMAND, **pipes) as process:
+        process.stdout.close()
+        process.stdin.write(encode_frame(build_request(job, "ab", Planning("data"))))
+        process.stdin.close()
+        assert process.stderr.read() == b""

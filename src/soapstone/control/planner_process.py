@@ -1,6 +1,7 @@
 """The planner's process, which answers `PlanRequest`s on standard input until that closes."""
 
 import os
+import signal
 import sys
 import traceback
 
@@ -111,6 +112,7 @@ def answer_request(request: Request) -> PlanOutline | Rebalance | Sizing | PlanF
 
 def main() -> None:
     """Serve requests. Anything that the planner prints goes to standard error."""
+    signal.signal(signal.SIGPIPE, signal.SIG_DFL)  # End quietly if the controller was killed.
     output = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
     while prefix := sys.stdin.buffer.read(LENGTH_BYTES):

@@ -1,0 +1,128 @@
+# Testing the promises on real processes
+
+The controller had a seeded simulator, but its workers, disks, HTTP routes, planner and etcd are models.
+Its "no fsync" and "status from memory" mutants change those models, so they say nothing about the real
+store or routes. This check was written without having written the system.
+
+## What is promised, and what checks it
+
+| Promise | Source | Check |
+|---|---|---|
+| A commit is durable on two hosts, and never mixed | P1 | Digests recomputed from exported files; copies counted in the nodes' files; power loss; a wiped disk |
+| The visible step never decreases | P2 | Real-time order of all replies, with one client per controller |
+| Each sample once per epoch; changed data stops, missing data pauses | P3 | Contiguous history, token counts, digests; `test_data.py` |
+| Bitwise equality with the reference | P4 | Every row that any client saw |
+| A pause that names nodes and chunks, and resumes by itself; `rebuild` | P5 | `test_outages.py`, `test_disks.py` |
+| Every wait has a timeout on progress | Design | Frozen and hung threads, workers, zygotes and planners |
+| Paused and finished jobs are re-replicated; stores are scrubbed | Design | Files of paused and finished jobs |
+| A member with an old or empty disk catches up before it votes or answers | Design | Old and empty node disks; wiped etcd members; restored SQLite |
+| A submission is idempotent; export works during training and faults | API | Racing submitters; an exporter that never stops |
+
+Not checked here: partitions, packet loss and clock skew (they need separate machines), unsynced writes of
+etcd and SQLite, and pinned steps other than a job's last.
+
+## Decisions
+
+- **Breakpoints, not random timing.** Each phase lasts a few milliseconds with a tiny model. A thread
+  claims a file by renaming it and waits, the test injects the fault, and then releases it. Nothing in
+  `src/` knows of this.
+- **A fork server, not `soapstone local`.** `local` restarts no member, and a node's start loads the
+  kernels. `test_local.py` and the recovery benchmark use the unpatched commands.
+- **Default timeouts.** Shorter ones would make the tests faster and unreliable under load. Most of the
+  suite's time is therefore idle.
+- **The exporter runs in every test.** That was meant as load. It exposed bug 3.
+
+## Bugs found
+
+1. **A frozen planner hung its job for ever** in "planning for 3 nodes". The request had no timeout, and
+   the controller kept its term. The pool now kills a process that uses no CPU time for 30 s.
+   Test: `test_planner_process_fails[freeze]`.
+2. **`local --controllers 3` lost committed metadata after a wipe of one etcd member.** It started the
+   member under its old identity. With a second member behind, the two elected a leader without the last
+   commits. The stores restored the step, so P2 held, but the history went from step 21 to 26. The
+   launcher now removes and adds the member first. Test: `test_everything_is_killed_and_started_again`.
+3. **Exports hid a hung worker for ever.** Any pending write of the job record restarted the stall
+   timeout, and an export writes a pin. With an export every 2 s the job showed "running" at step 2 for
+   180 s. Only a pending commit counts now. Test: `test_thread_hangs_while_its_process_reports[compute]`.
+4. **A worker that polled during set-up never stalled**, because each microsecond of CPU time was progress.
+   I first took this failure for bug 3; it remained after that fix. Only whole seconds count now. A busy
+   loop during set-up is still not detected. Test: the same, `[load]`.
+5. **A crash loop blocked re-replication.** Jobs without workers waited until no node at all had left for
+   5 s, so a node that restarted every 2 s kept a paused job on one copy for the whole 180 s. The wait now
+   covers at most half of the time. Test: `test_paused_job_is_repaired_while_another_node_keeps_crashing`.
+6. **A planner that outlived its killed controller printed a traceback** (broken pipe). No promise was
+   broken, but seeds 20, 23 and 29 failed the check for tracebacks in logs. It now ends on SIGPIPE. Test:
+   `tests/control/test_planners.py`.
+
+I guessed 1, 2 and 5 from reading the code, and wrote the tests to confirm them. The tests at each
+phase found no bug, and the random campaigns only 6: short faults end before a missing timeout matters.
+
+## Where a test was wrong
+
+- `test_restored_metadata_never_shows_an_earlier_step` first demanded no violation at all. Restoring
+  metadata loses the history rows and pins since the backup, which is a documented limit. The test now
+  allows exactly a history gap before the adopted step and an export that lost its pin. This is weaker than
+  its first form. Stores would have to keep history rows to close the gap.
+- The mutant without fencing went undetected, or was detected as P2 instead of P1, in both runs on a loaded
+  machine. SIGSTOP is asynchronous: the thread left its breakpoint and committed before its process
+  stopped, so there was no late write to detect. A freeze now returns only when the process has stopped.
+
+## Mutants of the real code
+
+| Mutant | Fault | Reported |
+|---|---|---|
+| No `fsync` | Power loss of all members | P1, hang |
+| One copy | One wiped disk | P1, hang |
+| No fencing | The old controller wakes in a commit | P1: a step has two rows |
+| Status from memory | The same | P2 |
+
+The simulator catches its own versions of all four.
+
+## Weaknesses that remain
+
+- A same-size edit of a corpus over 256 MiB is usually accepted, even when a running worker sees the file's
+  modification time change.
+- A node that restarts twice within 30 s is avoided for 30 s, which is most of the time of
+  `test_node_returns_with_another_disk`.
+
+## Campaigns
+
+The machine had 32 cores and was shared, at load averages of 30 to 500. The campaigns had 4 to 6 cores.
+
+| Seeds | Code | Faults | Jobs | Steps | Requests | Longest stall | Violations |
+|---|---|---|---|---|---|---|---|
+| 1-6 | Full state, before fixes 2 to 5 | 273 | 6 | 1,270 | 9,198 | 9.7 s | 0 |
+| 7-18 | Redo log, before fixes 3 to 5 | 551 | 55 | 2,104 | 21,639 | 11.9 s | 0 |
+| 19-30 | Both formats, after fixes 1 to 5 | 548 | 49 | 1,912 | 62,517 | 99 s | 0; bug 6 failed 3 seeds |
+
+No job of 300 steps finished in the first campaign, so later ones use 40 steps. The last one adds faults of
+23 s and paused jobs. I ran its 12 clusters at once, with 180 runnable threads on 4 cores. That
+overload is my explanation of the stall of 99 s; I did not trace it.
+
+## Recovery times
+
+One run of a 135M-parameter model on 8 local nodes that shared 6 cores of a busy machine
+(`--cores-per-node 1`). A step took 4.4 to 5.6 s, and all 18 digests equalled the reference's.
+
+| Fault | Overhead | Next commit | Target |
+|---|---|---|---|
+| A node is killed | 1.4 s | 8.6 s | Overhead of 3 s |
+| A node freezes | 6.7 s | 13.4 s | Overhead of 10 s |
+| The active controller freezes | 9.4 s | 15.6 s | Overhead of 10 s |
+| Both holders start again | 3.7 s | 11.3 s | Next commit in 10 s: missed |
+
+- Kill: 0.3 s to notice and repair the plan, 1.0 s to load.
+- Freeze: 5.0 s of silence, 0.3 s to plan, 1.3 s to load.
+- Failover: 6.1 s until the standby starts workers, 3.2 s to load.
+- Return: 1.6 s until a restarted holder has joined and a plan exists, 2.1 s to load, 7.7 s for the step.
+  The job started on 7 nodes, and switched to 8 in the write of its first commit. My first timer missed that
+  commit and reported 20.5 s; 11.3 s is the switch in the same run's timeline.
+
+The first step after a recovery took 6.2 to 7.7 s. Probably it is slower because its write overlaps no
+computation. With the tiny model on 2 overloaded cores, one kill cost 6.2 s, of which 4.9 s were planning.
+
+## Cost of the suite
+
+120 tests, when their cores were shared with other work: 7 min 54 s with 8 processes on 4 cores, and 24 min
+39 s with 2 processes on 2 cores. Their only failures are under "Where a test was wrong". Not measured on
+32 idle cores. Only tests that depend on the durable format run in both; doubling all was too slow.
