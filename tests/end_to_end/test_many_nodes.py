@@ -53,5 +53,5 @@ def test_200_nodes_equal_the_reference_after_losing_ten(tmp_path):
     check_equals_reference(output, run_reference(job_path))
     assert len(status.nodes) == NODE_COUNT and len(lost_names) == LOST_NODE_COUNT
     assert set(read_json(output / "plan.json")["nodes"]) == set(status.nodes) - lost_names
-    assert min(row["node_count"] for row in read_steps(output)) >= 0.9 * NODE_COUNT
+    assert read_steps(output)[0]["node_count"] >= 0.95 * NODE_COUNT
     assert read_json(output / "summary.json")["recovery_count"] == 1

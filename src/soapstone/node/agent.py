@@ -88,6 +88,7 @@ class _Agent:
         self._meter.measure_memory(None, refresh_base=True)
         idle_bytes = self._meter.memory_bytes
         node = profile_node(options, store, gflops_per_core, idle_bytes, channel.local_host)
+        store.disk.release_buffers()  # The profile's buffer is a third of an idle node's memory.
         while True:
             join = messages.Join(
                 versions=VERSIONS,

@@ -1,13 +1,14 @@
 """The single allocation that holds all of a worker's tensors."""
 
 import mmap
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from soapstone.graph.tensor import Region
-from soapstone.kernels.pool import allocate_huge_pages
+from soapstone.kernels.pool import allocate_huge_pages, get_thread_count
 
 
 class Arena:
@@ -15,7 +16,13 @@ class Arena:
 
     def __init__(self, size_bytes: int) -> None:
         self._memory = allocate_huge_pages(size_bytes)
-        self._memory[:: mmap.PAGESIZE] = 0
+        # Linux zeroes the pages on the thread that touches them, and NumPy releases the GIL.
+        parts = np.array_split(self._memory[:: mmap.PAGESIZE], get_thread_count())
+        with ThreadPoolExecutor(len(parts), "arena") as threads:
+            touches = [threads.submit(np.copyto, part, 0) for part in parts[1:]]
+            np.copyto(parts[0], 0)
+        for touch in touches:
+            touch.result()
 
     def get_array(self, offset: int, shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
         """Return the contiguous array that starts at `offset` bytes."""

@@ -137,3 +137,7 @@ class Disk:
             yield buffer
         finally:
             self._free_buffers.append(buffer)
+
+    def release_buffers(self) -> None:
+        """Return the memory of the buffers that are not borrowed to the operating system."""
+        self._free_buffers.clear()
