@@ -66,6 +66,9 @@ phase found no bug, and the random campaigns only 6: short faults end before a m
 - The mutant without fencing went undetected, or was detected as P2 instead of P1, in both runs on a loaded
   machine. SIGSTOP is asynchronous: the thread left its breakpoint and committed before its process
   stopped, so there was no late write to detect. A freeze now returns only when the process has stopped.
+- At a load average of 700, a restarted controller once found its directory locked. The test had taken a
+  zombie for an ended process, but its other threads still held the lock: in a separate experiment 40 of 40
+  times, and 0 of 40 when it also waited for the thread count to reach one. It does that now.
 
 ## Mutants of the real code
 
@@ -94,9 +97,10 @@ The machine had 32 cores and was shared, at load averages of 30 to 500. The camp
 | 1-6 | Full state, before fixes 2 to 5 | 273 | 6 | 1,270 | 9,198 | 9.7 s | 0 |
 | 7-18 | Redo log, before fixes 3 to 5 | 551 | 55 | 2,104 | 21,639 | 11.9 s | 0 |
 | 19-30 | Both formats, after fixes 1 to 5 | 548 | 49 | 1,912 | 62,517 | 99 s | 0; bug 6 failed 3 seeds |
+| 20, 23, 29 | After all fixes, 3 clusters at once | 136 | 45 | 1,800 | 4,496 | 6.9 s | 0 |
 
-No job of 300 steps finished in the first campaign, so later ones use 40 steps. The last one adds faults of
-23 s and paused jobs. I ran its 12 clusters at once, with 180 runnable threads on 4 cores. That
+No job of 300 steps finished in the first campaign, so later ones use 40 steps. Seeds from 19 on add faults of
+23 s and paused jobs. I ran 12 of them at once, with 180 runnable threads on 4 cores. That
 overload is my explanation of the stall of 99 s; I did not trace it.
 
 ## Recovery times

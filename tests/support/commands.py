@@ -131,7 +131,8 @@ def wait_until_ended(processes):
 
     def has_ended(process):
         with contextlib.suppress(psutil.NoSuchProcess):
-            return process.status() == psutil.STATUS_ZOMBIE
+            # A zombie's other threads may still be exiting, and hold its file locks until then.
+            return process.status() == psutil.STATUS_ZOMBIE and process.num_threads() == 1
         return True
 
     wait_until(lambda: all(map(has_ended, processes)), timeout_seconds=30)
