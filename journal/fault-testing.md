@@ -97,7 +97,7 @@ The machine had 32 cores and was shared, at load averages of 30 to 500. The camp
 | 1-6 | Full state, before fixes 2 to 5 | 273 | 6 | 1,270 | 9,198 | 9.7 s | 0 |
 | 7-18 | Redo log, before fixes 3 to 5 | 551 | 55 | 2,104 | 21,639 | 11.9 s | 0 |
 | 19-30 | Both formats, after fixes 1 to 5 | 548 | 49 | 1,912 | 62,517 | 99 s | 0; bug 6 failed 3 seeds |
-| 20, 23, 29 | After all fixes, 3 clusters at once | 136 | 45 | 1,800 | 4,496 | 6.9 s | 0 |
+| 20, 23, 29 | After all fixes, 3 clusters at once | 136 | 45 | 1,800 | 4,501 | 6.9 s | 0 |
 
 No job of 300 steps finished in the first campaign, so later ones use 40 steps. Seeds from 19 on add faults of
 23 s and paused jobs. I ran 12 of them at once, with 180 runnable threads on 4 cores. That
