@@ -46,7 +46,8 @@ def choose_plan(specification: Specification, cluster: Cluster, previous: Plan |
         except InputError:
             if previous is None:
                 raise
-    return plan_job(job, cluster, planning.strategy, planning.search_seed, previous)
+    plan = plan_job(job, cluster, planning.strategy, planning.search_seed, previous)
+    return msgspec.structs.replace(plan, may_reassign=True)
 
 
 def outline_plan(job: Job, plan: Plan) -> PlanOutline:
@@ -71,7 +72,8 @@ def outline_plan(job: Job, plan: Plan) -> PlanOutline:
 def find_replacement(specification: Specification, cluster: Cluster, running: Plan) -> PlanOutline:
     """Return a searched plan, and what the `running` one achieves on the same `cluster`."""
     job, seed = specification.job, specification.planning.search_seed
-    outline = outline_plan(job, search_with_eviction(job, cluster, seed))
+    plan = search_with_eviction(job, cluster, seed)
+    outline = outline_plan(job, msgspec.structs.replace(plan, may_reassign=True))
     if not {node.name for node in cluster.nodes}.issuperset(running.nodes):
         return outline
     seconds = rebalance_plan(job, cluster, running, running.schedule).step_seconds

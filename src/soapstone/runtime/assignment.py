@@ -1,10 +1,15 @@
 """What a schedule asks of one node."""
 
+from collections import defaultdict
 from collections.abc import Mapping
 
 from soapstone.program.lowering import Lowering
 from soapstone.program.node_program import Program
+from soapstone.runtime.batches import Batch
 from soapstone.spec.plan import Schedule
+
+MIN_REASSIGNED_SHARE = 3
+"""With fewer micro-batches a replica, all are claimed before any difference in speed shows."""
 
 
 class Assignment:
@@ -22,3 +27,19 @@ class Assignment:
         self.task_bytes = max(program.task_bytes for program in self.node_programs.values())
         local = {action.task.micro_batch for action in self.node_programs[True].actions}
         self.micro_batches = (schedule.micro_batch_count, local)
+
+    def list_queues(self, batch: Batch) -> dict[int, list[int]] | None:
+        """Return each node's micro-batches of `batch`, or None if they cannot be reassigned.
+
+        They can if each runs on a single node from start to end. All nodes get the same answer.
+        """
+        program = self.programs[True]
+        stage, *later_stages = program.lowering.strategy.stages
+        if later_stages or stage.width > 1 or len(batch.runs) > 1:
+            return None
+        if not 1 < len(stage.replicas) <= len(batch.filled) / MIN_REASSIGNED_SHARE:
+            return None
+        queues = defaultdict(list)
+        for number in batch.filled:
+            queues[stage.replicas[program.schedule.routes[0][number]][0]].append(number)
+        return queues

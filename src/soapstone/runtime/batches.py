@@ -1,6 +1,7 @@
 """The micro-batches that one node takes part in."""
 
-from collections.abc import Sequence
+import threading
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -20,11 +21,16 @@ class FilledBatch(NamedTuple):
 
 @dataclass(frozen=True)
 class Batch:
-    """Totals over all nodes, and this node's non-empty micro-batches in each schedule run."""
+    """Totals over all nodes, and this node's non-empty micro-batches in each schedule run.
+
+    `filled` are the non-empty micro-batches of all nodes, and `read_micro_batch` reads any of them.
+    """
 
     target_tokens: int
     coverage: Coverage
     runs: list[dict[int, FilledBatch]]
+    filled: list[int]
+    read_micro_batch: Callable[[int], FilledBatch]
 
 
 class BatchLoader:
@@ -39,7 +45,7 @@ class BatchLoader:
     ) -> None:
         self._reader, self._token_block = SampleReader(dataset), job.token_block
         self._token_budget = token_budget
-        self._attention_tokens = attention_tokens
+        self._attention_tokens, self._lock = attention_tokens, threading.Lock()
         mean = job.data.mean_sample_tokens
         self._full_cost = token_budget / mean * get_sample_cost(mean, attention_tokens)
 
@@ -47,24 +53,28 @@ class BatchLoader:
         self, sample_ids: Sequence[tuple[int, int]], count: int, local: set[int]
     ) -> Batch:
         """Return the (epoch, index) samples in runs of `count` micro-batches, and read `local`."""
-        lengths = self._reader.get_input_counts([index for _, index in sample_ids])
+        with self._lock:
+            lengths = self._reader.get_input_counts([index for _, index in sample_ids])
         packed = pack_samples(lengths, self._token_budget, count, self._attention_tokens)
+
+        def read_micro_batch(number: int) -> FilledBatch:
+            return FilledBatch(
+                self._read_micro_batch([sample_ids[position] for position in packed[number]]),
+                self._compute_fill([lengths[position] for position in packed[number]]),
+            )
+
         runs = [
-            {
-                number: FilledBatch(
-                    self._read_micro_batch([sample_ids[position] for position in positions]),
-                    self._compute_fill([lengths[position] for position in positions]),
-                )
-                for number, positions in enumerate(packed[start : start + count])
-                if positions and number in local
-            }
+            {n: read_micro_batch(start + n) for n in sorted(local) if packed[start + n]}
             for start in range(0, len(packed), count)
         ]
-        return Batch(sum(lengths), get_step_coverage(sample_ids, lengths, self._token_block), runs)
+        filled = [number for number, positions in enumerate(packed) if positions]
+        coverage = get_step_coverage(sample_ids, lengths, self._token_block)
+        return Batch(sum(lengths), coverage, runs, filled, read_micro_batch)
 
     def _compute_fill(self, lengths: list[int]) -> float:
         return sum(get_sample_cost(n, self._attention_tokens) for n in lengths) / self._full_cost
 
     def _read_micro_batch(self, sample_ids: list[tuple[int, int]]) -> MicroBatch:
-        samples = [(epoch, index, self._reader.read_tokens(index)) for epoch, index in sample_ids]
+        with self._lock:  # The executor reads reassigned samples while the next step's are read.
+            samples = [(epoch, n, self._reader.read_tokens(n)) for epoch, n in sample_ids]
         return MicroBatch(samples, self._token_block)

@@ -17,6 +17,7 @@ from soapstone.runtime.arena import Arena
 from soapstone.runtime.assignment import Assignment
 from soapstone.runtime.batches import Batch, BatchLoader
 from soapstone.runtime.channels import Channels
+from soapstone.runtime.claims import Claims
 from soapstone.runtime.executor import Executor
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.parameters import Parameters
@@ -64,6 +65,7 @@ class Engine:
         channels = Channels(self._peers, monitor)
         self._executor = Executor(job.seed, arena, self._parameters, channels, monitor)
         self._all_reduce = AllReduce(self._peers, monitor, len(plan.nodes))
+        self._claims = Claims(self._peers, monitor) if plan.may_reassign else None
         attention_tokens = get_attention_tokens(job, self.graph)
         self._loaders = {
             training: BatchLoader(job, dataset, plan.strategy.micro_batch_tokens, attention_tokens)
@@ -91,7 +93,7 @@ class Engine:
     @property
     def step_fraction(self) -> float:
         """The fraction of the current step's instructions that have run."""
-        return self._executor.completed_fraction
+        return min(1.0, self._executor.completed_fraction)
 
     def offer_schedule(self, number: int, schedule: Schedule) -> Future[Assignment]:
         """Prepare `schedule` in the background. Any thread may call this, with a rising `number`.
@@ -173,10 +175,13 @@ class Engine:
         self._reader.shutdown(wait=False)
 
     def _run_batch(self, batch: Batch, training: bool) -> tuple[int, bool]:
-        assignment = self._assignment
-        return self._executor.run_batch(
-            assignment.programs[training], assignment.node_programs[training], batch
-        )
+        assignment, claims = self._assignment, self._claims
+        arguments = assignment.programs[training], assignment.node_programs[training], batch
+        if training and claims and (queues := assignment.list_queues(batch)):
+            claims.open_step(queues)
+            if self._node_index in queues:
+                return self._executor.run_claimed(*arguments, claims)
+        return self._executor.run_batch(*arguments)
 
     def _prepare_assignment(self, number: int, schedule: Schedule) -> Assignment:
         assignment = Assignment(self._lowerings, schedule, self._node_index, number)

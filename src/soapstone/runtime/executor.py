@@ -1,7 +1,9 @@
 """The interpreter of a node's program."""
 
+import functools
 import time
 from collections import Counter
+from collections.abc import Callable
 from contextlib import ExitStack
 from typing import NamedTuple
 
@@ -17,6 +19,7 @@ from soapstone.program.instructions import (
     Flush,
     Gather,
     Instruction,
+    ParameterUse,
     Receive,
     Send,
     View,
@@ -25,8 +28,9 @@ from soapstone.program.instructions import (
 )
 from soapstone.program.node_program import Action, ActionKind, NodeProgram, Program
 from soapstone.runtime.arena import Arena
-from soapstone.runtime.batches import Batch
+from soapstone.runtime.batches import Batch, FilledBatch
 from soapstone.runtime.channels import Channels
+from soapstone.runtime.claims import Claims
 from soapstone.runtime.coverage import BatchCoverage
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.parameters import Parameters
@@ -44,6 +48,11 @@ class TaskTiming(NamedTuple):
     stop_time: float
     wait_seconds: float
     fill: float
+
+    @property
+    def busy_seconds(self) -> float:
+        """The time in which the task computed."""
+        return self.stop_time - self.start_time - self.wait_seconds
 
 
 class _Binding(NamedTuple):
@@ -65,7 +74,8 @@ class Executor:
         self._seed, self._arena, self._parameters = seed, arena, parameters
         self._channels, self._monitor = channels, monitor
         self._run_count = 0
-        self.completed_fraction = 0.0
+        self._micro_batch_seconds: float | None = None
+        self.completed_fraction = self._increment = 0.0
         self.timings: list[TaskTiming] = []
 
     def run_batch(
@@ -73,24 +83,71 @@ class Executor:
     ) -> tuple[int, bool]:
         """Run the node's part of `batch`. Return its fixed-point loss and whether it overflowed."""
         bindings, contexts = self._bind_actions(node_program, batch, program.lowering.training)
-        work = [(binding, binding.action.list_instructions()) for binding in bindings]
+        self._begin_batch(program, [binding.action for binding in bindings], 1)
+        for binding in bindings:
+            self._run_action(program, binding)
+        return _sum_losses(contexts)
+
+    def run_claimed(
+        self, program: Program, node_program: NodeProgram, batch: Batch, claims: Claims
+    ) -> tuple[int, bool]:
+        """Like `run_batch`, but after its first micro-batch the node runs those that it is given.
+
+        All of them use the first one's actions and memory. A claim's answer is needed by the first
+        resident flush, which sends the accumulator only in the node's last micro-batch.
+        """
+        (scheduled,), contexts = batch.runs, []
+        number: int | None = min(scheduled)
+        actions = [action for action in node_program.actions if action.task.micro_batch == number]
+        self._begin_batch(program, actions, len(scheduled))
+        flushes = _count_resident_flushes(actions)
+        while number is not None:
+            claims.send_claim(self._micro_batch_seconds)
+            get_next = functools.cache(functools.partial(self._await_claim, claims, flushes))
+            micro_batch = scheduled.get(number) or batch.read_micro_batch(number)
+            context, coverage, fill = self._bind_micro_batch(micro_batch, batch, training=True)
+            contexts.append(context)
+            for action in actions:
+                action = action._replace(task=Task(0, number, action.task.phase))
+                self._run_action(program, _Binding(0, action, context, coverage, fill), get_next)
+            self._micro_batch_seconds = sum(t.busy_seconds for t in self.timings[-len(actions) :])
+            number = get_next()
+        self._run_count += 1
+        return _sum_losses(contexts)
+
+    def _await_claim(self, claims: Claims, flushes: Counter[ParameterUse]) -> int | None:
+        if (number := claims.wait_for_answer()) is not None:
+            self._parameters.add_flushes(flushes)
+        return number
+
+    def _begin_batch(self, program: Program, actions: list[Action], repeat_count: int) -> None:
         if program.lowering.training:
-            flushes = (i for _, instructions in work for i in instructions if type(i) is Flush)
-            self._parameters.expect_flushes(Counter(f.use for f in flushes if not f.use.buffer))
+            self._parameters.expect_flushes(_count_resident_flushes(actions))
+        instruction_count = sum(len(action.list_instructions()) for action in actions)
+        self._increment = 1 / max(1, repeat_count * instruction_count)
         self.completed_fraction, self.timings = 0.0, []
-        increment = 1 / max(1, sum(len(instructions) for _, instructions in work))
-        for binding, instructions in work:
-            start_time, earlier_wait_seconds = time.time(), self._monitor.wait_seconds
-            for instruction in instructions:
-                self._execute(program, binding, instruction)
-                self._monitor.progress_count += 1
-                self.completed_fraction += increment
-            if binding.action.kind == ActionKind.RUN:
-                waited = self._monitor.wait_seconds - earlier_wait_seconds
-                self.timings.append(
-                    TaskTiming(binding.action.task, start_time, time.time(), waited, binding.fill)
-                )
-        return sum(c.loss_sum for c in contexts), any(c.overflow for c in contexts)
+
+    def _run_action(
+        self, program: Program, binding: _Binding, before_flush: Callable[[], object] | None = None
+    ) -> None:
+        start_time, earlier_wait_seconds = time.time(), self._monitor.wait_seconds
+        for instruction in binding.action.list_instructions():
+            if before_flush and type(instruction) is Flush and not instruction.use.buffer:
+                before_flush()
+            self._execute(program, binding, instruction)
+            self._monitor.progress_count += 1
+            self.completed_fraction += self._increment
+        if binding.action.kind == ActionKind.RUN:
+            waited = self._monitor.wait_seconds - earlier_wait_seconds
+            self.timings.append(
+                TaskTiming(binding.action.task, start_time, time.time(), waited, binding.fill)
+            )
+
+    def _bind_micro_batch(
+        self, micro_batch: FilledBatch, batch: Batch, training: bool
+    ) -> tuple[PassContext, BatchCoverage, float]:
+        (tokens, fill), limit = micro_batch, get_block_limit(batch.coverage.block_count)
+        return PassContext(tokens, self._seed, training, limit), BatchCoverage(tokens), fill
 
     def _bind_actions(
         self, node_program: NodeProgram, batch: Batch, training: bool
@@ -98,16 +155,10 @@ class Executor:
         """Repeat the actions for each run of the schedule, without those of empty micro-batches."""
         bindings: list[_Binding] = []
         contexts: list[PassContext] = []
-        limit = get_block_limit(batch.coverage.block_count)
         for micro_batches in batch.runs:
             self._run_count += 1
             bound = {
-                number: (
-                    PassContext(tokens, self._seed, training, limit),
-                    BatchCoverage(tokens),
-                    fill,
-                )
-                for number, (tokens, fill) in micro_batches.items()
+                n: self._bind_micro_batch(b, batch, training) for n, b in micro_batches.items()
             }
             contexts += [context for context, _, _ in bound.values()]
             bindings += [
@@ -176,3 +227,12 @@ class Executor:
         return self._arena.get_array(base, shape, np.float32)[
             get_row(row_start) - origin :, columns
         ]
+
+
+def _count_resident_flushes(actions: list[Action]) -> Counter[ParameterUse]:
+    instructions = (i for action in actions for i in action.list_instructions())
+    return Counter(i.use for i in instructions if type(i) is Flush and not i.use.buffer)
+
+
+def _sum_losses(contexts: list[PassContext]) -> tuple[int, bool]:
+    return sum(c.loss_sum for c in contexts), any(c.overflow for c in contexts)

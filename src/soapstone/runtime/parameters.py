@@ -105,6 +105,10 @@ class Parameters:
             if not counts[use]:  # Other nodes may relay through this one, or wait for its term.
                 self._start_flush(use)
 
+    def add_flushes(self, counts: Counter[ParameterUse]) -> None:
+        """Expect further calls of `flush_accumulator`, for uses that still expect one."""
+        self._remaining_flushes = self._remaining_flushes + counts
+
     def flush_accumulator(self, use: ParameterUse) -> None:
         """Start sending the accumulator of `use`, unless it is resident and will be used again."""
         if use.buffer is None:

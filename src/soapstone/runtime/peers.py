@@ -77,6 +77,19 @@ class GradientData(_Message):
     slot: int
 
 
+class Claim(_Message):
+    """Asks for another micro-batch of step number `sequence`. The sender's last took `seconds`."""
+
+    sequence: int
+    seconds: float | None
+
+
+class ClaimAnswer(_Message):
+    """The micro-batch that a `Claim` was given, if any."""
+
+    micro_batch: int | None
+
+
 class PartialSums(_Message):
     """Integer sums over the sender's subtree of nodes, in hexadecimal."""
 
@@ -100,6 +113,8 @@ Message = (
     | GradientOffer
     | GradientCredit
     | GradientData
+    | Claim
+    | ClaimAnswer
     | PartialSums
     | TotalSums
 )

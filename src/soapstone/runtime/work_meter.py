@@ -45,7 +45,7 @@ class WorkMeter:
         is_due = self._step_count.bit_count() == 1 or step % TRACE_INTERVAL_STEPS == 0
         is_traced = is_due or step == self._last_step
         return StepWork(
-            busy_seconds=sum(t.stop_time - t.start_time - t.wait_seconds for t in timings),
+            busy_seconds=sum(timing.busy_seconds for timing in timings),
             gflop_per_core=work.get_seconds(pool.get_thread_count(), 1.0),
             spans=self._build_spans(timings, start_time, stop_time) if is_traced else (),
         )

@@ -106,6 +106,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     Node indices refer to `nodes`, each of which runs a worker; `node_count` of them compute.
     `owners` gives each chunk's owner as (chunk count, node index) runs in chunk order. A chunk's
     whole state is stored every `snapshot_interval` steps, and its gradient in the steps between.
+    With `may_reassign`, replicas of one node may take each other's unstarted micro-batches. It is
+    set unless the user gave the plan, which then runs exactly as written (journal/stragglers.md).
     """
 
     nodes: tuple[str, ...]
@@ -116,6 +118,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     predicted: Prediction
     search_seconds: float
     snapshot_interval: SnapshotInterval = 1
+    may_reassign: bool = False
 
     def list_owners(self) -> list[int]:
         """Return the owner's node index for each chunk."""
