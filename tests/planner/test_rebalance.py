@@ -1,12 +1,13 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from soapstone.planner.planning import plan_job, simulate_plan
 from soapstone.planner.rebalance import rebalance_plan, search_with_eviction
 from soapstone.protocol.speeds import Speed, scale_cluster
 from soapstone.spec.job import Resources
-from tests.support.planning import describe_cluster, describe_job
+from tests.support.planning import GIB, describe_cluster, describe_job
 
 
 @pytest.mark.parametrize("strategy", ["data", "search"])
@@ -52,3 +53,16 @@ def test_eviction_respects_min_nodes():
     job = describe_job(resources=Resources(min_nodes=5))
     cluster = scale_cluster(describe_cluster(5), {"node4": Speed(link=1e-4)})
     assert len(search_with_eviction(job, cluster, 0).nodes) == 5
+
+
+@pytest.mark.parametrize("slow_node", ["node0", "node23"])
+def test_a_pipeline_is_rebalanced_within_the_predicted_peak_memory(slow_node):
+    job = describe_job(1024, 12, batch_size=384)
+    cluster = describe_cluster(24, memory_bytes=3 * GIB // 2, network_gbit_s=1.0)
+    plan = plan_job(job, cluster, "3d")
+    assert len(plan.strategy.stages) > 1
+    slowed = scale_cluster(cluster, {slow_node: Speed(1 / 3)})
+    result = rebalance_plan(job, slowed, plan, plan.schedule)
+    assert result.step_seconds < 0.7 * result.running_step_seconds
+    predicted = simulate_plan(job, slowed, replace(plan, schedule=result.schedule)).plan.predicted
+    assert predicted.peak_memory_bytes <= plan.predicted.peak_memory_bytes

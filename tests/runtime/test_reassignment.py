@@ -1,4 +1,3 @@
-import heapq
 import time
 from collections import Counter
 from itertools import chain
@@ -9,26 +8,9 @@ from msgspec.structs import replace
 
 from soapstone.planner.planning import build_plan, plan_job
 from soapstone.runtime.claims import Claims
-from soapstone.runtime.dispatcher import Dispatcher
+from tests.support.adaptation import simulate_dispatch
 from tests.support.engines import build_cluster, run_engines, run_reference
 from tests.support.jobs import build_tiny_job
-
-
-def simulate_dispatch(counts, get_seconds, previous_seconds):
-    """Return the step's time and each node's micro-batches, of which it is scheduled `counts`."""
-    numbers = iter(range(sum(counts)))
-    queues = {n: [next(numbers) for _ in range(count)] for n, count in enumerate(counts) if count}
-    dispatcher, taken = Dispatcher(queues, 0.0), {n: queue[:1] for n, queue in queues.items()}
-    starts, end = [(0.0, node) for node in queues], 0.0
-    while starts:
-        now, node = heapq.heappop(starts)
-        number = dispatcher.claim_micro_batch(node, previous_seconds.get(node), now)
-        previous_seconds[node] = get_seconds(node)
-        end = max(end, now + previous_seconds[node])
-        if number is not None:
-            taken[node].append(number)
-            heapq.heappush(starts, (now + previous_seconds[node], node))
-    return end, taken
 
 
 def test_every_micro_batch_is_given_once_whatever_the_speeds():

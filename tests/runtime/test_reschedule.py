@@ -64,8 +64,9 @@ def test_rebalanced_random_strategies_equal_the_reference(tmp_path):
 def test_a_schedule_that_exceeds_the_arena_is_refused(tmp_path):
     job = build_tiny_job(tmp_path, global_batch_size=9)
     plan = plan_job(job, build_cluster(3), "data")
-    idle_plan = replace(plan, schedule=route_to_replica(plan.schedule, 0))
-    with pytest.raises(ValueError, match="schedule 1 needs task_bytes="):
+    predicted = replace(plan.predicted, peak_memory_bytes=0)
+    idle_plan = replace(plan, schedule=route_to_replica(plan.schedule, 0), predicted=predicted)
+    with pytest.raises(ValueError, match=r"task_bytes=\d+ exceeds the limit of 0"):
         run_engines(
             job, idle_plan, before_step=lambda _, e, __: e.offer_schedule(1, plan.schedule).result()
         )

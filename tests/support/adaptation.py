@@ -1,5 +1,6 @@
 """The real plan selector in a closed loop with models of data-parallel steps and the planner."""
 
+import heapq
 from collections import Counter
 from types import SimpleNamespace
 
@@ -14,6 +15,7 @@ from soapstone.protocol.plans import PlanSelector
 from soapstone.protocol.run import StoredStep
 from soapstone.protocol.speeds import Speed
 from soapstone.protocol.timeouts import Timeouts
+from soapstone.runtime.dispatcher import Dispatcher
 from tests.support.planning import describe_cluster
 
 
@@ -24,6 +26,23 @@ def divide_tasks(speeds, task_count):
     for _ in range(task_count - counts.total()):
         counts[min(speeds, key=lambda name: (counts[name] + 1) / speeds[name])] += 1
     return dict(counts)
+
+
+def simulate_dispatch(counts, get_seconds, previous_seconds):
+    """Return the step's time and each node's micro-batches, of which it is scheduled `counts`."""
+    numbers = iter(range(sum(counts)))
+    queues = {n: [next(numbers) for _ in range(count)] for n, count in enumerate(counts) if count}
+    dispatcher, taken = Dispatcher(queues, 0.0), {n: queue[:1] for n, queue in queues.items()}
+    starts, end = [(0.0, node) for node in queues], 0.0
+    while starts:
+        now, node = heapq.heappop(starts)
+        number = dispatcher.claim_micro_batch(node, previous_seconds.get(node), now)
+        previous_seconds[node] = get_seconds(node)
+        end = max(end, now + previous_seconds[node])
+        if number is not None:
+            taken[node].append(number)
+            heapq.heappush(starts, (now + previous_seconds[node], node))
+    return end, taken
 
 
 class ClosedLoop:

@@ -37,13 +37,14 @@ from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
 from soapstone.kernels.simd.system import EXCEPTION_STATUS
 
 _HUGE_PAGE_BYTES = 2 * 2**20
+_MAP_NORESERVE = 0x4000  # Pages that are never touched may exceed the machine's memory.
 _get_current_core = ctypes.PyDLL(None).sched_getcpu
 
 
 def allocate_huge_pages(byte_count: int) -> np.ndarray:
     """Return zeroed uint8 memory that is aligned to huge pages and uses them if Linux can."""
     page_count = -(-byte_count // _HUGE_PAGE_BYTES) + 1
-    mapping = mmap.mmap(-1, page_count * _HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE)
+    mapping = mmap.mmap(-1, page_count * _HUGE_PAGE_BYTES, flags=mmap.MAP_PRIVATE | _MAP_NORESERVE)
     with contextlib.suppress(OSError):  # Linux may be built without transparent huge pages.
         mapping.madvise(mmap.MADV_HUGEPAGE)
     memory = np.frombuffer(mapping, np.uint8)

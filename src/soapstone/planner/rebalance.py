@@ -6,6 +6,8 @@ from dataclasses import replace
 from statistics import median_high
 from typing import NamedTuple
 
+import numpy as np
+
 from soapstone.planner.assembly import Assembler
 from soapstone.planner.planning import pause_collector, plan_job
 from soapstone.planner.problem import Problem
@@ -23,8 +25,8 @@ _MAX_SUBDIVISION, _MAX_SUBDIVIDED_TASK_COUNT = 16, 100_000
 _SUBDIVISION_GAIN = 1.02
 """Smaller micro-batches are tried only if they divide the busiest node's time by more than this."""
 
-_MAX_FIT_ATTEMPTS = 6
-_UNUSABLE_SECONDS = 1e12
+_SELECTIVE_ATTEMPTS, _MAX_FIT_ATTEMPTS = 2, 8
+_USABLE_MEMORY_FRACTION = 0.99
 _STRAGGLER_RATIO = 0.7
 """A node with a CPU, link or disk below this part of the median node's is tried for eviction."""
 
@@ -41,8 +43,8 @@ class Rebalanced(NamedTuple):
 def rebalance_plan(job: Job, cluster: Cluster, plan: Plan, running: Schedule) -> Rebalanced:
     """Route and order the micro-batches of `plan` for the speeds in `cluster`.
 
-    Strategy and owners stay, and no node needs more task memory than for `plan.schedule`, so the
-    workers of `plan` can change from `running` to the result between two steps.
+    Strategy and owners stay, so the workers of `plan` can change from `running` to the result
+    between two steps. No node exceeds its own memory or the plan's predicted peak.
     """
     by_name = {node.name: node for node in cluster.nodes}
     nodes = [by_name[name] for name in plan.nodes]
@@ -78,24 +80,25 @@ def _list_fast_nodes(cluster: Cluster) -> list[Node]:
 
 
 class _Rescheduler(Assembler):
-    """Builds and simulates other schedules within the task memory that the workers have."""
+    """Builds and simulates other schedules for the strategy and owners of a plan."""
 
     def __init__(self, problem: Problem, plan: Plan) -> None:
         super().__init__(problem, plan.strategy)
         self._stages, self._planned = plan.strategy.stages, plan.schedule
-        program, node_programs, self._reserved_bytes = self._expand_nodes(plan.schedule)
-        self._assembly = self._measure(
-            program, node_programs, self._reserved_bytes, plan.list_owners()
-        )
+        program, node_programs, task_bytes = self._expand_nodes(plan.schedule)
+        self._assembly = self._measure(program, node_programs, task_bytes, plan.list_owners())
+        usable = [int(_USABLE_MEMORY_FRACTION * n.memory_bytes) for n in problem.hardware.nodes]
+        limits = np.minimum(usable, plan.predicted.peak_memory_bytes)
+        self._max_task_bytes = task_bytes + np.maximum(0, limits - self._assembly.memory_bytes)
         self._expanded = {plan.schedule: (program, node_programs)}
         self._profiles_by_count: dict[int, list[list[PhaseProfile]]] = {}
 
     def list_schedules(self) -> list[Schedule]:
         """Return the planned schedule, and new ones with its and with a finer micro-batch size."""
         options: list[tuple[list[StageTiming], Routes]] = []
-        best_seconds = float("inf")
+        hardware, best_seconds = self._problem.hardware, float("inf")
         for count in self._list_counts():
-            timings = self._list_timings(count)
+            timings = list_stage_timings(hardware, self._stages, self._get_profiles(count))
             routes = assign_routes(self._stages, timings, count)
             seconds = self._get_busiest_seconds(timings, routes)
             if seconds * _SUBDIVISION_GAIN < best_seconds:
@@ -128,20 +131,6 @@ class _Rescheduler(Assembler):
             ]
         return self._profiles_by_count[count]
 
-    def _list_timings(self, count: int) -> list[StageTiming]:
-        """A replica that was planned without a micro-batch has no memory for one."""
-        hardware = self._problem.hardware
-        timings = list_stage_timings(hardware, self._stages, self._get_profiles(count))
-        return [
-            timing._replace(
-                task_seconds=[
-                    seconds if replica in used else [_UNUSABLE_SECONDS] * len(seconds)
-                    for replica, seconds in enumerate(timing.task_seconds)
-                ]
-            )
-            for timing, used in zip(timings, map(set, self._planned.routes), strict=True)
-        ]
-
     def _get_busiest_seconds(self, timings: list[StageTiming], routes: Routes) -> float:
         seconds: dict[int, float] = defaultdict(float)
         for stage, timing, route in zip(self._stages, timings, routes, strict=True):
@@ -151,30 +140,31 @@ class _Rescheduler(Assembler):
         return max(seconds.values())
 
     def _fit_schedule(self, timings: list[StageTiming], routes: Routes) -> Schedule | None:
-        """Lower the in-flight limits of replicas that exceed their memory, until none does."""
+        """Lower the in-flight limits of replicas that exceed their memory, until none does.
+
+        A new order also changes how long other nodes hold their outboxes, so later attempts lower
+        all replicas of those stages, which ends the search.
+        """
         useful = list_useful_in_flight(self._stages, timings, routes)
         planned = self._count_planned_in_flight()
         limits = [
             [max(1, min(limit, planned[stage, replica])) for replica, limit in enumerate(row)]
             for stage, row in enumerate(useful)
         ]
-        for _ in range(_MAX_FIT_ATTEMPTS):
+        first_limits = [list(row) for row in limits]
+        for attempt in range(_MAX_FIT_ATTEMPTS):
             schedule = Schedule(routes, order_tasks(self._stages, timings, routes, limits))
             program, node_programs, task_bytes = self._expand_nodes(schedule)
-            is_over = (task_bytes > self._reserved_bytes).tolist()
-            if not any(is_over):
+            is_over = task_bytes > self._max_task_bytes
+            if not is_over.any():
                 self._expanded[schedule] = (program, node_programs)
                 return schedule
-            previous = limits
-            limits = [
-                [
-                    max(1, limit - any(is_over[node] for node in nodes))
-                    for limit, nodes in zip(row, stage.replicas, strict=True)
-                ]
-                for row, stage in zip(limits, self._stages, strict=True)
-            ]
-            if limits == previous:
-                break
+            for row, first_row, stage in zip(limits, first_limits, self._stages, strict=True):
+                exceeding = is_over[np.array(stage.replicas)].any(axis=1).tolist()
+                is_whole_stage = attempt >= _SELECTIVE_ATTEMPTS and any(exceeding)
+                for replica, (limit, first) in enumerate(zip(row, first_row, strict=True)):
+                    is_lowered = exceeding[replica] or (is_whole_stage and limit == first)
+                    row[replica] = max(1, limit - is_lowered)
         return None
 
     def _count_planned_in_flight(self) -> Counter[tuple[int, int]]:

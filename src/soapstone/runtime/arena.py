@@ -12,17 +12,22 @@ from soapstone.kernels.pool import allocate_huge_pages, get_thread_count
 
 
 class Arena:
-    """Zeroed memory that is resident from the start, so that no later step can run out of it."""
+    """Zeroed memory that is resident before it is needed, so that no step can run out of it.
 
-    def __init__(self, size_bytes: int) -> None:
+    The first `max_task_bytes` are only addresses until `commit_task_memory` touches them.
+    """
+
+    def __init__(self, size_bytes: int, max_task_bytes: int) -> None:
         self._memory = allocate_huge_pages(size_bytes)
-        # Linux zeroes the pages on the thread that touches them, and NumPy releases the GIL.
-        parts = np.array_split(self._memory[:: mmap.PAGESIZE], get_thread_count())
-        with ThreadPoolExecutor(len(parts), "arena") as threads:
-            touches = [threads.submit(np.copyto, part, 0) for part in parts[1:]]
-            np.copyto(parts[0], 0)
-        for touch in touches:
-            touch.result()
+        _touch_pages(self._memory[max_task_bytes:])
+        self._task_bytes, self._max_task_bytes = 0, max_task_bytes
+
+    def commit_task_memory(self, task_bytes: int) -> None:
+        """Make the first `task_bytes` resident. Those of earlier calls may be in use meanwhile."""
+        if task_bytes > self._max_task_bytes:
+            raise ValueError(f"task_bytes={task_bytes} exceeds the limit of {self._max_task_bytes}")
+        _touch_pages(self._memory[self._task_bytes : task_bytes])
+        self._task_bytes = max(self._task_bytes, task_bytes)
 
     def get_array(self, offset: int, shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
         """Return the contiguous array that starts at `offset` bytes."""
@@ -31,3 +36,13 @@ class Arena:
     def get_matrix(self, offset: int, region: Region, dtype: DTypeLike) -> NDArray[Any]:
         """Return the matrix for `region` that starts at `offset` bytes."""
         return self.get_array(offset, (region.row_count, region.column_count), dtype)
+
+
+def _touch_pages(memory: NDArray[np.uint8]) -> None:
+    # Linux zeroes the pages on the thread that touches them, and NumPy releases the GIL.
+    parts = np.array_split(memory[:: mmap.PAGESIZE], get_thread_count())
+    with ThreadPoolExecutor(len(parts), "arena") as threads:
+        touches = [threads.submit(np.copyto, part, 0) for part in parts[1:]]
+        np.copyto(parts[0], 0)
+    for touch in touches:
+        touch.result()

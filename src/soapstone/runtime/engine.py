@@ -48,15 +48,17 @@ class Engine:
         }
         self._assignment = Assignment(self._lowerings, plan.schedule, node_index, 0)
         self._offered: Future[Assignment] | None = None
-        self._task_bytes = self._assignment.task_bytes
+        max_task_bytes = max(self._assignment.task_bytes, plan.predicted.peak_memory_bytes)
         templates = self._assignment.programs[True].get_templates(node_index)
         layout = ArenaLayout(
             self.graph,
             templates.values(),
-            self._task_bytes,
+            max_task_bytes,
             [chunk for chunk in self.graph.chunks if owners[chunk.number] == node_index],
         )
-        arena, monitor = Arena(layout.size_bytes), Monitor()
+        arena, monitor = Arena(layout.size_bytes, max_task_bytes), Monitor()
+        arena.commit_task_memory(self._assignment.task_bytes)
+        self._arena = arena
         self._monitor, self._peers = monitor, Peers(node_index, monitor)
         routes = GradientRoutes(self._lowerings[True])
         self._parameters = Parameters(
@@ -185,11 +187,7 @@ class Engine:
 
     def _prepare_assignment(self, number: int, schedule: Schedule) -> Assignment:
         assignment = Assignment(self._lowerings, schedule, self._node_index, number)
-        if assignment.task_bytes > self._task_bytes:
-            raise ValueError(
-                f"schedule {number} needs task_bytes={assignment.task_bytes}, "
-                f"but the arena has {self._task_bytes}"
-            )
+        self._arena.commit_task_memory(assignment.task_bytes)
         return assignment
 
     def _get_ready_assignment(self) -> Assignment:
