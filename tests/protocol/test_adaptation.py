@@ -89,14 +89,20 @@ def test_eviction_needs_more_steps_if_a_restart_takes_longer(start_seconds, slow
     assert [count for _, count in loop.switches] == [3]
 
 
-def test_a_node_without_a_share_is_retried():
-    loop = ClosedLoop(4, 8, planning=Planning("data"))
-    for _ in range(5):
+def test_a_node_without_a_share_gets_it_back_soon_after_it_recovers():
+    loop = ClosedLoop(4, 32, planning=Planning("data"))
+    for _ in range(3):
         loop.run_step({"node0": 0.05})
     assert loop.counts["node0"] == 0
-    for _ in range(100):
+    for _ in range(8):
         loop.run_step({})
-    assert loop.counts["node0"] == 2
+    assert loop.counts["node0"] == 8
+
+
+def test_retries_of_a_node_that_stays_very_slow_become_rare():
+    loop = ClosedLoop(4, 32, planning=Planning("data"))
+    seconds = [loop.run_step({"node0": 0.05}) for _ in range(3000)]
+    assert fmean(seconds[2000:]) < 1.03 * 11
 
 
 def test_a_node_that_keeps_changing_causes_ever_fewer_restarts():
@@ -112,6 +118,6 @@ def test_a_fixed_strategy_is_not_searched_and_a_given_plan_is_not_rebalanced():
     for _ in range(20):
         fixed.run_step({"node2": 0.1})
         given.run_step({"node2": 0.1})
-    assert (fixed.reschedule_count, fixed.switches) == (1, [])
+    assert fixed.counts["node2"] <= 1 and not fixed.switches
     assert (given.request_count, given.switches) == (0, [])
     assert given.membership.speeds.get_lasting(["node2"])["node2"].cpu == pytest.approx(0.1)

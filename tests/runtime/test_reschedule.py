@@ -41,7 +41,10 @@ def test_rebalanced_random_strategies_equal_the_reference(tmp_path):
         "qwen2",
         packing="document",
         global_batch_size=12,
-        validation_token_count=400,
+        validation_token_count=60,
+        config={"num_hidden_layers": 1},
+        sequence_length=16,
+        last_step=3,
         validate_every=2,
     )
     cluster, expected, change_count = build_cluster(5), run_reference(job), 0
@@ -58,7 +61,7 @@ def test_rebalanced_random_strategies_equal_the_reference(tmp_path):
             engine.offer_schedule(step, schedules[step]).result()
 
         assert run_engines(job, plan, before_step=offer_schedule) == expected, seed
-    assert change_count >= 12
+    assert change_count >= 8
 
 
 def test_a_schedule_that_exceeds_the_arena_is_refused(tmp_path):

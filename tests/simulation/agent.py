@@ -290,4 +290,5 @@ class Worker(Process):
             metrics=StepMetrics(step, 1 / step, 1.0, 0.001, 32),
             partial_digest=training.compute_digest(self._values, step),
             holders=tuple(self._start.holders),
+            work=self._world.work.get(self.name, messages.StepWork()),
         )

@@ -4,6 +4,7 @@ from soapstone.control.metadata import DeposedError, Metadata
 from soapstone.control.store import MetadataUnavailableError, Outcome
 from soapstone.protocol import messages, status
 from soapstone.protocol.coordinator import Coordinator
+from soapstone.protocol.environment import Rebalance
 from soapstone.protocol.membership import Membership
 from soapstone.spec.cluster import Cluster
 from tests.simulation import training
@@ -147,6 +148,11 @@ class SimulatedController(Process):
             request,
             result,
         )
+
+    def request_rebalance(self, request):
+        result = Rebalance(b"", self.queue.random.random())
+        delay = self.queue.draw_delay(0.5)
+        self.schedule(delay, self.coordinator.handle_rebalance, request, result)
 
     def _is_valid_join(self, session, message):
         is_new = isinstance(message, messages.Join) and session not in self._ended_sessions

@@ -7,6 +7,7 @@ from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.environment import PlanFailure, PlanOutline
 from soapstone.protocol.ranges import build_ranges
+from soapstone.protocol.speeds import Speed
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.job import Dataset, Job, Model
 
@@ -55,11 +56,14 @@ def compute_reference_digest(seed, step):
 
 
 def plan_job(request, generator):
-    """Give the chunks to random owners among all offered nodes."""
+    """Give the chunks to random owners among all offered nodes, or all but the stragglers."""
     job = decompress_value(request.specification, Specification).job
     names = tuple(node.name for node in request.cluster.nodes)
     if len(names) < job.model.config["min_plan_nodes"]:
         return PlanFailure(f"the model does not fit on {len(names)} nodes", is_input_error=True)
+    fast = tuple(name for name in names if request.speeds.get(name, Speed()).cpu > 0.5)
+    is_eviction = request.running and job.model.config["min_plan_nodes"] <= len(fast) < len(names)
+    names = fast if is_eviction else names
     owners = [generator.randrange(len(names)) for _ in range(CHUNK_COUNT)]
     return PlanOutline(
         plan=compress_value((names, owners)),
@@ -72,4 +76,5 @@ def plan_job(request, generator):
         chunk_count=CHUNK_COUNT,
         state_bytes=1000,
         step_seconds=4 / len(names),
+        running_step_seconds=100.0 if is_eviction else None,
     )

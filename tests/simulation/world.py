@@ -35,7 +35,7 @@ def build_node(name, host=None, rack=None):
 
 class World:
     """`step_errors` makes workers fail at a step. `slow_seconds` lengthens every step, and
-    `plan_seconds` every search.
+    `plan_seconds` every search. Workers report the `work` of their node.
     """
 
     def __init__(self, seed, node_count=4, nodes_per_host=1, rack_count=1, snapshot_interval=1):
@@ -50,7 +50,7 @@ class World:
         self.agents = {}
         self.seeds = {}
         self.backups = {}
-        self.step_errors = {}
+        self.step_errors, self.work = {}, {}
         self.slow_seconds = self.plan_seconds = 0.0
         for index in range(node_count):
             host = index // nodes_per_host

@@ -121,7 +121,7 @@ class PlanSelector:
         sampler, self._sampler = self._sampler, SpeedSampler()
         names, tracker = [node.name for node in cluster.nodes], membership.speeds
         tracker.add_sample(sampler.compute_sample(membership.known), run.outline.nodes, now)
-        tracker.expire_estimates(names, now, sampler.seconds)
+        tracker.expire_estimates(set(names).difference(run.outline.nodes), now, sampler.seconds)
         self._has_long_steps = step.seconds > LONG_STEP_STARTS * run.start_seconds
         if planning.plan is not None:
             return

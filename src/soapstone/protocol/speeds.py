@@ -23,6 +23,9 @@ LASTING_SAMPLE_COUNT = 5
 MIN_STORE_DELAY_FRACTION = 0.25
 """A store or link that delays a write by less than this part of a step counts as normal."""
 
+IDLE_RISE = log(1.5)
+"""The rise in each sample of the recent speed of a worker without a share, until it gets one."""
+
 MIN_RETRY_SECONDS, RETRY_SAMPLE_COUNT, MAX_RETRY_DOUBLINGS = 120.0, 40, 6
 
 
@@ -143,7 +146,7 @@ class _Estimate:
     def __init__(self) -> None:
         self.mean = self.deviation = self.sampled_at = 0.0
         self.lasting: Speed | None = None
-        self._count = 0
+        self._count = self._busy_sample_count = self._idle_period_count = 0
         self._samples: deque[Speed] = deque(maxlen=LASTING_SAMPLE_COUNT)
 
     def add_sample(self, sample: Speed, now: float) -> None:
@@ -154,11 +157,20 @@ class _Estimate:
             self.deviation += DEVIATION_WEIGHT * (min(abs(error), limit) - self.deviation)
         self._count = 1 if abs(error) > limit else self._count + 1
         self.mean += error * max(MEAN_WEIGHT, 1 / self._count)
-        self.sampled_at = now
+        self.sampled_at, self._busy_sample_count = now, self._busy_sample_count + 1
+        if self._busy_sample_count > RETRY_SAMPLE_COUNT:
+            self._idle_period_count = 0
         self._append_sample(sample)
 
     def repeat_sample(self) -> None:
-        """Let the last sample stand for a time in which the node had no work."""
+        """Let the last sample stand for one without work, and raise `mean` towards a retry.
+
+        It rises half as fast each time that the node loses its share again.
+        """
+        self._idle_period_count += self._busy_sample_count > 0
+        rise = IDLE_RISE / 2 ** min(self._idle_period_count - 1, MAX_RETRY_DOUBLINGS)
+        self.mean = max(self.mean, min(0.0, self.mean + rise))
+        self._count = self._busy_sample_count = 0
         self._append_sample(self._samples[-1])
 
     def _append_sample(self, sample: Speed) -> None:
