@@ -156,6 +156,15 @@ def test_pinned_steps_of_a_held_job_survive_the_loss_of_one_node_after_another()
         assert [world.checker.count_copies(job_id, s.checkpoint.key) for s in checkpoints] == [2, 2]
 
 
+def test_a_pin_outlives_a_jump_of_the_wall_clock_and_is_renewed(world):
+    job_id = start_job(world)
+    for _ in range(2):
+        world.run_command(commands.pin_step, job_id, "export", api.PinRequest(None, 60.0))
+        world.coordinator.environment.get_unix_time = lambda: world.queue.now + 7200
+        world.queue.run_for(40)
+        assert [pin.name for pin in world.coordinator.jobs[job_id].record.pins] == ["export"]
+
+
 def test_an_expired_pin_releases_its_step(world):
     job_id = start_job(world)
     world.run_command(commands.pin_step, job_id, "export", api.PinRequest(None, 60.0))

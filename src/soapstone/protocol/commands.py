@@ -148,12 +148,12 @@ def pin_step(machine: JobMachine, name: str, request: api.PinRequest) -> None:
     """Keep a stored step under the pin `name`."""
     _check_pin_name(name)
     _check_prefixes(name, retention.KEPT_PREFIX, retention.BACKUP_PREFIX)
-    expires_at = None
-    if request.lifetime_seconds is not None:
-        if request.lifetime_seconds <= 0:
-            raise InputError(f"lifetime_seconds must be positive, not {request.lifetime_seconds}")
-        expires_at = machine.context.environment.get_unix_time() + request.lifetime_seconds
-    machine.writer.update(pins=retention.add_pin(machine.record, name, request.step, expires_at))
+    lifetime_seconds = request.lifetime_seconds
+    if lifetime_seconds is not None and lifetime_seconds <= 0:
+        raise InputError(f"lifetime_seconds must be positive, not {lifetime_seconds}")
+    pins = retention.add_pin(machine.record, name, request.step, lifetime_seconds)
+    machine.writer.update(pins=pins)
+    machine.pin_timers.renew_pin(name, machine.context.environment.get_time())
 
 
 def unpin_step(machine: JobMachine, name: str) -> None:

@@ -104,7 +104,7 @@ class Environment(Protocol):
         """Return monotonic seconds, for timeouts."""
 
     def get_unix_time(self) -> float:
-        """Return Unix seconds, for history rows and the expiry of pins."""
+        """Return Unix seconds, for history rows."""
 
     def send(self, names: Iterable[str], message: ToAgent) -> None:
         """Send `message` to each of the nodes `names` that is connected."""

@@ -16,7 +16,7 @@ from soapstone.protocol.plans import PlanSelector
 from soapstone.protocol.record import FINAL_STATES, JobRecord, JobState
 from soapstone.protocol.recovery import Obstacle, Recovery, Source
 from soapstone.protocol.replicas import Replicas
-from soapstone.protocol.retention import remove_expired_pins
+from soapstone.protocol.retention import PinTimers
 from soapstone.protocol.run import Fault, Run, StoredStep
 from soapstone.protocol.scheduler import Grant
 from soapstone.spec.cluster import Cluster
@@ -43,6 +43,7 @@ class JobMachine:
         self.replicas = Replicas(context)
         self.plans = PlanSelector(context)
         self.backups = Backups(context)
+        self.pin_timers = PinTimers()
         self.policy = FaultPolicy(context.timeouts)
         self.run: Run | None = None
         self.grant = Grant()
@@ -112,8 +113,7 @@ class JobMachine:
         """Apply timeouts, and start whatever can start."""
         context = self.context
         now = context.environment.get_time()
-        pins = remove_expired_pins(self.record.pins, context.environment.get_unix_time())
-        self.writer.update(pins=pins)
+        self.writer.update(pins=self.pin_timers.remove_expired_pins(self.record.pins, now))
         if self.run is not None:
             self._supervise_run(self.run)
         is_overdue = not context.membership.is_awaiting_return()

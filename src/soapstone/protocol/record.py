@@ -24,11 +24,11 @@ class StoredCheckpoint(msgspec.Struct, frozen=True):
 
 
 class Pin(msgspec.Struct, frozen=True):
-    """Keeps a checkpoint stored until it is removed, or until `expires_at` in Unix seconds."""
+    """Keeps a checkpoint stored until it is removed, or unrenewed for `lifetime_seconds`."""
 
     name: str
     stored: StoredCheckpoint
-    expires_at: float | None = None
+    lifetime_seconds: float | None = None
 
 
 class Origin(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -73,7 +73,7 @@ def find_backup_pin(pins: tuple[Pin, ...]) -> Pin | None:
 
 
 def add_pin(
-    record: JobRecord, name: str, step: int | None, expires_at: float | None
+    record: JobRecord, name: str, step: int | None, lifetime_seconds: float | None
 ) -> tuple[Pin, ...]:
     """Return the record's pins with `name` on `step`.
 
@@ -91,9 +91,24 @@ def add_pin(
     if stored is None:
         steps = sorted({item.step for item in checkpoints})
         raise InputError(f"step {step} of job {record.job_id} is not stored; stored steps: {steps}")
-    return (*others, Pin(name, stored, expires_at))
+    return (*others, Pin(name, stored, lifetime_seconds))
 
 
-def remove_expired_pins(pins: tuple[Pin, ...], unix_time: float) -> tuple[Pin, ...]:
-    """Return the pins that have not expired at `unix_time`."""
-    return tuple(pin for pin in pins if pin.expires_at is None or pin.expires_at > unix_time)
+class PinTimers:
+    """Times pins on the monotonic clock. A new controller gives each pin its whole lifetime."""
+
+    def __init__(self) -> None:
+        self._renewed_at: dict[str, float] = {}
+
+    def renew_pin(self, name: str, now: float) -> None:
+        """Start the lifetime of the pin `name` again."""
+        self._renewed_at[name] = now
+
+    def remove_expired_pins(self, pins: tuple[Pin, ...], now: float) -> tuple[Pin, ...]:
+        """Return the pins that have not expired at `now`."""
+        renewed_at = self._renewed_at = {p.name: self._renewed_at.get(p.name, now) for p in pins}
+        return tuple(
+            pin
+            for pin in pins
+            if pin.lifetime_seconds is None or now - renewed_at[pin.name] < pin.lifetime_seconds
+        )
