@@ -36,7 +36,7 @@ operand is packed and which epilogue runs; bfloat16 only changes packing and one
   partial sums of 64-long leaves stay in L1, and only sums that cross groups use a larger stack.
 - Without `vdpbf16ps`, packing rounds to bfloat16 and swaps each pair, and the float32 tile gives the
   same bits. Tests confirm this for denormals, signed zeros and odd lengths.
-- A tile prefetches a list of addresses, two per four steps of its chain.
+- A row of tiles prefetches a list of addresses, spread evenly over its chains.
 
 ## What each change gained
 
@@ -81,11 +81,38 @@ the host and then on the partition; it followed the allocation, whose last 2 MiB
 outside the mapping and was therefore not huge. And a slow input gradient looked like memory traffic
 until a profile put 16% of it in padding a ragged strip: masked loads past the array's end.
 
+## A second pass, with AVX2 timed for the first time
+
+A 32-vCPU Zen 3 virtual machine (AVX2, 512 KiB of L2) reached 85 / 82 / 73 on one thread and
+70 / 68 / 53 on 16, over the 135M model's layers at 2,048 rows. Its whole-process timings vary by 8%
+with the host's other tenants, so each change was timed on Zen 5, against the previous code in the
+same process. The figures are speed ratios over the 135M model's layers, on one thread unless noted.
+
+| Change, cumulative | Compiled for AVX2 | AVX-512 |
+|---|---|---|
+| Round to int64 with two float64 additions (LLVM converted lane by lane), and transpose 4 columns at a time, which fits 16 registers | 0.98 / 1.00 / 1.02, in a noisy run; 1.02 to 1.04 on five of seven weight gradients | Not affected |
+| One call, one prefetch list and one packing per row of tiles; the list is spread over 3/4 of the row instead of issued at the highest rate | 1.02 / 1.01 / 1.08 | 1.00 / 1.02 / 1.03; 1.02 / 1.02 / 1.02 on 4 threads; bfloat16 1.02 / 1.02 / 1.05 |
+| Pointer offsets instead of integer sums (LLVM kept four right pointers), and 8 words per iteration with AVX2 | No change | 2% more than the row above in a run at 100 GFLOP/s per thread; no change in bfloat16 |
+
+Afterwards Zen 3, on another host, gave 88 / 89 / 80 on one thread and 71 / 70 / 59 on 16.
+
+| Tried on Zen 3, 16 threads | Result |
+|---|---|
+| A packed right operand of 256 KiB, to fit the L2 cache | 76 / 71 / 56 against 68 / 67 / 55 for 135M, but 77 / 76 / 63 against 77 / 76 / 70 for 1.1B. Whole steps took 1,004, 1,015 and 946 ms against 948, 942 and 1,045. Not kept. |
+| Partitions with fewer column blocks, so that a thread keeps its token rows | 1,020, 1,003 and 951 ms. Not kept. |
+| Queues in the order of their rows | 980, 990 and 938 ms without it: within the noise. Kept, since it matches the pool's ranges. |
+
+Reading the weight gradient's left operand as [k][rows] was not built. The packing's samples lie on
+its loads, not on its shuffles, so it waits for other cores' caches and would still do so.
+
+In a sampling profile of a step on 16 Zen 3 threads, the rows of tiles run at about 86% of the peak.
+Packing takes 8% as long as they do, the driver 2.5%, and threads that wait for work 18%. The waiting
+is the largest loss; [the thread pool's entry](thread-pool.md) covers the part that Python causes.
+
 ## What remains
 
-The target of 88% is met only by the forward and input-gradient products of the 1B model, on one
-thread. More than eight threads were not measured on idle cores. For 2048 x 576 x 1536 on eight
-threads, a sampling profile gives:
+The target of 88% is met only by forward and input-gradient products, on one thread. For
+2048 x 576 x 1536 on eight Zen 5 threads, a sampling profile before the second pass gave:
 
 | Share of the time | Input gradient | Weight gradient |
 |---|---|---|
