@@ -20,7 +20,7 @@ from soapstone.protocol.registry import Registry
 from soapstone.protocol.scheduler import Grant, Scheduler
 from soapstone.spec.job import Resources
 
-NODE_COUNT = 480
+CLUSTER_SIZE = 480
 DAY_SECONDS = 86400.0
 DECISION_SECONDS = 300.0
 HEAVY_USERS = [f"heavy{index}" for index in range(4)]
@@ -114,7 +114,7 @@ def draw_trace(seed: int, seconds: float) -> list[tuple[float, ModelledJob]]:
                 for index in range(burst_size)
             ]
             trace += [(now, job) for job, _ in jobs]
-            gap_seconds = sum(work for _, work in jobs) / (load * NODE_COUNT)
+            gap_seconds = sum(work for _, work in jobs) / (load * CLUSTER_SIZE)
             now += gap_seconds * generator.uniform(0.5, 1.5)
     return sorted(trace, key=lambda item: item[0])
 
@@ -165,7 +165,7 @@ class Totals:
         if queued:
             self.waiting_seconds += stop - start
             self.allocated += counts.total() * (stop - start)
-        demanding = {user for user in HEAVY_USERS if 2 * demands[user] >= NODE_COUNT}
+        demanding = {user for user in HEAVY_USERS if 2 * demands[user] >= CLUSTER_SIZE}
         self.by_demand.add_interval(demanding, counts, stop - start)
         self.by_queue.add_interval(queued.intersection(HEAVY_USERS), counts, stop - start)
         self.idle_since = {u: self.idle_since.get(u, start) for u in queued if not counts[u]}
@@ -176,7 +176,7 @@ class Totals:
 def replay_trace(policy: str, seed: int, seconds: float) -> str:
     """Return one row of the table."""
     trace, totals, scheduler = draw_trace(seed, seconds), Totals(), POLICIES[policy]()
-    model = QueueModel(scheduler, Registry(), [f"node{i:03}" for i in range(NODE_COUNT)], 0.0)
+    model = QueueModel(scheduler, Registry(), [f"node{i:03}" for i in range(CLUSTER_SIZE)], 0.0)
     scheduler.model = model
     arrivals, limits, finished_count = trace[::-1], {}, 0
     while model.now < seconds:
@@ -201,8 +201,8 @@ def replay_trace(policy: str, seed: int, seconds: float) -> str:
         [
             f"| {policy}",
             f"{finished_count} / {len(trace)}",
-            f"{totals.allocated / (NODE_COUNT * totals.waiting_seconds):.1%}",
-            f"{totals.loading / (NODE_COUNT * seconds):.1%}",
+            f"{totals.allocated / (CLUSTER_SIZE * totals.waiting_seconds):.1%}",
+            f"{totals.loading / (CLUSTER_SIZE * seconds):.1%}",
             f"{totals.by_demand.get_worst_deviation():.1%} / "
             f"{totals.by_queue.get_worst_deviation():.1%}",
             f"{percentiles[49]:,.0f} / {percentiles[98]:,.0f}",

@@ -91,6 +91,14 @@ The controller still sends bytes in proportion to nodes times tasks: 0.4 s at 1,
 0.7 Gb/s. Sending each node only its own tasks would remove that, but the controller would have to
 decode plans or store a thousand slices. It was not worth a fraction of a second.
 
+### The memory prediction was not an upper bound
+
+On 480 nodes of separate machines the largest node used 7.8 MB more than the predicted 3,175 MB. Two
+terms that grow with the cluster were missing: a worker holds up to three schedules, not one, and its
+connections. Locally, a worker with 2,010 sockets had 3 MB more than one with 104, which is 6 kB a
+peer; the planner now reserves 32 KiB. Together they add about 28 MB for that plan. Which of them
+caused the excess is unknown, and the run has not been repeated.
+
 ### Smaller changes
 
 | Change | Gain |

@@ -13,7 +13,7 @@ from tests.support.commands import (
     write_job_file,
 )
 
-NODE_COUNT, LOST_NODE_COUNT, LAST_STEP = 200, 10, 6
+LOCAL_NODE_COUNT, LOST_NODE_COUNT, LAST_STEP = 200, 10, 6
 
 
 def choose_lost_nodes(client, job_id):
@@ -34,10 +34,10 @@ def test_200_nodes_equal_the_reference_after_losing_ten(tmp_path):
         config={"num_hidden_layers": 6},
         token_count=100_000,
         steps=LAST_STEP,
-        training={"global_batch_size": NODE_COUNT},
+        training={"global_batch_size": LOCAL_NODE_COUNT},
     )
     output = tmp_path / "output"
-    options = ["--nodes", NODE_COUNT, "--memory-per-node", "1GiB", "--strategy", "3d"]
+    options = ["--nodes", LOCAL_NODE_COUNT, "--memory-per-node", "1GiB", "--strategy", "3d"]
     with BackgroundCommand(
         tmp_path / "train.log", "train", job_path, "--output", output, *options
     ) as train:
@@ -51,7 +51,7 @@ def test_200_nodes_equal_the_reference_after_losing_ten(tmp_path):
                 os.killpg(node["pid"], signal.SIGKILL)
         train.wait_for_exit()
     check_equals_reference(output, run_reference(job_path))
-    assert len(status.nodes) == NODE_COUNT and len(lost_names) == LOST_NODE_COUNT
+    assert len(status.nodes) == LOCAL_NODE_COUNT and len(lost_names) == LOST_NODE_COUNT
     assert set(read_json(output / "plan.json")["nodes"]) == set(status.nodes) - lost_names
-    assert read_steps(output)[0]["node_count"] >= 0.95 * NODE_COUNT
+    assert read_steps(output)[0]["node_count"] >= 0.95 * LOCAL_NODE_COUNT
     assert read_json(output / "summary.json")["recovery_count"] == 1

@@ -11,7 +11,7 @@ from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import Peers, WeightAck, WeightRequest
 from tests.support.jobs import build_tiny_job
 
-OWNER, NODE_COUNT = 40, 100
+OWNER, WORKER_COUNT = 40, 100
 
 
 class RecordingMesh:
@@ -33,7 +33,7 @@ def test_an_owner_serves_one_window_at_a_time_from_its_successor_on(
     peers, ownership = Peers(OWNER, monitor), Ownership(graph, [OWNER] * len(graph.chunks))
     exchange = weight_exchange.WeightExchange(peers, monitor, ownership, {0: weights})
     peers.connect(lambda _: mesh)
-    expected_order = [*range(OWNER + 1, NODE_COUNT), *range(OWNER)]
+    expected_order = [*range(OWNER + 1, WORKER_COUNT), *range(OWNER)]
     for peer in sorted(expected_order):
         peers.handle_message(peer, msgspec.msgpack.encode(WeightRequest(7, 0, [0], region)))
     exchange.publish_chunks(0, 0)

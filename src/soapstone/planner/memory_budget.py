@@ -19,6 +19,12 @@ Limits = tuple[tuple[int, ...], ...]
 """The most micro-batches in flight, for each replica of each stage."""
 
 _INSTRUCTION_BYTES, _PASS_BYTES, _TASK_BYTES = 300, 2000, 300
+_SCHEDULE_COUNT = 3
+"""A worker holds the plan's schedule, the running one and one that has been offered."""
+
+_PEER_BYTES = 32 << 10
+"""A bound on the objects of a peer's four connections (journal/scaling.md)."""
+
 _FRAME_POOLS = (Pool.FRAME, Pool.FORWARD_INBOX, Pool.GRADIENT_INBOX)
 
 _PROTECTED_FRACTIONS = (0.45, 0.2, 0.0)
@@ -46,7 +52,7 @@ class MemoryBudget:
             for replica in stage.replicas:
                 for node, template in zip(replica, lowerings[0].templates[index], strict=True):
                     self._templates[node][index] = template
-        program_bytes = _estimate_program_bytes(problem, lowerings)
+        program_bytes = _estimate_program_bytes(problem, lowerings) + len(nodes) * _PEER_BYTES
         self._fixed_bytes = [hardware.get_fixed_bytes(node) + program_bytes for node in nodes]
         keys = [tuple(templates.values()) for templates in self._templates]
         sizes = {key: ArenaLayout(problem.graph, key, 0, []).size_bytes for key in set(keys)}
@@ -132,5 +138,5 @@ def _estimate_program_bytes(problem: Problem, lowerings: Sequence[Lowering]) -> 
     counts = Counter(type(instruction) for instructions in phases for instruction in instructions)
     strategy = lowerings[0].strategy
     batch_count = get_micro_batch_count(problem.job, strategy.micro_batch_tokens)
-    task_bytes = len(Phase) * len(strategy.stages) * batch_count * _TASK_BYTES
+    task_bytes = _SCHEDULE_COUNT * len(Phase) * len(strategy.stages) * batch_count * _TASK_BYTES
     return counts.total() * _INSTRUCTION_BYTES + counts[Compute] * _PASS_BYTES + task_bytes
