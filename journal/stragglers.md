@@ -1,0 +1,130 @@
+# Following the speed of each node
+
+## Problem
+
+A node's speed was one 0.1 s measurement at join, and nothing reacted to a change. With two busy loops
+on the core of one node of four, a step of a fixed plan took 2.6 to 3.7 times as long (three runs). The
+simulator gave 2.6 to 3.0 times for one node of 32 or of 480 at a third of its speed.
+
+## What is measured
+
+Compute time alone says nothing once shares differ. The planner could send each node's expected time
+with every schedule, but the controller would then have to know which schedule each step used. Instead
+the worker applies the planner's cost model to the tasks that it really ran, with the real sample
+lengths, and reports work beside time. That stayed correct when reassignment was added. Dividing by the
+job's median node removes the model's common error. An error that affects one stage is charged to that
+stage's nodes, which moves the cuts the right way but is not a property of the node.
+
+Link and disk speeds come from the time that the state writer spends on each holder's connection. They
+are tested on synthetic reports only. Owners store in pairs, so a slow link marks both of a pair.
+
+## Filtering
+
+**Simulated**: the real decisions in a loop with a model of 16 data-parallel nodes with 16 micro-batches
+each, 4 seeds of 200 steps. Cells are the time relative to fixed shares (and new schedules per run).
+Jitter is the deviation from step to step, and drift that of each step of a random walk. The first row
+changes nothing; the others change one constant of it.
+
+| Filter | Jitter 10% | Jitter 2%, drift 3% | Jitter 10%, drift 6% | Slow steps after a drop to 1/3 |
+|---|---|---|---|---|
+| Weight 0.2, jumps, gain above the jitter | 1.020 (9) | 0.956 (28) | 0.917 (34) | 2 |
+| Gain above 2% | 1.017 (19) | 0.953 (30) | 0.910 (41) | 2 |
+| Gain above 1.5 jitters | 1.026 (6) | 0.962 (20) | 0.931 (26) | 2 |
+| Weight 0.1 | 1.022 (8) | 0.978 (14) | 0.944 (24) | 2 |
+| Weight 0.4 | 1.027 (32) | 0.936 (51) | 0.887 (60) | 2 |
+| Last sample only | 1.077 (192) | 0.923 (158) | 0.893 (192) | 2 |
+| No jump detection | 1.015 (6) | 0.956 (28) | 0.911 (28) | 12 |
+
+We use 0.3, with jumps. Following pure jitter costs 2 to 4%; no setting removed that. The test's first
+limit, 10 new schedules in 300 steps at 10% jitter, was a guess that no useful setting met. It now
+limits the cost in time, and the count to 15% of the steps.
+
+## Changing the schedule of running workers
+
+Attaching a schedule to a commit gives three slow steps unless the commit waits for the planner. The
+schedule is therefore a message of its own, and the workers agree in the sum that ends each step: each
+adds the number of its newest prepared schedule and its square, and a variance of zero means that all
+have the same. That costs no message and gives two slow steps if the planner answers within a step.
+
+**Simulated** step time with one node at a third of its speed, over the normal step. One core and 4 GiB
+a node, 2 Gb/s, samples of 512 tokens, plans from `search`.
+
+| Model, nodes, batch | Stages x replicas | Unchanged | New schedule | New plan | CPU time for the schedule |
+|---|---|---|---|---|---|
+| 768 x 12 layers, 32, 512 | 4 x 16 | 2.99 | 1.08 | 1.04 | 1.5 s |
+| 2048 x 22, 32, 256 | 32 x 2 | 2.60 | 1.74 | 1.04, evicted | 3.6 s |
+| 2048 x 22, 32, 1,024 | 32 x 2 | 2.68 | 1.76 | 1.00, evicted | 13.6 s |
+| 2048 x 22, 480, 2,048 | 24 x 40 | 2.66 | 2.66: none fitted | 0.99 (a repair) | 31 s |
+| The same, task memory may grow | 24 x 40 | 2.69 | 1.04 | | 25 s |
+| 2048 x 22, 120, 512, may grow | 24 x 10 | 2.64 | 1.04 | | 3.4 s |
+
+- The first version kept each node within exactly the task memory of its first schedule. A new order
+  changes how long outboxes live, so at 480 nodes no schedule was found. Task memory may now grow up to
+  the plan's predicted peak: the arena reserves addresses, and touches them before the change.
+- With two replicas a stage, shares cannot do better than 1.5. Waiting for a median of five samples
+  would cost four slow steps, so a job whose step takes longer than two starts of its workers searches
+  after one sample, and drops the result if the next sample shows a recovery.
+- Subdividing micro-batches gained nothing above, where each has one sample. It is the only way to
+  move work in plans with one micro-batch a node, as in the measured runs below.
+
+## Nodes without work
+
+- A node that lost its whole share gave two samples and no more, so it never got a lasting speed and
+  was never evicted. Its last sample now repeats.
+- It was then tried again after 120 s. In a measured run a recovered node stayed idle, and steps took
+  0.93 s instead of 0.68 s. A small share probably measures low, because the node's gradient and store
+  threads take the same core. Its estimate now rises by half in each idle sample until it gets a
+  micro-batch, half as fast each time that it loses it again.
+- Forgetting an idle worker's estimate gives it a full share. For a node at 5% speed that cost 17% in
+  the long run (simulated), against under 3% with the gradual rise alone. Only evicted nodes are forgotten.
+- Resetting the retry interval at the first normal sample let a node that changed speed 100 times cause
+  43 restarts (simulated). The interval now resets only after four intervals of work, and the test
+  allows 24.
+
+## Reassignment within a step
+
+A node claims its next micro-batch from a dispatcher on node 0 as it starts one, because it must know
+before its backward pass whether to send its accumulators. It gets its own scheduled ones first, and is
+refused if the others would finish the rest sooner. **Simulated** by `benchmarks/drifting_speeds.py`,
+32 nodes, time over that of perfectly divisible work:
+
+| Micro-batches a node | Speeds | Fixed | Measured shares | With reassignment |
+|---|---|---|---|---|
+| 4 | steady | 1.042 | 1.042 | 1.042 |
+| 4 | jitter 10% | 1.233 | 1.242 | 1.120 |
+| 4 | drift 4% | 1.326 | 1.249 | 1.120 |
+| 16 | steady | 1.042 | 1.043 | 1.030 |
+| 16 | jitter 10% | 1.233 | 1.272 | 1.030 |
+| 16 | drift 4% | 1.326 | 1.177 | 1.030 |
+| 16 | jitter 10%, drift 6% | 1.616 | 1.402 | 1.030 |
+
+It was never worse, so it is on wherever it applies. The model has no communication, so the cost of the
+claims is not in these figures, and it has not been measured by itself.
+
+## Measured runs
+
+`benchmarks/stragglers.py --nodes 4 --samples-per-node 8 --phase-steps 7`, on one machine with a load
+average of 20 to 650, whose other programs also used these cores. Digests equalled the reference's in
+every run. Each figure is one run's median from the fourth step of a phase on.
+
+| Version | Slowed step over what the capacity allows | Step after the recovery over the normal one |
+|---|---|---|
+| Given plan, never adapted | 2.98, 3.10, 2.19 | 0.96, 0.96, 0.97 |
+| `data`, new schedules | 1.23, 1.40, 0.93 | 1.58, 1.28, 1.20 |
+| With reassignment | 1.16 | 1.37 |
+| With the gradual retry too | 1.17, 1.99, 1.26 | 1.06, 2.14, 1.92 |
+| The same, 8 steps a phase | 1.66, 0.80 | 0.90, 0.61 |
+| `search` | 1.73, 1.31 | 1.00, 0.96 |
+
+Adaptation clearly beats none, but the noise exceeds the differences between its versions, and 1.10 was
+not shown. The ratios near 2 after a recovery were not explained; other programs were on those cores
+when we looked. The `data` plans have one micro-batch a node, so reassignment worked only while a subdivided
+schedule ran.
+
+## Open
+
+- The planner does not know of reassignment or drift, so it prefers few large micro-batches, and returns
+  to them when speeds are equal again.
+- Reassignment in pipelines would need routes that the neighbouring stages learn during the step.
+- A new schedule lowers and simulates the plan from scratch: 25 s at 480 nodes. Steps much shorter than
+  that see more than two slow steps.
