@@ -1,4 +1,4 @@
-"""A built wheel trains outside the checkout, with nothing but its declared dependencies."""
+"""An installed wheel or git URL trains outside the checkout, with only its dependencies."""
 
 import shutil
 import subprocess
@@ -9,6 +9,7 @@ import venv
 from importlib.metadata import distribution
 from pathlib import Path
 
+import pytest
 from packaging.requirements import Requirement
 from packaging.utils import canonicalize_name
 
@@ -16,6 +17,7 @@ from tests.support.commands import read_steps, run_command
 
 ROOT = Path(__file__).parents[2]
 PIP = (sys.executable, "-m", "pip", "--quiet", "--disable-pip-version-check")
+OFFLINE = ("--no-deps", "--no-index", "--no-build-isolation")
 
 
 def list_dependencies(requirements, names=None) -> set[str]:
@@ -42,23 +44,40 @@ def link_dependencies(site_directory):
         (site_directory / name).symlink_to(target)
 
 
-def test_wheel_runs_the_example_without_pytorch(tmp_path, monkeypatch):
-    source, environment = tmp_path / "source", tmp_path / "environment"
+def build_wheel(source) -> Path:
+    """Build a wheel of the project in `source`, and return its path."""
+    directory = source.parent / "wheels"
+    subprocess.run([*PIP, "wheel", *OFFLINE, "--wheel-dir", directory, source], check=True)
+    (path,) = directory.glob("*.whl")
+    shutil.rmtree(source)
+    return path
+
+
+def create_repository(source) -> str:
+    """Commit `source` to a new git repository, and return the URL that pip installs."""
+    git = ("git", "-C", source, "-c", "user.name=test", "-c", "user.email=test@example.invalid")
+    subprocess.run([*git, "init", "--quiet"], check=True)
+    subprocess.run([*git, "add", "."], check=True)
+    subprocess.run([*git, "commit", "--quiet", "--no-gpg-sign", "--message=Test"], check=True)
+    return f"git+{source.as_uri()}"
+
+
+@pytest.mark.parametrize("create_requirement", [build_wheel, create_repository])
+def test_installation_runs_the_example_without_pytorch(tmp_path, monkeypatch, create_requirement):
+    source, environment = tmp_path / "project/source", tmp_path / "environment"
     shutil.copytree(ROOT / "src", source / "src", ignore=shutil.ignore_patterns("*.egg-info"))
-    for name in ("pyproject.toml", "README.md", "LICENSE"):
+    for name in ("pyproject.toml", "README.md", "LICENSE", ".gitignore"):
         shutil.copy(ROOT / name, source)
     monkeypatch.delenv("PYTHONPATH", raising=False)
     monkeypatch.chdir(shutil.copytree(ROOT / "examples/demo", tmp_path / "demo"))
-    offline = ("--no-deps", "--no-index")
-    subprocess.run([*PIP, "wheel", *offline, "--no-build-isolation", source], check=True)
-    shutil.rmtree(source)
     venv.create(environment, symlinks=True)
-    python, command = environment / "bin/python", [environment / "bin/soapstone"]
-    subprocess.run(
-        [*PIP, "--python", python, "install", *offline, *Path().glob("*.whl")], check=True
-    )
-    assert list(environment.rglob("dashboard/static/index.html"))
+    # The runtime dependencies include setuptools, which builds the clone of a git URL.
     link_dependencies(Path(sysconfig.get_path("purelib", vars={"base": environment})))
+    python, command = environment / "bin/python", [environment / "bin/soapstone"]
+    requirement = create_requirement(source)
+    subprocess.run([*PIP, "--python", python, "install", *OFFLINE, requirement], check=True)
+    shutil.rmtree(source.parent)
+    assert list(environment.rglob("dashboard/static/index.html"))
     assert subprocess.run([python, "-c", "import torch"], capture_output=True).returncode == 1
 
     Path("text.txt").write_text("The same bits on every plan. " * 200)
