@@ -1,4 +1,4 @@
-"""Small files that are replaced atomically."""
+"""Atomic replacement of small files, and fsync by path."""
 
 import os
 from pathlib import Path
@@ -21,3 +21,12 @@ def write_atomically(path: Path, content: bytes, mode: int = 0o666) -> None:
         file.flush()
         os.fsync(descriptor)
     temporary_path.replace(path)
+
+
+def sync_path(path: Path) -> None:
+    """Fsync the file or directory at `path`."""
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)

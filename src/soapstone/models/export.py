@@ -2,7 +2,6 @@
 
 import json
 import math
-import os
 import shutil
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
@@ -12,6 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from soapstone.atomic_files import sync_path
 from soapstone.data.tokenizer import write_tokenizer
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.models.architecture import parse_architecture
@@ -141,26 +141,18 @@ def _read_blocks(
     yield transposed
 
 
-def _sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
-
-
 def _publish_directory(staging: Path, directory: Path) -> None:
     """Rename `staging` to `directory`, or move its files in, with the config last."""
     for path in (*staging.iterdir(), staging):
-        _sync_path(path)
+        sync_path(path)
     if not directory.exists():
         staging.rename(directory)
-        _sync_path(directory.parent)
+        sync_path(directory.parent)
         return
     for name in (CONFIG_NAME, WEIGHTS_NAME, WEIGHTS_INDEX_NAME, "model-*-of-*.safetensors"):
         for path in directory.glob(name):
             path.unlink()
     for path in sorted(staging.iterdir(), key=lambda path: path.name == CONFIG_NAME):
-        _sync_path(directory)
+        sync_path(directory)
         path.replace(directory / path.name)
-    _sync_path(directory)
+    sync_path(directory)

@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from soapstone.atomic_files import sync_path
 from soapstone.storage.errors import DiskError
 
 BLOCK_BYTES = 4096
@@ -34,15 +35,6 @@ def write_all(descriptor: int, data: bytes | memoryview, offset: int) -> None:
     written_bytes = 0
     while written_bytes < len(data):
         written_bytes += os.pwrite(descriptor, data[written_bytes:], offset + written_bytes)
-
-
-def sync_path(path: Path) -> None:
-    """Fsync the file or directory at `path`."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def create_directory(path: Path) -> None:

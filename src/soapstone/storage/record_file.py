@@ -8,7 +8,8 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
-from soapstone.storage.disk import BLOCK_BYTES, replace_file, sync_path, write_all
+from soapstone.atomic_files import sync_path
+from soapstone.storage.disk import BLOCK_BYTES, replace_file, write_all
 from soapstone.storage.envelope import pack_envelope, unpack_envelope
 from soapstone.storage.errors import CorruptDataError
 from soapstone.storage.ledger import StoreRecord

@@ -14,6 +14,7 @@ from typing import Annotated
 
 import msgspec
 
+from soapstone.atomic_files import sync_path
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.storage.chain import Link, NonNegativeInt
 from soapstone.storage.disk import (
@@ -21,7 +22,6 @@ from soapstone.storage.disk import (
     Disk,
     open_direct,
     round_up_to_block,
-    sync_path,
     write_all,
 )
 from soapstone.storage.envelope import (
