@@ -8,7 +8,7 @@ import pytest
 from rich.console import Console
 
 from soapstone.planner.explain import explain_plan
-from soapstone.planner.planning import find_plan, plan_job
+from soapstone.planner.planning import find_plan, plan_job, simulate_plan
 from soapstone.planner.rendering import render_explanation
 from soapstone.planner.timeline import build_predicted_trace
 from tests.support.planning import GIB, describe_cluster, describe_job
@@ -18,7 +18,7 @@ from tests.support.planning import GIB, describe_cluster, describe_job
 def explained():
     job, cluster = describe_job(1024, 8), describe_cluster(4, memory_bytes=int(1.5 * GIB))
     plan = plan_job(job, cluster, "pipeline")
-    return plan, explain_plan(job, cluster, plan)
+    return plan, explain_plan(simulate_plan(job, cluster, plan))
 
 
 def test_the_figures_agree_with_the_plan(explained):
@@ -57,7 +57,8 @@ def test_baselines_are_listed_with_those_that_do_not_fit(explained):
 
 def test_splits_are_named_by_their_dimensions():
     job, cluster = describe_job(layer_count=1), describe_cluster(2)
-    (stage,) = explain_plan(job, cluster, plan_job(job, cluster, "tensor")).stages
+    plan = plan_job(job, cluster, "tensor")
+    (stage,) = explain_plan(simulate_plan(job, cluster, plan)).stages
     assert (stage.splits["vocabulary/2"], stage.splits["intermediate/2"]) == (2, 4)
 
 

@@ -11,7 +11,7 @@ from soapstone.models.build import build_graph
 from soapstone.planner.planning import adapt_plan, build_plan, check_fit, find_plan, plan_job
 from soapstone.planner.workload import get_micro_batch_count, list_token_budgets
 from soapstone.program.arena_layout import ArenaLayout
-from soapstone.program.checker import check_schedule, check_strategy, find_blocked_nodes
+from soapstone.program.checker import check_schedule, check_strategy
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.node_program import Program
 from soapstone.spec.errors import InputError
@@ -19,6 +19,7 @@ from soapstone.spec.job import Checkpoint
 from soapstone.spec.plan import Plan
 from tests.support.jobs import build_tiny_job
 from tests.support.planning import GIB, describe_cluster, describe_job
+from tests.support.wait_cycles import find_blocked_nodes
 
 NAMES = ("data", "fsdp", "pipeline", "tensor", "3d", "random", "search")
 

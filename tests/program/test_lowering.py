@@ -2,13 +2,14 @@ import msgspec
 import pytest
 
 from soapstone.models.build import build_graph
-from soapstone.program.checker import check_schedule, check_strategy, find_blocked_nodes
+from soapstone.program.checker import check_schedule, check_strategy
 from soapstone.program.instructions import Compute, Pool, Send, Wait
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.node_program import Program
 from soapstone.spec.errors import InputError
 from soapstone.spec.plan import Phase, Schedule, Split, Stage, Strategy, Task
 from tests.support.jobs import build_tiny_job
+from tests.support.wait_cycles import find_blocked_nodes
 
 TOKENS, HIDDEN_SIZE = 64, 48
 

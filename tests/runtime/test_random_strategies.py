@@ -7,11 +7,12 @@ import pytest
 
 from soapstone.models.build import build_graph
 from soapstone.planner.planning import plan_job
-from soapstone.program.checker import check_schedule, check_strategy, find_blocked_nodes
+from soapstone.program.checker import check_schedule, check_strategy
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.node_program import Program
 from tests.support.engines import build_cluster, run_engines, run_reference
 from tests.support.jobs import build_tiny_job
+from tests.support.wait_cycles import find_blocked_nodes
 
 CASE_COUNT, GROUP_COUNT = 240, 24
 

@@ -57,7 +57,7 @@ def run_plan(
     from soapstone.control.dashboard.picture import draw_plan
     from soapstone.jobs.resolve import resolve_job
     from soapstone.node.machine import divide_machine
-    from soapstone.planner.explain import explain_simulated_plan
+    from soapstone.planner.explain import explain_plan
     from soapstone.planner.planning import adapt_plan, find_plan, simulate_plan
     from soapstone.planner.rendering import render_explanation
     from soapstone.planner.timeline import build_predicted_trace
@@ -90,7 +90,7 @@ def run_plan(
     if picture is not None:
         picture.parent.mkdir(parents=True, exist_ok=True)
         picture.write_text(draw_plan(simulated.plan), encoding="utf-8")
-    explanation = explain_simulated_plan(simulated)
+    explanation = explain_plan(simulated)
     if as_json:
         options.print_json({**asdict(explanation), "predicted": simulated.plan.predicted})
     else:

@@ -12,14 +12,12 @@ from soapstone.planner.enumeration import BASELINE_NAMES, BaselineName, Enumerat
 from soapstone.planner.finalists import get_effort, select_baseline
 from soapstone.planner.hardware import LINK_KINDS
 from soapstone.planner.moves import list_starts
-from soapstone.planner.planning import SimulatedPlan, pause_collector, simulate_plan
+from soapstone.planner.planning import SimulatedPlan, pause_collector
 from soapstone.planner.problem import Problem
 from soapstone.planner.simulator import Simulation
 from soapstone.planner.workload import get_step_tokens
-from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import Job
-from soapstone.spec.plan import Plan, Split, Strategy
+from soapstone.spec.plan import Split, Strategy
 
 _MAX_BASELINE_EFFORT = 1.5
 """A baseline that would take more seconds than this to simulate gets its closed-form estimate."""
@@ -105,14 +103,9 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     baselines: list[Baseline]
 
 
-def explain_plan(job: Job, cluster: Cluster, plan: Plan) -> Explanation:
-    """Simulate `plan` on its nodes of `cluster`, and compare it with the baselines."""
-    return explain_simulated_plan(simulate_plan(job, cluster, plan))
-
-
 @pause_collector()
-def explain_simulated_plan(simulated: SimulatedPlan) -> Explanation:
-    """Return the explanation of a plan that is already simulated."""
+def explain_plan(simulated: SimulatedPlan) -> Explanation:
+    """Return the explanation of `simulated`, which compares it with the baselines."""
     plan, problem, assembly, simulation = simulated
     job, enumerator = problem.job, Enumerator(problem)
     return Explanation(
