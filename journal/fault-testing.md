@@ -2,7 +2,7 @@
 
 The controller had a seeded simulator, but its workers, disks, HTTP routes, planner and etcd are models.
 Its "no fsync" and "status from memory" mutants change those models, so they say nothing about the real
-store or routes. This check was written without having written the system.
+store or routes. These tests were written separately from the system, against its documented promises.
 
 ## What is promised, and what checks it
 

@@ -1,0 +1,56 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their measurements, the failures and the
+choice. Entries describe the code when they were written; [docs/](../docs) describes the present.
+
+## Arithmetic and kernels
+
+| Entry | Topic |
+|---|---|
+| [arithmetic](arithmetic.md) | Rowwise kernels, the gradient norm, random numbers and gradient packing that no plan changes |
+| [agreement-with-transformers](agreement-with-transformers.md) | The comparison with Transformers, and why the fixed-point scale is 2^30 |
+| [matmul](matmul.md) | Matrix products with a fixed order of sums, against the FMA roofline |
+| [attention](attention.md) | An order of sums that no cut of tokens or heads changes |
+| [tiled-loss](tiled-loss.md) | The head and the loss on one tile of logits at a time |
+| [thread-pool](thread-pool.md) | The thread pool, the SIMD layer and the compilation cache |
+
+## Planning
+
+| Entry | Topic |
+|---|---|
+| [strategy-representation](strategy-representation.md) | One representation and one lowering for all kinds of parallelism |
+| [search](search.md) | The tiers of the search, and the repair of a plan after a loss |
+| [simulator](simulator.md) | The contention model and its calibration |
+| [scheduler](scheduler.md) | The task order, micro-batches in flight and the assignment of owners |
+| [link-measurement](link-measurement.md) | Measuring link rates and their CPU cost when nodes join |
+| [stragglers](stragglers.md) | Following each node's speed: new schedules, reassignment and new plans |
+
+## Storage and fault tolerance
+
+| Entry | Topic |
+|---|---|
+| [commit-protocol](commit-protocol.md) | Making each step durable on two hosts, and then visible |
+| [chunk-store](chunk-store.md) | How segments are written and verified, and what a byte costs |
+| [redo-log](redo-log.md) | Storing gradients between snapshots, against the full state |
+| [transport](transport.md) | The TCP transport, congestion control and zero-copy sends |
+| [history-blocks](history-blocks.md) | Keeping job history within etcd's quota; the planner's timeout |
+| [fault-simulator](fault-simulator.md) | Seeded fault schedules on the real state machines |
+| [fault-testing](fault-testing.md) | The promises checked on real processes, and the bugs found |
+
+## Using and operating
+
+| Entry | Topic |
+|---|---|
+| [token-files](token-files.md) | Reading token files in place: fingerprints, documents and sample order |
+| [embedded-cluster](embedded-cluster.md) | Start-up, shutdown and output files of `train` |
+| [queue](queue.md) | The fair-share policy against its alternatives; access control |
+| [installation](installation.md) | `init`, `doctor`, and how the operator's guide was checked |
+| [web-page](web-page.md) | A page that stays usable with 1,000 nodes and 100,000 steps |
+
+## Measurements
+
+| Entry | Topic |
+|---|---|
+| [pytorch-baseline](pytorch-baseline.md) | The search for the fastest PyTorch set-up to compare with |
+| [scaling](scaling.md) | What failed on the way to 1,000 nodes |
+| [separate-machines](separate-machines.md) | Runs on clusters of separate machines |
