@@ -39,10 +39,10 @@ class Profile:
         self._graph = graph
         execute = Executor._execute
 
-        def execute_timed(executor: Executor, program: Any, binding: Any, instruction: Any) -> None:
+        def execute_timed(executor: Executor, *arguments: Any) -> None:
             start = time.perf_counter()
-            execute(executor, program, binding, instruction)
-            self._record_instruction(instruction, time.perf_counter() - start)
+            execute(executor, *arguments)
+            self._record_instruction(arguments[2], time.perf_counter() - start)
 
         Executor._execute = execute_timed
 

@@ -59,6 +59,9 @@ class Pass:
     all of each write and adds to its accumulators. It is skipped if its shard has no actual rows.
     It may modify a read only if no other shard or operator reads that tensor.
 
+    `run` may be called ahead of time under `pool.record_launches`, so it accesses the arrays'
+    elements only in pool jobs or through `pool.submit_launch`.
+
     `phase` is when the pass runs. Passes with `is_gradient` are left out of validation; all passes
     outside the forward phase have it.
     """

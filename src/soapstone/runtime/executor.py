@@ -1,9 +1,10 @@
 """The interpreter of a node's program."""
 
 import functools
+import itertools
 import time
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import ExitStack
 from typing import NamedTuple
 
@@ -12,6 +13,7 @@ import numpy as np
 from soapstone.graph.batch import PassContext, get_block_limit
 from soapstone.graph.operator import Matrix
 from soapstone.kernels.combine import combine_tree
+from soapstone.kernels.pool import Launch, record_launches
 from soapstone.program.instructions import (
     Clear,
     Combine,
@@ -35,6 +37,8 @@ from soapstone.runtime.coverage import BatchCoverage
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.parameters import Parameters
 from soapstone.spec.plan import Task
+
+_RECORDED_INSTRUCTIONS = 256
 
 
 class TaskTiming(NamedTuple):
@@ -131,10 +135,12 @@ class Executor:
         self, program: Program, binding: _Binding, before_flush: Callable[[], object] | None = None
     ) -> None:
         start_time, earlier_wait_seconds = time.time(), self._monitor.wait_seconds
-        for instruction in binding.action.list_instructions():
+        for instruction, launches in self._record_kernels(
+            binding, binding.action.list_instructions()
+        ):
             if before_flush and type(instruction) is Flush and not instruction.use.buffer:
                 before_flush()
-            self._execute(program, binding, instruction)
+            self._execute(program, binding, instruction, launches)
             self._monitor.progress_count += 1
             self.completed_fraction += self._increment
         if binding.action.kind == ActionKind.RUN:
@@ -168,15 +174,47 @@ class Executor:
             ]
         return bindings, contexts
 
-    def _execute(self, program: Program, binding: _Binding, instruction: Instruction) -> None:
-        channels, micro_batch = self._channels, binding.action.task.micro_batch
-        match instruction:
-            case Compute():
-                self._compute(binding, instruction)
-            case Combine():
+    def _record_kernels(
+        self, binding: _Binding, instructions: Iterable[Instruction]
+    ) -> Iterator[tuple[Instruction, list[Launch]]]:
+        """Yield each instruction with its kernel launches, which are recorded many at a time.
+
+        Python is several times slower right after a kernel, which has emptied the caches.
+        """
+        remaining = iter(instructions)
+        while window := list(itertools.islice(remaining, _RECORDED_INSTRUCTIONS)):
+            yield from [(item, self._record_launches(binding, item)) for item in window]
+
+    def _record_launches(self, binding: _Binding, instruction: Instruction) -> list[Launch]:
+        with record_launches() as launches:
+            if type(instruction) is Compute:
+                self._call_pass(binding, instruction)
+            elif type(instruction) is Combine:
                 output = self._get_matrix(binding, instruction.output)
                 sources = [self._get_matrix(binding, view) for view in instruction.sources]
                 combine_tree(output, sources, instruction.merge_counts, instruction.reduction)
+        return launches
+
+    def _call_pass(self, binding: _Binding, compute: Compute) -> None:
+        rows = binding.context.batch.get_rows(compute.tokens)
+        if rows.start < rows.stop:
+            compute.work.run(
+                binding.context,
+                *(self._get_matrix(binding, view) for view in compute.reads),
+                *map(self._parameters.get_weights, compute.weights),
+                *(self._get_matrix(binding, view) for view in compute.writes),
+                *map(self._parameters.get_accumulator, compute.accumulators),
+            )
+
+    def _execute(
+        self, program: Program, binding: _Binding, instruction: Instruction, launches: list[Launch]
+    ) -> None:
+        channels, micro_batch = self._channels, binding.action.task.micro_batch
+        match instruction:
+            case Compute():
+                self._compute(binding, instruction, launches)
+            case Combine():
+                _run_launches(binding.context, launches)
             case Send() | Receive():
                 post = channels.post_send if type(instruction) is Send else channels.post_receive
                 key = (binding.run, micro_batch, instruction.channel)
@@ -196,24 +234,19 @@ class Executor:
             case WaitFlush(use):
                 self._parameters.wait_for_flush(use)
 
-    def _compute(self, binding: _Binding, compute: Compute) -> None:
+    def _compute(self, binding: _Binding, compute: Compute, launches: list[Launch]) -> None:
         parameters = self._parameters
         # Gathered weights must arrive before their memory is reused, even if the pass is skipped.
-        weights = [parameters.get_weights(use) for use in compute.weights]
-        rows = binding.context.batch.get_rows(compute.tokens)
-        if rows.start == rows.stop:
+        for use in compute.weights:
+            parameters.wait_for_weights(use)
+        if not (launches and compute.accumulators):
+            _run_launches(binding.context, launches)
             return
-        reads = [self._get_matrix(binding, view) for view in compute.reads]
-        writes = [self._get_matrix(binding, view) for view in compute.writes]
-        if not compute.accumulators:
-            compute.work.run(binding.context, *reads, *weights, *writes)
-            return
-        accumulators = [parameters.get_accumulator(use) for use in compute.accumulators]
         with ExitStack() as locks:
             for use in compute.accumulators:
                 locks.enter_context(parameters.locks[use.shard])
                 parameters.add_coverage(use, binding.coverage.get_coverage(compute.tokens))
-            compute.work.run(binding.context, *reads, *weights, *writes, *accumulators)
+            _run_launches(binding.context, launches)
 
     def _get_matrix(self, binding: _Binding, view: View) -> Matrix:
         buffer, (row_start, row_stop, column_start, column_stop) = view
@@ -236,3 +269,9 @@ def _count_resident_flushes(actions: list[Action]) -> Counter[ParameterUse]:
 
 def _sum_losses(contexts: list[PassContext]) -> tuple[int, bool]:
     return sum(c.loss_sum for c in contexts), any(c.overflow for c in contexts)
+
+
+def _run_launches(context: PassContext, launches: list[Launch]) -> None:
+    """Run `launches`. The kernels of passes return True only for a fixed-point overflow."""
+    for launch in launches:
+        context.overflow |= launch()

@@ -81,13 +81,16 @@ class Parameters:
 
     def gather_weights(self, use: ParameterUse) -> None:
         """Start fetching the weights of `use`."""
-        offset = use.buffer.offset if use.buffer else self._layout.weights[use.shard]
-        matrix = self._arena.get_matrix(offset, use.shard.region, np.float32)
-        self._fetches[use] = self.exchange.start_fetch(self._step, use.shard, matrix)
+        self._fetches[use] = self.exchange.start_fetch(self._step, use.shard, self.get_weights(use))
 
     def get_weights(self, use: ParameterUse) -> Matrix:
-        """Return the weights of `use`, once they have arrived."""
-        return self.exchange.finish_fetch(self._fetches[use])
+        """Return the memory of the weights of `use`, which is valid after `wait_for_weights`."""
+        offset = use.buffer.offset if use.buffer else self._layout.weights[use.shard]
+        return self._arena.get_matrix(offset, use.shard.region, np.float32)
+
+    def wait_for_weights(self, use: ParameterUse) -> None:
+        """Block until the weights of `use` have arrived."""
+        self.exchange.finish_fetch(self._fetches[use])
 
     def get_accumulator(self, use: ParameterUse) -> Accumulator:
         """Return the accumulator of `use`. Hold `locks[use.shard]` while adding to it."""
