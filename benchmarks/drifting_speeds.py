@@ -11,15 +11,15 @@ from random import Random
 
 from tests.support.adaptation import ClosedLoop, simulate_dispatch
 
-NODE_COUNT, STEP_COUNT = 32, 150
+SIMULATED_NODES, STEP_COUNT = 32, 150
 TRACES = {"steady": (0.02, 0.0), "jitter": (0.1, 0.0), "drift": (0.02, 0.04), "both": (0.1, 0.06)}
 """The deviation of a node's speed from step to step, and that of each step of its random walk."""
 
 
 def compare_policies(share: int, jitter: float, drift: float) -> list[float]:
     """Return the relative times of the three policies with `share` micro-batches a node."""
-    loop, random = ClosedLoop(NODE_COUNT, NODE_COUNT * share), Random(0)
-    levels, previous_seconds = [0.0] * NODE_COUNT, {}
+    loop, random = ClosedLoop(SIMULATED_NODES, SIMULATED_NODES * share), Random(0)
+    levels, previous_seconds = [0.0] * SIMULATED_NODES, {}
     totals, ideal = [0.0, 0.0, 0.0], 0.0
     for _ in range(STEP_COUNT):
         levels = [0.95 * level + random.gauss(0, drift) for level in levels]
@@ -28,7 +28,7 @@ def compare_policies(share: int, jitter: float, drift: float) -> list[float]:
         totals[0] += share / min(speeds)
         totals[1] += loop.run_step(dict(zip(loop.names, speeds, strict=True)))
         totals[2] += simulate_dispatch(counts, lambda n, s=speeds: 1 / s[n], previous_seconds)[0]
-        ideal += NODE_COUNT * share / sum(speeds)
+        ideal += SIMULATED_NODES * share / sum(speeds)
     return [total / ideal for total in totals]
 
 
