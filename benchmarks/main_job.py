@@ -80,9 +80,8 @@ def measure_job(options: argparse.Namespace, directory: Path) -> dict:
     if [s["digest"] for s in steps] != [s["digest"] for s in read_steps(reference)]:
         raise SystemExit("the digests differ from the reference's")
     durations = [b["committed_at"] - a["committed_at"] for a, b in pairwise(steps)]
-    # The last commit overlaps no computation, so its interval is shorter than a steady one.
-    timed = durations[:-1] or durations
-    token_rate = options.global_batch * options.sequence_length * len(timed) / sum(timed)
+    # The first and the last step both write the full state, so their commit latencies cancel.
+    token_rate = options.global_batch * options.sequence_length * len(durations) / sum(durations)
     plan = json.loads((output / "plan.json").read_text())
     summary = json.loads((output / "summary.json").read_text())
     return {

@@ -2,9 +2,8 @@
 
 Run from the repository root: python -m benchmarks.recovery [--repeats 3]
 
-A recovery's overhead is the time from the fault until the workers compute again, with every
-chunk loaded and verified. The step that was aborted is lost on top of that, so the time to the
-next commit is reported too. `timeline` has the seconds at which each status was first seen.
+A recovery's overhead is the time from the fault to the next commit, minus one normal step.
+`timeline` has the seconds at which each status was first seen; at "running" the workers compute.
 The last line of standard output is one JSON object.
 """
 
@@ -134,9 +133,10 @@ class RecoveryTimer:
                 return "running" in timeline and status.latest.generation > before.latest.generation
 
         wait_until(get_recovered_status)
+        commit_seconds = time.monotonic() - started_at
         return {
-            "overhead_seconds": round(timeline["running"], 2),
-            "next_commit_seconds": round(time.monotonic() - started_at, 2),
+            "overhead_seconds": round(commit_seconds - before.latest.step_seconds, 2),
+            "next_commit_seconds": round(commit_seconds, 2),
             "step_seconds": round(before.latest.step_seconds, 2),
             "timeline": {text[:60]: round(seconds, 2) for text, seconds in timeline.items()},
         }

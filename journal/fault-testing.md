@@ -130,3 +130,11 @@ computation. With the tiny model on 2 overloaded cores, one kill cost 6.2 s, of 
 120 tests, when their cores were shared with other work: 7 min 54 s with 8 processes on 4 cores, and 24 min
 39 s with 2 processes on 2 cores. Their only failures are under "Where a test was wrong". Not measured on
 32 idle cores. Only tests that depend on the durable format run in both; doubling all was too slow.
+
+## The recovery benchmark measured the wrong interval
+
+It first called the time until the workers compute again the overhead, and so met the 3 s target after a
+kill with 1.4 s. The target is defined up to the next commit, minus one normal step, which is 4.1 to 7.3 s.
+The benchmark now prints that. What is left to gain is the first step after a recovery: it could extend
+the surviving redo chains instead of writing a full snapshot, and delay the copying of lost chunks, which
+that snapshot makes redundant anyway.

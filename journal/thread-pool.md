@@ -93,3 +93,6 @@ has one checksummed file per function, in a directory keyed by all kernel source
 
 Compiling all kernels took 32 s on one core, of which matmul was 10 s. Processes share that work
 through one lock per module; the matmul module is then the critical path.
+
+With the executor recording 256 instructions ahead, `benchmarks/step.py` on 8 threads (135M) gave 847, 913
+and 990 tokens/s, against 815, 804 and 912 before it, alternating. So it stays.
