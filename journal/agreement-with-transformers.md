@@ -61,3 +61,12 @@ deleted by hand. The published configs of SmolLM2-135M, GPT-2 and DistilGPT-2 pa
 A step of the 1.1B model on 512 tokens and 2 threads took 15.3 s: 14.1 s in kernels, 0.8 s hashing and
 0.4 s in the interpreter, with a peak of 26.2 GiB. The first step took 70 s, which includes the first
 touch of most of that memory and any compilation. It has not been timed on 32 threads.
+
+## Real input through `train`
+
+| Job, on 3 local nodes | First loss | Transformers | Mean of the last 5 steps |
+|---|---|---|---|
+| SmolLM2-135M on Shakespeare, 20 steps | 3.4860156 | 3.4860160 | 3.19 |
+| A 5M Llama from scratch on OpenWebText, 150 steps | 8.5621289 | 8.5621306 | 6.08 |
+
+Both exports generate in Transformers.

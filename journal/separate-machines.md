@@ -46,7 +46,8 @@ We do not claim that ratio: no other layout was tried, and its cores looked idle
 
 ## Faults
 
-The first campaign (207 faults, 2,922 steps, 76 recoveries, at the baseline commit) broke none of the
+The first campaign (207 faults, 2,922 steps, 76 recoveries, at the baseline commit; it also destroyed and
+replaced two machines, and cut the power of all at once twice) broke none of the
 five promises, but the checker reported one error. A two-hour jump of the active controller's clock
 expired the pin of a running export, which then failed with "step 381 is not stored". Pins are now
 timed on the monotonic clock. Read credentials still expire by the wall clock, so a store whose clock
@@ -56,7 +57,7 @@ That campaign also stalled for 256 s, which looked like a hang of all three cont
 restart script: it skipped etcd if a process of that name existed, and half a second after a power
 loss the dead one sometimes still did. Two of three members were down, so standing by was right. The
 job committed again within 10 s of their start. The last ten faults of that campaign hit a cluster
-without a quorum, and say little.
+without a quorum, and say little. A second campaign of 203 faults, after the fix, had no violation.
 
 ## The reference needs memory
 
