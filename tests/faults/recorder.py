@@ -92,6 +92,15 @@ class Recorder:
             history.Fault(kind, target, started_at, history.get_time(), is_outage)
         )
 
+    def record_status(self, client):
+        """Return the current job's status from a new request of `client`, and record the reply."""
+        sent_at = history.get_time()
+        reply = _get_status(client, self.status.job_id)
+        self._writer.write_event(
+            history.Request("scenario", "status", sent_at, history.get_time(), reply)
+        )
+        return reply.statuses[0]
+
     def wait_for_commits(self, step_count, timeout_seconds) -> bool:
         """Return whether `step_count` further steps are seen within `timeout_seconds`."""
         expected_count = self.commit_count + step_count

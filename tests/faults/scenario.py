@@ -56,8 +56,11 @@ class Scenario:
         self.cluster, self.recorder, self.client = cluster, recorder, cluster.client
 
     def get_status(self):
-        """Return the current job's status from a new request."""
-        return self.client.get_status(self.recorder.status.job_id)
+        """Return the current job's status from a new request.
+
+        The reply is recorded: a fault that ends at this status may be shorter than a poll interval.
+        """
+        return self.recorder.record_status(self.client)
 
     def wait_until(self, condition):
         """Return the first true result of `condition`. A timeout reports the job's status."""

@@ -25,7 +25,6 @@ def test_job_pauses_without_both_holders_and_resumes_with_one(create_scenario):
             paused = scenario.wait_for_status(lambda s: all(n in (s.reason or "") for n in names))
             assert (paused.state, paused.step) == ("paused", status.step)
             assert paused.reason.startswith("chunks 0")
-            # The record is checked for this pause, so the recorder must poll before it ends.
             scenario.wait_until(lambda: scenario.recorder.status.reason == paused.reason)
         scenario.wait_for_progress()
     scenario.check_promises()
