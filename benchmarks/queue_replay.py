@@ -14,10 +14,10 @@ from math import ceil
 
 from msgspec.structs import replace
 
-from soapstone.protocol.allocation import Demand
-from soapstone.protocol.forecast import ModelledJob, QueueModel
-from soapstone.protocol.registry import Registry
-from soapstone.protocol.scheduler import Grant, Scheduler
+from soapstone.protocol.queue.allocation import Demand
+from soapstone.protocol.queue.forecast import ModelledJob, QueueModel
+from soapstone.protocol.queue.registry import Registry
+from soapstone.protocol.queue.scheduler import Grant, Scheduler
 from soapstone.spec.job import Resources
 
 CLUSTER_SIZE = 480

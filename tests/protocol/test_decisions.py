@@ -5,12 +5,12 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from soapstone.protocol import retention
-from soapstone.protocol.allocation import Demand
 from soapstone.protocol.identity import hash_mathematics
 from soapstone.protocol.membership import Membership
 from soapstone.protocol.messages import Heartbeat, Join
-from soapstone.protocol.registry import Registry
-from soapstone.protocol.scheduler import Scheduler
+from soapstone.protocol.queue.allocation import Demand
+from soapstone.protocol.queue.registry import Registry
+from soapstone.protocol.queue.scheduler import Scheduler
 from soapstone.protocol.timeouts import Timeouts
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.job import Checkpoint, InputFile, Resources

@@ -2,9 +2,10 @@
 
 import pytest
 
-from soapstone.protocol import accounts, api, commands, queue_status
+from soapstone.protocol import api, commands
+from soapstone.protocol.queue import accounts, reports
+from soapstone.protocol.queue.registry import Account, Limits
 from soapstone.protocol.record import Sizing
-from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Model, Resources
 from tests.simulation.schedules import Schedule
@@ -118,7 +119,7 @@ def test_drained_nodes_can_be_destroyed_together(max_nodes):
     world.wait_for_status(running, "running", 2)
     names = ["node1", "node2", "node3"]
     accounts.set_drained(world.coordinator, names, True)
-    world.run_until(lambda: all(queue_status.is_drained(world.coordinator, n) for n in names))
+    world.run_until(lambda: all(reports.is_drained(world.coordinator, n) for n in names))
     for name in names:
         world.agents.pop(name).kill()
     for job_id in (finished, running):

@@ -18,8 +18,8 @@ from soapstone.protocol import messages
 from soapstone.protocol.coordinator import Coordinator
 from soapstone.protocol.environment import PlanFailure, PlanRequest, RebalanceRequest, RecordWrite
 from soapstone.protocol.membership import Membership
+from soapstone.protocol.queue.registry import Registry
 from soapstone.protocol.record import JobRecord
-from soapstone.protocol.registry import Registry
 from soapstone.protocol.writer import RecordWriter
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.transport.channel import Channel

@@ -4,11 +4,11 @@ import asyncio
 
 from soapstone.control.active import ActiveController
 from soapstone.data.roots import check_job_urls
-from soapstone.protocol import accounts
 from soapstone.protocol.api import Specification
 from soapstone.protocol.commands import check_specification
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.environment import PlanFailure, SizingRequest
+from soapstone.protocol.queue import accounts
 from soapstone.protocol.record import Sizing
 from soapstone.spec.errors import InputError, SoapstoneError
 

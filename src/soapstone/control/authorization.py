@@ -3,7 +3,8 @@
 from aiohttp import web
 
 from soapstone.control.active import ActiveController
-from soapstone.protocol import accounts, api, commands
+from soapstone.protocol import api, commands
+from soapstone.protocol.queue import accounts
 
 
 async def authenticate_user(active: ActiveController, request: web.Request) -> str:

@@ -6,9 +6,9 @@ import time
 from soapstone.control.planners import Planners
 from soapstone.protocol.coordinator import Coordinator
 from soapstone.protocol.environment import PlanFailure, SizingRequest
-from soapstone.protocol.forecast import estimate_starts
 from soapstone.protocol.identity import hash_bytes
-from soapstone.protocol.queue_status import build_queue_model
+from soapstone.protocol.queue.forecast import estimate_starts
+from soapstone.protocol.queue.reports import build_queue_model
 from soapstone.protocol.record import Sizing
 
 SIZING_WAIT_SECONDS = 1.5

@@ -23,8 +23,8 @@ from soapstone.control.store import MAX_OPERATIONS, MAX_VALUE_BYTES, MetadataSto
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.environment import RecordWrite
 from soapstone.protocol.identity import hash_bytes
+from soapstone.protocol.queue.registry import Registry
 from soapstone.protocol.record import JobRecord
-from soapstone.protocol.registry import Registry
 from soapstone.protocol.versions import METADATA_VERSION
 from soapstone.spec.cluster import Node
 from soapstone.spec.errors import InputError, SoapstoneError

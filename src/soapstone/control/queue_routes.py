@@ -4,8 +4,9 @@ from aiohttp import web
 
 from soapstone.control.active import ActiveController
 from soapstone.control.routes import Handler, list_jobs, read_body
-from soapstone.protocol import accounts, api, queue_status
-from soapstone.protocol.registry import Account, Limits, Reservation
+from soapstone.protocol import api
+from soapstone.protocol.queue import accounts, reports
+from soapstone.protocol.queue.registry import Account, Limits, Reservation
 
 
 async def list_queue(active: ActiveController, request: web.Request) -> list[api.QueueEntry]:
@@ -17,7 +18,7 @@ async def list_queue(active: ActiveController, request: web.Request) -> list[api
 
 async def list_usage(active: ActiveController, request: web.Request) -> list[api.UserUsage]:
     await active.verify_term()
-    return queue_status.list_usage(active.coordinator)
+    return reports.list_usage(active.coordinator)
 
 
 async def list_users(active: ActiveController, request: web.Request) -> dict[str, Limits]:
@@ -75,7 +76,7 @@ async def list_drained(active: ActiveController, request: web.Request) -> dict[s
     await active.confirm_registry()
     coordinator = active.coordinator
     names = coordinator.queue.registry.drained_nodes
-    return {name: queue_status.is_drained(coordinator, name) for name in names}
+    return {name: reports.is_drained(coordinator, name) for name in names}
 
 
 QUEUE_ROUTES: tuple[tuple[str, str, Handler], ...] = (

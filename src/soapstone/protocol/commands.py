@@ -5,11 +5,12 @@ A command changes the desired record. It has taken effect once the returned writ
 
 import msgspec
 
-from soapstone.protocol import admission, api, retention
+from soapstone.protocol import api, retention
 from soapstone.protocol.coordinator import ORIGIN_PIN_PREFIX, Coordinator
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import OPERATOR, derive_job_id, hash_bytes, hash_mathematics
 from soapstone.protocol.job import JobMachine
+from soapstone.protocol.queue import admission
 from soapstone.protocol.record import FINAL_STATES, JobRecord, Origin, Sizing
 from soapstone.protocol.versions import VERSIONS
 from soapstone.protocol.writer import RecordWriter

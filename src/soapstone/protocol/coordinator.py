@@ -11,11 +11,11 @@ from soapstone.protocol.environment import (
     RebalanceRequest,
 )
 from soapstone.protocol.job import JobMachine
-from soapstone.protocol.job_queue import JobQueue
 from soapstone.protocol.links import request_link_measurements
 from soapstone.protocol.membership import Membership
+from soapstone.protocol.queue.job_queue import JobQueue
+from soapstone.protocol.queue.registry import Registry
 from soapstone.protocol.record import JobRecord
-from soapstone.protocol.registry import Registry
 from soapstone.protocol.timeouts import Timeouts
 from soapstone.protocol.versions import VERSIONS
 from soapstone.protocol.writer import RecordWriter

@@ -3,7 +3,6 @@
 from collections.abc import Callable
 
 from soapstone.protocol import messages
-from soapstone.protocol.allocation import compute_quantum
 from soapstone.protocol.api import Specification
 from soapstone.protocol.backups import Backups
 from soapstone.protocol.checkpoint import StateKey
@@ -13,12 +12,13 @@ from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.faults import FaultPolicy
 from soapstone.protocol.identity import hash_mathematics
 from soapstone.protocol.plans import PlanSelector
+from soapstone.protocol.queue.allocation import compute_quantum
+from soapstone.protocol.queue.scheduler import Grant
 from soapstone.protocol.record import FINAL_STATES, JobRecord, JobState
 from soapstone.protocol.recovery import Obstacle, Recovery, Source
 from soapstone.protocol.replicas import Replicas
 from soapstone.protocol.retention import PinTimers
 from soapstone.protocol.run import Fault, Run, StoredStep
-from soapstone.protocol.scheduler import Grant
 from soapstone.spec.cluster import Cluster
 
 # Nodes that fail together are noticed within this time, and then cost one re-plan.

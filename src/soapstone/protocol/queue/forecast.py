@@ -4,10 +4,10 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from math import floor
 
-from soapstone.protocol.allocation import Demand, compute_quantum
 from soapstone.protocol.plans import MIN_RELATIVE_GAIN
-from soapstone.protocol.registry import Registry
-from soapstone.protocol.scheduler import Grant, Scheduler
+from soapstone.protocol.queue.allocation import Demand, compute_quantum
+from soapstone.protocol.queue.registry import Registry
+from soapstone.protocol.queue.scheduler import Grant, Scheduler
 from soapstone.spec.job import Resources
 
 MAX_FORECAST_DECISIONS = 400

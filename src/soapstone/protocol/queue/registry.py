@@ -4,7 +4,7 @@ from typing import Annotated
 
 import msgspec
 
-from soapstone.protocol.usage import Usage
+from soapstone.protocol.queue.usage import Usage
 
 # These limits keep the registry within one transaction.
 MAX_ACCOUNT_COUNT = 1000

@@ -7,10 +7,15 @@ from statistics import fmean
 import msgspec
 from msgspec.structs import replace
 
-from soapstone.protocol.allocation import MIN_QUANTUM_SECONDS, Demand, build_claims, select_nodes
-from soapstone.protocol.registry import Registry
-from soapstone.protocol.shares import Claim, Division, Rules
-from soapstone.protocol.usage import Usage, charge_usage, compute_fair_shares
+from soapstone.protocol.queue.allocation import (
+    MIN_QUANTUM_SECONDS,
+    Demand,
+    build_claims,
+    select_nodes,
+)
+from soapstone.protocol.queue.division import Claim, Division, Rules
+from soapstone.protocol.queue.registry import Registry
+from soapstone.protocol.queue.usage import Usage, charge_usage, compute_fair_shares
 
 # A light user has at most this fraction of the mean usage of the users with jobs.
 LIGHT_USAGE_FRACTION = 0.5

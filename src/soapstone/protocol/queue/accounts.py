@@ -9,8 +9,7 @@ from msgspec.structs import replace
 
 from soapstone.protocol.coordinator import Coordinator
 from soapstone.protocol.identity import OPERATOR, hash_token
-from soapstone.protocol.record import FINAL_STATES
-from soapstone.protocol.registry import (
+from soapstone.protocol.queue.registry import (
     MAX_ACCOUNT_COUNT,
     MAX_RESERVATION_COUNT,
     Account,
@@ -18,6 +17,7 @@ from soapstone.protocol.registry import (
     Registry,
     Reservation,
 )
+from soapstone.protocol.record import FINAL_STATES
 from soapstone.spec.errors import InputError
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}")

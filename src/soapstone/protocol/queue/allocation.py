@@ -6,7 +6,7 @@ from itertools import islice
 import msgspec
 
 from soapstone.protocol.identity import OPERATOR
-from soapstone.protocol.shares import Claim
+from soapstone.protocol.queue.division import Claim
 from soapstone.spec.job import Resources
 
 MIN_QUANTUM_SECONDS = 10.0

@@ -4,11 +4,16 @@ from collections import Counter
 
 import pytest
 
-from soapstone.protocol.allocation import Demand, compute_quantum
-from soapstone.protocol.forecast import ModelledJob, QueueModel, estimate_starts
-from soapstone.protocol.registry import Account, Limits, Registry, Reservation
-from soapstone.protocol.scheduler import OVERDUE_QUANTA, Scheduler
-from soapstone.protocol.usage import HALF_LIFE_SECONDS, Usage, charge_usage, compute_fair_shares
+from soapstone.protocol.queue.allocation import Demand, compute_quantum
+from soapstone.protocol.queue.forecast import ModelledJob, QueueModel, estimate_starts
+from soapstone.protocol.queue.registry import Account, Limits, Registry, Reservation
+from soapstone.protocol.queue.scheduler import OVERDUE_QUANTA, Scheduler
+from soapstone.protocol.queue.usage import (
+    HALF_LIFE_SECONDS,
+    Usage,
+    charge_usage,
+    compute_fair_shares,
+)
 from soapstone.spec.job import Resources
 
 

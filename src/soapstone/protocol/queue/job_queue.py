@@ -4,13 +4,13 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
-from soapstone.protocol import admission
-from soapstone.protocol.allocation import Demand
 from soapstone.protocol.environment import Environment
 from soapstone.protocol.job import JobMachine
 from soapstone.protocol.membership import Membership
-from soapstone.protocol.registry import Registry
-from soapstone.protocol.scheduler import Grant, Scheduler
+from soapstone.protocol.queue import admission
+from soapstone.protocol.queue.allocation import Demand
+from soapstone.protocol.queue.registry import Registry
+from soapstone.protocol.queue.scheduler import Grant, Scheduler
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.job import Resources
 

@@ -4,13 +4,13 @@ from collections import Counter
 from copy import deepcopy
 
 from soapstone.protocol import api
-from soapstone.protocol.admission import count_stored_bytes
-from soapstone.protocol.allocation import Demand
 from soapstone.protocol.coordinator import Coordinator
-from soapstone.protocol.forecast import ModelledJob, QueueModel
 from soapstone.protocol.job import JobMachine
 from soapstone.protocol.placement import COPY_COUNT, count_hosts
-from soapstone.protocol.usage import Usage
+from soapstone.protocol.queue.admission import count_stored_bytes
+from soapstone.protocol.queue.allocation import Demand
+from soapstone.protocol.queue.forecast import ModelledJob, QueueModel
+from soapstone.protocol.queue.usage import Usage
 
 TYPICAL_START_SECONDS = 1.0
 

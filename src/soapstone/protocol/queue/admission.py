@@ -7,8 +7,8 @@ from soapstone.protocol import retention
 from soapstone.protocol.job import JobMachine
 from soapstone.protocol.membership import Member
 from soapstone.protocol.placement import COPY_COUNT
+from soapstone.protocol.queue.registry import Limits, Registry
 from soapstone.protocol.record import FINAL_STATES, Sizing
-from soapstone.protocol.registry import Limits, Registry
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 from soapstone.spec.units import format_bytes

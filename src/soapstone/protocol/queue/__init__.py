@@ -1,0 +1,1 @@
+"""The queue: accounts, quotas, admission, and the division of nodes among jobs."""
