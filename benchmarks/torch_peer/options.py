@@ -26,7 +26,8 @@ def parse_arguments(description: str | None) -> argparse.Namespace:
 
     add = parser.add_argument_group("parallelism").add_argument
     add("--stages", type=int, default=1, help="1F1B pipeline stages; the other ranks are replicas")
-    add("--layout", choices=["ddp", "zero", "fsdp2", "hsdp"], default="ddp", help="of the replicas")
+    layouts = ["ddp", "zero", "fsdp2", "hsdp", "deepspeed"]
+    add("--layout", choices=layouts, default="ddp", help="of the replicas; deepspeed is ZeRO-3")
     add("--reshard", action="store_true", help="fsdp2, hsdp: reshard after forward and backward")
     add("--micro-batch", type=int, default=2)
     add("--recompute", action="store_true", help="recompute block activations in backward")
@@ -63,4 +64,6 @@ def parse_arguments(description: str | None) -> argparse.Namespace:
         )
     if options.layout == "zero" and options.checkpoint in ("sync", "async"):
         parser.error(f"--layout zero does not support --checkpoint {options.checkpoint}")
+    if options.layout == "deepspeed" and (options.stages > 1 or options.checkpoint != "none"):
+        parser.error("--layout deepspeed supports neither --stages nor --checkpoint")
     return options

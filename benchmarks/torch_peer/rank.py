@@ -57,6 +57,15 @@ def initialize_process(options: Namespace) -> None:
     dist.init_process_group("gloo", store=store, rank=rank, world_size=world_size)
 
 
+def create_trainer(options: Namespace, config: Any) -> Any:
+    """Return the trainer of `--layout`."""
+    if options.layout != "deepspeed":
+        return Trainer(options, config)
+    from torch_peer.deepspeed_trainer import DeepSpeedTrainer
+
+    return DeepSpeedTrainer(options, config)
+
+
 def run_steps(trainer: Trainer, vocabulary_size: int) -> list[float]:
     """Train on random tokens up to `--steps` and return each step's duration in seconds."""
     options, durations = trainer.options, []
@@ -83,7 +92,7 @@ def main() -> None:
     options = parse_arguments(__doc__)
     initialize_process(options)
     config = AutoConfig.from_pretrained(options.config)
-    trainer = Trainer(options, config)
+    trainer = create_trainer(options, config)
     durations = run_steps(trainer, config.vocab_size)
     peak_rss = [0.0] * dist.get_world_size()
     dist.all_gather_object(peak_rss, resource.getrusage(resource.RUSAGE_SELF).ru_maxrss / 2**20)
