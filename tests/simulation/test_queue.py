@@ -110,6 +110,48 @@ def test_a_storage_quota_refuses_new_jobs_and_holds_running_ones():
     world.wait_for_status(job_id, "finished", seconds=300)
 
 
+def test_a_storage_quota_counts_the_redo_log():
+    world = World(seed=1, node_count=4)
+    accounts.add_account(
+        world.coordinator, "a", Account("0" * 64, Limits(storage_quota_bytes=7000))
+    )
+    with pytest.raises(InputError, match=r"needs 7.8 KiB of storage"):
+        submit_job(world, "a", last_step=90, sizing=Sizing(1, None, 1000, 4.0, log_bytes=2000))
+
+
+def test_usage_counts_the_redo_log_until_the_last_step():
+    world = World(seed=1, node_count=4)
+    job_id = submit_job(
+        world, "a", last_step=9, model=Model({"min_plan_nodes": 1, "log_bytes": 500})
+    )
+    world.wait_for_status(job_id, "running", 2)
+    assert reports.list_usage(world.coordinator)[0].stored_bytes == 2 * (1000 + 500)
+    world.wait_for_status(job_id, "finished")
+    assert reports.list_usage(world.coordinator)[0].stored_bytes == 2 * 1000
+
+
+@pytest.mark.parametrize("kind", ["peer", "store", "load"])
+def test_a_job_that_keeps_failing_says_so_yields_its_nodes_and_still_finishes(kind):
+    world = World(seed=1, node_count=4)
+    world.step_errors[6] = kind
+    failing = submit_job(world, "a", last_step=8, resources=Resources(min_nodes=4))
+
+    def get_reason():
+        return getattr(world.get_status(failing), "reason", None) or ""
+
+    world.run_until(lambda: "step 6 failed 3 times, last: node" in get_reason(), 120)
+    world.run_until(lambda: "retrying every 60 s" in get_reason(), 300)
+    status = world.get_status(failing)
+    assert (status.state, status.step) == ("paused", 5)
+    assert status.reason.startswith("step 6 failed 10 times, last: node")
+    other = submit_job(world, "a", "other", last_step=3, resources=Resources(min_nodes=4))
+    world.wait_for_status(other, "finished", seconds=40)
+    world.run_until(lambda: "failed 12 times" in get_reason(), 300)
+    world.step_errors.clear()
+    assert world.wait_for_status(failing, "finished", seconds=120).reason is None
+    world.checker.check_history(failing)
+
+
 @pytest.mark.parametrize("max_nodes", [1, None])
 def test_drained_nodes_can_be_destroyed_together(max_nodes):
     world = World(seed=1, node_count=5)

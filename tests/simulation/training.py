@@ -15,7 +15,7 @@ CHUNK_COUNT = 12
 
 
 def build_job(last_step=8, **overrides):
-    """Return a job without files. The simulated planner reads `min_plan_nodes` from its config."""
+    """Return a job without files. The simulated planner reads its sizes from the model config."""
     fields = {
         "name": "simulated",
         "seed": 1,
@@ -75,6 +75,7 @@ def plan_job(request, generator):
         ),
         chunk_count=CHUNK_COUNT,
         state_bytes=1000,
+        log_bytes=job.model.config.get("log_bytes", 0),
         step_seconds=4 / len(names),
         running_step_seconds=100.0 if is_eviction else None,
     )

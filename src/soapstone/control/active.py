@@ -93,6 +93,7 @@ class ActiveController:
         self._start_task(self._compact_forever())
         self._start_task(self._pack_history_forever())
         self._start_task(self._pulse_forever())
+        self._start_task(self.estimates.size_deferred_jobs_forever())
         try:
             raise await asyncio.shield(self._ended)
         finally:

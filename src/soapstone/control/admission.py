@@ -18,8 +18,8 @@ async def admit_job(
 ) -> Sizing | None:
     """Return the job's sizing, or raise InputError if it may not or cannot run.
 
-    Without `data_roots`, only operators name files. A job that an operator submits before the
-    nodes have joined has no sizing, and fails later if it does not fit.
+    Without `data_roots`, only operators name files. A job that is submitted before the nodes have
+    joined has no sizing yet, and `DeferredAdmission` checks it later.
     """
     check_specification(specification)
     coordinator, roots = active.coordinator, active.options.data_roots

@@ -7,12 +7,14 @@ from soapstone.control.planners import Planners
 from soapstone.protocol.coordinator import Coordinator
 from soapstone.protocol.environment import PlanFailure, SizingRequest
 from soapstone.protocol.identity import hash_bytes
+from soapstone.protocol.queue.deferred_admission import DeferredAdmission
 from soapstone.protocol.queue.forecast import estimate_starts
 from soapstone.protocol.queue.reports import build_queue_model
 from soapstone.protocol.record import Sizing
 
 SIZING_WAIT_SECONDS = 1.5
 SIZING_RETENTION_SECONDS = 5.0
+DEFERRED_SIZING_INTERVAL_SECONDS = 0.5
 # A forecast is reused until this many times its own duration has passed.
 FORECAST_REUSE_FACTOR = 10
 
@@ -44,6 +46,15 @@ class Estimates:
         if not task.done():
             raise SizingInProgressError("the planner is checking the job; repeat the request")
         return task.result()
+
+    async def size_deferred_jobs_forever(self) -> None:
+        """Size and check the jobs that were submitted before the nodes had joined."""
+        admission = DeferredAdmission(self._coordinator)
+        while True:
+            await asyncio.sleep(DEFERRED_SIZING_INTERVAL_SECONDS)
+            while (unsized := admission.find_unsized_job()) is not None:
+                machine, request = unsized
+                admission.handle_sizing(machine, request, await self._planners.size_job(request))
 
     async def forecast_starts(self) -> dict[str, float]:
         """Return the estimated start of waiting jobs, in Unix seconds by job id."""

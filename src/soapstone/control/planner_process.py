@@ -9,7 +9,9 @@ import msgspec
 
 from soapstone.control.sizing import size_job
 from soapstone.models.build import build_graph
+from soapstone.planner.durability import get_log_bytes_per_element
 from soapstone.planner.planning import adapt_plan, plan_job
+from soapstone.planner.rates import STATE_BYTES_PER_ELEMENT
 from soapstone.planner.rebalance import rebalance_plan, search_with_eviction
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import (
@@ -34,8 +36,6 @@ from soapstone.spec.job import Job
 from soapstone.spec.plan import Plan, Schedule
 from soapstone.transport.frames import LENGTH_BYTES, decode_length, encode_frame
 
-STATE_BYTES_PER_PARAMETER = 12
-
 
 def choose_plan(specification: Specification, cluster: Cluster, previous: Plan | None) -> Plan:
     """Plan as the user asked. A given plan that has lost nodes is repaired like any other."""
@@ -57,14 +57,15 @@ def outline_plan(job: Job, plan: Plan) -> PlanOutline:
     for chunk_count, node_index in plan.owners:
         spans[node_index].append((start, start + chunk_count))
         start += chunk_count
-    parameter_count = sum(chunk.region.element_count for chunk in build_graph(job).chunks)
+    parameter_count = build_graph(job).parameter_count
     return PlanOutline(
         plan=compress_broadcast(plan),
         nodes=plan.nodes,
         node_count=plan.node_count,
         owned_chunks=tuple(merge_ranges(ranges) for ranges in spans),
         chunk_count=start,
-        state_bytes=STATE_BYTES_PER_PARAMETER * parameter_count,
+        state_bytes=STATE_BYTES_PER_ELEMENT * parameter_count,
+        log_bytes=get_log_bytes_per_element(plan.snapshot_interval) * parameter_count,
         step_seconds=plan.predicted.step_seconds,
     )
 

@@ -33,14 +33,18 @@ def get_written_bytes_per_element(snapshot_interval: int) -> float:
     return (rates.STATE_BYTES_PER_ELEMENT + gradient_bytes) / snapshot_interval
 
 
+def get_log_bytes_per_element(snapshot_interval: int) -> int:
+    """Return the most bytes that the redo log adds to one copy of a step's snapshot."""
+    return ceil((snapshot_interval - 1) * get_written_bytes_per_element(snapshot_interval))
+
+
 def get_disk_bytes_per_element(job: Job, snapshot_interval: int) -> int:
     """Return the peak disk space per owned element, for its own copy and a partner's equal share.
 
     At the peak, a full snapshot is being written while the previous one and its log are needed.
     """
     snapshot_bytes = rates.STATE_BYTES_PER_ELEMENT * (2 + (job.checkpoint.keep_latest or 0))
-    log_bytes = (snapshot_interval - 1) * get_written_bytes_per_element(snapshot_interval)
-    return 2 * (snapshot_bytes + ceil(log_bytes))
+    return 2 * (snapshot_bytes + get_log_bytes_per_element(snapshot_interval))
 
 
 def choose_snapshot_interval(job: Job, parameter_count: int, hardware: Hardware) -> int:

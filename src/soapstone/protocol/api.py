@@ -48,12 +48,13 @@ class Submission(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     """A job as of a linearizable read. `step` is committed and never decreases.
 
-    `reason` explains any state but "running" and "finished". `is_input_error` is true if the job
-    failed on bad input. `latest` is the history row of `step`. `step_fraction` is the computed
-    part of the next step. `plan_id` changes with the plan. `peak_memory_bytes` is measured, on
-    the largest node. `copy_count` is the least number of hosts that are known to hold a chunk of
-    `step`, or None while that is unknown. `pending_backup_step` waits to be written to the job's
-    `backup_url`, and `backup_error` says why the last attempt failed.
+    `reason` explains the state; a running job has one only while its next step keeps failing.
+    `is_input_error` is true if the job failed on bad input. `latest` is the history row of `step`.
+    `step_fraction` is the computed part of the next step. `plan_id` changes with the plan.
+    `peak_memory_bytes` is measured, on the largest node. `copy_count` is the least number of hosts
+    that are known to hold a chunk of `step`, or None while that is unknown. `pending_backup_step`
+    waits to be written to the job's `backup_url`, and `backup_error` says why the last attempt
+    failed.
     """
 
     job_id: str

@@ -76,8 +76,9 @@ Request = PlanRequest | RebalanceRequest | SizingRequest
 class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """A compressed `Plan`, and the few facts about it that the controller needs.
 
-    `owned_chunks` is indexed like `nodes`. `state_bytes` is the size of one copy of one step.
-    `running_step_seconds` is that of the request's `running` plan, rebalanced for the same speeds.
+    `owned_chunks` is indexed like `nodes`. `state_bytes` is the size of one copy of one step, to
+    which the redo log adds at most `log_bytes`. `running_step_seconds` is that of the request's
+    `running` plan, rebalanced for the same speeds.
     """
 
     plan: bytes
@@ -86,6 +87,7 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     owned_chunks: tuple[ChunkRanges, ...]
     chunk_count: int
     state_bytes: int
+    log_bytes: int = 0
     step_seconds: float
     running_step_seconds: float | None = None
 

@@ -17,26 +17,42 @@ MAX_ATTEMPTS = {
     "crash": 20,
 }
 MAX_RETRY_DOUBLINGS = 3
+# From this many faults without a commit, the job's status reports their count and the last one.
+REPORTED_FAULT_COUNT = 3
+# From this many, the job is paused between attempts, and other jobs may use its nodes.
+SUSPENDING_FAULT_COUNT = 10
+SUSPENSION_RETRY_PERIODS = 60
 
 
 class Reaction(msgspec.Struct, frozen=True, kw_only=True):
-    """Stop with `stop_reason`, or restart after `delay_seconds` without the nodes `excluded`."""
+    """Stop with `stop_reason`, or restart after `delay_seconds` without the nodes `excluded`.
+
+    With `pause_reason`, the job is shown as paused until it commits. If it `releases_nodes`, it
+    asks the queue for none during the delay.
+    """
 
     stop_reason: str | None = None
+    pause_reason: str | None = None
+    releases_nodes: bool = False
     delay_seconds: float = 0.0
     excluded: tuple[str, ...] = ()
 
 
 class FaultPolicy:
-    """Counts the faults since the last commit, and reacts more strongly as they repeat."""
+    """Counts the faults since the last commit, and reacts more strongly as they repeat.
+
+    `warning` tells the user about repeated faults.
+    """
 
     def __init__(self, timeouts: Timeouts) -> None:
+        self.warning: str | None = None
         self._timeouts = timeouts
         self._counts: Counter[str] = Counter()
         self._suspicions: Counter[str] = Counter()
 
     def reset(self) -> None:
         """Forget all faults, because the job has made progress or a user has resumed it."""
+        self.warning = None
         self._counts.clear()
         self._suspicions.clear()
 
@@ -57,10 +73,22 @@ class FaultPolicy:
         if count == MAX_ATTEMPTS.get(fault.kind):
             prefix = f"step {step} failed {count} times: " if count > 1 else ""
             return Reaction(stop_reason=prefix + fault.reason)
-        retry_count = self._counts.total() - (1 if fault.kind == "data_unavailable" else 3)
+        fault_count, excluded = self._counts.total(), self._select_excluded(fault)
+        if fault_count >= REPORTED_FAULT_COUNT:
+            self.warning = f"step {step} failed {fault_count} times, last: {fault.reason}"
+        if fault_count >= SUSPENDING_FAULT_COUNT:
+            delay = SUSPENSION_RETRY_PERIODS * self._timeouts.retry_seconds
+            reason = f"{self.warning}; retrying every {delay:g} s"
+            return Reaction(
+                pause_reason=reason, releases_nodes=True, delay_seconds=delay, excluded=excluded
+            )
+        is_missing_data = fault.kind == "data_unavailable"
+        retry_count = fault_count - (1 if is_missing_data else REPORTED_FAULT_COUNT)
         delay = self._timeouts.retry_seconds * 2.0 ** min(retry_count, MAX_RETRY_DOUBLINGS)
         return Reaction(
-            delay_seconds=delay if retry_count >= 0 else 0.0, excluded=self._select_excluded(fault)
+            pause_reason=fault.reason if is_missing_data else None,
+            delay_seconds=delay if retry_count >= 0 else 0.0,
+            excluded=excluded,
         )
 
     def _select_excluded(self, fault: Fault) -> tuple[str, ...]:

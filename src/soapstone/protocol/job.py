@@ -52,9 +52,10 @@ class JobMachine:
         self.load_specification()
         self._get_job = get_job
         self._retry_at = 0.0
+        self._has_released_nodes = False
         self._has_run = False
         self._is_missing_chunks = False
-        self._is_waiting_for_data = False
+        self._pause_reason: str | None = None
         self.writer.update(controller=controller)
         if self.record.state == "running":
             self._count_recovery("the controller changed")
@@ -72,7 +73,9 @@ class JobMachine:
     @property
     def needs_nodes(self) -> bool:
         """Whether the job could use nodes."""
-        return self.is_active and not self._is_missing_chunks
+        now = self.context.environment.get_time()
+        is_suspended = self._has_released_nodes and now < self._retry_at
+        return self.is_active and not (self._is_missing_chunks or is_suspended)
 
     @property
     def held_nodes(self) -> frozenset[str]:
@@ -161,7 +164,7 @@ class JobMachine:
         self.replicas.raise_generation(floor)
         self.writer.update(state=state, reason=reason)
         self._retry_at = 0.0
-        self._is_missing_chunks = self._is_waiting_for_data = False
+        self._is_missing_chunks, self._pause_reason = False, None
 
     def _try_start(self) -> None:
         membership = self.context.membership
@@ -193,7 +196,8 @@ class JobMachine:
             self.run, start = outcome
             self.run.start(compress_value(self.job), start)
             self._has_run = True
-            self._show_state("starting", f"loading step {start.step}")
+            suffix = f"; {self.policy.warning}" if self.policy.warning else ""
+            self._show_state("starting", f"loading step {start.step}{suffix}")
 
     def _find_source(self) -> Source | Obstacle | None:
         record, survey = self.record, self.replicas.survey
@@ -213,9 +217,10 @@ class JobMachine:
         return Obstacle("failed", reason)
 
     def _show_state(self, state: JobState, reason: str | None) -> None:
-        """Record a state. A job that retries unreadable data stays paused until it commits."""
-        if not self._is_waiting_for_data or state not in ("starting", "running"):
-            self.writer.update(state=state, reason=reason)
+        """Record a state. A job that a fault has paused stays paused until it commits."""
+        if self._pause_reason is not None and state in ("starting", "running"):
+            state, reason = "paused", self._pause_reason
+        self.writer.update(state=state, reason=reason)
 
     def _supervise_run(self, run: Run) -> None:
         if run.is_awaiting_commit(self.record):  # Other writes, such as pins, are no progress.
@@ -229,7 +234,7 @@ class JobMachine:
         elif self._must_release(run) and not (run.is_running and self._has_sound_nodes(run)):
             self._release_nodes()
         elif run.is_running:
-            self._show_state("running", None)
+            self._show_state("running", self.policy.warning)
             if not self._must_release(run):
                 self.plans.search_in_background(self.cluster, self._is_searching())
 
@@ -262,9 +267,10 @@ class JobMachine:
             return
         for name in reaction.excluded:
             self.context.membership.exclude(name, fault.reason)
-        if fault.kind == "data_unavailable":
-            self.restart("paused", fault.reason)
-            self._is_waiting_for_data = True
+        self._has_released_nodes = reaction.releases_nodes
+        if reaction.pause_reason is not None:
+            self.restart("paused", reaction.pause_reason)
+            self._pause_reason = reaction.pause_reason
         else:
             self._count_recovery(fault.reason)
             self.restart("starting", self.record.reason)
@@ -323,7 +329,7 @@ class JobMachine:
         self._continue_after_commit(run)
 
     def _continue_after_commit(self, run: Run) -> None:
-        self._is_waiting_for_data = False
+        self._pause_reason = None
         self._show_state("running", None)
         self._record_peak_memory(run)
         step_count = self.record.last_step - self.record.step

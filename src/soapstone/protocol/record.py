@@ -42,13 +42,15 @@ class Sizing(msgspec.Struct, frozen=True, tag=True):
     """The planner's estimates at submission.
 
     The job fits on `min_nodes`, and its scaling flattens at `max_nodes` (None: not within the
-    cluster), where a step takes `step_node_seconds`. `state_bytes` is one copy of one step.
+    cluster), where a step takes `step_node_seconds`. `state_bytes` is one copy of one step, to
+    which a redo log adds at most `log_bytes`.
     """
 
     min_nodes: int
     max_nodes: int | None
     state_bytes: int
     step_node_seconds: float
+    log_bytes: int = 0
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):

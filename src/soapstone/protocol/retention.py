@@ -29,6 +29,12 @@ def get_backup_interval(job: Job) -> int:
     return job.checkpoint.backup_every or get_kept_interval(job)
 
 
+def is_lasting_step(job: Job, step: int) -> bool:
+    """Return whether `step` is the last one, or is due to be kept or backed up."""
+    is_backed_up = bool(job.checkpoint.backup_url) and step % get_backup_interval(job) == 0
+    return step == job.last_step or step % get_kept_interval(job) == 0 or is_backed_up
+
+
 def has_disk_for_checkpoint(holders: Sequence[Member], state_bytes: int) -> bool:
     """Return whether `holders` can keep one more state of `state_bytes` and still train."""
     disk_count = len({"" if item.node.loopback else item.node.host for item in holders})

@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from soapstone.protocol.retention import get_backup_interval, get_kept_interval
+from soapstone.protocol.retention import is_lasting_step
 from soapstone.spec.job import Job
 
 
@@ -29,7 +29,4 @@ class SnapshotSchedule:
 
     def _is_full_snapshot(self, step: int) -> bool:
         """A new generation has no chain to extend, and steps that stay should keep no log."""
-        job = self._job
-        is_backed_up = job.checkpoint.backup_url and step % get_backup_interval(job) == 0
-        is_kept = step % get_kept_interval(job) == 0
-        return bool(step in (self._first_step, job.last_step) or is_kept or is_backed_up)
+        return step == self._first_step or is_lasting_step(self._job, step)

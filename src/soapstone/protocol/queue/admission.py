@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 
 from soapstone.protocol import retention
+from soapstone.protocol.environment import PlanOutline
 from soapstone.protocol.job import JobMachine
 from soapstone.protocol.membership import Member
 from soapstone.protocol.placement import COPY_COUNT
@@ -19,18 +20,23 @@ MAX_UNFINISHED_JOBS = 1000
 
 
 def count_stored_bytes(machine: JobMachine) -> int:
-    """Return the disk space of both copies of the job's committed and pinned steps."""
-    return COPY_COUNT * _get_state_bytes(machine) * len(machine.record.list_checkpoints())
+    """Return the disk space of both copies of the job's committed and pinned steps.
+
+    A redo log counts at its longest. Lasting steps are full snapshots, and have none.
+    """
+    sizes, checkpoints = _get_sizes(machine), machine.record.list_checkpoints()
+    log_count = sum(not retention.is_lasting_step(machine.job, item.step) for item in checkpoints)
+    return COPY_COUNT * (len(checkpoints) * sizes.state_bytes + log_count * sizes.log_bytes)
 
 
-def count_peak_bytes(job: Job, state_bytes: int) -> int:
-    """Return the disk space that `job` needs with all of the checkpoints that it keeps."""
+def count_peak_bytes(job: Job, sizes: Sizing | PlanOutline) -> int:
+    """Return the disk space that `job` needs with its log and all checkpoints that it keeps."""
     settings, interval = job.checkpoint, retention.get_kept_interval(job)
     limit = retention.MAX_KEPT_COUNT if settings.keep_every else retention.DEFAULT_KEPT_COUNT
     if settings.keep_latest is not None:
         limit = min(settings.keep_latest, retention.MAX_KEPT_COUNT)
     kept_count = min(limit, (job.last_step - 1) // interval - job.start_step // interval)
-    return COPY_COUNT * state_bytes * (LIVE_STEP_COUNT + kept_count)
+    return _count_running_bytes(sizes, kept_count)
 
 
 def check_limits(
@@ -47,7 +53,7 @@ def check_limits(
         raise InputError(f"user {user} has the maximum of {MAX_UNFINISHED_JOBS} unfinished jobs")
     if limits.storage_quota_bytes is None or sizing is None:
         return
-    needed_bytes = count_peak_bytes(job, sizing.state_bytes)
+    needed_bytes = count_peak_bytes(job, sizing)
     used_bytes = sum(map(_count_claimed_bytes, others))
     if used_bytes + needed_bytes > limits.storage_quota_bytes:
         raise InputError(
@@ -83,10 +89,10 @@ def find_disk_shortages(active: Sequence[JobMachine], members: Sequence[Member])
     }
     free_bytes, shortages = sum(disks.values()), {}
     for machine in sorted(active, key=lambda job: (not _has_started(job), not job.held_nodes)):
-        step_count = LIVE_STEP_COUNT + (machine.job.checkpoint.keep_latest or 0)
+        job, sizes = machine.job, _get_sizes(machine)
         needed_bytes = min(
-            COPY_COUNT * step_count * _get_state_bytes(machine),
-            count_peak_bytes(machine.job, _get_state_bytes(machine)),
+            _count_running_bytes(sizes, job.checkpoint.keep_latest or 0),
+            count_peak_bytes(job, sizes),
         )
         if _has_started(machine):
             free_bytes -= max(0, needed_bytes - count_stored_bytes(machine))
@@ -102,14 +108,18 @@ def _has_started(machine: JobMachine) -> bool:
     return machine.run is not None or machine.record.latest is not None
 
 
-def _get_state_bytes(machine: JobMachine) -> int:
+def _count_running_bytes(sizes: Sizing | PlanOutline, kept_count: int) -> int:
+    return COPY_COUNT * (sizes.state_bytes * (LIVE_STEP_COUNT + kept_count) + sizes.log_bytes)
+
+
+def _get_sizes(machine: JobMachine) -> Sizing | PlanOutline:
     if machine.plans.current is not None:
-        return machine.plans.current.outline.state_bytes
-    return machine.record.sizing.state_bytes if machine.record.sizing else 0
+        return machine.plans.current.outline
+    return machine.record.sizing or Sizing(1, None, state_bytes=0, step_node_seconds=0.0)
 
 
 def _count_claimed_bytes(machine: JobMachine) -> int:
     if machine.record.state in FINAL_STATES:
         return count_stored_bytes(machine)
-    peak_bytes = count_peak_bytes(machine.job, _get_state_bytes(machine))
+    peak_bytes = count_peak_bytes(machine.job, _get_sizes(machine))
     return max(peak_bytes, count_stored_bytes(machine))
