@@ -42,6 +42,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--memory-per-node", default="6GiB")
     add("--strategy", default="fsdp", help="A fixed strategy keeps every node computing.")
     add("--repeats", type=int, default=1)
+    add("--faults", nargs="+", choices=TARGET_SECONDS, default=[*TARGET_SECONDS])
     add("--directory", type=Path, help="Where the temporary directory is created.")
     parser.set_defaults(steps=10_000, precision="fp32")
     return parser.parse_args()
@@ -157,10 +158,10 @@ class RecoveryTimer:
 
 def measure_recoveries(options: argparse.Namespace, directory: Path) -> dict:
     """Return each kind's results. Exit unless every digest equals the reference's."""
-    results = {kind: [] for kind in TARGET_SECONDS}
+    results = {kind: [] for kind in options.faults}
     with contextlib.ExitStack() as stack:
         timer = RecoveryTimer(options, directory / "cluster", stack)
-        for kind in [*TARGET_SECONDS] * options.repeats:
+        for kind in options.faults * options.repeats:
             results[kind].append(getattr(timer, f"time_{kind}")())
             print(kind, json.dumps(results[kind][-1]), file=sys.stderr, flush=True)
         rows = timer.client.get_history(timer.job_id)
@@ -170,6 +171,7 @@ def measure_recoveries(options: argparse.Namespace, directory: Path) -> dict:
     return {
         kind: {key: [result[key] for result in results[kind]], "target_seconds": target_seconds}
         for kind, (key, target_seconds) in TARGET_SECONDS.items()
+        if kind in results
     } | {"verified_step_count": len(rows)}
 
 

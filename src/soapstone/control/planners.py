@@ -24,8 +24,9 @@ from soapstone.transport.frames import LENGTH_BYTES, decode_length, encode_frame
 
 COMMAND = (sys.executable, "-m", "soapstone.control.planner_process")
 MAX_FOREGROUND_PROCESSES = 4
-# Submissions and rebalancing leave the other foreground processes to recoveries.
+# Submissions leave the other foreground processes to recoveries.
 MAX_SIZING_PROCESSES = 2
+MAX_REBALANCING_PROCESSES = 2
 BACKGROUND_COMMAND = ("nice", *COMMAND)
 STALL_SECONDS = 30.0
 TIME_LIMIT_SECONDS = 900.0
@@ -101,11 +102,15 @@ class PlannerPool:
 
 
 class Planners:
-    """One pool for the plans that jobs wait for, and one process for background searches."""
+    """One pool for the plans that jobs wait for, and one process for background searches.
+
+    Rebalancing has its own pool, so a repair finds an idle process with the job's graph loaded.
+    """
 
     def __init__(self) -> None:
         self._foreground = PlannerPool(COMMAND, MAX_FOREGROUND_PROCESSES)
         self._background = PlannerPool(BACKGROUND_COMMAND, 1)
+        self._rebalancing = PlannerPool(COMMAND, MAX_REBALANCING_PROCESSES)
         self._sizing_slots = asyncio.Semaphore(MAX_SIZING_PROCESSES)
 
     async def start(self) -> None:
@@ -118,8 +123,7 @@ class Planners:
 
     async def rebalance(self, request: RebalanceRequest) -> Rebalance | PlanFailure:
         """Return the answer to `request`."""
-        async with self._sizing_slots:
-            return await self._foreground.plan(request)
+        return await self._rebalancing.plan(request)
 
     async def size_job(self, request: SizingRequest) -> Sizing | PlanFailure:
         """Return the answer to `request`."""
@@ -128,8 +132,8 @@ class Planners:
 
     async def close(self) -> None:
         """Kill the idle processes."""
-        await self._foreground.close()
-        await self._background.close()
+        for pool in (self._foreground, self._background, self._rebalancing):
+            await pool.close()
 
 
 async def _exchange_request(process: Process, request: Request) -> Any:

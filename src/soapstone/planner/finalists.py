@@ -1,6 +1,6 @@
 """The last tier of the search: candidates are lowered, checked exactly and simulated."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence, Sized
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -85,11 +85,10 @@ def select_finalist(
     the best one's. If nothing fits, raise InputError.
     """
     contest = _Contest(problem, previous_owners)
-    for candidate in candidates:
-        if contest.best is None and _may_fit(candidate, len(contest.errors)):
-            contest.add_candidate(candidate)
-    if contest.best is None:
-        contest.add_candidate(min(candidates, key=lambda other: other.estimate.memory_ratio))
+    for candidate in iterate_fit_attempts(candidates, contest.errors):
+        contest.add_candidate(candidate)
+        if contest.best is not None:
+            break
     if contest.best is None:
         raise build_fit_error(problem, contest.errors)
     for candidate in required:
@@ -101,6 +100,12 @@ def select_finalist(
         if is_affordable and candidate.cost < contest.best.cost * _CLOSE_RATIO:
             contest.add_candidate(candidate)
     return contest.best.finalist
+
+
+def iterate_fit_attempts(candidates: Sequence[Candidate], errors: Sized) -> Iterator[Candidate]:
+    """Yield the candidates to assemble until one fits. The caller adds each failure to `errors`."""
+    yield from (candidate for candidate in candidates if _may_fit(candidate, len(errors)))
+    yield min(candidates, key=lambda candidate: candidate.estimate.memory_ratio)
 
 
 class _Result(NamedTuple):

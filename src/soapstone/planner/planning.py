@@ -54,6 +54,7 @@ def pause_collector() -> Iterator[None]:
             gc.enable()
 
 
+@pause_collector()
 def plan_job(
     job: Job,
     cluster: Cluster,
@@ -64,8 +65,14 @@ def plan_job(
     """Return a plan on all nodes of `cluster`, or raise InputError if nothing fits.
 
     With `previous`, chunks stay with the owners that remain, and `search` only repairs that plan.
+    The predicted step time is then the estimator's, because a job is waiting for the plan.
     """
-    return find_plan(job, cluster, strategy_name, search_seed, previous).plan
+    if previous is None or strategy_name == "random":
+        return find_plan(job, cluster, strategy_name, search_seed, previous).plan
+    start_time, problem = time.perf_counter(), Problem(job, cluster)
+    check_totals(problem)
+    repair = repair_plan(problem, previous, strategy_name)
+    return _build_plan(problem, *repair, time.perf_counter() - start_time)
 
 
 @pause_collector()
@@ -82,14 +89,11 @@ def find_plan(
     owners = list_remaining_owners(problem, previous) if previous else {}
     if strategy_name == "random":
         finalist = _draw_finalist(problem, Random(search_seed), owners)
-    elif strategy_name != "search":
-        candidates = Enumerator(problem).list_baseline(strategy_name)
-        if previous:
-            finalist = select_finalist(problem, candidates, 0.0, owners)
-        else:
-            finalist = select_baseline(problem, candidates)
     elif previous:
-        finalist = repair_plan(problem, previous)
+        assembly = repair_plan(problem, previous, strategy_name).assembly
+        finalist = Finalist(assembly, simulate_step(problem, assembly))
+    elif strategy_name != "search":
+        finalist = select_baseline(problem, Enumerator(problem).list_baseline(strategy_name))
     else:
         finalist = search_strategy(problem, Random(search_seed))
     return _build_result(problem, finalist, time.perf_counter() - start_time)
@@ -178,13 +182,20 @@ def _draw_finalist(problem: Problem, random: Random, owners: dict[int, int]) -> 
 
 
 def _build_result(problem: Problem, finalist: Finalist, search_seconds: float) -> SimulatedPlan:
-    job, assembly, step_seconds = problem.job, finalist.assembly, finalist.simulation.step_seconds
+    plan = _build_plan(problem, finalist.assembly, finalist.simulation.step_seconds, search_seconds)
+    return SimulatedPlan(plan, problem, *finalist)
+
+
+def _build_plan(
+    problem: Problem, assembly: Assembly, step_seconds: float, search_seconds: float
+) -> Plan:
+    job = problem.job
     step_count = float(job.last_step - job.start_step)
     if job.validation:
         # Validation is a forward pass, a third of a step's work, on each of its samples.
         run_count = step_count // job.validate_every + 1 if job.validate_every else 1
         step_count += run_count * job.validation.sample_count / job.global_batch_size / 3
-    plan = Plan(
+    return Plan(
         nodes=tuple(node.name for node in problem.hardware.nodes),
         node_count=sum(bool(program.actions) for program in assembly.node_programs),
         strategy=assembly.strategy,
@@ -194,4 +205,3 @@ def _build_result(problem: Problem, finalist: Finalist, search_seconds: float) -
         search_seconds=search_seconds,
         snapshot_interval=problem.snapshot_interval,
     )
-    return SimulatedPlan(plan, problem, *finalist)

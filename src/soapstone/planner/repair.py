@@ -2,11 +2,14 @@
 
 from collections.abc import Iterator, Mapping
 from itertools import accumulate, pairwise
+from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
 
-from soapstone.planner.enumeration import Candidate, Enumerator, sort_candidates
-from soapstone.planner.finalists import Finalist, select_finalist
+from soapstone.planner.assembly import Assembler, Assembly
+from soapstone.planner.enumeration import BaselineName, Candidate, Enumerator, sort_candidates
+from soapstone.planner.finalists import iterate_fit_attempts
+from soapstone.planner.fit import DoesNotFitError, build_fit_error
 from soapstone.planner.moves import SetRacks
 from soapstone.planner.node_groups import Replicas
 from soapstone.planner.problem import Problem
@@ -23,6 +26,13 @@ _RESHAPE_PENALTY = 1.05
 """Owners stay where they are, so a new shape sends more than its estimate assumes."""
 
 
+class Repair(NamedTuple):
+    """An assembled strategy, and the estimator's step time for it."""
+
+    assembly: Assembly
+    step_seconds: float
+
+
 def list_remaining_owners(problem: Problem, previous: Plan) -> dict[int, int]:
     """Return the new index of each chunk's previous owner, if that node remains."""
     indices = _map_nodes(problem, previous)
@@ -30,12 +40,34 @@ def list_remaining_owners(problem: Problem, previous: Plan) -> dict[int, int]:
     return {chunk: indices[owner] for chunk, owner in owners if owner in indices}
 
 
-def repair_plan(problem: Problem, previous: Plan) -> Finalist:
+def repair_plan(
+    problem: Problem, previous: Plan, strategy_name: BaselineName | Literal["search"]
+) -> Repair:
+    """Return the best estimated candidate that fits, or raise InputError.
+
+    Nothing is simulated: that would take three quarters of the time (journal/recovery.md).
+    """
+    enumerator, owners = Enumerator(problem), list_remaining_owners(problem, previous)
+    if strategy_name == "search":
+        candidates = _list_candidates(problem, enumerator, previous)
+    else:
+        candidates = enumerator.list_baseline(strategy_name)
+    errors: dict[Strategy, DoesNotFitError] = {}
+    for candidate in iterate_fit_attempts(candidates, errors):
+        if candidate.strategy not in errors:
+            try:
+                assembly = Assembler(problem, candidate.strategy).assemble(owners)
+                return Repair(assembly, candidate.estimate.step_seconds)
+            except DoesNotFitError as error:
+                errors[candidate.strategy] = error.with_traceback(None)
+    raise build_fit_error(problem, errors.values())
+
+
+def _list_candidates(problem: Problem, enumerator: Enumerator, previous: Plan) -> list[Candidate]:
     """Keep the surviving replicas, regroup the other nodes and move the stage cuts.
 
     If that is much slower than the node count allows, regular strategies compete with it.
     """
-    enumerator, owners = Enumerator(problem), list_remaining_owners(problem, previous)
     repairs = sort_candidates(
         map(enumerator.evaluate_strategy, _list_repairs(problem, enumerator, previous))
     )
@@ -43,7 +75,7 @@ def repair_plan(problem: Problem, previous: Plan) -> Finalist:
     if not repairs or _is_poor(repairs[0], expected, len(problem.hardware)):
         others = (c._replace(cost=c.cost * _RESHAPE_PENALTY) for c in enumerator.list_regular())
         repairs = sort_candidates([*others, *repairs])
-    return select_finalist(problem, repairs, 0.0, owners)
+    return repairs
 
 
 def _is_poor(candidate: Candidate, expected_seconds: float, node_count: int) -> bool:

@@ -1,5 +1,6 @@
 """Everything that a worker allocates, at offsets that are fixed before the first step."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from typing import NamedTuple
 
@@ -41,8 +42,8 @@ class ArenaLayout:
         for template in templates:
             self._reserve_shards(self.weights, template.resident_weights, 4)
             self._reserve_shards(self.accumulators, template.resident_accumulators, 8)
-        weight_shards = _find_containing_shards(graph, self.weights)
-        accumulator_shards = _find_containing_shards(graph, self.accumulators)
+        weight_shards = _find_containing_shards(owned, self.weights)
+        accumulator_shards = _find_containing_shards(owned, self.accumulators)
         self.chunks: dict[int, ChunkOffsets] = {}
         for chunk in owned:
             size, shard = 4 * chunk.region.element_count, accumulator_shards.get(chunk.number)
@@ -86,11 +87,14 @@ class ArenaLayout:
 
 
 def _find_containing_shards(
-    graph: Graph, shards: Iterable[ParameterShard]
+    chunks: Iterable[Chunk], shards: Iterable[ParameterShard]
 ) -> dict[int, ParameterShard]:
+    chunks_by_parameter = defaultdict(list)
+    for chunk in chunks:
+        chunks_by_parameter[chunk.parameter].append(chunk)
     return {
         chunk.number: shard
         for shard in shards
-        for chunk in graph.chunks_by_parameter[shard.parameter]
+        for chunk in chunks_by_parameter[shard.parameter]
         if shard.region.contains(chunk.region)
     }
