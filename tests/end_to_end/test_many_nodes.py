@@ -1,9 +1,14 @@
 """One job on 200 local nodes, of which ten are killed."""
 
+import contextlib
 import os
 import signal
 
 from soapstone.client import Client
+from soapstone.control.metadata import Metadata
+from soapstone.control.sqlite_store import SqliteStore
+from soapstone.protocol.checkpoint import Placement
+from soapstone.protocol.encoding import decompress_value
 from tests.support.commands import (
     BackgroundCommand,
     check_equals_reference,
@@ -12,14 +17,16 @@ from tests.support.commands import (
     run_reference,
     write_job_file,
 )
+from tests.support.commit_gate import block_commit, get_metadata_path
 
 LOCAL_NODE_COUNT, LOST_NODE_COUNT, LAST_STEP = 200, 10, 6
 
 
-def choose_lost_nodes(client, job_id):
+def choose_lost_nodes(output):
     """Return holders of the latest step, such that a copy of each chunk is on another node."""
-    shards = client.pin_step(job_id, "test").location.shards
-    client.unpin_step(job_id, "test")
+    with contextlib.closing(SqliteStore(get_metadata_path(output))) as store:
+        ((record, blobs),) = Metadata(store).load_jobs()
+    shards = decompress_value(blobs[record.latest.placement_id], Placement)
     names = set()
     for name in sorted({holder for shard in shards for holder in shard.holders}):
         has_other_copies = not any({name, *names} >= set(shard.holders) for shard in shards)
@@ -38,17 +45,19 @@ def test_200_nodes_equal_the_reference_after_losing_ten(tmp_path):
     )
     output = tmp_path / "output"
     options = ["--nodes", LOCAL_NODE_COUNT, "--memory-per-node", "1GiB", "--strategy", "3d"]
-    with BackgroundCommand(
-        tmp_path / "train.log", "train", job_path, "--output", output, *options
-    ) as train:
+    gate = contextlib.ExitStack()
+    gate.enter_context(block_commit(output, LAST_STEP - 1))
+    arguments = "train", job_path, "--output", output, *options
+    with gate, BackgroundCommand(tmp_path / "train.log", *arguments) as train:
         train.wait_until((output / "cluster.json").exists)
         cluster = read_json(output / "cluster.json")
         client = Client(cluster["address"], cluster["token"], timeout_seconds=120)
         (status,) = train.wait_until(lambda: [job for job in client.list_jobs() if job.step])
-        lost_names = choose_lost_nodes(client, status.job_id)
+        lost_names = choose_lost_nodes(output)
         for node in cluster["nodes"]:
             if node["name"] in lost_names:
                 os.killpg(node["pid"], signal.SIGKILL)
+        gate.close()
         train.wait_for_exit()
     check_equals_reference(output, run_reference(job_path))
     assert len(status.nodes) == LOCAL_NODE_COUNT and len(lost_names) == LOST_NODE_COUNT

@@ -19,6 +19,7 @@ def test_rebuild_recomputes_the_lost_step_and_the_job_continues(tmp_path, keep_e
         job_id = session.run("submit", job_path, "--strategy", "data").strip()
         session.wait_for_step(job_id, 20)
         session.run("pause", job_id)
+        wait_until(lambda: session.get_report("status", job_id)["copy_count"] == 2)
         session.run("rebuild", job_id, status=2)
         lost_step = session.get_report("status", job_id)["step"]
     for name in ("node0", "node1"):

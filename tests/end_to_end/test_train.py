@@ -1,5 +1,6 @@
 """`soapstone train` writes its files, survives kills and resumes with the reference's results."""
 
+import contextlib
 import os
 import shutil
 import signal
@@ -21,6 +22,7 @@ from tests.support.commands import (
     wait_until_ended,
     write_job_file,
 )
+from tests.support.commit_gate import block_commit
 
 SAMPLE_COUNT = 249
 EPOCH_COUNT = 4
@@ -53,9 +55,23 @@ def list_arguments(job_path, output, node_count, *options):
     return ["train", job_path, "--output", output, *node_options, *options]
 
 
-def start_train(job_path, output, node_count, *options):
+@contextlib.contextmanager
+def start_train(job_path, output, node_count, *options, blocked_step=100):
+    """Yield the command, and a function that lets the job commit `blocked_step`."""
     arguments = list_arguments(job_path, output, node_count, *options)
-    return BackgroundCommand(output.parent / "train.log", *arguments)
+    with contextlib.ExitStack() as gate:
+        gate.enter_context(block_commit(output, blocked_step))
+        with BackgroundCommand(output.parent / "train.log", *arguments) as train:
+            yield train, gate.close
+
+
+def call_on_each(function, processes) -> list:
+    """Return the results of `function` for those of `processes` that still exist."""
+    results = []
+    for process in processes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            results.append(function(process))
+    return results
 
 
 def check_results(job_path, output):
@@ -65,19 +81,20 @@ def check_results(job_path, output):
 
 
 def test_files_and_processes(job_path, output):
-    with start_train(job_path, output, 3) as train:
+    with start_train(job_path, output, 3) as (train, allow_commits):
         train.wait_for_step(output, 1)
         cluster, processes = read_json(output / "cluster.json"), train.list_descendants()
         assert stat.S_IMODE((output / "cluster.json").stat().st_mode) == 0o600
         assert [node["name"] for node in cluster["nodes"]] == ["node0", "node1", "node2"]
         leaders = {member["pid"] for member in cluster["controllers"] + cluster["nodes"]}
         assert all(os.getpgid(pid) == pid for pid in leaders)
-        arguments = " ".join(part for process in processes for part in process.cmdline())
+        arguments = str(call_on_each(psutil.Process.cmdline, processes))
         assert cluster["token"] not in arguments
         assert (output / "state/secret").read_text() not in arguments
         if len(os.sched_getaffinity(0)) >= 3:
             cpu_ids = [i for node in cluster["nodes"] for i in os.sched_getaffinity(node["pid"])]
             assert len(cpu_ids) == len(set(cpu_ids))
+        allow_commits()
         train.wait_for_exit()
     wait_until_ended(processes)
     check_results(job_path, output)
@@ -101,11 +118,13 @@ def test_files_and_processes(job_path, output):
 @BOTH_FORMATS
 def test_node_killed_with_its_disk_deleted(job_path, output, snapshot_interval):
     setting = "--set", f"checkpoint.snapshot_every={snapshot_interval}"
-    with start_train(job_path, output, 4, "--strategy", "pipeline", *setting) as train:
+    options = "--strategy", "pipeline", *setting
+    with start_train(job_path, output, 4, *options) as (train, allow_commits):
         train.wait_for_step(output, 10)
         node = read_json(output / "cluster.json")["nodes"][1]
         kill_member(node)
         shutil.rmtree(node["directory"])
+        allow_commits()
         train.wait_for_exit()
     check_results(job_path, output)
     assert read_json(output / "plan.json")["snapshot_interval"] == snapshot_interval
@@ -118,13 +137,13 @@ def test_node_killed_with_its_disk_deleted(job_path, output, snapshot_interval):
 def test_everything_killed_then_resumed_on_other_nodes(job_path, output, snapshot_interval):
     setting = "--set", f"checkpoint.snapshot_every={snapshot_interval}"
     for node_count, strategy, step in [(4, "fsdp", 10), (4, "fsdp", 30), (1, "data", 50)]:
-        with start_train(job_path, output, node_count, "--strategy", strategy, *setting) as train:
-            train.wait_for_step(output, max(step, len(read_steps(output)) + 1))
+        options = node_count, "--strategy", strategy, *setting
+        with start_train(job_path, output, *options, blocked_step=step + 19) as (train, _):
+            train.wait_for_step(output, step)
             processes = [psutil.Process(train.process.pid), *train.list_descendants()]
-            for process in processes:
-                process.suspend()
-            for process in reversed(processes):
-                process.kill()
+            call_on_each(psutil.Process.suspend, processes)
+            call_on_each(psutil.Process.kill, reversed(processes))
+            wait_until_ended(processes)
         with (output / "steps.jsonl").open("ab") as steps:
             steps.write(b'{"step": 7')
     run_command(*list_arguments(job_path, output, 5, "--strategy", "data"))
@@ -134,7 +153,7 @@ def test_everything_killed_then_resumed_on_other_nodes(job_path, output, snapsho
 
 @pytest.mark.parametrize(("signal_number", "status"), [(signal.SIGKILL, -9), (signal.SIGINT, 130)])
 def test_signal_leaves_no_process(job_path, output, signal_number, status):
-    with start_train(job_path, output, 2) as train:
+    with start_train(job_path, output, 2) as (train, _):
         train.wait_for_step(output, 3)
         processes = train.list_descendants()
         os.killpg(read_json(output / "cluster.json")["nodes"][0]["pid"], signal.SIGSTOP)
@@ -154,9 +173,10 @@ def test_directory_is_locked(job_path, output):
 
 
 def test_pause_without_remedy_is_explained(job_path, output):
-    with start_train(job_path, output, 2, "--pause-timeout", 1) as train:
+    with start_train(job_path, output, 2, "--pause-timeout", 1) as (train, allow_commits):
         train.wait_for_step(output, 3)
         kill_member(read_json(output / "cluster.json")["nodes"][0])
+        allow_commits()
         train.wait_for_exit(status=1)
     last_line = train.read_log().splitlines()[-1]
     assert "paused after step" in last_line

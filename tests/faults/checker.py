@@ -15,6 +15,7 @@ from tests.faults import history
 
 RECOVERY_LIMIT_SECONDS = 600.0
 UNAVAILABILITY_ERRORS = ("ClusterUnavailableError", "ChunksUnavailableError")
+USER_PAUSE_REASON = "paused by a user"
 
 
 class Violation(NamedTuple):
@@ -274,17 +275,19 @@ def _check_states(record):
 
 
 def _check_outages(record):
-    """During an outage the job pauses, and from then on its step does not change."""
+    """During an outage the job pauses by itself, and from then on its step does not change."""
     for fault in (fault for fault in record.faults if fault.is_outage):
         statuses = [
             (request, status)
             for request, status in record.statuses
             if fault.started_at < request.received_at < fault.ended_at
         ]
-        pause = next((status for _, status in statuses if status.state == "paused"), None)
-        if pause is None:
+        pauses = [status for _, status in statuses if status.state == "paused"]
+        if all(status.reason == USER_PAUSE_REASON for status in pauses):
             yield Violation("P5", f"no job paused during {fault}")
-        elif any(s.job_id == pause.job_id and s.step > pause.step for _, s in statuses):
+            continue
+        pause = pauses[0]
+        if any(s.job_id == pause.job_id and s.step > pause.step for _, s in statuses):
             yield Violation("P5", f"{pause.job_id} passed step {pause.step} during {fault}")
 
 

@@ -112,11 +112,13 @@ class Recorder:
     def finish(self, timeout_seconds):
         """Wait for progress, cancel the job, and read every job's history and state.
 
-        Call this after the last fault has ended.
+        Call this after the last fault has ended. The first listing keeps steps that were committed
+        before the call, but not polled yet, from counting as progress.
         """
+        client = self._create_client(self._address, timeout_seconds=timeout_seconds)
+        self._list_jobs("final", client)
         has_progressed = self.wait_for_commits(FINAL_STEP_COUNT, timeout_seconds)
         self._stop_clients()
-        client = self._create_client(self._address, timeout_seconds=timeout_seconds)
         for job_id in self._job_ids if has_progressed else ():
             cancel_job = functools.partial(self._cancel_job, client, job_id)
             self._record_request("final", "cancel", cancel_job)
@@ -158,10 +160,10 @@ class Recorder:
         with self._lock:
             for status in statuses:
                 if status.job_id in self._steps and status.step >= self._steps[status.job_id]:
-                    self.commit_count += status.step - self._steps[status.job_id]
-                    self._steps[status.job_id] = status.step
                     if status.job_id == self._job_ids[-1]:
                         self.status = status
+                    self.commit_count += status.step - self._steps[status.job_id]
+                    self._steps[status.job_id] = status.step
 
     def _submit_next_job(self, name, client):
         with self._lock:

@@ -144,6 +144,11 @@ def test_missing_event_is_rejected(events, name, promise):
     assert list_broken_promises(events.values()) == {promise}
 
 
+def test_pause_by_a_user_is_no_reaction_to_an_outage(events):
+    events["pause"] = build_request(6, build_status(2, "paused", checker.USER_PAUSE_REASON))
+    assert list_broken_promises(events.values()) == {"P5"}
+
+
 @pytest.mark.parametrize(
     ("fields", "promise"),
     [({"digest": "other"}, "P4"), ({"loss": 1.0000001}, "P4"), ({"target_tokens": 96}, "P3")],

@@ -22,10 +22,14 @@ def test_job_pauses_without_both_holders_and_resumes_with_one(create_scenario):
         with scenario.kill_members("kill node", holders[:1], is_outage=True):
             scenario.client.resume_job(status.job_id)
             names = [f"{holder.name} (disconnected)" for holder in holders]
-            paused = scenario.wait_for_status(lambda s: all(n in (s.reason or "") for n in names))
+
+            def names_holders(status):
+                return all(name in (status.reason or "") for name in names)
+
+            paused = scenario.wait_for_status(names_holders)
             assert (paused.state, paused.step) == ("paused", status.step)
             assert paused.reason.startswith("chunks 0")
-            scenario.wait_until(lambda: scenario.recorder.status.reason == paused.reason)
+            scenario.wait_until(lambda: names_holders(scenario.recorder.status))
         scenario.wait_for_progress()
     scenario.check_promises()
 
