@@ -21,14 +21,20 @@ import numpy as np
 MODELS = Path(__file__).parent / "models"
 
 
-def parse_arguments() -> argparse.Namespace:
-    parser = argparse.ArgumentParser(description=__doc__)
+def add_job_arguments(parser: argparse.ArgumentParser) -> None:
+    """Add the options that `write_job` reads."""
     add = parser.add_argument
     add("--config", type=Path, default=MODELS / "llama_135m.json")
     add("--global-batch", type=int, default=32)
     add("--sequence-length", type=int, default=512)
     add("--steps", type=int, default=5)
     add("--precision", choices=["fp32", "bf16"], default="fp32")
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_job_arguments(parser)
+    add = parser.add_argument
     add("--cores", type=int, default=16, help="the first cores of this process's affinity set")
     add("--nodes", type=int, default=2)
     add("--memory-per-node", default="32GiB")
