@@ -53,6 +53,7 @@ def measure_cpu_seconds():
     names = {
         thread.native_id: thread.name.rstrip("0123456789_-") for thread in threading.enumerate()
     }
+    names[process.pid] = "executor"
     seconds = defaultdict(float, agent=sum(process.parent().parent().cpu_times()[:2]))
     for thread in process.threads():
         seconds[names.get(thread.id, "other")] += thread.user_time + thread.system_time
