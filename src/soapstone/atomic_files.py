@@ -1,4 +1,7 @@
-"""Atomic replacement of small files, and fsync by path."""
+"""Durable changes of files and directories.
+
+An fsync of a file does not make its name durable: that takes an fsync of its directory.
+"""
 
 import os
 from pathlib import Path
@@ -12,7 +15,7 @@ def write_json(path: Path, value: object, mode: int = 0o666) -> None:
 
 
 def write_atomically(path: Path, content: bytes, mode: int = 0o666) -> None:
-    """Replace `path`, so that it has its old or its new content after any crash."""
+    """Replace `path` durably. After a crash during the call, it has its old or its new content."""
     temporary_path = path.with_name(f".{path.name}.partial")
     temporary_path.unlink(missing_ok=True)
     descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
@@ -21,6 +24,16 @@ def write_atomically(path: Path, content: bytes, mode: int = 0o666) -> None:
         file.flush()
         os.fsync(descriptor)
     temporary_path.replace(path)
+    sync_path(path.parent)
+
+
+def create_directory(path: Path, mode: int = 0o777) -> None:
+    """Create `path` with `mode`, and its missing parents, durably. `path` may exist."""
+    if not path.parent.exists():
+        create_directory(path.parent)
+    path.mkdir(mode, exist_ok=True)
+    if os.access(path.parent, os.R_OK):  # A directory cannot be fsynced without read permission.
+        sync_path(path.parent)
 
 
 def sync_path(path: Path) -> None:

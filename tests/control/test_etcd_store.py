@@ -1,4 +1,4 @@
-"""Endpoint failover, TLS and credentials, against real etcd processes."""
+"""Endpoint failover, reads, the quota, TLS and credentials, against real etcd processes."""
 
 import dataclasses
 import signal
@@ -6,11 +6,63 @@ import signal
 import pytest
 import requests
 
+from soapstone.client import Client, ClusterUnavailableError
 from soapstone.control.etcd_store import EtcdStore
 from soapstone.control.options import EtcdOptions
 from soapstone.control.store import MetadataUnavailableError, Transaction
 from soapstone.spec.errors import InputError
-from tests.support.etcd import EtcdCluster, call_until_available, write_certificate
+from tests.simulation.training import build_job
+from tests.support.commands import wait_until
+from tests.support.controllers import TOKEN, ControllerProcess
+from tests.support.etcd import EtcdCluster, call_until_available
+
+
+def post_request(options, path, **body):
+    with requests.Session() as session:
+        session.trust_env = False
+        response = session.post(f"{options.endpoints[0]}/v3/{path}", json=body, timeout=60)
+    response.raise_for_status()
+    return response.json()
+
+
+def get_exception_text(error_type, function, *arguments):
+    """Return the message of the `error_type` that `function` raises, or an empty string."""
+    try:
+        function(*arguments)
+    except error_type as error:
+        return str(error)
+    return ""
+
+
+def test_reads_are_ordered_by_the_log_and_make_no_revision(etcd_options):
+    """Only a read that is a log entry is safe from etcd's stale reads after a pause."""
+    store = EtcdStore(dataclasses.replace(etcd_options, endpoints=etcd_options.endpoints[:1]))
+    call_until_available(store.apply, Transaction(puts={"key": b"value"}))
+    before = post_request(etcd_options, "maintenance/status")
+    assert call_until_available(store.read_value, "key") == b"value"
+    assert call_until_available(store.read_range, "k", "", 5) == [("key", b"value")]
+    after = post_request(etcd_options, "maintenance/status")
+    assert int(after["raftIndex"]) >= int(before["raftIndex"]) + 2
+    assert after["header"]["revision"] == before["header"]["revision"]
+
+
+def test_an_exceeded_quota_is_named_and_a_larger_one_restores_the_jobs(tmp_path):
+    with (
+        EtcdCluster(tmp_path, 1, arguments=[f"--quota-backend-bytes={2**20}"]) as cluster,
+        ControllerProcess(tmp_path / "controller", etcd=cluster.options) as controller,
+    ):
+        job_id = controller.client.submit_job(build_job())
+        store, filler = EtcdStore(cluster.options), Transaction(puts={"filler": bytes(2**19)})
+        wait_until(
+            lambda: "space" in get_exception_text(MetadataUnavailableError, store.apply, filler)
+        )
+        list_nodes = Client(controller.address, TOKEN, timeout_seconds=1).list_nodes
+        wait_until(lambda: "space" in get_exception_text(ClusterUnavailableError, list_nodes))
+    with EtcdCluster(tmp_path, 1) as cluster:
+        for alarm in post_request(cluster.options, "maintenance/alarm")["alarms"]:
+            post_request(cluster.options, "maintenance/alarm", action="DEACTIVATE", **alarm)
+        with ControllerProcess(tmp_path / "controller", etcd=cluster.options) as controller:
+            assert controller.client.cancel_job(job_id).state == "cancelled"
 
 
 def test_a_frozen_or_dead_member_is_skipped_and_a_minority_answers_nothing(tmp_path):
@@ -30,7 +82,7 @@ def test_a_frozen_or_dead_member_is_skipped_and_a_minority_answers_nothing(tmp_p
 
 
 def test_tls_requires_the_authority_and_the_client_certificate(tmp_path):
-    with EtcdCluster(tmp_path, 1, write_certificate(tmp_path)) as cluster:
+    with EtcdCluster(tmp_path, 1, has_tls=True) as cluster:
         store = EtcdStore(cluster.options)
         call_until_available(store.apply, Transaction(puts={"key": b"value"}))
         assert call_until_available(store.read_value, "key") == b"value"

@@ -5,7 +5,9 @@ import json
 import os
 import signal
 
+import psutil
 import pytest
+import requests
 import torch
 from safetensors.torch import load_file
 from transformers import AutoModelForCausalLM
@@ -150,6 +152,15 @@ def test_wrong_token_is_refused(session):
     assert "token" in get_refusal("status", environment=environment)
 
 
+def check_etcd_needs_a_certificate(member, ca_file):
+    """Any user of the machine can reach the loopback port."""
+    (etcd,) = wait_until(psutil.Process(member["pid"]).children)
+    (option,) = (argument for argument in etcd.cmdline() if "listen-client" in argument)
+    with requests.Session() as session, pytest.raises(requests.ConnectionError):
+        session.trust_env = False
+        session.post(f"{option.partition('=')[2]}/v3/maintenance/status", verify=ca_file, json={})
+
+
 def test_three_controllers_on_etcd(tmp_path):
     job_path, directory = write_job_file(tmp_path, steps=150), tmp_path / "cluster"
     reference, output = run_reference(job_path), tmp_path / "output"
@@ -168,6 +179,7 @@ def test_three_controllers_on_etcd(tmp_path):
             kill_member(active)
             kill_member(description["etcd"][0])
             job.wait_for_exit()
+        check_etcd_needs_a_certificate(description["etcd"][1], directory / "state/ca.crt")
     check_equals_reference(output, reference)
     assert "on etcd" in get_refusal("local", "--directory", directory)
     with start_local(directory, "--controllers", 3) as session:

@@ -171,7 +171,7 @@ class Cluster:
             path.unlink()
 
     def _build_etcd_function(self, name, is_replacement=False):
-        command = build_etcd_command(name, self._etcd_urls, is_replacement)
+        command = build_etcd_command(name, [*self._etcd_urls], self._etcd_options, is_replacement)
         return functools.partial(run_program, command, self.directory)
 
     def _build_controller(self, index, port, node_count):

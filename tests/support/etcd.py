@@ -9,7 +9,7 @@ from pathlib import Path
 from soapstone.control.etcd_store import EtcdStore
 from soapstone.control.options import EtcdOptions
 from soapstone.control.store import MetadataUnavailableError
-from soapstone.node.etcd import build_etcd_command
+from soapstone.node.etcd import build_etcd_command, create_etcd_options
 from tests.support.commands import wait_until
 
 
@@ -39,11 +39,12 @@ def call_until_available(function, *arguments):
 
 
 class EtcdCluster:
-    """A context manager. With `tls` (certificate, key), clients need that certificate too."""
+    """A context manager. With `has_tls`, clients need the certificate in `options`."""
 
-    def __init__(self, directory: Path, member_count=3, tls=None):
+    def __init__(self, directory: Path, member_count=3, has_tls=False, arguments=()):
         self.processes = []
-        self._directory, self._member_count, self._tls = directory, member_count, tls
+        self._directory, self._member_count = directory, member_count
+        self._has_tls, self._arguments = has_tls, arguments
 
     def __enter__(self):
         with contextlib.ExitStack() as self._cleanup:
@@ -57,26 +58,16 @@ class EtcdCluster:
         self._cleanup.close()
 
     def _start_members(self):
-        scheme = "https" if self._tls else "http"
-        urls = {
-            f"etcd{index}": f"{scheme}://127.0.0.1:{self._reserve_port()}"
-            for index in range(self._member_count)
-        }
-        certificate, key = self._tls or (None, None)
-        self.options = EtcdOptions(
-            endpoints=tuple(urls.values()),
-            ca_file=certificate,
-            certificate_file=certificate,
-            key_file=key,
+        scheme = "https" if self._has_tls else "http"
+        names = [f"etcd{index}" for index in range(self._member_count)]
+        endpoints = tuple(f"{scheme}://127.0.0.1:{self._reserve_port()}" for _ in names)
+        self.options = (
+            create_etcd_options(self._directory, endpoints)
+            if self._has_tls
+            else EtcdOptions(endpoints=endpoints)
         )
-        tls_arguments = [
-            f"--cert-file={certificate}",
-            f"--key-file={key}",
-            f"--trusted-ca-file={certificate}",
-            "--client-cert-auth",
-        ]
-        for name in urls:
-            command = [*build_etcd_command(name, urls), *(tls_arguments if self._tls else ())]
+        for name in names:
+            command = [*build_etcd_command(name, names, self.options), *self._arguments]
             with (self._directory / f"{name}.log").open("wb") as log:
                 process = subprocess.Popen(command, cwd=self._directory, stdout=log, stderr=log)
             self._cleanup.callback(process.wait)

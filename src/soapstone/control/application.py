@@ -67,7 +67,7 @@ def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler
 
 def _get_active(controller: Controller) -> ActiveController:
     if controller.active is None:
-        raise DeposedError("this controller is standing by")
+        raise DeposedError(controller.standby_reason)
     return controller.active
 
 

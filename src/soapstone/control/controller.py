@@ -13,9 +13,13 @@ from soapstone.transport.channel import Channel
 
 logger = logging.getLogger(__name__)
 
+STANDBY_REASON = "this controller is standing by"
+
 
 class Controller:
     """Holds the `active` controller during a term, and None while it stands by.
+
+    `standby_reason` tells clients why it does not serve them.
 
     The election only avoids duplicate work. Two controllers that both believe they are active
     cannot both write, because the term is a condition of every write.
@@ -27,6 +31,7 @@ class Controller:
         self.name = name
         self.options = options
         self.active: ActiveController | None = None
+        self.standby_reason = STANDBY_REASON
         self._metadata = metadata
         self._planners = planners
         self._has_seen_active = False
@@ -39,6 +44,7 @@ class Controller:
                 await self._serve_term(await self._win_election())
             except (DeposedError, MetadataUnavailableError) as error:
                 logger.warning("standing by: %s", error)
+                self.standby_reason = f"{STANDBY_REASON}: {error}"
             await asyncio.sleep(self.options.timeouts.heartbeat_seconds)
 
     async def serve_node(self, channel: Channel) -> None:
@@ -53,6 +59,7 @@ class Controller:
         changed_at = 0.0
         while True:
             leadership = await asyncio.to_thread(self._metadata.read_leadership)
+            self.standby_reason = STANDBY_REASON
             if leadership != observed:
                 self._has_seen_active |= observed is not None
                 observed, changed_at = leadership, time.monotonic()

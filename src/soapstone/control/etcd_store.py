@@ -13,6 +13,8 @@ from soapstone.control.options import EtcdOptions
 from soapstone.control.store import MetadataUnavailableError, Outcome, Transaction, get_prefix_end
 from soapstone.spec.errors import InputError
 
+_ABSENT_KEY = "absent"
+
 
 class EtcdStore:
     """A `MetadataStore` that uses one endpoint until it fails, and then the next.
@@ -30,7 +32,7 @@ class EtcdStore:
         self._revisions: deque[int] = deque(maxlen=2)
 
     def read_value(self, key: str) -> bytes | None:
-        return _decode_value(self._post("/kv/range", {"key": self._encode_key(key)}))
+        return _decode_value(self._read_through_log({"key": self._encode_key(key)}))
 
     def read_range(self, prefix: str, after: str, limit: int) -> list[tuple[str, bytes]]:
         request = self._build_range(max(prefix, after + "\x01"), prefix) | {"limit": limit}
@@ -39,7 +41,7 @@ class EtcdStore:
                 b64decode(entry["key"]).decode().removeprefix(self._options.prefix),
                 b64decode(entry.get("value", "")),
             )
-            for entry in self._post("/kv/range", request).get("kvs", ())
+            for entry in self._read_through_log(request).get("kvs", ())
         ]
 
     def apply(self, transaction: Transaction) -> Outcome:
@@ -83,6 +85,15 @@ class EtcdStore:
     def close(self) -> None:
         for client in self._clients:
             client.session.close()
+
+    def _read_through_log(self, request: dict[str, Any]) -> dict[str, Any]:
+        """Read in a transaction that Raft orders like a write, because it deletes an absent key.
+
+        A plain range request can be stale after an etcd process has paused (etcd issue 20418).
+        """
+        deletion = {"request_delete_range": {"key": self._encode_key(_ABSENT_KEY)}}
+        response = self._post("/kv/txn", {"success": [deletion, {"request_range": request}]})
+        return response["responses"][1]["response_range"]
 
     def _encode_key(self, key: str) -> str:
         return b64encode((self._options.prefix + key).encode()).decode()

@@ -30,7 +30,7 @@ from soapstone.spec.cluster import Node
 from soapstone.spec.errors import InputError, SoapstoneError
 
 PAGE_SIZE = 256
-BLOB_PAGE_SIZE = 8
+BLOB_PAGE_SIZE = 4  # The JSON gateway of some etcd 3.4 releases limits a response to 4 MiB.
 
 
 class DeposedError(SoapstoneError):

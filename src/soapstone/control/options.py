@@ -5,6 +5,9 @@ from pathlib import Path
 
 from soapstone.protocol.timeouts import Timeouts
 
+ETCD_QUOTA_BYTES = 8 * 2**30
+"""The largest quota that etcd recommends. Its default is 2 GiB."""
+
 
 @dataclass(frozen=True, kw_only=True)
 class EtcdOptions:

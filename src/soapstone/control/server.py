@@ -14,6 +14,7 @@ from pathlib import Path
 
 from aiohttp import web
 
+from soapstone.atomic_files import create_directory, write_atomically
 from soapstone.control.application import build_application
 from soapstone.control.controller import Controller
 from soapstone.control.etcd_store import EtcdStore
@@ -61,7 +62,7 @@ async def serve_controller(options: ControllerOptions) -> None:
             runner, http_listener, ssl_context=tls_context, backlog=socket.SOMAXCONN
         )
         await site.start()
-        _replace_text(options.directory / "address", site.name)
+        write_atomically(options.directory / "address", site.name.encode())
         await controller.run()
 
 
@@ -117,7 +118,7 @@ def _listen(host: str, port: int) -> socket.socket:
 @contextmanager
 def _claim_directory(directory: Path) -> Iterator[str]:
     """Lock `directory` for this process, and yield the controller's name, which it keeps."""
-    directory.mkdir(parents=True, exist_ok=True)
+    create_directory(directory)
     with (directory / "name").open("a+") as file:
         try:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -130,9 +131,3 @@ def _claim_directory(directory: Path) -> Iterator[str]:
             file.write(name)
             file.flush()
         yield name
-
-
-def _replace_text(path: Path, text: str) -> None:
-    temporary_path = path.with_suffix(".partial")
-    temporary_path.write_text(text)
-    temporary_path.replace(path)

@@ -15,7 +15,12 @@ from msgspec.structs import replace
 from soapstone.atomic_files import write_atomically, write_json
 from soapstone.client import Client, find_channel_address
 from soapstone.control.options import ControllerOptions, EtcdOptions
-from soapstone.node.etcd import build_etcd_command, list_wiped_members, try_replace_member
+from soapstone.node.etcd import (
+    build_etcd_command,
+    create_etcd_options,
+    list_wiped_members,
+    try_replace_member,
+)
 from soapstone.node.machine import MachineShares
 from soapstone.node.member import ChildMember, Member, NodeGroup, stop_members
 from soapstone.node.options import NodeOptions
@@ -24,7 +29,7 @@ from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.timeouts import Timeouts
 from soapstone.spec.errors import InputError, SoapstoneError
 
-ETCD_MEMBER_COUNT = 3
+ETCD_NAMES = ("etcd0", "etcd1", "etcd2")
 START_TIMEOUT_SECONDS = 600
 SLOW_START_SECONDS = 6
 JOIN_TIMEOUT_SECONDS = 30
@@ -56,7 +61,6 @@ class EmbeddedCluster:
         self._data_roots = data_roots
         self._controllers: list[ChildMember] = []
         self._etcd_members: list[ChildMember] = []
-        self._etcd_urls: dict[str, str] = {}
         self.exited_members: list[Member] = []
         self.token_path = directory.state_path / "token"
 
@@ -180,26 +184,24 @@ class EmbeddedCluster:
 
     def _start_etcd(self) -> EtcdOptions:
         """Start every member but those that have lost their data."""
-        self._etcd_urls = {
-            f"etcd{index}": f"http://{LOOPBACK_HOST}:{self._reserve_port(0)}"
-            for index in range(ETCD_MEMBER_COUNT)
-        }
         state_path = self._directory.state_path
+        endpoints = tuple(f"https://{LOOPBACK_HOST}:{self._reserve_port(0)}" for _ in ETCD_NAMES)
+        options = create_etcd_options(state_path, endpoints)
         has_jobs = any(state_path.glob("node*/jobs/*"))
-        wiped_names = list_wiped_members(state_path, self._etcd_urls, has_jobs)
-        for name in self._etcd_urls:
+        wiped_names = list_wiped_members(state_path, ETCD_NAMES, has_jobs)
+        for name in ETCD_NAMES:
             if name not in wiped_names:
-                self._start_etcd_member(name, is_replacement=False)
-        return EtcdOptions(endpoints=tuple(self._etcd_urls.values()))
+                self._start_etcd_member(name, options, is_replacement=False)
+        return options
 
     def _replace_wiped_etcd_members(self, options: EtcdOptions) -> None:
-        for name in self._etcd_urls.keys() - {member.name for member in self._etcd_members}:
+        for name in set(ETCD_NAMES) - {member.name for member in self._etcd_members}:
             self._wait_until(functools.partial(try_replace_member, name, options))
-            self._start_etcd_member(name, is_replacement=True)
+            self._start_etcd_member(name, options, is_replacement=True)
         self._etcd_members.sort(key=lambda member: member.name)
 
-    def _start_etcd_member(self, name: str, is_replacement: bool) -> None:
-        command = build_etcd_command(name, self._etcd_urls, is_replacement)
+    def _start_etcd_member(self, name: str, options: EtcdOptions, is_replacement: bool) -> None:
+        command = build_etcd_command(name, ETCD_NAMES, options, is_replacement)
         role = ProgramRole(command, self._directory.state_path)
         self._etcd_members.append(self._start_member(name, role))
 

@@ -7,9 +7,9 @@ from pathlib import Path
 
 from soapstone.atomic_files import write_atomically
 from soapstone.operations import units
-from soapstone.operations.certificates import KeyPair, create_authority, issue_certificate
 from soapstone.operations.site import Site
 from soapstone.spec.errors import InputError
+from soapstone.transport.certificates import KeyPair, create_authority, issue_certificate
 
 SECRET_BYTES = 32
 PUBLIC_SUFFIXES = (".crt", ".service")

@@ -2,9 +2,8 @@
 
 from collections.abc import Mapping
 
+from soapstone.control.options import ETCD_QUOTA_BYTES
 from soapstone.operations.site import Site, format_url
-
-ETCD_QUOTA_BYTES = 8 * 2**30
 
 UNIT = """\
 [Unit]

@@ -10,7 +10,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-from soapstone.atomic_files import sync_path
+from soapstone.atomic_files import write_atomically
 from soapstone.storage.errors import DiskError
 
 BLOCK_BYTES = 4096
@@ -35,23 +35,6 @@ def write_all(descriptor: int, data: bytes | memoryview, offset: int) -> None:
     written_bytes = 0
     while written_bytes < len(data):
         written_bytes += os.pwrite(descriptor, data[written_bytes:], offset + written_bytes)
-
-
-def create_directory(path: Path) -> None:
-    """Create `path` and its missing parents, durably."""
-    if not path.parent.exists():
-        create_directory(path.parent)
-    path.mkdir(exist_ok=True)
-    sync_path(path.parent)
-
-
-def replace_file(path: Path, data: bytes) -> None:
-    """Give `path` the content `data`, atomically and durably."""
-    partial_path = path.with_suffix(".partial")
-    partial_path.write_bytes(data)
-    sync_path(partial_path)
-    partial_path.replace(path)
-    sync_path(path.parent)
 
 
 class Disk:
@@ -105,7 +88,7 @@ class Disk:
         with suppress(DiskError), self.track_write():
             self.free_bytes = shutil.disk_usage(self.directory).free
             if self._error is not None and self.free_bytes >= self._required_bytes:
-                replace_file(self.directory / "probe", bytes(BLOCK_BYTES))
+                write_atomically(self.directory / "probe", bytes(BLOCK_BYTES))
                 self._error, self._required_bytes = None, 0
 
     @contextmanager

@@ -9,9 +9,9 @@ from typing import BinaryIO
 
 import msgspec
 
+from soapstone.atomic_files import create_directory, write_atomically
 from soapstone.protocol.versions import STORAGE_VERSION
 from soapstone.spec.errors import InputError
-from soapstone.storage.disk import create_directory, replace_file
 
 logger = logging.getLogger(__name__)
 
@@ -55,7 +55,7 @@ def load_identity(directory: Path, name: str | None) -> Identity:
         name or (stored.name if stored else socket.gethostname()),
     )
     if identity != stored:
-        replace_file(path, msgspec.json.encode(identity))
+        write_atomically(path, msgspec.json.encode(identity))
     return identity
 
 

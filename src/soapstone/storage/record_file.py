@@ -8,8 +8,8 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
-from soapstone.atomic_files import sync_path
-from soapstone.storage.disk import BLOCK_BYTES, replace_file, write_all
+from soapstone.atomic_files import sync_path, write_atomically
+from soapstone.storage.disk import BLOCK_BYTES, write_all
 from soapstone.storage.envelope import pack_envelope, unpack_envelope
 from soapstone.storage.errors import CorruptDataError
 from soapstone.storage.ledger import StoreRecord
@@ -45,7 +45,7 @@ class RecordFile:
         if len(slot) > BLOCK_BYTES:
             raise ValueError(f"a record of {len(slot)} bytes exceeds the slot of {BLOCK_BYTES}")
         if sequence == 1:
-            replace_file(self._path, slot * _SLOT_COUNT)
+            write_atomically(self._path, slot * _SLOT_COUNT)
         else:
             descriptor = os.open(self._path, os.O_WRONLY)
             try:

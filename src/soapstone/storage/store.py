@@ -10,13 +10,13 @@ from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from soapstone.atomic_files import sync_path
+from soapstone.atomic_files import create_directory, sync_path
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.messages import ChunksLost, Fence, Holding, Inventory, Retain
 from soapstone.protocol.ranges import build_ranges
 from soapstone.storage import segment
 from soapstone.storage.chain import PieceStream, verify_links
-from soapstone.storage.disk import Disk, create_directory
+from soapstone.storage.disk import Disk
 from soapstone.storage.errors import CorruptDataError, DiskError, StoreError
 from soapstone.storage.identity import load_identity, lock_directory
 from soapstone.storage.ledger import Ledger, SegmentId, StoreRecord
