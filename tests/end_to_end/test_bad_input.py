@@ -108,3 +108,30 @@ def test_client_needs_address_and_token():
     assert "SOAPSTONE_ADDRESS" in get_refusal("status", environment=environment)
     message = get_refusal("status", "--address", "unused.invalid:1", environment=environment)
     assert "SOAPSTONE_TOKEN" in message
+
+
+@pytest.mark.parametrize(
+    ("command", "token", "expected"),
+    [
+        ("status demo", "token", "'demo' is not a job id or a directory"),
+        ("cancel {directory}/output", "token", "is not a job id"),
+        ("status", "line\nbreak", "SOAPSTONE_TOKEN: expected one line"),
+        ("status", "\N{EURO SIGN}", "SOAPSTONE_TOKEN: expected one line"),
+        ("status --ca-file {directory}/job.toml", "token", "expected a certificate"),
+        ("plan {directory}/job.toml --nodes 2 --output {directory}", "", "Is a directory"),
+        ("export {directory}/output --output {directory}", "", "holds a config.json"),
+        ("export {directory}/output --output {directory}/job.toml/model", "", "cannot write"),
+        (
+            "tokenize {directory}/job.toml --tokenizer bytes --output {directory}/job.toml/a.bin",
+            "",
+            "cannot write",
+        ),
+    ],
+)
+def test_other_commands_refuse_mistakes(trained_path, command, token, expected):
+    directory = trained_path.parent
+    config = (directory / "config.json").read_bytes()
+    arguments = [word.format(directory=directory) for word in command.split()]
+    environment = {"SOAPSTONE_ADDRESS": "unused.invalid:1", "SOAPSTONE_TOKEN": token}
+    assert expected in get_refusal(*arguments, environment=environment)
+    assert (directory / "config.json").read_bytes() == config

@@ -85,5 +85,5 @@ def test_update_changes_only_scheduling_keys(job_path):
     assert (updated.name, updated.checkpoint.keep_every) == ("b", 5)
     with pytest.raises(InputError, match=r"exceeds resources\.max_nodes = 4"):
         update_settings(job, ["resources.min_nodes=5"])
-    with pytest.raises(InputError, match="seed = 2"):
+    with pytest.raises(InputError, match="seed=2: only name"):
         update_settings(job, ["seed=2"])

@@ -3,7 +3,7 @@
 import pytest
 
 from soapstone.protocol import api, commands
-from soapstone.protocol.queue import accounts, reports
+from soapstone.protocol.queue import accounts, reports, reservations
 from soapstone.protocol.queue.registry import Account, Limits
 from soapstone.protocol.record import Sizing
 from soapstone.spec.errors import InputError
@@ -160,7 +160,7 @@ def test_drained_nodes_can_be_destroyed_together(max_nodes):
     running = submit_job(world, "b", last_step=40, resources=Resources(max_nodes=max_nodes))
     world.wait_for_status(running, "running", 2)
     names = ["node1", "node2", "node3"]
-    accounts.set_drained(world.coordinator, names, True)
+    reservations.set_drained(world.coordinator, names, True)
     world.run_until(lambda: all(reports.is_drained(world.coordinator, n) for n in names))
     for name in names:
         world.agents.pop(name).kill()

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from soapstone.client import Client
 from soapstone.outputs.directory import OutputDirectory
+from soapstone.protocol.identity import JOB_ID_PREFIX
 from soapstone.spec.errors import InputError
 
 TOKEN_VARIABLE = "SOAPSTONE_TOKEN"
@@ -17,9 +18,12 @@ def create_client(address: str | None, ca_file: Path | None) -> Client:
     """Return a client of `address`. The token is in the environment, never in an argument."""
     if not address:
         raise InputError("no cluster given: pass --address or set SOAPSTONE_ADDRESS")
-    if not os.environ.get(TOKEN_VARIABLE):
+    token = os.environ.get(TOKEN_VARIABLE, "").strip()
+    if not token:
         raise InputError(f"{TOKEN_VARIABLE} is not set; it holds your token for {address}")
-    return Client(address, os.environ[TOKEN_VARIABLE].strip(), ca_file=ca_file)
+    if not (token.isascii() and token.isprintable()):
+        raise InputError(f"{TOKEN_VARIABLE}: expected one line of printable ASCII characters")
+    return Client(address, token, ca_file=ca_file)
 
 
 def is_train_directory(reference: str) -> bool:
@@ -34,8 +38,8 @@ def open_job(
 ) -> Iterator[tuple[Client, str]]:
     """Yield a client and the job id of `reference`, a job id or the directory of `train`."""
     if not is_train_directory(reference):
-        if os.sep in reference:
-            raise InputError(f"{reference}: not a directory of `soapstone train`")
+        if os.sep in reference or not reference.startswith(JOB_ID_PREFIX):
+            raise InputError(f"{reference!r} is not a job id or a directory of `soapstone train`")
         yield create_client(address, ca_file), reference
         return
     with _open_directory(OutputDirectory(Path(reference))) as client:

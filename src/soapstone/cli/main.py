@@ -24,7 +24,12 @@ from soapstone.cli import (
 )
 from soapstone.spec.errors import InputError, SoapstoneError
 
-app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
+app = typer.Typer(
+    no_args_is_help=True,
+    add_completion=False,
+    pretty_exceptions_enable=False,
+    context_settings={"help_option_names": ["-h", "--help"]},
+)
 
 COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
     "On this machine": {

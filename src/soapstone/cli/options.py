@@ -1,5 +1,6 @@
 """Arguments and options that several commands share."""
 
+import ssl
 from pathlib import Path
 from typing import Annotated
 
@@ -7,7 +8,8 @@ import msgspec
 import typer
 
 from soapstone.protocol.api import Planning
-from soapstone.spec.errors import InputError
+from soapstone.protocol.identity import JOB_ID_PREFIX
+from soapstone.spec.errors import InputError, refuse_unwritable
 from soapstone.spec.plan import Plan, StrategyName
 from soapstone.spec.units import parse_bytes
 
@@ -22,13 +24,28 @@ def _parse_size(text: str) -> int:
         raise typer.BadParameter(f"{text!r}: {error}") from None
 
 
+def _check_job_id(text: str) -> str:
+    if not text.startswith(JOB_ID_PREFIX):
+        raise InputError(f"{text!r} is not a job id; `soapstone status` lists them")
+    return text
+
+
+def _check_ca_file(path: Path | None) -> Path | None:
+    try:
+        if path is not None:
+            ssl.create_default_context(cafile=path)
+    except ssl.SSLError:
+        raise InputError(f"--ca-file {path}: expected a certificate in PEM format") from None
+    return path
+
+
 def build_size_option(name: str, description: str) -> object:
     """Return an option whose value is a size with a unit."""
     return typer.Option(name, parser=_parse_size, metavar="SIZE", help=description)
 
 
 JobPath = Annotated[Path, typer.Argument(metavar="JOB", help="The job file.")]
-JobId = Annotated[str, typer.Argument(help="The id that `submit` printed.")]
+JobId = Annotated[str, typer.Argument(callback=_check_job_id, help="The id that `submit` printed.")]
 JobReference = Annotated[
     str, typer.Argument(metavar="JOB_ID|DIR", help="A job's id, or the directory of `train`.")
 ]
@@ -85,6 +102,7 @@ CaFile = Annotated[
         envvar="SOAPSTONE_CA_FILE",
         exists=True,
         dir_okay=False,
+        callback=_check_ca_file,
         help="The authority that signed the controllers' TLS certificates.",
     ),
 ]
@@ -105,6 +123,18 @@ def build_planning(
     return Planning(search_seed=search_seed, plan=plan)
 
 
+def format_json(value: object) -> str:
+    """Return `value` as indented JSON, with a final line break."""
+    return msgspec.json.format(msgspec.json.encode(value)).decode() + "\n"
+
+
 def print_json(value: object) -> None:
     """Print `value` as indented JSON."""
-    print(msgspec.json.format(msgspec.json.encode(value)).decode())
+    print(format_json(value), end="")
+
+
+def write_output(option: str, path: Path, text: str) -> None:
+    """Write `text` to the file that `option` names, and create its directory."""
+    with refuse_unwritable(option, path):
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text, encoding="utf-8")

@@ -9,8 +9,9 @@ from msgspec.structs import asdict
 
 from soapstone.cli import options
 from soapstone.cli.connection import create_client
+from soapstone.spec.cluster import Cluster
 from soapstone.spec.cluster_file import read_cluster
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import InputError, prefix_errors
 
 REDIRECTED_WIDTH = 160
 
@@ -52,47 +53,54 @@ def run_plan(
     """Search for a plan, and explain its stages, time, memory and traffic beside the baselines."""
     from rich.console import Console
 
-    from soapstone.atomic_files import write_json
-    from soapstone.cli.admission import select_allowed_nodes
     from soapstone.control.dashboard.picture import draw_plan
     from soapstone.jobs.resolve import resolve_job
-    from soapstone.node.machine import divide_machine
     from soapstone.planner.explain import explain_plan
+    from soapstone.planner.fit import select_allowed_nodes
     from soapstone.planner.planning import adapt_plan, find_plan, simulate_plan
     from soapstone.planner.rendering import render_explanation
     from soapstone.planner.timeline import build_predicted_trace
 
     planning = options.build_planning(strategy, search_seed, plan_path)
-    is_embedded = bool(node_count or core_count or memory_bytes)
-    if cluster_path is not None:
-        if is_embedded:
-            raise InputError(
-                f"--cluster {cluster_path} excludes --nodes, --cores-per-node and --memory-per-node"
-            )
+    if node_count or core_count or memory_bytes or not (cluster_path or address):
+        cluster = _describe_machine(cluster_path, node_count, core_count, memory_bytes)
+    elif cluster_path is not None:
         cluster = read_cluster(cluster_path)
-    elif address and not is_embedded:
+    else:
         cluster = create_client(address, ca_file).get_cluster()
-    else:
-        node_count = node_count or options.DEFAULT_NODE_COUNT
-        cluster = divide_machine(None, node_count, core_count, memory_bytes).estimate_cluster()
     job = resolve_job(job_path, overrides or (), reads_data=not without_data)
-    cluster = select_allowed_nodes(job_path, job, cluster)
-    if planning.plan is None:
-        simulated = find_plan(job, cluster, planning.strategy, planning.search_seed)
-    else:
-        simulated = simulate_plan(job, cluster, adapt_plan(job, cluster, planning.plan))
+    with prefix_errors(job_path):
+        cluster = select_allowed_nodes(job, cluster)
+        if planning.plan is None:
+            simulated = find_plan(job, cluster, planning.strategy, planning.search_seed)
+        else:
+            simulated = simulate_plan(job, cluster, adapt_plan(job, cluster, planning.plan))
     if output is not None:
-        output.parent.mkdir(parents=True, exist_ok=True)
-        write_json(output, simulated.plan)
+        options.write_output("--output", output, options.format_json(simulated.plan))
     if timeline is not None:
-        timeline.parent.mkdir(parents=True, exist_ok=True)
-        write_json(timeline, build_predicted_trace(simulated))
+        trace = options.format_json(build_predicted_trace(simulated))
+        options.write_output("--timeline", timeline, trace)
     if picture is not None:
-        picture.parent.mkdir(parents=True, exist_ok=True)
-        picture.write_text(draw_plan(simulated.plan), encoding="utf-8")
+        options.write_output("--picture", picture, draw_plan(simulated.plan))
     explanation = explain_plan(simulated)
     if as_json:
         options.print_json({**asdict(explanation), "predicted": simulated.plan.predicted})
     else:
         width = None if sys.stdout.isatty() else REDIRECTED_WIDTH
         Console(width=width).print(render_explanation(explanation))
+
+
+def _describe_machine(
+    cluster_path: Path | None,
+    node_count: int | None,
+    core_count: int | None,
+    memory_bytes: int | None,
+) -> Cluster:
+    from soapstone.node.machine import divide_machine
+
+    if cluster_path is not None:
+        raise InputError(
+            f"--cluster {cluster_path} excludes --nodes, --cores-per-node and --memory-per-node"
+        )
+    node_count = node_count or options.DEFAULT_NODE_COUNT
+    return divide_machine(None, node_count, core_count, memory_bytes).estimate_cluster()

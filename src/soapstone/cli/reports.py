@@ -111,7 +111,7 @@ def run_profile(
     if output is None:
         print(format_cluster(cluster), end="")
     else:
-        output.write_text(format_cluster(cluster))
+        options.write_output("--output", output, format_cluster(cluster))
 
 
 def _print_jobs(statuses: Iterable[JobStatus]) -> None:

@@ -5,7 +5,7 @@ from aiohttp import web
 from soapstone.control.active import ActiveController
 from soapstone.control.routes import Handler, list_jobs, read_body
 from soapstone.protocol import api
-from soapstone.protocol.queue import accounts, reports
+from soapstone.protocol.queue import accounts, reports, reservations
 from soapstone.protocol.queue.registry import Account, Limits, Reservation
 
 
@@ -57,18 +57,18 @@ async def list_reservations(active: ActiveController, request: web.Request) -> o
 
 async def set_reservation(active: ActiveController, request: web.Request) -> None:
     reservation = await read_body(request, Reservation)
-    accounts.set_reservation(active.coordinator, request.match_info["name"], reservation)
+    reservations.set_reservation(active.coordinator, request.match_info["name"], reservation)
     await active.confirm_registry()
 
 
 async def remove_reservation(active: ActiveController, request: web.Request) -> None:
-    accounts.remove_reservation(active.coordinator, request.match_info["name"])
+    reservations.remove_reservation(active.coordinator, request.match_info["name"])
     await active.confirm_registry()
 
 
 async def set_drained(active: ActiveController, request: web.Request) -> None:
     change = await read_body(request, api.DrainChange)
-    accounts.set_drained(active.coordinator, change.names, change.is_draining)
+    reservations.set_drained(active.coordinator, change.names, change.is_draining)
     await active.confirm_registry()
 
 

@@ -6,7 +6,7 @@ from functools import cache
 from soapstone.models.build import build_graph
 from soapstone.planner.durability import choose_snapshot_interval, get_log_bytes_per_element
 from soapstone.planner.enumeration import Candidate, Enumerator
-from soapstone.planner.fit import check_totals
+from soapstone.planner.fit import check_totals, select_allowed_nodes
 from soapstone.planner.hardware import Hardware
 from soapstone.planner.planning import adapt_plan, check_fit, pause_collector
 from soapstone.planner.problem import Problem
@@ -26,12 +26,7 @@ MIN_DOUBLING_SPEEDUP = 1.25
 def size_job(specification: Specification, cluster: Cluster) -> Sizing:
     """Return the job's range of node counts, or raise InputError if it can never fit."""
     job, planning = specification.job, specification.planning
-    if (job.resources.min_nodes or 1) > len(cluster.nodes):
-        raise InputError(
-            f"resources.min_nodes = {job.resources.min_nodes}: the cluster has "
-            f"{len(cluster.nodes)} nodes"
-        )
-    nodes = sorted(cluster.nodes, key=lambda node: -node.memory_bytes)[: job.resources.max_nodes]
+    nodes = sorted(select_allowed_nodes(job, cluster).nodes, key=lambda node: -node.memory_bytes)
     cluster = cluster.select_nodes(nodes)
     parameter_count = build_graph(job).parameter_count
     if planning.plan is None:

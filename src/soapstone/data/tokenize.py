@@ -23,7 +23,7 @@ from soapstone.data.indexes import (
 from soapstone.data.text import TextBatch, read_text_batches
 from soapstone.data.token_source import Tokens
 from soapstone.data.tokenizer import TextEncoder, load_encoder
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import InputError, refuse_unwritable
 
 _BATCH_CHARACTERS = 1 << 20
 _PENDING_BATCH_COUNT = 3
@@ -89,10 +89,12 @@ def tokenize_files(
         raise InputError(f"output {output} is a directory, an index or an input; name a .bin file")
     encoder = load_encoder(tokenizer)
     dtype = "uint16" if encoder.vocabulary_size <= 1 << 16 else "int32"
-    output.parent.mkdir(parents=True, exist_ok=True)
+    with refuse_unwritable("output", output):
+        output.parent.mkdir(parents=True, exist_ok=True)
+        temporary_directory = tempfile.TemporaryDirectory(prefix=".tokenize-", dir=output.parent)
     with (
         refuse_unreadable_files(),
-        tempfile.TemporaryDirectory(prefix=".tokenize-", dir=output.parent) as temporary,
+        temporary_directory as temporary,
         ExitStack() as stack,
     ):
         total_bytes, done_bytes = sum(map(get_size, urls)), 0

@@ -1,9 +1,8 @@
 """Turns a job file into a `Job`: resolves paths, freezes files and fills in every default."""
 
-import contextlib
 import glob
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -16,7 +15,7 @@ from soapstone.data.tokenizer import BYTES_TOKENIZER
 from soapstone.jobs.compare import format_changes, list_data_changes, list_model_changes
 from soapstone.kernels.constants import ARITHMETIC_VERSION
 from soapstone.models.config import get_default_blocks, get_vocabulary_size, read_model
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import InputError, prefix_errors
 from soapstone.spec.job import Dataset, Job, Model
 from soapstone.spec.job_file import JobFile, read_job_file
 from soapstone.spec.settings import format_setting
@@ -39,7 +38,7 @@ def resolve_job(
     if not reads_data and file.epochs is not None:
         raise InputError(f"{path}: epochs = {file.epochs} needs the data; use --set steps=N")
     job = _build_job(path, file, previous or (origin[0] if origin else None), reads_data)
-    with _prefix_errors(str(path)):
+    with prefix_errors(path):
         if previous is not None:
             job = replace(
                 job,
@@ -55,7 +54,7 @@ def resolve_job(
 def _build_job(path: Path, file: JobFile, pinned: Job | None, reads_data: bool) -> Job:
     """Return the job from step 0, with a length of one step."""
     directory = path.absolute().parent
-    with _prefix_errors(str(path)):
+    with prefix_errors(path):
         model = _read_model(directory, file)
         token_block, feature_block = get_default_blocks(model.config, file.data.sequence_length)
     if pinned is not None:
@@ -67,7 +66,7 @@ def _build_job(path: Path, file: JobFile, pinned: Job | None, reads_data: bool) 
         if not reads_data:
             length, vocabulary_size = file.data.sequence_length, get_vocabulary_size(model.config)
             return Dataset((), length, "concatenate", None, vocabulary_size, 1, length, length)
-        with _prefix_errors(f"{path}: {format_setting(key, patterns)}"):
+        with prefix_errors(f"{path}: {format_setting(key, patterns)}"):
             return freeze_dataset(
                 [_resolve_pattern(directory, pattern) for pattern in patterns],
                 file.data.dtype,
@@ -151,11 +150,3 @@ def _apply_length(job: Job, file: JobFile) -> Job:
     if job.get_positions(last_step).stop >= 2**63:
         raise InputError(f"{setting}: expected fewer than 2^63 samples")
     return job
-
-
-@contextlib.contextmanager
-def _prefix_errors(prefix: str) -> Iterator[None]:
-    try:
-        yield
-    except InputError as error:
-        raise InputError(f"{prefix}: {error}") from None

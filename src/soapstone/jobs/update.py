@@ -1,13 +1,15 @@
 """The settings of a submitted job that can change, because no result depends on them."""
 
+import re
 from collections.abc import Sequence
 
 import msgspec
 from msgspec.structs import asdict, replace
 
 from soapstone.data.files import get_absolute_url
+from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Job
-from soapstone.spec.job_file import JobName, ResourcesTable, check_scheduling_keys
+from soapstone.spec.job_file import JobFile, JobName, ResourcesTable, check_scheduling_keys
 from soapstone.spec.settings import convert_settings
 
 
@@ -17,8 +19,17 @@ class _Settings(msgspec.Struct, frozen=True):
     resources: ResourcesTable
 
 
+_FIXED_KEYS = set(JobFile.__struct_fields__) - set(_Settings.__struct_fields__)
+
+
 def update_settings(job: Job, overrides: Sequence[str]) -> Job:
     """Return `job` after the `key=value` `overrides` of its name, resources and checkpoints."""
+    for override in overrides:
+        if re.split(r"[.=]", override)[0].strip() in _FIXED_KEYS:
+            raise InputError(
+                f"--set {override}: only name, resources.* and checkpoint.* can change; "
+                "`submit --resume-from` starts a new job with other settings"
+            )
     resources = asdict(job.resources)
     if (seconds := resources.pop("time_limit_seconds")) is not None:
         resources["time_limit"] = f"{seconds:f}s"

@@ -18,7 +18,7 @@ from soapstone.models.architecture import parse_architecture
 from soapstone.models.config import CONFIG_NAME, WEIGHTS_INDEX_NAME, WEIGHTS_NAME
 from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors
 from soapstone.models.tensor_file import encode_header, get_dtype
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import InputError, refuse_unwritable
 from soapstone.spec.job import Job
 
 WeightReader = Callable[[Chunk], NDArray[np.float32]]
@@ -54,9 +54,11 @@ def write_model(
     directory = Path(directory).absolute()
     if directory.exists() and not directory.is_dir():
         raise InputError(f"{directory} exists and is not a directory")
-    directory.parent.mkdir(parents=True, exist_ok=True)
     parent = directory if directory.exists() else directory.parent
-    with tempfile.TemporaryDirectory(prefix=_STAGING_PREFIX, dir=parent) as temporary:
+    with refuse_unwritable("directory", directory):
+        parent.mkdir(parents=True, exist_ok=True)
+        temporary_directory = tempfile.TemporaryDirectory(prefix=_STAGING_PREFIX, dir=parent)
+    with temporary_directory as temporary:
         staging = Path(temporary) / "model"
         staging.mkdir()
         if job.model.tokenizer is not None:

@@ -14,7 +14,7 @@ from soapstone.graph.graph import Chunk
 from soapstone.jobs.backup import Manifest, write_backup
 from soapstone.models.build import build_graph
 from soapstone.models.export import write_model
-from soapstone.optimizer.state import format_digest
+from soapstone.optimizer.state import sum_digests
 from soapstone.spec.errors import SoapstoneError
 from soapstone.storage.client import StateReader
 from soapstone.storage.errors import ChunksUnavailableError
@@ -88,7 +88,7 @@ class PinnedStep:
         is_new = chunk.number not in self._chunk_digests
         self._chunk_digests[chunk.number] = self._reader.digests[chunk.number]
         if is_new and len(self._chunk_digests) == self._chunk_count:
-            digest = format_digest(sum(int(value, 16) for value in self._chunk_digests.values()))
+            digest = sum_digests(self._chunk_digests.values())
             if digest != self.digest:
                 raise SoapstoneError(
                     f"the stored chunks of step {self.step} of job {self.job_id} have digest "

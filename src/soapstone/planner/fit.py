@@ -2,10 +2,14 @@
 
 from collections.abc import Iterable, Sequence
 
+from msgspec.structs import replace
+
 from soapstone.planner.hardware import Hardware
 from soapstone.planner.problem import Problem
 from soapstone.program.ownership import OWNER_BYTES_PER_ELEMENT
+from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
+from soapstone.spec.job import Job
 from soapstone.spec.units import format_bytes
 
 _ADVICE = "Use more nodes or larger ones"
@@ -17,6 +21,17 @@ class DoesNotFitError(InputError):
     def __init__(self, message: str, ratio: float) -> None:
         super().__init__(message)
         self.ratio = ratio
+
+
+def select_allowed_nodes(job: Job, cluster: Cluster) -> Cluster:
+    """Return `cluster` with its largest `resources.max_nodes` nodes, in their original order."""
+    min_nodes, max_nodes = job.resources.min_nodes, job.resources.max_nodes
+    if min_nodes is not None and min_nodes > len(cluster.nodes):
+        raise InputError(
+            f"resources.min_nodes = {min_nodes}: the cluster has {len(cluster.nodes)} nodes"
+        )
+    largest = set(sorted(cluster.nodes, key=lambda node: -node.memory_bytes)[:max_nodes])
+    return replace(cluster, nodes=tuple(node for node in cluster.nodes if node in largest))
 
 
 def check_totals(problem: Problem) -> None:

@@ -4,8 +4,7 @@ import msgspec
 
 from soapstone.protocol.ranges import ChunkRanges
 from soapstone.spec.metrics import StepMetrics
-
-Address = tuple[str, int]
+from soapstone.transport.address import Address
 
 
 class StateKey(msgspec.Struct, frozen=True, order=True, array_like=True):

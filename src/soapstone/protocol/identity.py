@@ -7,6 +7,7 @@ import msgspec
 from soapstone.spec.job import Job
 
 NON_MATHEMATICAL_KEYS = ("name", "checkpoint", "resources")
+JOB_ID_PREFIX = "job-"
 OPERATOR = "operator"
 """The user name of the token that the controllers are started with."""
 
@@ -24,7 +25,7 @@ def hash_token(token: str) -> str:
 def derive_job_id(idempotency_key: str, user: str = OPERATOR) -> str:
     """Return the id of the job that `user` submits with `idempotency_key`."""
     prefix = b"" if user == OPERATOR else b"\xff" + user.encode() + b"\xff"
-    return "job-" + hash_bytes(prefix + idempotency_key.encode())[:12]
+    return JOB_ID_PREFIX + hash_bytes(prefix + idempotency_key.encode())[:12]
 
 
 def hash_mathematics(job: Job) -> str:

@@ -1,5 +1,8 @@
 """Errors that users see as one message, without a traceback."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
+
 
 class SoapstoneError(Exception):
     """A failure with a message for the user. Commands exit with status 1."""
@@ -19,3 +22,21 @@ class DataChangedError(SoapstoneError):
 
 class GradientOverflowError(SoapstoneError):
     """A loss or gradient is non-finite or exceeds the fixed-point limit."""
+
+
+@contextmanager
+def prefix_errors(prefix: object) -> Iterator[None]:
+    """Start the message of any InputError in the body with `prefix`, such as a file's path."""
+    try:
+        yield
+    except InputError as error:
+        raise InputError(f"{prefix}: {error}") from None
+
+
+@contextmanager
+def refuse_unwritable(option: str, path: object) -> Iterator[None]:
+    """Turn an OSError in the body into an InputError about the `path` that `option` names."""
+    try:
+        yield
+    except OSError as error:
+        raise InputError(f"{option} {path}: cannot write: {error.strerror or error}") from None
