@@ -18,11 +18,16 @@ def test_named_strategies_equal_the_reference(tmp_path, family, strategy):
 
 
 @pytest.mark.parametrize("batch_size", [2, 14])
-@pytest.mark.parametrize("topology", ["ring", "rack"])
-def test_relayed_gradients_equal_the_reference(tmp_path, topology, batch_size):
+@pytest.mark.parametrize("topology", ["ring", "host", "rack"])
+def test_relayed_weights_and_gradients_equal_the_reference(tmp_path, topology, batch_size):
     job = build_tiny_job(tmp_path, "qwen2", global_batch_size=14)
     plan = plan_job(job, build_cluster(7), "data")
-    strategy = replace(plan.strategy, gradient_exchange=topology, racks=(0, 0, 0, 1, 1, 1, 2))
+    strategy = replace(
+        plan.strategy,
+        gradient_exchange=topology,
+        racks=(0, 0, 0, 0, 1, 1, 2),
+        hosts=(0, 0, 1, 1, 2, 3, 4),
+    )
     job = replace(job, global_batch_size=batch_size)
     assert run_engines(job, replace(plan, strategy=strategy)) == run_reference(job)
 

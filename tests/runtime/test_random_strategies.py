@@ -2,12 +2,14 @@
 
 import random
 from collections import Counter
+from itertools import product
 
 import pytest
 
 from soapstone.models.build import build_graph
 from soapstone.planner.planning import plan_job
 from soapstone.program.checker import check_schedule, check_strategy
+from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.node_program import Program
 from tests.support.engines import build_cluster, run_engines, run_reference
@@ -73,10 +75,29 @@ def test_random_strategies_equal_the_reference(tmp_path, group):
         assert run_engines(job, plan) == run_reference(job), f"seed {seed}"
 
 
+def list_relay_features(job, plan):
+    """Yield the topology with each kind of value that really passes through a third node."""
+    graph, owners, strategy = build_graph(job), plan.list_owners(), plan.strategy
+    lowering = lower_strategy(job, graph, strategy)
+    routes, name = ExchangeRoutes(lowering), strategy.gradient_exchange
+    name += " and host" if strategy.racks and strategy.hosts else ""
+    yield name
+    for stage, templates in zip(strategy.stages, lowering.templates, strict=True):
+        for node, template in zip(stage.replicas[0], templates, strict=True):
+            for shard in template.resident_weights | template.resident_accumulators:
+                chunk = graph.chunks_by_parameter[shard.parameter][0].number
+                arguments = shard, chunk, owners[chunk], node
+                if shard in template.resident_weights:
+                    yield name, "weights", routes.get_weight_source(*arguments) != owners[chunk]
+                if shard in template.resident_accumulators:
+                    yield name, "gradients", routes.get_gradient_hop(*arguments).child_count > 0
+
+
 def list_features(job, plan):
     stages, operators = plan.strategy.stages, iter(build_graph(job).operators)
     yield from (job.data.packing, job.precision, job.model.config["model_type"])
-    yield plan.strategy.gradient_exchange
+    yield from list_relay_features(job, plan)
+    yield "pack_gradients", plan.strategy.pack_gradients
     memberships = Counter(node for stage in stages for nodes in stage.replicas for node in nodes)
     yield "several stages", len(stages) > 1
     yield "several stages on a node", max(memberships.values()) > 1
@@ -107,10 +128,11 @@ def test_the_cases_exercise_every_dimension_and_option(tmp_path):
     switches = [
         *("several stages", "several stages on a node", "uneven replica counts", "uneven widths"),
         *("several replicas", "resident_weights", "resident_accumulators", "recompute"),
-        *("defer_weight_gradients", "inside a head group"),
+        *("defer_weight_gradients", "inside a head group", "pack_gradients"),
     ]
     expected = ["concatenate", "document", "fp32", "bf16", "gpt2", "llama", "mistral", "qwen2"]
-    expected += ["direct", "ring", "rack"]
+    expected += ["direct", ("ring", "gradients", True)]
+    expected += product(["host", "rack", "rack and host"], ["weights", "gradients"], [True])
     expected += [(switch, value) for switch in switches for value in (False, True)]
     for kind, operator in operators.items():
         expected.append((kind, "inside a sample", True))

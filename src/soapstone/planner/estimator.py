@@ -12,7 +12,7 @@ from typing import NamedTuple
 from soapstone.planner import rates
 from soapstone.planner.node_groups import NodeGroup
 from soapstone.planner.problem import Problem
-from soapstone.planner.stage_load import StageLoad, StageLoads
+from soapstone.planner.stage_load import ExchangeOptions, StageLoad, StageLoads
 from soapstone.planner.workload import get_micro_batch_count
 from soapstone.program.arena_layout import RECEIVE_BUFFER_COUNT, SEND_BUFFER_COUNT
 from soapstone.program.schedule import get_useful_in_flight
@@ -78,11 +78,10 @@ class Estimator:
         stages, tokens = strategy.stages, strategy.micro_batch_tokens
         count = get_micro_batch_count(self._problem.job, tokens)
         starts = accumulate((len(stage.splits) for stage in stages), initial=0)
-        is_relayed, first_replica = strategy.gradient_exchange == "rack", stages[0].replicas[0]
+        first_replica = stages[0].replicas[0]
+        options = ExchangeOptions(strategy.gradient_exchange, strategy.pack_gradients)
         loads = [
-            self.loads.get_load(
-                stage, start, tokens, stage.replicas[0] == first_replica, is_relayed
-            )
+            self.loads.get_load(stage, start, tokens, stage.replicas[0] == first_replica, options)
             for stage, start in zip(stages, starts, strict=False)
         ]
         groups: dict[NodeGroup, list[_Position]] = defaultdict(list)

@@ -1,7 +1,7 @@
 """The resources that weights, gradients and stored state use on their way to and from owners."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from soapstone.graph.operator import ParameterShard
 from soapstone.planner import rates
@@ -9,11 +9,11 @@ from soapstone.planner.events import Load
 from soapstone.planner.hardware import Usage, create_usage
 from soapstone.planner.problem import Problem
 from soapstone.planner.stage_profile import ShardUse, UseKind
-from soapstone.program.gradient_routes import GradientRoutes
+from soapstone.program.exchange_routes import ExchangeRoutes, Neighborhood
 from soapstone.program.lowering import Lowering
 
 _Totals = dict[int, list[float]]
-"""The elements, packed gradient bytes and pieces for each peer."""
+"""The elements, gradient bytes and pieces for each peer."""
 
 
 class ExchangeModel:
@@ -22,7 +22,8 @@ class ExchangeModel:
     def __init__(self, problem: Problem, owners: Sequence[int], lowering: Lowering) -> None:
         self._graph, self._hardware, self._owners = problem.graph, problem.hardware, owners
         self._pieces: dict[ParameterShard, list[tuple[int, int, int]]] = {}
-        self._routes, self._topology = GradientRoutes(lowering), lowering.strategy.gradient_exchange
+        self._routes, self._topology = ExchangeRoutes(lowering), lowering.strategy.gradient_exchange
+        self._format = rates.get_gradient_format(lowering.strategy.pack_gradients)
         self._written_bytes_per_element = problem.written_bytes_per_element
         structure = problem.structure
         self._looked_up = {
@@ -42,15 +43,12 @@ class ExchangeModel:
         usage, hardware, blocking_counts = create_usage(), self._hardware, Counter[int]()
         for (kind, rank), shards in groups.items():
             nodes = [replica[rank] for replica in replicas]
-            if kind in (UseKind.FETCH, UseKind.GATHER):
-                totals = self._sum_pieces(shards, tokens).items()
-                transfers = {owner: (4 * elements, count) for owner, (elements, _, count) in totals}
-                hardware.add_collective(usage, nodes, transfers, is_outbound=False)
-            elif kind == UseKind.FLUSH or self._topology == "direct":
-                self._add_flush(usage, nodes, self._sum_pieces(shards, tokens))
-            else:
-                for node in nodes:
-                    self._add_flush(usage, [node], self._sum_pieces(shards, tokens, node))
+            for senders, totals in self._route_pieces(kind, shards, nodes, tokens):
+                if kind in (UseKind.FETCH, UseKind.GATHER):
+                    transfers = {peer: (4 * size, n) for peer, (size, _, n) in totals.items()}
+                    hardware.add_collective(usage, senders, transfers, is_outbound=False)
+                else:
+                    self._add_flush(usage, senders, totals)
             if kind in (UseKind.GATHER, UseKind.FLUSH):
                 blocking_counts[rank] += sum(
                     any(owner != nodes[0] for _, owner, _ in self._list_pieces(shard))
@@ -62,12 +60,12 @@ class ExchangeModel:
 
     def get_relay_seconds(self, replica_count: int) -> float:
         """Return how long the last piece of a flush spends on the hops after its first."""
-        hop_counts = {"direct": 0, "rack": 1, "ring": max(0, replica_count - 2)}
+        hop_counts = {"direct": 0, "host": 1, "rack": 1, "ring": max(0, replica_count - 2)}
         elements, usage = self._graph.parameter_count / len(self._graph.chunks), create_usage()
         last_node = len(self._hardware) - 1
-        self._hardware.add_transfer(usage, 0, last_node, elements * rates.PACKED_GRADIENT_BYTES, 2)
+        self._hardware.add_transfer(usage, 0, last_node, elements * self._format.element_bytes, 2)
         hop_seconds = max(usage.values(), default=0.0) + 1.5 * self._hardware.round_trip_seconds
-        hop_seconds += 2 * elements * rates.PACK_SECONDS_PER_ELEMENT
+        hop_seconds += 2 * elements * self._format.element_seconds
         return hop_counts[self._topology] * hop_seconds
 
     def build_store_load(self, node: int, element_count: int) -> Load:
@@ -86,6 +84,23 @@ class ExchangeModel:
             thread_seconds = max(thread_seconds, seconds)
         return Load(usage, thread_seconds)
 
+    def _route_pieces(
+        self, kind: UseKind, shards: list[ParameterShard], nodes: list[int], tokens: float
+    ) -> Iterator[tuple[list[int], _Totals]]:
+        """Yield parts of `nodes`, with what each node of the part exchanges with each peer."""
+        is_flush = kind == UseKind.LAST_FLUSH
+        if self._topology == "ring" and is_flush:
+            yield from (([node], self._sum_pieces(shards, tokens, node)) for node in nodes)
+        elif self._topology in ("direct", "ring") or kind in (UseKind.GATHER, UseKind.FLUSH):
+            yield nodes, self._sum_pieces(shards, tokens)
+        else:
+            totals, parts = self._sum_pieces(shards, tokens), defaultdict(list)
+            neighborhoods = self._routes.get_neighborhoods(shards[0], is_flush)
+            for node in nodes:
+                parts[neighborhoods[node][0].domains[node]].append(node)
+            for part in parts.values():
+                yield part, _relay_totals(totals, neighborhoods[part[0]], part[0])
+
     def _sum_pieces(
         self, shards: Iterable[ParameterShard], tokens: float, relay_source: int | None = None
     ) -> _Totals:
@@ -95,7 +110,7 @@ class ExchangeModel:
             element_bytes = self._get_gradient_bytes(shard, tokens)
             for chunk, peer, element_count in self._list_pieces(shard):
                 if relay_source is not None:
-                    peer = self._routes.get_hop(shard, chunk, peer, relay_source).target
+                    peer = self._routes.get_gradient_hop(shard, chunk, peer, relay_source).target
                 total = totals[peer]
                 total[0] += element_count
                 total[1] += element_count * element_bytes
@@ -109,7 +124,7 @@ class ExchangeModel:
         transfers = {peer: (size, 1.5 * count) for peer, (_, size, count) in totals.items()}
         hardware.add_collective(usage, nodes, transfers, is_outbound=True)
         seconds = {
-            peer: elements * rates.PACK_SECONDS_PER_ELEMENT + count * rates.KERNEL_CALL_SECONDS
+            peer: elements * self._format.element_seconds + count * rates.KERNEL_CALL_SECONDS
             for peer, (elements, _, count) in totals.items()
         }
         total_seconds = sum(seconds.values())
@@ -122,8 +137,8 @@ class ExchangeModel:
 
     def _get_gradient_bytes(self, shard: ParameterShard, tokens: float) -> float:
         """Rows that no token looked up are zero, and about one token in three is new."""
-        if shard.parameter not in self._looked_up:
-            return rates.PACKED_GRADIENT_BYTES
+        if shard.parameter not in self._looked_up or not self._routes.is_packed:
+            return self._format.element_bytes
         return rates.PACKED_GRADIENT_BYTES * min(1.0, tokens / 3 / shard.parameter.rows.size)
 
     def _list_pieces(self, shard: ParameterShard) -> list[tuple[int, int, int]]:
@@ -135,3 +150,23 @@ class ExchangeModel:
                 if (common := chunk.region.intersect(shard.region))
             ]
         return self._pieces[shard]
+
+
+def _relay_totals(totals: _Totals, neighborhoods: list[Neighborhood], node: int) -> _Totals:
+    """Return `totals` by the next hop from `node`, if all members lead equally many chunks."""
+    relayed: _Totals = defaultdict(lambda: [0.0, 0.0, 0.0])
+
+    def add_total(peer: int, total: Sequence[float], fraction: float) -> None:
+        relayed[peer] = [a + fraction * b for a, b in zip(relayed[peer], total, strict=True)]
+
+    led_fraction, outside = 1.0, dict(totals)
+    for domains, members, _ in neighborhoods:
+        for owner in [owner for owner in outside if domains[owner] == domains[node]]:
+            add_total(owner, outside.pop(owner), led_fraction)
+        outside_total = [sum(column) for column in zip(*outside.values(), strict=True)]
+        for member in members if outside else ():
+            add_total(member, outside_total, led_fraction / len(members))
+        led_fraction = 1 / len(members)
+    for owner, total in outside.items():
+        add_total(owner, total, led_fraction)
+    return relayed

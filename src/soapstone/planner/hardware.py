@@ -6,7 +6,7 @@ from typing import Literal, NamedTuple
 
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
 from soapstone.planner.rates import MESSAGE_SECONDS, REFERENCE_GFLOPS, Work
-from soapstone.spec.cluster import Cluster, Node
+from soapstone.spec.cluster import DEFAULT_NETWORK_CPU_SECONDS_PER_GB, Cluster, Node
 
 WORKER_BYTES = 175 * 10**6
 """An upper bound on a worker's memory without its arena, kernel scratch and programs."""
@@ -46,6 +46,11 @@ def create_usage() -> Usage:
     return defaultdict(float)
 
 
+def _number_names(names: Sequence[str | None]) -> tuple[int, ...]:
+    numbers: dict[str | None, int] = {}
+    return tuple(numbers.setdefault(name, len(numbers)) for name in names)
+
+
 class Hardware:
     """Translates computing, sending and storing into the usage of `resources`."""
 
@@ -83,8 +88,11 @@ class Hardware:
 
     def list_rack_numbers(self) -> tuple[int, ...]:
         """Return a number for each node's rack."""
-        numbers: dict[str | None, int] = {}
-        return tuple(numbers.setdefault(node.rack, len(numbers)) for node in self.nodes)
+        return _number_names([node.rack for node in self.nodes])
+
+    def list_host_numbers(self) -> tuple[int, ...]:
+        """Return a number for each node's host."""
+        return _number_names([node.host for node in self.nodes])
 
     def get_fixed_bytes(self, node: int) -> int:
         """Return the memory that `node` needs besides its arena."""
@@ -94,6 +102,18 @@ class Hardware:
     def get_arena_limit(self, node: int) -> int:
         """Return the size of the largest arena that `node` can allocate."""
         return self.nodes[node].memory_bytes - self.get_fixed_bytes(node)
+
+    def share_host(self, first: int, second: int) -> bool:
+        """Return whether traffic between two nodes bypasses the network interface."""
+        return self.nodes[first].host == self.nodes[second].host
+
+    def get_cpu_byte_seconds(self, node: int, is_local: bool) -> float:
+        """Return the CPU time to send or receive a byte, within the host if `is_local`.
+
+        What an interface costs above the default is for its driver or tunnel, not for loopback.
+        """
+        seconds = self.nodes[node].network_cpu_seconds_per_gb
+        return 1e-9 * (min(seconds, DEFAULT_NETWORK_CPU_SECONDS_PER_GB) if is_local else seconds)
 
     def add_thread_time(self, usage: Usage, node: int, thread: int, seconds: float) -> None:
         """Charge `seconds` of a background thread, which takes one core from the executor."""
@@ -157,7 +177,8 @@ class Hardware:
     ) -> None:
         """Charge one node's traffic, of which `host_bytes` and `rack_bytes` cross those borders."""
         resources = self.node_resources[node]
-        seconds = byte_count * self.nodes[node].network_cpu_seconds_per_gb * 1e-9
+        seconds = host_bytes * self.get_cpu_byte_seconds(node, is_local=False)
+        seconds += (byte_count - host_bytes) * self.get_cpu_byte_seconds(node, is_local=True)
         seconds += message_count * self.message_seconds[node]
         self.add_thread_time(usage, node, resources.io_thread, seconds)
         if host_bytes >= 1:

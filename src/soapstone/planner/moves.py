@@ -7,8 +7,9 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from soapstone.planner.hardware import Hardware
 from soapstone.planner.node_groups import Replicas
-from soapstone.spec.plan import Split, Stage, Strategy
+from soapstone.spec.plan import ExchangeName, Split, Stage, Strategy
 
 StageOption = Literal["resident_weights", "resident_accumulators", "defer_weight_gradients"]
 
@@ -137,15 +138,49 @@ class SetTokens:
 
 
 @dataclass(frozen=True)
-class SetRacks:
-    """Relay gradients through one node of each of `racks`, or send them directly if it is empty."""
+class SetExchange:
+    """Exchange resident weights and gradients over the topology `name` of `hardware`."""
 
-    racks: tuple[int, ...]
+    name: ExchangeName
+    hardware: Hardware
 
     def apply(self, strategy: Strategy) -> Strategy:
         """Return the changed strategy."""
-        exchange = "rack" if self.racks else "direct"
-        return replace(strategy, gradient_exchange=exchange, racks=self.racks)
+        hosts = self.hardware.list_host_numbers() if self.name in ("host", "rack") else ()
+        racks = self.hardware.list_rack_numbers() if self.name == "rack" else ()
+        if racks and len(set(hosts)) == len(hosts):
+            hosts = ()
+        return replace(strategy, gradient_exchange=self.name, racks=racks, hosts=hosts)
 
 
-Move = SetSplits | SetOption | MoveOperators | DivideStage | SetGroups | SetTokens | SetRacks
+@dataclass(frozen=True)
+class SetPacking:
+    """Send gradients packed, or as 8-byte integers."""
+
+    is_packed: bool
+
+    def apply(self, strategy: Strategy) -> Strategy:
+        """Return the changed strategy."""
+        return replace(strategy, pack_gradients=self.is_packed)
+
+
+def list_exchange_names(hardware: Hardware) -> list[ExchangeName]:
+    """Return the topologies that can be the fastest. A ring never is (journal/relays.md)."""
+    names: list[ExchangeName] = ["direct"]
+    if 1 < len({node.host for node in hardware.nodes}) < len(hardware):
+        names.append("host")
+    if hardware.uplink_byte_seconds:
+        names.append("rack")
+    return names
+
+
+Move = (
+    SetSplits
+    | SetOption
+    | MoveOperators
+    | DivideStage
+    | SetGroups
+    | SetTokens
+    | SetExchange
+    | SetPacking
+)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from soapstone.planner import rates
 from soapstone.planner.hardware import Hardware
+from soapstone.spec.plan import ExchangeName
 
 Replicas = tuple[tuple[int, ...], ...]
 
@@ -15,9 +16,14 @@ class ByteSeconds(NamedTuple):
     """Seconds for each node to send and receive one byte, while all others do the same."""
 
     between_ranks: float
-    between_replicas: float
     between_groups: float
-    through_rack_leaders: float
+
+
+class AllToAll(NamedTuple):
+    """Seconds of the bottleneck and of the I/O thread, for one byte from and to each node."""
+
+    seconds: float
+    thread_seconds: float
 
 
 class NodeGroups:
@@ -63,13 +69,14 @@ class NodeGroup:
             hardware.nodes_per_disk[node] * hardware.disk_byte_seconds[node] for node in nodes
         )
         self.byte_seconds = ByteSeconds(
-            fmean(map(self._get_byte_seconds, replicas)) if len(replicas[0]) > 1 else 0.0,
-            self._get_byte_seconds(nodes),
+            fmean(self._measure_all_to_all(r, "direct").seconds for r in replicas)
+            if len(replicas[0]) > 1
+            else 0.0,
             max(2 * self.io_byte_seconds, *(groups.remote_byte_seconds[node] for node in nodes)),
-            self._get_byte_seconds(nodes, is_relayed=True),
         )
         self.message_seconds = 2 * rates.MESSAGE_SECONDS * self.thread_scale
         self._makespans: dict[int, float] = {}
+        self._exchanges: dict[ExchangeName, AllToAll] = {}
 
     def get_makespan(self, task_count: int) -> float:
         """Return the time for `task_count` equal tasks, in units of one on the reference node."""
@@ -85,18 +92,30 @@ class NodeGroup:
             self._makespans[task_count] = ends[remainder - 1] if remainder > 0 else ideal
         return self._makespans[task_count]
 
-    def _get_byte_seconds(self, peers: Sequence[int], is_relayed: bool = False) -> float:
-        """Return the bottleneck of an all-to-all among `peers`."""
+    def get_exchange(self, name: ExchangeName) -> AllToAll:
+        """Return the cost of exchanging parameters among the replicas over the topology `name`."""
+        if name not in self._exchanges:
+            first_ranks = [replica[0] for replica in self.replicas]
+            self._exchanges[name] = self._measure_all_to_all(first_ranks, name)
+        return self._exchanges[name]
+
+    def _measure_all_to_all(self, peers: Sequence[int], name: ExchangeName) -> AllToAll:
         hardware = self._groups.hardware
         specs, other_count = [hardware.nodes[node] for node in peers], max(1, len(peers) - 1)
         hosts, racks = Counter(s.host for s in specs), Counter(s.rack for s in specs)
-        seconds = 2 * self.io_byte_seconds
+        seconds = thread_seconds = 0.0
         for node, spec in zip(peers, specs, strict=True):
             remote = 1 - (hosts[spec.host] - 1) / other_count
+            remote /= hosts[spec.host] if name in ("host", "rack") else 1
             nic_load = remote * self._groups.nodes_per_host[spec.host]
             seconds = max(seconds, nic_load * hardware.nic_byte_seconds[node])
+            local_seconds = (1 - remote) * hardware.get_cpu_byte_seconds(node, is_local=True)
+            thread_seconds = max(
+                thread_seconds, 2 * (remote * self.io_byte_seconds + local_seconds)
+            )
         for rack, count in racks.items() if len(self._groups.nodes_per_rack) > 1 else ():
             uplink_load = (1 - (count - 1) / other_count) * self._groups.nodes_per_rack[rack]
-            uplink_load /= count if is_relayed else 1
+            if name in ("host", "rack"):
+                uplink_load /= count if name == "rack" else len(peers) / len(hosts)
             seconds = max(seconds, uplink_load * hardware.uplink_byte_seconds)
-        return seconds
+        return AllToAll(max(seconds, thread_seconds), thread_seconds)

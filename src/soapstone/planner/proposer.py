@@ -27,25 +27,27 @@ class Proposer:
         self._problem, self._builder = problem, builder
         budgets = list_token_budgets(problem.job)
         self._block_counts = {n: TokenBudget(problem.job, n).max_degree for n in budgets}
-        self._weights: dict[Callable[[Strategy, int, Random], Move | None], int] = {
-            self._draw_cut: 8,
-            self._draw_split: 3,
-            self._draw_recomputation: 1,
-            self._draw_option: 2,
-            self._draw_replica_move: 3,
-            self._draw_swap: 2,
-            self._draw_style: 1,
-            self._draw_division: 1,
-            self._draw_global_option: 1,
+        self._weights: dict[tuple[Callable[[Strategy, int, Random], Move | None], ...], int] = {
+            (self._draw_cut,): 8,
+            (self._draw_split,): 3,
+            (self._draw_recomputation,): 1,
+            (self._draw_option,): 2,
+            (self._draw_replica_move,): 3,
+            (self._draw_swap,): 2,
+            (self._draw_style,): 1,
+            (self._draw_division,): 1,
+            # A wide replica becomes a pipeline only through narrow ones, which may be much slower.
+            (self._draw_style, self._draw_division, self._draw_option): 1,
+            (self._draw_global_option,): 1,
         }
 
     def propose_strategy(self, strategy: Strategy, random: Random) -> Strategy | None:
         """Return `strategy` after one or a few random moves, or None if the draw has none."""
-        proposal = strategy
-        for _ in range(random.choice([1, 1, 1, 2, 3])):
-            (draw_move,) = random.choices(list(self._weights), list(self._weights.values()))
-            if move := draw_move(proposal, random.randrange(len(proposal.stages)), random):
-                proposal = move.apply(proposal)
+        proposal, count = strategy, random.choice([1, 1, 1, 2, 3])
+        for draws in random.choices(list(self._weights), list(self._weights.values()), k=count):
+            for draw_move in draws:
+                if move := draw_move(proposal, random.randrange(len(proposal.stages)), random):
+                    proposal = move.apply(proposal)
         return None if proposal is strategy else proposal
 
     def _draw_cut(self, strategy: Strategy, source: int, random: Random) -> Move | None:
@@ -152,8 +154,10 @@ class Proposer:
 
     def _draw_global_option(self, strategy: Strategy, _: int, random: Random) -> Move | None:
         hardware = self._problem.hardware
-        if hardware.uplink_byte_seconds and random.random() < 0.5:
-            return moves.SetRacks(() if strategy.racks else hardware.list_rack_numbers())
+        if (draw := random.random()) < 0.3:
+            return moves.SetExchange(random.choice(moves.list_exchange_names(hardware)), hardware)
+        if draw < 0.4:
+            return moves.SetPacking(not strategy.pack_gradients)
         tokens = random.choice(list(self._block_counts))
         degree = max(split.token_degree for stage in strategy.stages for split in stage.splits)
         return moves.SetTokens(tokens) if degree <= self._block_counts[tokens] else None

@@ -3,16 +3,15 @@
 from itertools import pairwise
 from math import prod
 from random import Random
-from typing import Literal
+from typing import get_args
 
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import Operator
 from soapstone.program.shards import TokenBudget
 from soapstone.spec.job import Job
-from soapstone.spec.plan import Split, Stage, Strategy
+from soapstone.spec.plan import ExchangeName, Split, Stage, Strategy
 
 _MAX_WIDTH = 8
-_EXCHANGES: tuple[Literal["direct", "ring", "rack"], ...] = ("direct", "ring", "rack")
 
 
 def draw_strategy(job: Job, graph: Graph, node_count: int, random: Random) -> Strategy:
@@ -44,9 +43,18 @@ def draw_strategy(job: Job, graph: Graph, node_count: int, random: Random) -> St
                 defer_weight_gradients=random.random() < 0.5,
             )
         )
-    exchange = random.choice(_EXCHANGES)
+    exchange = random.choice(get_args(ExchangeName))
     racks = tuple(random.choices(range(random.randint(2, 3)), k=node_count))
-    return Strategy(tuple(stages), tokens, exchange, racks if exchange == "rack" else ())
+    hosts = tuple(random.choices(range(2), k=node_count))
+    has_hosts = exchange == "host" or (exchange == "rack" and random.random() < 0.5)
+    return Strategy(
+        tuple(stages),
+        tokens,
+        exchange,
+        racks if exchange == "rack" else (),
+        hosts if has_hosts else (),
+        pack_gradients=random.random() < 0.7,
+    )
 
 
 def draw_split(

@@ -28,8 +28,11 @@ MEMORY_SECONDS_PER_BYTE = 0.1e-9
 PACKED_GRADIENT_BYTES = 3.7
 """Bytes that one int64 gradient element takes on the network."""
 
-PACK_SECONDS_PER_ELEMENT = 2.5e-9
+PACK_SECONDS_PER_ELEMENT = 1.0e-9
 """Time of the packing thread, and again of the adding thread."""
+
+UNPACKED_SECONDS_PER_ELEMENT = 0.6e-9
+"""The same without packing: the mean of zeroing and adding."""
 
 CONVERT_BYTES_PER_ELEMENT = 12
 UPDATE_BYTES_PER_ELEMENT = 16
@@ -60,6 +63,20 @@ _KIND_RATES = {
     "rowwise": (2.0, 0.9),
 }
 """For each kind: its multiple of the matmul rate, and the unhidden part of its memory time."""
+
+
+class GradientFormat(NamedTuple):
+    """An element's bytes on the network, and its CPU time on each side besides the network's."""
+
+    element_bytes: float
+    element_seconds: float
+
+
+def get_gradient_format(is_packed: bool) -> GradientFormat:
+    """Return the costs of packed or of plain int64 gradients."""
+    if is_packed:
+        return GradientFormat(PACKED_GRADIENT_BYTES, PACK_SECONDS_PER_ELEMENT)
+    return GradientFormat(8.0, UNPACKED_SECONDS_PER_ELEMENT)
 
 
 class Work(NamedTuple):

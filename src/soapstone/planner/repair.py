@@ -10,7 +10,7 @@ from soapstone.planner.assembly import Assembler, Assembly
 from soapstone.planner.enumeration import BaselineName, Candidate, Enumerator, sort_candidates
 from soapstone.planner.finalists import iterate_fit_attempts
 from soapstone.planner.fit import DoesNotFitError, build_fit_error
-from soapstone.planner.moves import SetRacks
+from soapstone.planner.moves import SetExchange
 from soapstone.planner.node_groups import Replicas
 from soapstone.planner.problem import Problem
 from soapstone.spec.plan import Plan, Strategy
@@ -93,8 +93,7 @@ def _list_repairs(problem: Problem, enumerator: Enumerator, previous: Plan) -> I
     """Yield repairs with the surviving groups, and with one replica moved to the most reduced."""
     strategy = previous.strategy
     groups = _repair_groups(enumerator, strategy, _map_nodes(problem, previous))
-    if strategy.racks:
-        strategy = SetRacks(problem.hardware.list_rack_numbers()).apply(strategy)
+    strategy = SetExchange(strategy.gradient_exchange, problem.hardware).apply(strategy)
     yield from _list_cuts(problem, enumerator, strategy, groups)
     reduced = min(groups, key=lambda old: len(groups[old]) / len(old))
     donors = [old for old in groups if len(groups[old]) > 1 and len(old[0]) == len(reduced[0])]

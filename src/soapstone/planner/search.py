@@ -21,7 +21,7 @@ from soapstone.planner.finalists import (
     select_finalist,
 )
 from soapstone.planner.mcmc import search_mcmc
-from soapstone.planner.moves import SetRacks
+from soapstone.planner.moves import SetExchange, list_exchange_names
 from soapstone.planner.problem import Problem
 from soapstone.planner.proposer import Proposer
 from soapstone.spec.plan import Strategy
@@ -85,10 +85,10 @@ def refine_candidate(
 def _list_relayed(
     problem: Problem, enumerator: Enumerator, candidates: list[Candidate]
 ) -> Iterable[Candidate]:
-    """Yield the rack-aware variants of the best candidates that gain from it."""
-    move = SetRacks(problem.hardware.list_rack_numbers())
-    for candidate in candidates[:100] if problem.hardware.uplink_byte_seconds else ():
-        if (relayed := enumerator.evaluate_strategy(move.apply(candidate.strategy))).cost < (
-            candidate.cost
-        ):
-            yield relayed
+    """Yield the relayed variants of the best candidates that gain from it."""
+    for name in list_exchange_names(problem.hardware)[1:]:
+        move = SetExchange(name, problem.hardware)
+        for candidate in candidates[:100]:
+            relayed = enumerator.evaluate_strategy(move.apply(candidate.strategy))
+            if relayed.cost < candidate.cost:
+                yield relayed

@@ -8,7 +8,7 @@ from soapstone.planner.node_groups import NodeGroup, NodeGroups
 from soapstone.planner.operator_costs import StageCost
 from soapstone.planner.problem import Problem
 from soapstone.planner.workload import get_fill
-from soapstone.spec.plan import Stage
+from soapstone.spec.plan import ExchangeName, Stage
 
 
 class Exchange(NamedTuple):
@@ -19,6 +19,13 @@ class Exchange(NamedTuple):
 
 
 _NO_EXCHANGE = Exchange()
+
+
+class ExchangeOptions(NamedTuple):
+    """The strategy's `gradient_exchange` and `pack_gradients`."""
+
+    name: ExchangeName
+    is_packed: bool
 
 
 @dataclass(slots=True)
@@ -60,7 +67,7 @@ class StageLoads:
         self._tied_elements = sum(
             parameter.region.element_count for parameter, n in graph.use_counts.items() if n > 1
         )
-        self._loads: dict[tuple[Stage, int, int, bool, bool], StageLoad] = {}
+        self._loads: dict[tuple[Stage, int, int, bool, ExchangeOptions], StageLoad] = {}
 
     def get_task_seconds(self, cost: StageCost, group: NodeGroup) -> tuple[float, float, float]:
         """Return the time of each phase on `group`, with the transfers between its ranks."""
@@ -76,13 +83,15 @@ class StageLoads:
         )
 
     def get_load(
-        self, stage: Stage, start: int, tokens: int, is_on_first_group: bool, is_relayed: bool
+        self,
+        stage: Stage,
+        start: int,
+        tokens: int,
+        is_on_first_group: bool,
+        options: ExchangeOptions,
     ) -> StageLoad:
-        """Return the load of `stage`, which starts at operator `start`.
-
-        `is_relayed` says that resident accumulators travel through one node of each rack.
-        """
-        key = (stage, start, tokens, is_on_first_group, is_relayed)
+        """Return the load of `stage`, which starts at operator `start`."""
+        key = (stage, start, tokens, is_on_first_group, options)
         if (load := self._loads.get(key)) is None:
             cost = self._costs.get_stage_cost(start, stage.splits, tokens)
             group = self.groups.get_group(stage.replicas)
@@ -92,7 +101,7 @@ class StageLoads:
             self._add_activations(load, cost, start, tokens)
             is_last = start + len(stage.splits) == len(self._problem.graph.operators)
             tied = min(cost.weight_elements, self._tied_elements / stage.width) if is_last else 0.0
-            self._add_parameters(load, cost, tied, is_on_first_group, is_relayed)
+            self._add_parameters(load, cost, tied, is_on_first_group, options)
             self._loads[key] = load
         return load
 
@@ -121,7 +130,7 @@ class StageLoads:
         cost: StageCost,
         tied_elements: float,
         is_on_first_group: bool,
-        is_relayed: bool,
+        options: ExchangeOptions,
     ) -> None:
         """Charge parameter traffic once a step if it is resident, and to every task otherwise."""
         stage, group, replica_count = load.stage, load.group, len(load.stage.replicas)
@@ -134,13 +143,15 @@ class StageLoads:
         remote += 0.0 if is_on_first_group else tied_elements / replica_count
         piece_count = cost.weight_count * remote / max(1.0, elements)
         piece_count = max(piece_count, remote / self.mean_chunk_elements)
-        fetch = _get_exchange(group, 4 * remote, piece_count, 0.0, is_relayed=False)
+        name = options.name if stage.resident_weights else "direct"
+        fetch = _get_exchange(group, 4 * remote, piece_count, 0.0, name)
+        gradient_format = rates.get_gradient_format(options.is_packed)
         flush = _get_exchange(
             group,
-            rates.PACKED_GRADIENT_BYTES * remote,
+            gradient_format.element_bytes * remote,
             1.5 * piece_count,
-            remote * rates.PACK_SECONDS_PER_ELEMENT * group.thread_scale,
-            is_relayed and stage.resident_accumulators,
+            remote * gradient_format.element_seconds * group.thread_scale,
+            options.name if stage.resident_accumulators else "direct",
         )
         latency = cost.weight_count * self._problem.hardware.round_trip_seconds / 2 * bool(remote)
         byte_seconds = rates.MEMORY_SECONDS_PER_BYTE * group.thread_scale
@@ -161,12 +172,15 @@ class StageLoads:
 
 
 def _get_exchange(
-    group: NodeGroup, byte_count: float, message_count: float, pack_seconds: float, is_relayed: bool
+    group: NodeGroup,
+    byte_count: float,
+    message_count: float,
+    pack_seconds: float,
+    name: ExchangeName,
 ) -> Exchange:
     """Return an all-to-all in which each node sends and receives `byte_count` bytes."""
-    links = group.byte_seconds
-    link_seconds = links.through_rack_leaders if is_relayed else links.between_replicas
-    thread_seconds = 2 * byte_count * group.io_byte_seconds + message_count * group.message_seconds
+    link_seconds, thread_byte_seconds = group.get_exchange(name)
+    thread_seconds = byte_count * thread_byte_seconds + message_count * group.message_seconds
     return Exchange(
         max(byte_count * link_seconds, thread_seconds, pack_seconds),
         (thread_seconds + 2 * pack_seconds) * group.core_share,

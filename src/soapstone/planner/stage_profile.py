@@ -75,9 +75,17 @@ class PhaseProfile:
 
     def get_seconds(self, hardware: Hardware, nodes: Sequence[int]) -> TaskSeconds:
         """Return the time of a task on the replica `nodes`, with nothing else on their links."""
+        specs = [hardware.nodes[node] for node in nodes]
+        hosts = [node.host for node in specs]
         key = tuple(
-            (node.cores, node.gflops_per_core, node.network_gbit_s, node.network_cpu_seconds_per_gb)
-            for node in map(hardware.nodes.__getitem__, nodes)
+            (
+                n.cores,
+                n.gflops_per_core,
+                n.network_gbit_s,
+                n.network_cpu_seconds_per_gb,
+                hosts.index(n.host),
+            )
+            for n in specs
         )
         if key not in self._seconds:
             compute = self._trace(hardware, nodes, charge_transfers=False)
@@ -165,13 +173,16 @@ class PhaseProfile:
     ) -> float:
         """Return when a transfer ends that queues at both ends' I/O threads and interfaces."""
         sender, receiver, byte_count = self._transfers[channel]
-        end = start
+        is_local, end = hardware.share_host(nodes[sender], nodes[receiver]), start
         for rank, direction in ((sender, 1), (receiver, 2)):
             node = nodes[rank]
-            thread_seconds = byte_count * hardware.nodes[node].network_cpu_seconds_per_gb * 1e-9
+            thread_seconds = byte_count * hardware.get_cpu_byte_seconds(node, is_local)
             for key, seconds in (
                 (3 * rank, thread_seconds + hardware.message_seconds[node]),
-                (3 * rank + direction, byte_count * hardware.nic_byte_seconds[node]),
+                (
+                    3 * rank + direction,
+                    byte_count * hardware.nic_byte_seconds[node] * (not is_local),
+                ),
             ):
                 clocks[key] = max(clocks[key], start) + seconds
                 end = max(end, clocks[key])

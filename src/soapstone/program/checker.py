@@ -17,6 +17,9 @@ def check_strategy(job: Job, graph: Graph, strategy: Strategy, node_count: int) 
         raise InputError(f"micro_batch_tokens={tokens} does not fit samples of {longest} tokens")
     if strategy.gradient_exchange == "rack" and len(strategy.racks) != node_count:
         raise InputError(f"racks={strategy.racks} does not list {node_count} nodes")
+    needs_hosts = strategy.gradient_exchange == "host" or strategy.hosts
+    if needs_hosts and len(strategy.hosts) != node_count:
+        raise InputError(f"hosts={strategy.hosts} does not list {node_count} nodes")
     split_count = sum(len(stage.splits) for stage in strategy.stages)
     if split_count != len(graph.operators):
         raise InputError(f"the plan has {split_count} splits for {len(graph.operators)} operators")

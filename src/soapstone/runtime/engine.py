@@ -8,7 +8,7 @@ from soapstone.data.order import list_sample_ids
 from soapstone.models.build import build_graph
 from soapstone.optimizer import adamw
 from soapstone.program.arena_layout import ArenaLayout
-from soapstone.program.gradient_routes import GradientRoutes
+from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.packing import get_attention_tokens
 from soapstone.protocol.messages import StepWork
@@ -60,7 +60,7 @@ class Engine:
         arena.commit_task_memory(self._assignment.task_bytes)
         self._arena = arena
         self._monitor, self._peers = monitor, Peers(node_index, monitor)
-        routes = GradientRoutes(self._lowerings[True])
+        routes = ExchangeRoutes(self._lowerings[True])
         self._parameters = Parameters(
             self.graph, owners, routes, arena, layout, self._peers, monitor
         )

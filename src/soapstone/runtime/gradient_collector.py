@@ -16,7 +16,22 @@ from soapstone.runtime.monitor import BackgroundQueue, Monitor
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import GradientCredit, GradientData, GradientOffer, Peers
 
-AddPiece = Callable[[GradientOffer, int, NDArray[np.uint8]], None]
+
+class Payload(NamedTuple):
+    """The received bytes of one piece of an accumulator."""
+
+    data: NDArray[np.uint8]
+    is_packed: bool
+
+    def add_to(self, piece: Accumulator) -> None:
+        """Add the integers to `piece`, which has the shape that they were sent from."""
+        if self.is_packed:
+            add_packed_integers(piece, self.data)
+        else:
+            add_integers(piece, self.data.view(np.int64).reshape(piece.shape))
+
+
+AddPiece = Callable[[GradientOffer, int, Payload], None]
 
 
 class OwnedAccumulator(NamedTuple):
@@ -114,19 +129,20 @@ class GradientCollector:
         return [self._buffers[message.slot][:payload_bytes].data]
 
     def _handle_data(self, _: int, message: GradientData) -> None:
-        self._adder.submit(partial(self._add_slot, message.slot))
+        self._adder.submit(partial(self._add_slot, message.slot, message.is_packed))
 
-    def _add_slot(self, slot: int) -> None:
+    def _add_slot(self, slot: int, is_packed: bool) -> None:
         offer, chunk = self._granted.pop(slot)
         add_piece = self.relays.get((chunk, offer.region), self._add_owned_piece)
-        add_piece(offer, chunk, self._buffers[slot][: self._received_bytes.pop(slot)])
+        data = self._buffers[slot][: self._received_bytes.pop(slot)]
+        add_piece(offer, chunk, Payload(data, is_packed))
         with self._monitor.lock:
             self._free_slots.append(slot)
             self._grant_slots()
 
-    def _add_owned_piece(self, offer: GradientOffer, chunk: int, packed: NDArray[np.uint8]) -> None:
+    def _add_owned_piece(self, offer: GradientOffer, chunk: int, payload: Payload) -> None:
         piece = self._get_piece(chunk, offer.region)
         with self._owned[chunk].lock:
-            add_packed_integers(piece, packed)
+            payload.add_to(piece)
         coverage = Coverage(offer.block_count, offer.block_hash)
         self._record_coverage(offer.step, chunk, coverage, piece.size)

@@ -12,14 +12,20 @@ from numpy.typing import NDArray
 
 from soapstone.graph.operator import Accumulator, ParameterShard
 from soapstone.graph.tensor import Region
-from soapstone.kernels.integers import add_packed_integers, pack_integers
-from soapstone.program.gradient_routes import GradientRoutes, Hop
+from soapstone.kernels.integers import pack_integers
+from soapstone.program.exchange_routes import ExchangeRoutes, Hop
 from soapstone.program.instructions import ParameterUse
 from soapstone.runtime.coverage import Coverage
-from soapstone.runtime.gradient_collector import GradientCollector
+from soapstone.runtime.gradient_collector import GradientCollector, Payload
 from soapstone.runtime.monitor import BackgroundQueue, Monitor
 from soapstone.runtime.ownership import Ownership
-from soapstone.runtime.peers import GradientCredit, GradientData, GradientOffer, Peers
+from soapstone.runtime.peers import (
+    GradientCredit,
+    GradientData,
+    GradientOffer,
+    Peers,
+    get_byte_views,
+)
 
 
 @dataclass
@@ -43,7 +49,7 @@ class GradientSender:
         peers: Peers,
         monitor: Monitor,
         ownership: Ownership,
-        routes: GradientRoutes,
+        routes: ExchangeRoutes,
         collector: GradientCollector,
         buffers: list[NDArray[np.uint8]],
     ) -> None:
@@ -63,7 +69,7 @@ class GradientSender:
         """Look up the hops of the resident accumulator `matrix`, which `lock` guards."""
         for owner, pieces in self._ownership.get_pieces(shard).items():
             for chunk, _, index in pieces:
-                hop = self._routes.get_hop(shard, chunk, owner, self._peers.node)
+                hop = self._routes.get_gradient_hop(shard, chunk, owner, self._peers.node)
                 self._targets[chunk, shard.region] = hop.target
                 if hop.child_count:
                     self._relays[chunk, shard.region] = _Relay(matrix[index], lock, hop, owner)
@@ -113,13 +119,11 @@ class GradientSender:
         """End the packing thread."""
         self._packer.close()
 
-    def _add_relayed_piece(
-        self, offer: GradientOffer, chunk: int, packed: NDArray[np.uint8]
-    ) -> None:
+    def _add_relayed_piece(self, offer: GradientOffer, chunk: int, payload: Payload) -> None:
         region = Region(*offer.region)
         relay = self._relays[chunk, region]
         with relay.lock:
-            add_packed_integers(relay.matrix, packed)
+            payload.add_to(relay.matrix)
         coverage = Coverage(offer.block_count, offer.block_hash)
         self._count_relayed_term(offer.step, chunk, region, coverage)
 
@@ -147,13 +151,22 @@ class GradientSender:
             self._finish_piece(flush, chunk)
 
     def _handle_credit(self, peer: int, credit: GradientCredit) -> None:
-        self._packer.submit(partial(self._send_piece, peer, credit))
+        if self._routes.is_packed:
+            self._packer.submit(partial(self._send_packed_piece, peer, credit))
+        else:
+            payload = get_byte_views(self._pieces[credit.offer][credit.chunk])
+            on_sent = partial(self._packer.submit, partial(self._clear_piece, credit))
+            self._peers.send(peer, GradientData(credit.slot, False), payload, on_sent)
 
-    def _send_piece(self, peer: int, credit: GradientCredit) -> None:
+    def _clear_piece(self, credit: GradientCredit) -> None:
+        self._pieces[credit.offer][credit.chunk].fill(0)
+        self._finish_piece(credit.offer, credit.chunk)
+
+    def _send_packed_piece(self, peer: int, credit: GradientCredit) -> None:
         buffer = self._free_buffers.get()
         byte_count = pack_integers(buffer, self._pieces[credit.offer][credit.chunk])
         release = partial(self._free_buffers.put, buffer)
-        self._peers.send(peer, GradientData(credit.slot), [buffer[:byte_count].data], release)
+        self._peers.send(peer, GradientData(credit.slot, True), [buffer[:byte_count].data], release)
         self._finish_piece(credit.offer, credit.chunk)
 
     def _finish_piece(self, flush: int, chunk: int) -> None:

@@ -9,7 +9,7 @@ from soapstone.graph.graph import Graph
 from soapstone.graph.operator import Accumulator, Matrix, ParameterShard
 from soapstone.optimizer.state import ChunkState
 from soapstone.program.arena_layout import ArenaLayout
-from soapstone.program.gradient_routes import GradientRoutes
+from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.program.instructions import ParameterUse
 from soapstone.runtime.arena import Arena
 from soapstone.runtime.coverage import Coverage
@@ -32,7 +32,7 @@ class Parameters:
         self,
         graph: Graph,
         owners: list[int],
-        routes: GradientRoutes,
+        routes: ExchangeRoutes,
         arena: Arena,
         layout: ArenaLayout,
         peers: Peers,
@@ -60,7 +60,7 @@ class Parameters:
             for offsets in (layout.send_buffers, layout.receive_buffers)
         )
         ownership = Ownership(graph, owners)
-        self.exchange = WeightExchange(peers, monitor, ownership, weights)
+        self.exchange = WeightExchange(peers, monitor, ownership, routes, weights)
         self.collector = GradientCollector(peers, monitor, ownership, sums, receive_buffers)
         self.sender = GradientSender(
             peers, monitor, ownership, routes, self.collector, send_buffers
@@ -81,7 +81,9 @@ class Parameters:
 
     def gather_weights(self, use: ParameterUse) -> None:
         """Start fetching the weights of `use`."""
-        self._fetches[use] = self.exchange.start_fetch(self._step, use.shard, self.get_weights(use))
+        self._fetches[use] = self.exchange.start_fetch(
+            self._step, use.shard, self.get_weights(use), use.buffer is None
+        )
 
     def get_weights(self, use: ParameterUse) -> Matrix:
         """Return the memory of the weights of `use`, which is valid after `wait_for_weights`."""

@@ -71,10 +71,11 @@ class GradientCredit(_Message):
 
 
 class GradientData(_Message):
-    """The packed integers for `slot`."""
+    """The integers for `slot`: packed, or 8 bytes each in row-major order."""
 
     lane = 1
     slot: int
+    is_packed: bool
 
 
 class Claim(_Message):

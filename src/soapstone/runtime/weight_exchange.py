@@ -1,18 +1,23 @@
 """Distribution of weights from their owners to the nodes that compute with them."""
 
 import heapq
+from collections import defaultdict
 from dataclasses import dataclass
 from itertools import count
 from typing import NamedTuple
 
 from soapstone.graph.operator import Matrix, ParameterShard
+from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.runtime.monitor import Monitor
-from soapstone.runtime.ownership import Ownership
+from soapstone.runtime.ownership import Ownership, Piece
 from soapstone.runtime.peers import Peers, WeightAck, WeightData, WeightRequest, get_byte_views
 
 WINDOW_BYTES = 8 << 20
 MIN_WINDOW_MESSAGES = 4
-"""An owner has more unacknowledged bytes than WINDOW_BYTES only in this many messages."""
+"""A node has more unacknowledged bytes than WINDOW_BYTES only in this many messages."""
+
+_PieceKey = tuple[int, tuple[int, ...]]
+"""A chunk's number and a resident shard's region."""
 
 
 @dataclass
@@ -25,7 +30,7 @@ class Fetch:
     is_complete: bool = False
 
 
-class _Deferred(NamedTuple):
+class _Pending(NamedTuple):
     """A request that needs the (step, chunk) `needed`. The first four fields order the requests."""
 
     needed: tuple[int, int]
@@ -35,43 +40,63 @@ class _Deferred(NamedTuple):
     request: WeightRequest
 
 
+class _Target(NamedTuple):
+    """Where the answer to a request goes. Resident pieces have a key, so they can be relayed."""
+
+    step: int
+    pieces: list[Matrix]
+    keys: list[_PieceKey]
+
+
 class WeightExchange:
     """Fetches shards, and serves the `owned` chunks from the I/O thread as they are updated.
 
-    An owner updates its chunks only after the step's sum over all nodes, which each node joins
-    only when its fetches are complete. So no chunk changes while it is being sent.
+    It also serves the pieces of its resident shards as they arrive, to the nodes that `routes`
+    make it a relay for. Chunks and shards change only after the step's sum over all nodes, which
+    each node joins only when its fetches are complete. So nothing changes while it is being sent.
 
-    A window bounds what an owner has in socket buffers and in the network, for any number of
-    replicas. Requests for one chunk are served from the owner's successor on, so that owners
+    A window bounds what a node has in socket buffers and in the network, for any number of
+    replicas. Requests for one chunk are served from the node's successor on, so that owners
     send to different nodes at a time.
     """
 
     def __init__(
-        self, peers: Peers, monitor: Monitor, ownership: Ownership, owned: dict[int, Matrix]
+        self,
+        peers: Peers,
+        monitor: Monitor,
+        ownership: Ownership,
+        routes: ExchangeRoutes,
+        owned: dict[int, Matrix],
     ) -> None:
         self._peers, self._monitor, self._ownership, self._owned = peers, monitor, ownership, owned
-        self._request_ids = count()
-        self._targets: dict[int, list[memoryview]] = {}
+        self._routes, self._request_ids = routes, count()
+        self._sources: dict[tuple[ParameterShard, bool], list[tuple[int, list[Piece]]]] = {}
+        self._targets: dict[int, _Target] = {}
         self._published: tuple[int, int] | None = None  # The last (step, chunk) that is ready.
-        self._deferred: list[_Deferred] = []
+        self._arrived: dict[_PieceKey, tuple[int, Matrix]] = {}  # With the step of the values.
+        self._unpublished: list[_Pending] = []
+        self._unarrived: dict[_PieceKey, list[_Pending]] = defaultdict(list)
+        self._ready: list[_Pending] = []
         self._unacknowledged_bytes: dict[tuple[int, int], int] = {}  # By peer and request.
         self._window_bytes = 0
         peers.register(WeightAck, self._handle_ack)
         peers.register(WeightRequest, self._handle_request)
-        peers.register(WeightData, self._handle_data, lambda data, _: self._targets[data.request])
+        peers.register(WeightData, self._handle_data, self._get_buffers)
 
-    def start_fetch(self, step: int, shard: ParameterShard, matrix: Matrix) -> Fetch:
-        """Ask the other owners of `shard` for its weights as of the update of `step`."""
+    def start_fetch(
+        self, step: int, shard: ParameterShard, matrix: Matrix, is_resident: bool
+    ) -> Fetch:
+        """Ask other nodes for the weights of `shard` as of the update of `step`."""
         fetch = Fetch(shard, matrix, [])
-        for owner, pieces in self._ownership.get_pieces(shard).items():
-            if owner != self._peers.node:
-                request = next(self._request_ids)
-                fetch.requests.append(request)
-                self._targets[request] = [
-                    view for piece in pieces for view in get_byte_views(matrix[piece.shard_index])
-                ]
-                chunks = [piece.chunk for piece in pieces]
-                self._peers.send(owner, WeightRequest(request, step, chunks, shard.region))
+        for source, pieces in self._list_sources(shard, is_resident):
+            request, chunks = next(self._request_ids), [piece.chunk for piece in pieces]
+            fetch.requests.append(request)
+            self._targets[request] = _Target(
+                step,
+                [matrix[piece.shard_index] for piece in pieces],
+                [(chunk, shard.region) for chunk in chunks if is_resident],
+            )
+            self._peers.send(source, WeightRequest(request, step, chunks, shard.region))
         return fetch
 
     def finish_fetch(self, fetch: Fetch) -> Matrix:
@@ -90,13 +115,43 @@ class WeightExchange:
             self._published = (step, last_chunk)
             self._serve_requests()
 
+    def _list_sources(
+        self, shard: ParameterShard, is_resident: bool
+    ) -> list[tuple[int, list[Piece]]]:
+        """Return the requests for `shard`. One for owned pieces never waits for a relayed piece.
+
+        Otherwise two relays could each wait for the other's answer.
+        """
+        if (shard, is_resident) not in self._sources:
+            node, groups = self._peers.node, defaultdict(list)
+            for owner, pieces in self._ownership.get_pieces(shard).items():
+                for piece in pieces if owner != node else ():
+                    source = owner
+                    if is_resident:
+                        source = self._routes.get_weight_source(shard, piece.chunk, owner, node)
+                    groups[source, source == owner].append(piece)
+            self._sources[shard, is_resident] = [
+                (source, sorted(pieces)) for (source, _), pieces in groups.items()
+            ]
+        return self._sources[shard, is_resident]
+
     def _handle_request(self, peer: int, request: WeightRequest) -> None:
-        needed = (request.step, request.chunks[-1])
-        is_wrapped = peer < self._peers.node
-        heapq.heappush(
-            self._deferred, _Deferred(needed, is_wrapped, peer, request.request, request)
-        )
+        needed, is_wrapped = (request.step, request.chunks[-1]), peer < self._peers.node
+        pending = _Pending(needed, is_wrapped, peer, request.request, request)
+        if request.chunks[0] in self._owned:
+            heapq.heappush(self._unpublished, pending)
+        else:
+            self._queue_relayed(pending)
         self._serve_requests()
+
+    def _queue_relayed(self, pending: _Pending) -> None:
+        """Make `pending` ready, or make it wait for the last of its pieces that is missing."""
+        request = pending.request
+        for key in ((chunk, request.region) for chunk in reversed(request.chunks)):
+            if key not in self._arrived or self._arrived[key][0] != request.step:
+                self._unarrived[key].append(pending)
+                return
+        heapq.heappush(self._ready, pending)
 
     def _handle_ack(self, peer: int, ack: WeightAck) -> None:
         self._window_bytes -= self._unacknowledged_bytes.pop((peer, ack.request))
@@ -107,14 +162,14 @@ class WeightExchange:
         return self._window_bytes >= WINDOW_BYTES and message_count >= MIN_WINDOW_MESSAGES
 
     def _serve_requests(self) -> None:
-        while self._deferred and self._published and self._deferred[0].needed <= self._published:
-            if self._is_window_full():
-                return
-            _, _, peer, _, request = heapq.heappop(self._deferred)
-            if request.step != self._published[0]:
-                raise RuntimeError(
-                    f"worker {peer} asked for the old weights of step {request.step}"
-                )
+        unpublished, published = self._unpublished, self._published
+        while unpublished and published and unpublished[0].needed <= published:
+            (step, _), _, peer, _, _ = unpublished[0]
+            if step != published[0]:
+                raise RuntimeError(f"worker {peer} asked for the old weights of step {step}")
+            heapq.heappush(self._ready, heapq.heappop(unpublished))
+        while self._ready and not self._is_window_full():
+            _, _, peer, _, request = heapq.heappop(self._ready)
             pieces = [self._get_piece(chunk, request.region) for chunk in request.chunks]
             payload = [view for piece in pieces for view in get_byte_views(piece)]
             byte_count = sum(piece.nbytes for piece in pieces)
@@ -123,9 +178,20 @@ class WeightExchange:
             self._peers.send(peer, WeightData(request.request), payload)
 
     def _get_piece(self, chunk: int, shard_region: tuple[int, ...]) -> Matrix:
+        if chunk not in self._owned:
+            return self._arrived[chunk, shard_region][1]
         return self._owned[chunk][self._ownership.get_chunk_index(chunk, shard_region)]
+
+    def _get_buffers(self, message: WeightData, _: int) -> list[memoryview]:
+        pieces = self._targets[message.request].pieces
+        return [view for piece in pieces for view in get_byte_views(piece)]
 
     def _handle_data(self, peer: int, message: WeightData) -> None:
         self._peers.send(peer, WeightAck(message.request))
-        del self._targets[message.request]
+        step, pieces, keys = self._targets.pop(message.request)
+        self._arrived.update((key, (step, piece)) for key, piece in zip(keys, pieces, strict=False))
+        for key in keys:
+            for pending in self._unarrived.pop(key, ()):
+                self._queue_relayed(pending)
+        self._serve_requests()
         self._monitor.notify()

@@ -8,6 +8,7 @@ import msgspec
 from soapstone.spec.job import SnapshotInterval
 
 StrategyName = Literal["search", "data", "fsdp", "pipeline", "tensor", "3d", "random"]
+ExchangeName = Literal["direct", "ring", "host", "rack"]
 
 
 class Phase(IntEnum):
@@ -58,13 +59,18 @@ class Strategy(msgspec.Struct, frozen=True):
     """Stages that cover the graph's operators in order, and the token budget of a micro-batch.
 
     Resident accumulators go to their owners directly, around a ring of the nodes that have them,
-    or through one node of each rack. The last needs `racks`, the rack number of each node.
+    through one node of each host, or through one of each host and then one of each rack. The last
+    two relay resident weights in the other direction. `hosts` and `racks` number each node's host
+    and rack; for `rack`, empty `hosts` mean one node on each. Without `pack_gradients`, gradients
+    travel as 8-byte integers, which takes twice the bytes and no packing.
     """
 
     stages: tuple[Stage, ...]
     micro_batch_tokens: int
-    gradient_exchange: Literal["direct", "ring", "rack"] = "direct"
+    gradient_exchange: ExchangeName = "direct"
     racks: tuple[int, ...] = ()
+    hosts: tuple[int, ...] = ()
+    pack_gradients: bool = True
 
 
 class Task(msgspec.Struct, frozen=True, array_like=True):
