@@ -1,11 +1,13 @@
-"""Changed data stops a reader, missing data pauses it, and timestamps do not matter."""
+"""Changed data stops a reader, missing data pauses it, and a copy is the same data."""
 
 import os
+import shutil
 
 import numpy as np
 import pytest
 
 from soapstone.data import dataset as dataset_module
+from soapstone.data import fingerprints
 from soapstone.data.reader import SampleReader
 from soapstone.spec.errors import DataChangedError, DataUnavailableError
 from tests.support.token_files import (
@@ -18,29 +20,67 @@ from tests.support.token_files import (
 TOKENS = np.random.default_rng(0).integers(1, 100, 100_000)
 
 
-@pytest.fixture(params=["full", "sampled"])
+WRITE_TIME_NS = 1_700_000_000_123_456_789
+
+
+@pytest.fixture(params=["full", "version_or_hash", "version"])
 def path(request, tmp_path, monkeypatch):
-    if request.param == "sampled":
+    """A token file that counts as small, of medium size or large."""
+    if request.param != "full":
         monkeypatch.setattr(dataset_module, "FULL_SCAN_BYTES", 0)
+    if request.param == "version":
+        monkeypatch.setattr(fingerprints, "MAX_HASHED_BYTES", 0)
     path = write_numpy(tmp_path / "a.npy", [TOKENS])
-    assert freeze_paths(path).files[0].file.fingerprint.startswith(request.param)
+    os.utime(path, ns=(0, WRITE_TIME_NS))
+    file = freeze_paths(path).files[0].file
+    assert (file.version is None) == (request.param == "full")
+    assert (file.content_hash is not None) == (request.param == "version_or_hash")
     return path
 
 
-def open_readers(path):
+def open_readers(path, **options):
     """Return a reader that has verified the file, and one that has not."""
-    readers = [SampleReader(freeze_paths(path)) for _ in range(2)]
+    readers = [SampleReader(freeze_paths(path, **options)) for _ in range(2)]
     readers[0].read_tokens(0)
     return readers
 
 
-def test_a_copy_with_another_timestamp_is_the_same_data(path):
-    dataset, readers = freeze_paths(path), open_readers(path)
-    write_numpy(path.with_name("copy"), [TOKENS]).replace(path)
-    os.utime(path, (1, 1))
-    assert freeze_paths(path) == dataset
+def change_token_between_probes(path):
+    write_numpy(path, [TOKENS[:33_333], [0], TOKENS[33_334:]])
+
+
+def check_readable(readers):
     for reader in readers:
         assert reader.read_tokens(1).tolist() == TOKENS[8:17].tolist()
+
+
+@pytest.mark.parametrize("time_ns", [WRITE_TIME_NS, WRITE_TIME_NS // 10**9 * 10**9])
+def test_a_copy_that_keeps_the_modification_time_is_the_same_data(path, time_ns):
+    readers = open_readers(path)
+    shutil.copy(path, path.with_name("copy")).replace(path)
+    os.utime(path, ns=(0, time_ns))
+    path.chmod(0o400)
+    check_readable(readers)
+
+
+@pytest.mark.parametrize(
+    ("path", "full_hash"),
+    [("full", False), ("version_or_hash", False), ("version", True)],
+    indirect=["path"],
+)
+def test_a_hashed_copy_with_another_modification_time_is_the_same_data(path, full_hash):
+    readers = open_readers(path, full_hash=full_hash)
+    shutil.copy(path, path.with_name("copy")).replace(path)
+    check_readable(readers)
+
+
+@pytest.mark.parametrize("path", ["version"], indirect=True)
+def test_an_unhashed_file_with_another_modification_time_needs_confirmation(path):
+    readers = open_readers(path)
+    os.utime(path, (1, 1))
+    for reader in readers * 2:
+        with pytest.raises(DataChangedError, match=r"1700000000\.123456789 and is 1\..*--accept"):
+            reader.read_tokens(1)
 
 
 @pytest.mark.parametrize("tokens", [TOKENS[::-1], TOKENS[:50], np.append(TOKENS, 1)])
@@ -53,14 +93,24 @@ def test_detects_a_rewritten_file(path, tokens):
             reader.read_tokens(1000)
 
 
-def test_detects_one_changed_token_in_a_small_corpus(tmp_path):
-    path = write_numpy(tmp_path / "a.npy", [TOKENS])
-    readers = open_readers(path)
-    write_numpy(path, [TOKENS[:33_333], [0], TOKENS[33_334:]])
-    os.utime(path, (1, 1))
-    for reader in readers:
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_detects_one_changed_token(path, is_linked):
+    link = path.with_name("link.npy")
+    link.symlink_to(path)
+    readers = open_readers(link if is_linked else path)
+    change_token_between_probes(path)
+    for reader in readers * 2:
         with pytest.raises(DataChangedError, match="has changed"):
             reader.read_tokens(0)
+
+
+@pytest.mark.parametrize("path", ["full"], indirect=True)
+def test_detects_a_change_that_restores_the_modification_time_in_a_small_corpus(path):
+    reader = SampleReader(freeze_paths(path))
+    change_token_between_probes(path)
+    os.utime(path, ns=(0, WRITE_TIME_NS))
+    with pytest.raises(DataChangedError, match="has changed"):
+        reader.read_tokens(0)
 
 
 def test_detects_a_changed_index(tmp_path):
@@ -78,5 +128,4 @@ def test_a_missing_file_is_unavailable_until_it_returns(path):
         with pytest.raises(DataUnavailableError, match=r"a\.npy"):
             reader.read_tokens(1)
     moved.rename(path)
-    for reader in readers:
-        assert reader.read_tokens(1).tolist() == TOKENS[8:17].tolist()
+    check_readable(readers)

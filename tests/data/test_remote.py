@@ -1,6 +1,7 @@
 """Token files and weights on HTTP and S3 servers, which run on loopback."""
 
 import asyncio
+import os
 import threading
 from types import SimpleNamespace
 
@@ -11,6 +12,8 @@ import pytest
 from aiohttp import web
 from moto.server import ThreadedMotoServer
 
+from soapstone.data import dataset as dataset_module
+from soapstone.data import fingerprints
 from soapstone.data.reader import SampleReader
 from soapstone.models.build import build_graph
 from soapstone.models.config import read_model
@@ -109,6 +112,22 @@ def test_detects_changed_and_absent_files(tmp_path, server):
         reader.read_tokens(0)
     with pytest.raises(InputError, match=r"b\.npy"):
         freeze_paths(f"{server.url}/b.npy")
+
+
+def test_detects_a_change_between_the_probes_of_an_unhashed_file(tmp_path, server, monkeypatch):
+    monkeypatch.setattr(dataset_module, "FULL_SCAN_BYTES", 0)
+    monkeypatch.setattr(fingerprints, "MAX_HASHED_BYTES", 0)
+    tokens = np.random.default_rng(0).integers(1, 100, 100_000)
+    os.utime(write_numpy(tmp_path / "a.npy", [tokens]), (1, 1))
+    server.upload()
+    dataset = freeze_paths(f"{server.url}/a.npy")
+    server.upload()
+    assert SampleReader(dataset).read_tokens(0).tolist() == tokens[:9].tolist()
+    tokens[33_333] = 0
+    write_numpy(tmp_path / "a.npy", [tokens])
+    server.upload()
+    with pytest.raises(DataChangedError, match="ETag"):
+        SampleReader(dataset).read_tokens(0)
 
 
 def test_imports_weights(tmp_path, server):

@@ -57,11 +57,19 @@ def write_megatron(path, documents, dtype="uint16"):
 
 
 def freeze_paths(
-    *paths, dtype=None, length=8, packing="concatenate", eos_token_id=None, vocabulary_size=100
+    *paths,
+    dtype=None,
+    length=8,
+    packing="concatenate",
+    eos_token_id=None,
+    vocabulary_size=100,
+    full_hash=False,
 ):
     """Call `freeze_dataset` with defaults."""
     patterns = [str(path) for path in paths]
-    return freeze_dataset(patterns, dtype, length, packing, eos_token_id, vocabulary_size)
+    return freeze_dataset(
+        patterns, dtype, length, packing, eos_token_id, vocabulary_size, full_hash
+    )
 
 
 def read_samples(dataset):

@@ -98,10 +98,20 @@ def run_pause(
 
 
 def run_resume(
-    job_id: options.JobId, address: options.Address = None, ca_file: options.CaFile = None
+    job_id: options.JobId,
+    accepts_timestamps: options.AcceptTimestamps = False,
+    address: options.Address = None,
+    ca_file: options.CaFile = None,
 ) -> None:
     """Continue a paused, failed or cancelled job."""
-    _print_state(create_client(address, ca_file).resume_job(job_id))
+    client = create_client(address, ca_file)
+    if accepts_timestamps:
+        from soapstone.jobs.file_versions import accept_versions
+
+        specification = client.get_specification(job_id)
+        job = accept_versions(specification.job, client.get_status(job_id).step)
+        client.update_job(job_id, replace(specification, job=job))
+    _print_state(client.resume_job(job_id))
 
 
 def run_cancel(

@@ -74,6 +74,13 @@ ResumeFrom = Annotated[
         help="Start from the full state of another job, a `train` directory or a backup.",
     ),
 ]
+AcceptTimestamps = Annotated[
+    bool,
+    typer.Option(
+        "--accept-timestamps",
+        help="Confirm that input files with new modification times or ETags are unchanged.",
+    ),
+]
 Step = Annotated[int | None, typer.Option("--step", min=1, help="A kept step. Default: the last.")]
 
 NODES_OPTION = typer.Option("--nodes", min=1, max=MAX_NODE_COUNT, help="Nodes on this machine.")

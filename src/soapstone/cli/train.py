@@ -19,6 +19,7 @@ def run_train(
     plan_path: options.PlanPath = None,
     resume_from: options.ResumeFrom = None,
     step: options.Step = None,
+    accepts_timestamps: options.AcceptTimestamps = False,
     pause_timeout_seconds: Annotated[
         float,
         typer.Option(
@@ -45,5 +46,6 @@ def run_train(
         shares,
         options.build_planning(strategy, search_seed, plan_path),
         pause_timeout_seconds,
+        accepts_timestamps,
     )
     training.run(overrides or (), OriginOptions(resume_from, step, address, ca_file))

@@ -40,6 +40,7 @@ class Training:
     shares: MachineShares
     planning: Planning
     pause_timeout_seconds: float
+    accepts_timestamps: bool
 
     def run(self, overrides: Sequence[str], origin_options: OriginOptions) -> None:
         """Start or resume the job, follow it to its end and export it."""
@@ -48,7 +49,9 @@ class Training:
             if previous is None:
                 job = self._prepare_new_job(stack, overrides, origin_options)
             else:
-                job = resolve_job(self.job_path, overrides, previous=previous)
+                job = resolve_job(
+                    self.job_path, overrides, previous, accepts_timestamps=self.accepts_timestamps
+                )
                 self._check_unchanged(previous, job)
                 if self.directory.count_steps() < job.last_step - job.start_step:
                     self._check_fit(job)

@@ -8,7 +8,8 @@ import msgspec
 import numpy as np
 
 from soapstone.data.documents import summarize_documents
-from soapstone.data.files import expand_pattern, get_size, read_range, refuse_unreadable_files
+from soapstone.data.files import expand_pattern, read_range, read_status, refuse_unreadable_files
+from soapstone.data.fingerprints import Check, choose_check
 from soapstone.data.formats import TOKEN_DTYPES, freeze_token_file
 from soapstone.data.roots import is_url
 from soapstone.data.token_source import TokenSource
@@ -24,7 +25,7 @@ MAX_EOS_SCAN_BYTES = 1 << 35
 _PROBE_BYTES = 4096
 _MIN_SEGMENT_TOKENS = 1 << 18
 _MAX_SEGMENT_COUNT = 1 << 13
-_REMOTE_THREAD_COUNT = 32
+_THREAD_COUNT = 32
 _METADATA_SUFFIXES = (".idx", ".ds.index", ".ds.metadata")
 
 Item = TypeVar("Item")
@@ -38,8 +39,12 @@ def freeze_dataset(
     packing: Literal["concatenate", "document"],
     eos_token_id: int | None,
     vocabulary_size: int,
+    full_hash: bool = False,
 ) -> Dataset:
-    """Return the dataset of the files that `patterns` (paths, URLs or globs) name, in order."""
+    """Return the dataset of the files that `patterns` (paths, URLs or globs) name, in order.
+
+    With `full_hash`, every byte is hashed whatever the size of the corpus.
+    """
     if dtype is not None and dtype not in TOKEN_DTYPES:
         raise InputError(f"data.dtype = {dtype!r} is not one of {', '.join(TOKEN_DTYPES)}")
     if eos_token_id is not None and not 0 <= eos_token_id < vocabulary_size:
@@ -48,9 +53,14 @@ def freeze_dataset(
         )
     urls = [url for pattern in patterns for url in _list_token_urls(pattern)]
     with refuse_unreadable_files():
-        is_full = sum(_map_files(get_size, urls, urls)) <= FULL_SCAN_BYTES
+        total_bytes = sum(status.size_bytes for status in _map_files(read_status, urls, urls))
+        is_small = total_bytes <= FULL_SCAN_BYTES
+        check = Check.FULL if is_small else choose_check(total_bytes, full_hash)
         sources = _map_files(
-            lambda url: _open_checked_source(url, dtype, vocabulary_size, is_full), urls, urls
+            lambda url: _open_checked_source(url, dtype, vocabulary_size, check),
+            urls,
+            urls,
+            hashes_content=check is Check.VERSION_OR_HASH,
         )
         token_count = sum(source.token_file.token_count for source in sources)
         dataset = Dataset(
@@ -81,23 +91,26 @@ def _list_token_urls(pattern: str) -> list[str]:
 
 
 def _map_files(
-    function: Callable[[Item], Result], items: Sequence[Item], urls: Sequence[str]
+    function: Callable[[Item], Result],
+    items: Sequence[Item],
+    urls: Sequence[str],
+    hashes_content: bool = False,
 ) -> list[Result]:
-    """Apply `function` to one item per file, with concurrent requests if any file is remote."""
-    if not any(map(is_url, urls)):
+    """Apply `function` to one item per file, on threads if they would mostly wait for reads."""
+    if not hashes_content and not any(map(is_url, urls)):
         return list(map(function, items))
-    with ThreadPoolExecutor(_REMOTE_THREAD_COUNT) as executor:
+    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
         return list(executor.map(function, items))
 
 
 def _open_checked_source(
-    url: str, dtype: str | None, vocabulary_size: int, is_full: bool
+    url: str, dtype: str | None, vocabulary_size: int, check: Check
 ) -> TokenSource:
-    """Freeze one file, and check all its ids (`is_full`) or the first ones."""
-    token_file = freeze_token_file(url, dtype, is_full)
+    """Freeze one file, and check all its ids (`Check.FULL`) or the first ones."""
+    token_file = freeze_token_file(url, dtype, check)
     _check_dtype(token_file, vocabulary_size)
     source = TokenSource(token_file, vocabulary_size)
-    if is_full:
+    if check is Check.FULL:
         for _ in source.scan_tokens(0, token_file.token_count):
             pass
     else:

@@ -1,27 +1,22 @@
-"""Range reads of local files and fsspec URLs, and fingerprints that detect changed content."""
+"""Range reads of local files and fsspec URLs."""
 
 import functools
 import glob
 import json
 import os
+import stat
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Any
-
-import xxhash
+from typing import Any, NamedTuple
 
 from soapstone.data.roots import check_access, check_descriptor, is_url
 from soapstone.spec.errors import DataChangedError, DataUnavailableError, InputError
-from soapstone.spec.job import InputFile
 
 BLOCK_BYTES = 1 << 23
 """The size of one read when a whole file is scanned."""
 
-_PROBE_BYTES = 4096
-_PROBE_COUNT = 5
-_MAX_READ_ATTEMPTS = 20
-_VERSION_KEYS = ("size", "mtime", "created", "ino", "ETag", "Last-Modified")
+_REMOTE_VERSION_KEYS = ("ETag", "etag", "Last-Modified", "last_modified", "mtime")
 
 
 def get_absolute_url(name: str) -> str:
@@ -62,15 +57,17 @@ def _open_filesystem(url: str) -> Iterator[tuple[Any, str]]:
         raise DataUnavailableError(f"cannot read {url}: {type(cause).__name__}: {cause}") from error
 
 
-def _read_bytes(url: str, start: int | None = None, stop: int | None = None) -> bytes:
+def _read_bytes(url: str, ranges: Sequence[tuple[int, int]] | None = None) -> list[bytes]:
+    """Return the bytes that the file has in each of `ranges`, or else its whole content."""
     with _open_filesystem(url) as (filesystem, path):
         if is_url(url):
-            return filesystem.cat_file(path, start=start, end=stop)
-        with Path(path).open("rb") as file:
+            remote_ranges: Sequence[tuple[int | None, int | None]] = ranges or [(None, None)]
+            return [filesystem.cat_file(path, start=start, end=end) for start, end in remote_ranges]
+        with open(path, "rb", buffering=0) as file:  # noqa: PTH123
             check_descriptor(file.fileno(), url)
-            if start:
-                file.seek(start)
-            return file.read(None if stop is None else stop - (start or 0))
+            if ranges is None:
+                return [file.read()]
+            return [os.pread(file.fileno(), stop - start, start) for start, stop in ranges]
 
 
 @contextmanager
@@ -116,7 +113,7 @@ def _glob_remote_files(pattern: str) -> list[str]:
 def read_file(url: str) -> bytes:
     """Return the content of a small file."""
     with refuse_unreadable_files():
-        return _read_bytes(url)
+        return _read_bytes(url)[0]
 
 
 def read_json_object(url: str) -> dict[str, Any]:
@@ -130,86 +127,58 @@ def read_json_object(url: str) -> dict[str, Any]:
     return values
 
 
-def _read_version(url: str) -> dict[str, Any]:
-    """Return the size of a file, and the metadata that changes when it is written."""
+class FileStatus(NamedTuple):
+    """What the file system or the server reports about a file.
+
+    `version` changes with every write, and a copy can keep it: the modification time of a local
+    file, or the ETag or modification time of a remote one. `inode` tells a local file from a copy.
+    """
+
+    size_bytes: int
+    version: str | None
+    inode: tuple[int, int] | None = None
+
+
+def read_status(url: str) -> FileStatus:
+    """Return the status of a file, after following symbolic links."""
     with _open_filesystem(url) as (filesystem, path):
-        entry = filesystem.info(path)
-    if entry["type"] == "directory":
+        status = _read_remote_status(filesystem, path) if is_url(url) else _read_local_status(path)
+    if status is None:
         raise DataUnavailableError(f"{url} is a directory; name its files, as in {url}/*.bin")
+    return status
+
+
+def _read_local_status(path: str) -> FileStatus | None:
+    entry = os.stat(path)  # noqa: PTH116
+    if stat.S_ISDIR(entry.st_mode):
+        return None
+    seconds, nanoseconds = divmod(entry.st_mtime_ns, 10**9)
+    version = f"{seconds}.{nanoseconds:09}" if nanoseconds else str(seconds)
+    return FileStatus(entry.st_size, version, (entry.st_ino, entry.st_ctime_ns))
+
+
+def _read_remote_status(filesystem: Any, path: str) -> FileStatus | None:
+    entry = filesystem.info(path)
+    if entry["type"] == "directory":
+        return None
     if entry["size"] is None:
-        raise DataUnavailableError(f"cannot read {url}: the server reports no size")
-    return {key: entry.get(key) for key in _VERSION_KEYS}
+        raise OSError("the server reports no size")
+    versions = (str(entry[key]) for key in _REMOTE_VERSION_KEYS if entry.get(key))
+    return FileStatus(entry["size"], next(versions, None))
 
 
-def get_size(url: str) -> int:
-    """Return the size of a file in bytes."""
-    return _read_version(url)["size"]
+def read_ranges(url: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
+    """Return exactly the bytes of each (start, stop) range."""
+    contents = _read_bytes(url, ranges)
+    for (start, stop), content in zip(ranges, contents, strict=True):
+        if len(content) != stop - start:
+            raise DataUnavailableError(
+                f"cannot read {url}: a request for bytes {start} to {stop} returned {len(content)} "
+                "bytes; the file is truncated, or its server does not support range requests"
+            )
+    return contents
 
 
 def read_range(url: str, start: int, stop: int) -> bytes:
     """Return exactly the bytes from `start` to `stop`."""
-    if start == stop:
-        return b""
-    content = _read_bytes(url, start, stop)
-    if len(content) != stop - start:
-        raise DataUnavailableError(
-            f"cannot read {url}: a request for bytes {start} to {stop} returned {len(content)} "
-            "bytes; the file is truncated, or its server does not support range requests"
-        )
-    return content
-
-
-def _list_hashed_ranges(size: int, is_full: bool) -> Sequence[tuple[int, int]]:
-    if is_full or size <= _PROBE_COUNT * _PROBE_BYTES:
-        return [(start, min(start + BLOCK_BYTES, size)) for start in range(0, size, BLOCK_BYTES)]
-    starts = [(size - _PROBE_BYTES) * probe // (_PROBE_COUNT - 1) for probe in range(_PROBE_COUNT)]
-    return [(start, start + _PROBE_BYTES) for start in starts]
-
-
-def _compute_fingerprint(url: str, size: int, is_full: bool) -> str:
-    digest = xxhash.xxh3_64()
-    for start, stop in _list_hashed_ranges(size, is_full):
-        digest.update(read_range(url, start, stop))
-    return f"{'full' if is_full else 'sampled'}:{digest.hexdigest()}"
-
-
-def freeze_file(url: str, is_full: bool = False) -> InputFile:
-    """Record a file's size and a hash of all its bytes (`is_full`) or of evenly spaced probes."""
-    with refuse_unreadable_files():
-        size = get_size(url)
-        return InputFile(url, size, _compute_fingerprint(url, size, is_full))
-
-
-class FrozenFile:
-    """Reads a file that must still have the size and fingerprint that it had at submission."""
-
-    def __init__(self, frozen: InputFile) -> None:
-        self.url, self.size_bytes = frozen.url, frozen.size_bytes
-        self._fingerprint = frozen.fingerprint
-        self._verified_version: dict[str, Any] | None = None
-
-    def read(self, start: int, stop: int) -> bytes:
-        """Return the bytes from `start` to `stop`, read while the file had a verified version."""
-        for _ in range(_MAX_READ_ATTEMPTS):
-            if self._verified_version is None:
-                self._verify()
-            try:
-                content = read_range(self.url, start, stop)
-            except DataUnavailableError:
-                self._verify()  # Tells a truncated file from an unreachable one.
-                raise
-            if _read_version(self.url) == self._verified_version:
-                return content
-            self._verified_version = None
-        raise DataUnavailableError(f"cannot read {self.url}: it is being written")
-
-    def _verify(self) -> None:
-        version = _read_version(self.url)
-        if version["size"] != self.size_bytes:
-            raise DataChangedError(
-                f"{self.url} has {version['size']} bytes, but had {self.size_bytes} at submission"
-            )
-        is_full = self._fingerprint.startswith("full:")
-        if _compute_fingerprint(self.url, self.size_bytes, is_full) != self._fingerprint:
-            raise DataChangedError(f"the content of {self.url} has changed since submission")
-        self._verified_version = version
+    return read_ranges(url, [(start, stop)])[0] if start != stop else b""

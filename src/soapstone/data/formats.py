@@ -8,7 +8,8 @@ import tokenize
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.data.files import FrozenFile, exists, freeze_file, read_range
+from soapstone.data.files import exists, read_range
+from soapstone.data.fingerprints import Check, FrozenFile, freeze_file
 from soapstone.data.indexes import DatatroveIndex, MegatronIndex, get_megatron_index_url
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile, TokenFile
@@ -20,19 +21,16 @@ _LLMC_DTYPES = {20240520: "uint16", 20240801: "uint32"}
 _MAX_HEADER_BYTES = 4096
 
 
-def freeze_token_file(url: str, dtype: str | None, is_full: bool) -> TokenFile:
-    """Describe the token file at `url`. `dtype` applies if its format does not state one.
-
-    With `is_full`, the fingerprints cover every byte.
-    """
-    file = freeze_file(url, is_full)
+def freeze_token_file(url: str, dtype: str | None, check: Check) -> TokenFile:
+    """Describe the token file at `url`. `dtype` applies if its format does not state one."""
+    file = freeze_file(url, check).frozen
     megatron_url, datatrove_url = get_megatron_index_url(url), url + ".index"
     if "?" not in url and exists(megatron_url):
-        index_file = freeze_file(megatron_url, is_full)
-        index = MegatronIndex(FrozenFile(index_file))
-        token_file = TokenFile(file, index.dtype, 0, index.token_count, index_file)
+        index_file = freeze_file(megatron_url, check)
+        index = MegatronIndex(index_file)
+        token_file = TokenFile(file, index.dtype, 0, index.token_count, index_file.frozen)
     elif url.endswith(".ds") and exists(datatrove_url):
-        token_file = _describe_datatrove(file, freeze_file(datatrove_url, is_full), dtype)
+        token_file = _describe_datatrove(file, freeze_file(datatrove_url, check), dtype)
     else:
         token_file = _describe_unindexed(file, dtype)
     token_bytes = np.dtype(token_file.dtype).itemsize
@@ -47,10 +45,10 @@ def freeze_token_file(url: str, dtype: str | None, is_full: bool) -> TokenFile:
     return token_file
 
 
-def _describe_datatrove(file: InputFile, index_file: InputFile, dtype: str | None) -> TokenFile:
-    token_count = DatatroveIndex(FrozenFile(index_file)).token_count
+def _describe_datatrove(file: InputFile, index_file: FrozenFile, dtype: str | None) -> TokenFile:
+    token_count = DatatroveIndex(index_file).token_count
     dtype = dtype or ("uint32" if file.size_bytes > 2 * token_count else "uint16")
-    return TokenFile(file, dtype, 0, token_count, index_file)
+    return TokenFile(file, dtype, 0, token_count, index_file.frozen)
 
 
 def _describe_unindexed(file: InputFile, dtype: str | None) -> TokenFile:

@@ -6,7 +6,7 @@ from typing import NoReturn
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.data.files import FrozenFile
+from soapstone.data.fingerprints import FrozenFile
 from soapstone.spec.errors import InputError
 
 Offsets = NDArray[np.int64]

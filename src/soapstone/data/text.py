@@ -9,7 +9,7 @@ from pathlib import PurePosixPath
 
 import msgspec
 
-from soapstone.data.files import get_size, read_range
+from soapstone.data.files import read_range, read_status
 from soapstone.spec.errors import InputError
 
 PIECE_CHARACTERS = 1 << 15
@@ -73,7 +73,7 @@ def read_text_batches(url: str, text_key: str) -> Iterator[TextBatch]:
 
 def _decode_blocks(url: str) -> Iterator[tuple[str, int, bool]]:
     """Yield (text, its input bytes, whether it is the last), with newlines as LF and no BOM."""
-    size = get_size(url)
+    size = read_status(url).size_bytes
     is_utf16 = read_range(url, 0, min(size, 2)) in (codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)
     bytes_decoder = codecs.getincrementaldecoder("utf-16" if is_utf16 else "utf-8-sig")()
     decoder = io.IncrementalNewlineDecoder(bytes_decoder, translate=True)

@@ -6,7 +6,8 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.data.files import BLOCK_BYTES, FrozenFile
+from soapstone.data.files import BLOCK_BYTES
+from soapstone.data.fingerprints import FrozenFile
 from soapstone.data.indexes import DatatroveIndex, MegatronIndex, Offsets, open_index
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import TokenFile

@@ -13,7 +13,7 @@ from typing import IO
 import msgspec
 import numpy as np
 
-from soapstone.data.files import expand_pattern, get_size, refuse_unreadable_files
+from soapstone.data.files import expand_pattern, read_status, refuse_unreadable_files
 from soapstone.data.indexes import (
     MEGATRON_DTYPES,
     MEGATRON_HEADER,
@@ -97,7 +97,7 @@ def tokenize_files(
         temporary_directory as temporary,
         ExitStack() as stack,
     ):
-        total_bytes, done_bytes = sum(map(get_size, urls)), 0
+        total_bytes, done_bytes = sum(read_status(url).size_bytes for url in urls), 0
         names = ("tokens", "index", "lengths", "offsets", "boundaries")
         tokens, index, *spools = (
             stack.enter_context(Path(temporary, n).open("w+b")) for n in names

@@ -14,7 +14,7 @@ from soapstone.graph.graph import Chunk, Graph
 from soapstone.models.config import read_model
 from soapstone.models.export import write_model
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import InitialState, Job
+from soapstone.spec.job import InitialState, InputFile, Job
 
 MANIFEST_NAME = "state.json"
 PART_DIRECTORIES = {
@@ -68,8 +68,11 @@ def read_backup(directory: Path) -> Backup:
             f"{directory} is neither a directory of `train` nor a complete `export --full-state`: "
             f"{error}"
         ) from None
-    files = {
-        part: read_model(init_from=str(directory.absolute() / relative_path)).weights
-        for part, relative_path in PART_DIRECTORIES.items()
-    }
+    files = {part: _freeze_part(directory / name) for part, name in PART_DIRECTORIES.items()}
     return Backup(manifest.job, manifest.step, InitialState(**files, digest=manifest.digest))
+
+
+def _freeze_part(directory: Path) -> tuple[InputFile, ...]:
+    """The backup's digest covers every byte, so a copy may have any timestamps."""
+    files = read_model(init_from=str(directory.absolute())).weights
+    return tuple(replace(file, version=None, content_hash=None) for file in files)

@@ -13,6 +13,7 @@ from soapstone.data.hub import is_hub_id
 from soapstone.data.roots import is_url
 from soapstone.data.tokenizer import BYTES_TOKENIZER
 from soapstone.jobs.compare import format_changes, list_data_changes, list_model_changes
+from soapstone.jobs.file_versions import check_same_files
 from soapstone.kernels.constants import ARITHMETIC_VERSION
 from soapstone.models.config import get_default_blocks, get_vocabulary_size, read_model
 from soapstone.spec.errors import InputError, prefix_errors
@@ -27,12 +28,14 @@ def resolve_job(
     previous: Job | None = None,
     origin: tuple[Job, int] | None = None,
     reads_data: bool = True,
+    accepts_timestamps: bool = False,
 ) -> Job:
     """Return the job that the file `path` describes, after the `key=value` `overrides`.
 
     `previous` is an earlier resolution of the same job, whose defaults and starting point are
     kept. Otherwise, with `origin` (a job and a step), the job continues from that step.
     Without `reads_data`, the job has no token files and can only be planned.
+    With `accepts_timestamps`, token files may have other versions than those of `previous`.
     """
     file = read_job_file(path, overrides)
     if not reads_data and file.epochs is not None:
@@ -40,6 +43,7 @@ def resolve_job(
     job = _build_job(path, file, previous or (origin[0] if origin else None), reads_data)
     with prefix_errors(path):
         if previous is not None:
+            check_same_files(previous, job, accepts_timestamps)
             job = replace(
                 job,
                 start_step=previous.start_step,
@@ -74,6 +78,7 @@ def _build_job(path: Path, file: JobFile, pinned: Job | None, reads_data: bool) 
                 file.data.packing,
                 file.data.eos_token_id,
                 get_vocabulary_size(model.config),
+                file.data.full_hash,
             )
 
     validation_paths = file.data.validation_paths
@@ -107,6 +112,7 @@ def _read_model(directory: Path, file: JobFile) -> Model:
         config and _resolve_path(directory, config),
         init_from and resolve_name(init_from),
         tokenizer if tokenizer in (None, BYTES_TOKENIZER) else resolve_name(str(tokenizer)),
+        file.data.full_hash,
     )
 
 

@@ -3,7 +3,8 @@
 from collections.abc import Mapping
 from typing import Any
 
-from soapstone.data.files import exists, freeze_file, read_json_object, refuse_unreadable_files
+from soapstone.data.files import exists, read_json_object, read_status, refuse_unreadable_files
+from soapstone.data.fingerprints import choose_check, freeze_file
 from soapstone.data.hub import resolve_directory
 from soapstone.data.tokenizer import TOKENIZER_FILES, list_tokenizer_files, resolve_tokenizer
 from soapstone.models.architecture import Architecture, parse_architecture
@@ -18,12 +19,16 @@ _MAX_BLOCK = 512
 
 
 def read_model(
-    config: str | None = None, init_from: str | None = None, tokenizer: str | None = None
+    config: str | None = None,
+    init_from: str | None = None,
+    tokenizer: str | None = None,
+    full_hash: bool = False,
 ) -> Model:
     """Read and validate a model, given its `config` file or a checkpoint to `init_from`.
 
     `init_from` and `tokenizer` are directories, URLs or hub ids. With both `config` and
     `init_from`, `config` replaces the checkpoint's own. The default tokenizer is the checkpoint's.
+    With `full_hash`, every byte of the weights is hashed whatever their size.
     """
     if init_from is not None:
         patterns = [CONFIG_NAME, WEIGHTS_INDEX_NAME, *TOKENIZER_FILES]
@@ -37,7 +42,7 @@ def read_model(
     architecture = parse_architecture(values, config)
     weights: tuple[InputFile, ...] = ()
     if init_from is not None:
-        weights = _freeze_weights(init_from, _list_weight_names(directory))
+        weights = _freeze_weights(init_from, _list_weight_names(directory), full_hash)
         with refuse_unreadable_files():
             match_tensors(architecture, weights)
     return Model(
@@ -47,11 +52,14 @@ def read_model(
     )
 
 
-def _freeze_weights(init_from: str, names: list[str]) -> tuple[InputFile, ...]:
+def _freeze_weights(init_from: str, names: list[str], full_hash: bool) -> tuple[InputFile, ...]:
     directory = resolve_directory(init_from, "model.init_from", names)
     if missing := [name for name in names if not exists(f"{directory}/{name}")]:
         raise InputError(f"model.init_from = {init_from!r} has no file {missing[0]}")
-    return tuple(freeze_file(f"{directory}/{name}") for name in names)
+    urls = [f"{directory}/{name}" for name in names]
+    with refuse_unreadable_files():
+        check = choose_check(sum(read_status(url).size_bytes for url in urls), full_hash)
+    return tuple(freeze_file(url, check).frozen for url in urls)
 
 
 def _list_weight_names(directory: str) -> list[str]:

@@ -11,7 +11,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.data.files import FrozenFile
+from soapstone.data.fingerprints import FrozenFile
 from soapstone.spec.errors import InputError
 
 ELEMENT_BYTES: Mapping[str, int] = {"F32": 4, "BF16": 2, "F16": 2, "F64": 8}

@@ -5,7 +5,8 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.data.files import BLOCK_BYTES, FrozenFile
+from soapstone.data.files import BLOCK_BYTES
+from soapstone.data.fingerprints import FrozenFile
 from soapstone.graph.graph import Graph
 from soapstone.models.architecture import Architecture, parse_architecture
 from soapstone.models.stored_tensors import (

@@ -34,12 +34,13 @@ def hash_mathematics(job: Job) -> str:
     for key in NON_MATHEMATICAL_KEYS:
         del fields[key]
     del fields["model"]["tokenizer"]
-    return hash_bytes(msgspec.json.encode(_remove_urls(fields), order="sorted"))
+    return hash_bytes(msgspec.json.encode(_remove_locations(fields), order="sorted"))
 
 
-def _remove_urls(value: object) -> object:
+def _remove_locations(value: object) -> object:
     if isinstance(value, dict):
-        return {key: _remove_urls(item) for key, item in value.items() if key != "url"}
+        ignored = ("url", "version", "content_hash") if "fingerprint" in value else ("url",)
+        return {key: _remove_locations(item) for key, item in value.items() if key not in ignored}
     if isinstance(value, list | tuple):
-        return [_remove_urls(item) for item in value]
+        return [_remove_locations(item) for item in value]
     return value

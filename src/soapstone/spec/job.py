@@ -18,12 +18,18 @@ SnapshotInterval = Annotated[int, msgspec.Meta(ge=1, le=MAX_SNAPSHOT_INTERVAL)]
 Beta = Annotated[float, msgspec.Meta(ge=0, lt=1)]
 
 
-class InputFile(msgspec.Struct, frozen=True):
-    """An absolute path or URL, with the size and fingerprint that it had at submission."""
+class InputFile(msgspec.Struct, frozen=True, omit_defaults=True):
+    """An absolute path or URL, with the size and fingerprint that it had at submission.
+
+    If `fingerprint` covers only probes, `version` is the modification time or ETag, and
+    `content_hash` may cover every byte. These two detect changes, and do not identify the file.
+    """
 
     url: str
     size_bytes: int
     fingerprint: str
+    version: str | None = None
+    content_hash: str | None = None
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True):

@@ -37,6 +37,7 @@ class DataTable(msgspec.Struct, frozen=True):
     packing: Literal["concatenate", "document"] = "concatenate"
     eos_token_id: NonNegativeInt | None = None
     validation_paths: list[Text] = []
+    full_hash: bool = False
 
 
 class TrainingTable(msgspec.Struct, frozen=True):

@@ -1,0 +1,74 @@
+"""Same-size edits and new timestamps in sparse corpora that are too large to scan on each node."""
+
+import os
+
+import pytest
+
+from soapstone.client import Client
+from soapstone.data.fingerprints import MAX_HASHED_BYTES
+from soapstone.jobs.resolve import resolve_job
+from soapstone.spec.errors import InputError
+from tests.support.commands import (
+    BackgroundCommand,
+    get_refusal,
+    read_json,
+    read_steps,
+    run_command,
+    write_job_file,
+)
+
+
+def write_sparse_job(directory, size_bytes, **settings):
+    job_path = write_job_file(directory, **settings)
+    os.truncate(directory / "tokens.bin", size_bytes)
+    os.utime(directory / "tokens.bin", (1, 1))
+    return job_path
+
+
+def change_token(directory):
+    with (directory / "tokens.bin").open("r+b") as file:
+        file.seek(1_000_000)
+        file.write(b"\1")
+
+
+def test_a_hashed_corpus_resumes_after_a_touch_but_not_after_an_edit(tmp_path):
+    job_path = write_sparse_job(tmp_path, 260 << 20)
+    previous = resolve_job(job_path)
+    (tmp_path / "tokens.bin").touch()
+    assert resolve_job(job_path, (), previous).last_step == 4
+    change_token(tmp_path)
+    with pytest.raises(InputError, match=r"content of .*tokens\.bin has changed"):
+        resolve_job(job_path, (), previous, accepts_timestamps=True)
+
+
+def test_an_edit_stops_the_job_until_the_timestamps_are_accepted(tmp_path):
+    job_path = write_sparse_job(tmp_path, MAX_HASHED_BYTES + 2, steps=1_000_000)
+    output = tmp_path / "output"
+    arguments = ("train", job_path, "--output", output, "--cores-per-node", 1)
+    with BackgroundCommand(tmp_path / "first.log", *arguments) as command:
+        command.wait_for_step(output, 1)
+        change_token(tmp_path)
+        command.wait_for_exit(status=1)
+        assert "tokens.bin has changed" in command.read_log()
+    assert "--accept-timestamps" in get_refusal(*arguments)
+    step_count = len(read_steps(output))
+    with BackgroundCommand(tmp_path / "second.log", *arguments, "--accept-timestamps") as command:
+        command.wait_for_step(output, step_count + 1)
+
+
+def test_resume_accepts_timestamps_on_a_cluster(tmp_path):
+    job_path = write_sparse_job(tmp_path, MAX_HASHED_BYTES + 2, steps=1_000_000)
+    directory = tmp_path / "cluster"
+    arguments = ("local", "--nodes", 2, "--cores-per-node", 1, "--directory", directory)
+    with BackgroundCommand(tmp_path / "local.log", *arguments) as command:
+        command.wait_until((directory / "cluster.json").exists)
+        cluster = read_json(directory / "cluster.json")
+        environment = {"SOAPSTONE_ADDRESS": cluster["address"], "SOAPSTONE_TOKEN": cluster["token"]}
+        client = Client(cluster["address"], cluster["token"])
+        job_id = client.submit_job(resolve_job(job_path))
+        (tmp_path / "tokens.bin").touch()
+        command.wait_until(lambda: client.get_status(job_id).state == "failed")
+        status = client.get_status(job_id)
+        assert "--accept-timestamps" in status.reason
+        run_command("resume", job_id, "--accept-timestamps", environment=environment)
+        command.wait_until(lambda: client.get_status(job_id).step > status.step)
