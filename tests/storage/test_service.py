@@ -45,6 +45,8 @@ def test_copy_combines_two_damaged_sources(open_store, states):
         service.start_copy(copy_chunks, build_copy(sources, states), replies.put)
         reply = replies.get(timeout=TIMEOUT_SECONDS)
     assert (reply.copy_id, reply.error) == (9, None)
+    sizes = [sum(array.nbytes for array in state) for state in states.values()]
+    assert sum(sizes) < reply.moved_bytes <= sum(sizes) + max(sizes)  # One chunk is sent twice.
     assert_readable([open_store("c")], KEY, states)
 
 

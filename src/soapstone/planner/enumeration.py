@@ -88,9 +88,13 @@ class Enumerator:
             cost *= 1 + 200 * (estimate.memory_ratio - _MAX_MEMORY_RATIO)
         return Candidate(cost, strategy, estimate)
 
-    def list_baseline(self, name: BaselineName) -> list[Candidate]:
-        """Return the variants of a baseline, best first: token budgets and recomputation."""
-        node_count, sample_count = self._node_count, self._problem.job.global_batch_size
+    def list_baseline(self, name: BaselineName, node_count: int | None = None) -> list[Candidate]:
+        """Return the variants of a baseline, best first: token budgets and recomputation.
+
+        Except for "3d", they compute on only `node_count` nodes if that is given.
+        """
+        node_count = node_count or self._node_count
+        sample_count = self._problem.job.global_batch_size
         if name == "3d":
             shapes = self._list_uniform_shapes()
         elif name == "tensor":

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator, Mapping
 from itertools import accumulate, pairwise
+from math import ceil
 from typing import Literal, NamedTuple
 
 from msgspec.structs import replace
@@ -51,7 +52,7 @@ def repair_plan(
     if strategy_name == "search":
         candidates = _list_candidates(problem, enumerator, previous)
     else:
-        candidates = enumerator.list_baseline(strategy_name)
+        candidates = _list_baselines(problem, enumerator, strategy_name)
     errors: dict[Strategy, DoesNotFitError] = {}
     for candidate in iterate_fit_attempts(candidates, errors):
         if candidate.strategy not in errors:
@@ -61,6 +62,18 @@ def repair_plan(
             except DoesNotFitError as error:
                 errors[candidate.strategy] = error.with_traceback(None)
     raise build_fit_error(problem, errors.values())
+
+
+def _list_baselines(
+    problem: Problem, enumerator: Enumerator, name: BaselineName
+) -> list[Candidate]:
+    """Add variants without the replicas that would not lower the busiest one's sample count."""
+    candidates = enumerator.list_baseline(name)
+    sample_count, node_count = problem.job.global_batch_size, len(problem.hardware)
+    replica_count = ceil(sample_count / ceil(sample_count / node_count))
+    if name in ("data", "fsdp") and replica_count < min(node_count, sample_count):
+        candidates += enumerator.list_baseline(name, replica_count)
+    return sort_candidates(candidates)
 
 
 def _list_candidates(problem: Problem, enumerator: Enumerator, previous: Plan) -> list[Candidate]:

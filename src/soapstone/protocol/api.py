@@ -54,7 +54,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     `peak_memory_bytes` is measured, on the largest node. `copy_count` is the least number of hosts
     that are known to hold a chunk of `step`, or None while that is unknown. `pending_backup_step`
     waits to be written to the job's `backup_url`, and `backup_error` says why the last attempt
-    failed.
+    failed. `moved_bytes` of stored state have gone from node to node for restarts and new copies,
+    since the controller became active.
     """
 
     job_id: str
@@ -78,6 +79,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     copy_count: int | None
     pending_backup_step: int | None = None
     backup_error: str | None = None
+    moved_bytes: int = 0
     user: str = OPERATOR
     priority: int = 0
 

@@ -31,6 +31,7 @@ class JobMachine:
 
     Handlers record what has happened, and `advance` does whatever has become possible. The
     coordinator calls `writer.flush` after either. `cluster` has the nodes that the job may use now.
+    `moved_bytes` is the stored state that loads and copies have sent between nodes.
     """
 
     def __init__(
@@ -47,6 +48,7 @@ class JobMachine:
         self.policy = FaultPolicy(context.timeouts)
         self.run: Run | None = None
         self.grant = Grant()
+        self.moved_bytes = 0
         plan = self.plans.current
         self._held_nodes = frozenset(plan.outline.nodes if plan else ())
         self.load_specification()
@@ -128,6 +130,8 @@ class JobMachine:
 
     def handle_message(self, name: str, message: messages.ToController) -> None:
         """Process a message about this job from node `name`."""
+        if isinstance(message, messages.WorkerLoaded | messages.CopyFinished):
+            self.moved_bytes += message.moved_bytes
         match message:
             case messages.Inventory():
                 self._handle_inventory(name, message)

@@ -215,10 +215,14 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
 
 
 class CopyFinished(JobMessage, frozen=True, kw_only=True):
-    """Answers `CopyChunks` or `WriteBackup`. Without an `error`, all chunks are durable."""
+    """Answers `CopyChunks` or `WriteBackup`. Without an `error`, all chunks are durable.
+
+    The store received `moved_bytes` from other nodes.
+    """
 
     copy_id: int
     error: str | None = None
+    moved_bytes: int = 0
 
 
 class ChunksLost(Message, frozen=True, kw_only=True):
@@ -268,9 +272,11 @@ class WorkerLoaded(JobMessage, frozen=True, kw_only=True):
     """The worker has its chunks and serves its peers.
 
     `partial_digest` is `format_digest` of the sum of `hash_chunk` over its chunks in memory.
+    It read `moved_bytes` of them from other nodes.
     """
 
     partial_digest: str
+    moved_bytes: int = 0
 
 
 class RunSteps(JobMessage, frozen=True, kw_only=True):

@@ -54,6 +54,7 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         pending_backup_step=backup_pin.stored.step if backup_pin else None,
         backup_error=machine.backups.error,
         recovery_count=record.recovery_count,
+        moved_bytes=machine.moved_bytes,
         peak_memory_bytes=max(record.peak_memory_bytes, run.peak_memory_bytes if run else 0),
         copy_count=survey.count_copies(latest.checkpoint)
         if latest and survey.is_complete

@@ -100,7 +100,11 @@ class _Worker:
         self._link.handle_reschedule = lambda message: engine.offer_schedule(
             message.number, decompress_broadcast(message.schedule, Schedule)
         )
-        self._link.send_report(messages.WorkerLoaded, partial_digest=partial_digest)
+        self._link.send_report(
+            messages.WorkerLoaded,
+            partial_digest=partial_digest,
+            moved_bytes=self._count_moved_bytes(),
+        )
         gc.freeze()
         self._link.wait_for_run()
         for self._step in range(start.step + 1, job.last_step + 1):
@@ -168,6 +172,12 @@ class _Worker:
         with self._reader as reader:
             reader.read_states(engine.states)
             return reader.compute_digest()
+
+    def _count_moved_bytes(self) -> int:
+        if self._reader is None:
+            return 0
+        received_bytes = self._reader.received_bytes
+        return received_bytes.total() - received_bytes[self._plan.nodes[self._start.node_index]]
 
     def _run_step(self, job: Job, engine: Engine, writer: StateWriter) -> None:
         wait_for_commit = functools.partial(self._link.wait_for_commit, self._step - 1)

@@ -1,6 +1,6 @@
 """Reads verified chunks of one stored state from their holders."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Self
@@ -33,7 +33,8 @@ class StateReader:
     """Reads from `location`, trying each holder of a chunk in turn. Calls must not overlap.
 
     A read that no holder can serve raises ChunksUnavailableError. `digests` has the digest of
-    each chunk that has been read. Replaying a chain with gradients imports Numba.
+    each chunk that has been read, and `received_bytes` what each holder has sent. Replaying a chain
+    with gradients imports Numba.
     """
 
     def __init__(
@@ -43,6 +44,7 @@ class StateReader:
         timeout_seconds: float = messages.DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
         self.digests: dict[int, str] = {}
+        self.received_bytes: Counter[str] = Counter()
         self._location, self._timeout_seconds = location, timeout_seconds
         self._secret = secret if isinstance(secret, str) else secret.key
         self._identity = 0 if isinstance(secret, str) else secret.expires_at
@@ -180,7 +182,7 @@ class StateReader:
                 )
             )
             for number in numbers:
-                yield number, self._receive_chunk(connection, number, receiver)
+                yield number, self._receive_chunk(holder, connection, number, receiver)
                 done_count += 1
             self._connections[holder], connection = connection, None
         except OSError as error:
@@ -191,12 +193,13 @@ class StateReader:
                 connection.close()
 
     def _receive_chunk(
-        self, connection: Connection, number: int, receiver: ChunkReceiver
+        self, holder: str, connection: Connection, number: int, receiver: ChunkReceiver
     ) -> str | None:
         start = connection.receive(messages.ChunkStart | messages.Failure)
         if isinstance(start, messages.Failure):
             return start.reason
         received_hash = receiver(number, start, connection.receive_into)
+        self.received_bytes[holder] += start.byte_count
         end = connection.receive(messages.ChunkEnd | messages.Failure)
         if isinstance(end, messages.Failure):
             return end.reason

@@ -13,8 +13,8 @@ from soapstone.storage.store import ChunkStore
 
 def copy_chunks(
     store: ChunkStore, request: CopyChunks, secret: str, is_cancelled: threading.Event
-) -> None:
-    """Return once `store` has an fsynced, verified copy of each chunk, or raise StoreError."""
+) -> int:
+    """Give `store` an fsynced, verified copy of each chunk, and return the bytes received."""
     job_id, key = request.job_id, request.source.key
     entries: dict[int, ChunkEntry] = {}
 
@@ -38,7 +38,8 @@ def copy_chunks(
         numbers = [number for number in reader.chunk_numbers if not has_valid_copy(number)]
         if not numbers:
             store.check_generation(job_id, request.generation)
-            return
+            return 0
         with store.write_segment(job_id, request.generation, key) as writer:
             reader.read_chains(numbers, receive_chain)
             writer.finish(job_id, key, list(entries.values()))
+        return reader.received_bytes.total()

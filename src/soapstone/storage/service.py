@@ -30,8 +30,9 @@ SCRUB_BYTES_PER_SECOND = 32 << 20
 
 Reply = Callable[[ToController], None]
 Request = TypeVar("Request", CopyChunks, WriteBackup)
-CopyFunction = Callable[[ChunkStore, Request, str, threading.Event], None]
-"""Takes the store, the request, the cluster secret and an event that cancels it."""
+CopyFunction = Callable[[ChunkStore, Request, str, threading.Event], int | None]
+"""Takes the store, the request, the cluster secret and an event that cancels it. Returns the bytes
+that it added to the store, if any."""
 
 
 class StoreService:
@@ -68,16 +69,22 @@ class StoreService:
         is_cancelled = self._are_copies_cancelled
 
         def run_copy() -> None:
-            failure = None
+            failure, byte_count = None, None
             try:
                 with self._copy_slots:
-                    function(self.store, request, self._secret, is_cancelled)
+                    byte_count = function(self.store, request, self._secret, is_cancelled)
             except Exception as error:  # Each fsspec backend raises its own exceptions.
                 failure = str(error) if isinstance(error, SoapstoneError) else repr(error)
                 logger.warning("%s of job %s: %s", function.__name__, request.job_id, failure)
             job_id, generation, copy_id = request.job_id, request.generation, request.copy_id
             reply(
-                CopyFinished(job_id=job_id, generation=generation, copy_id=copy_id, error=failure)
+                CopyFinished(
+                    job_id=job_id,
+                    generation=generation,
+                    copy_id=copy_id,
+                    error=failure,
+                    moved_bytes=byte_count or 0,
+                )
             )
 
         threading.Thread(target=run_copy, name="copy", daemon=True).start()
