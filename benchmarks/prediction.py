@@ -1,135 +1,153 @@
-"""Compare predicted step times and memory with runs of `soapstone train` on this machine.
+"""Compares predicted step times and memory with runs on a cluster that runs nothing else.
 
-    taskset -c 0-3 python benchmarks/prediction.py --cases 30 --records records.jsonl
+    soapstone local --directory cluster --nodes 4 &   # Or any other cluster. Set SOAPSTONE_TOKEN.
+    python -m benchmarks.prediction run records.jsonl --address ADDRESS --tokens tokens.bin
+    python -m benchmarks.prediction report records.jsonl
+    python -m benchmarks.prediction verify records.jsonl
 
-Each case is a random model, batch, node count and strategy. The machine should run nothing else.
-The last lines give the median and worst errors, also with the simulator's contention turned off.
+`run` appends one record for each case: a random model, batch and strategy. `report` predicts the
+recorded plans again with the present simulator: from the nodes' profiles at join, and from the
+speeds that the jobs before each case had measured. `verify` compares digests with the reference.
 """
 
 import argparse
-import json
 import os
-import subprocess
 import sys
 import tempfile
 import time
-from itertools import pairwise
+from collections import defaultdict
 from pathlib import Path
-from random import Random
-from statistics import median
+from statistics import mean, median
 
 import msgspec
-import numpy as np
 
+from benchmarks.prediction_cases import draw_case, write_tokens
+from soapstone.cli.connection import create_client
 from soapstone.client import Client
-from soapstone.jobs.resolve import resolve_job
 from soapstone.planner.planning import simulate_plan
+from soapstone.protocol.api import MeasuredStep
+from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.reference import ReferenceTrainer
 from soapstone.spec.cluster import Cluster
-from soapstone.spec.plan import Plan
+from soapstone.spec.job import Job
 
-STRATEGIES = ("data", "fsdp", "pipeline", "tensor", "3d", "search", "random")
-STEP_COUNT = 7
-TIMEOUT_SECONDS = 900
+POLL_SECONDS, TIMEOUT_STEPS = 0.2, 40
 
 
-def write_job(directory: Path, random: Random, core_count: int) -> Path:
-    """Write a Llama whose step takes about a second on `core_count` cores."""
-    head_count, length = random.choice([4, 6, 8, 12]), random.choice([128, 256, 512])
-    config = {
-        "model_type": "llama",
-        "vocab_size": random.choice([2048, 8192, 16384]),
-        "hidden_size": 64 * head_count,
-        "intermediate_size": 176 * head_count,
-        "num_hidden_layers": random.randint(3, 8),
-        "num_attention_heads": head_count,
-        "num_key_value_heads": random.choice([2, head_count]),
-        "tie_word_embeddings": random.random() < 0.5,
-    }
-    hidden_size = config["hidden_size"]
-    weight_count = hidden_size * (
-        config["vocab_size"] + 12 * hidden_size * config["num_hidden_layers"]
-    )
-    batch_size = max(2, round(1e11 * core_count / (6 * weight_count * length) / 2) * 2)
-    token_count = STEP_COUNT * batch_size * length + 1
-    tokens = np.random.default_rng(0).zipf(1.1, token_count) % config["vocab_size"]
-    tokens.astype("<u2").tofile(directory / "tokens.bin")
-    (directory / "config.json").write_text(json.dumps(config))
-    (directory / "job.toml").write_text(
-        f'seed = 1\nsteps = {STEP_COUNT}\n[model]\nconfig = "config.json"\n'
-        f'[data]\npaths = ["tokens.bin"]\ndtype = "uint16"\nsequence_length = {length}\n'
-        f"[training]\nglobal_batch_size = {batch_size}\n"
-    )
-    return directory / "job.toml"
+class Record(msgspec.Struct):
+    """One run. `profile` is the cluster at join, and `traced.cluster` the calibrated one."""
+
+    seed: int
+    strategy: str
+    job: Job
+    profile: Cluster
+    traced: MeasuredStep
+    rows: list[HistoryRow]
+    peak_memory_bytes: int
+    job_id: str
+
+    @property
+    def step_seconds(self) -> float:
+        """The first step overlaps no commit, and the last commit overlaps no computation."""
+        return mean(row.step_seconds for row in self.rows[1:-1])
 
 
-def run_training(job_path: Path, output: Path, *options: object) -> Cluster:
-    """Train to the end, and return the cluster as its nodes measured it before the first commit."""
-    command = [sys.executable, "-m", "soapstone", "train", job_path, "--output", output, *options]
-    with subprocess.Popen(list(map(str, command)), stdout=subprocess.DEVNULL) as process:
-        steps_path = output / "steps.jsonl"
-        while not (steps_path.exists() and steps_path.stat().st_size):
-            if process.poll() is not None:
-                raise SystemExit(f"{command} exited with status {process.returncode}")
-            time.sleep(0.05)
-        members = json.loads((output / "cluster.json").read_text())
-        cluster = Client(members["address"], members["token"]).get_cluster()
-        if process.wait(TIMEOUT_SECONDS):
-            raise SystemExit(f"{command} exited with status {process.returncode}")
-    return cluster
+def run_case(client: Client, seed: int, options: argparse.Namespace) -> Record | None:
+    """Run case number `seed` as a given plan. Return None if it fails or restarts."""
+    profile = client.get_cluster()
+    with tempfile.TemporaryDirectory() as directory:
+        strategy, job, plan = draw_case(
+            seed, Path(directory), options.tokens, profile, options.step_seconds, *options.set
+        )
+    job_id = client.submit_job(job, plan=plan)
+    deadline = time.monotonic() + TIMEOUT_STEPS * options.step_seconds
+    while not (status := client.get_status(job_id)).is_final:
+        if time.monotonic() > deadline:
+            client.cancel_job(job_id)
+        time.sleep(POLL_SECONDS)
+    rows, traced = client.get_history(job_id), client.get_timeline(job_id)
+    client.delete_job(job_id)
+    if len(rows) < job.last_step or rows[0].generation != rows[-1].generation or traced is None:
+        print(f"case {seed} ({strategy}) is {status.state}: {status.reason}", file=sys.stderr)
+        return None
+    return Record(seed, strategy, job, profile, traced, rows, status.peak_memory_bytes, job_id)
 
 
-def measure_case(seed: int, directory: Path) -> dict:
-    """Run case number `seed`, and return its inputs, predictions and measurements."""
-    random, core_count = Random(seed), len(os.sched_getaffinity(0))
-    job_path, output = write_job(directory, random, core_count), directory / "output"
-    node_count = random.choice([count for count in (2, 3, 4, 4, 8) if count <= core_count])
-    strategy = STRATEGIES[seed % len(STRATEGIES)]
-    options = ("--nodes", node_count, "--strategy", strategy, "--search-seed", seed)
-    cluster = run_training(job_path, output, *options, "--memory-per-node", "8GiB")
-    job = resolve_job(job_path, ())
-    plan = msgspec.json.decode((output / "plan.json").read_bytes(), type=Plan)
-    lines = (output / "steps.jsonl").read_text().splitlines()
-    # The first step warms the caches, and the last commit overlaps no computation.
-    times = [json.loads(line)["committed_at"] for line in lines[:-1]]
-    return {
-        "seed": seed,
-        "strategy": strategy,
-        "node_count": node_count,
-        "measured_seconds": median(stop - start for start, stop in pairwise(times)),
-        "predicted_seconds": plan.predicted.step_seconds,
-        "ideal_seconds": simulate_plan(job, cluster, plan, False).simulation.step_seconds,
-        "measured_bytes": json.loads((output / "summary.json").read_text())["peak_memory_bytes"],
-        "predicted_bytes": plan.predicted.peak_memory_bytes,
-        "inputs": {"commit_times": times, "job": job, "cluster": cluster, "plan": plan},
-    }
+def run_cases(options: argparse.Namespace) -> None:
+    client = create_client(options.address, options.ca_file)
+    if not options.tokens.exists():
+        write_tokens(options.tokens)
+    for seed in range(options.first_seed, options.first_seed + options.cases):
+        if record := run_case(client, seed, options):
+            with options.records.open("ab") as file:
+                file.write(msgspec.json.encode(record) + b"\n")
+            predicted = record.traced.plan.predicted.step_seconds
+            steps = " ".join(f"{row.step_seconds:.2f}" for row in record.rows)
+            print(f"{seed} {record.strategy}: predicted {predicted:.2f} s, ran {steps}", flush=True)
 
 
-def report_errors(label: str, records: list[dict], predicted: str, measured: str) -> None:
-    errors = [record[predicted] / record[measured] - 1 for record in records]
-    print(
-        f"{label}: median absolute error {median(map(abs, errors)):.1%}, "
-        f"from {min(errors):+.1%} to {max(errors):+.1%}"
-    )
+def read_records(path: Path) -> list[Record]:
+    return [msgspec.json.decode(line, type=Record) for line in path.read_bytes().splitlines()]
+
+
+def compute_errors(record: Record) -> dict[str, float]:
+    """Return the relative error of each prediction of `record`."""
+    errors, plan = {}, record.traced.plan
+    for label, cluster in (("at join", record.profile), ("calibrated", record.traced.cluster)):
+        for suffix, contention in (("", True), (", no contention", False)):
+            simulated = simulate_plan(record.job, cluster, plan, contention)
+            errors[label + suffix] = simulated.simulation.step_seconds / record.step_seconds - 1
+    return errors | {"memory": plan.predicted.peak_memory_bytes / record.peak_memory_bytes - 1}
+
+
+def report_errors(options: argparse.Namespace) -> None:
+    columns = defaultdict(list)
+    for record in read_records(options.records):
+        errors = compute_errors(record)
+        cells = " ".join(f"{error:+7.1%}" for error in errors.values())
+        print(f"{record.seed:5} {record.strategy:9} {record.step_seconds:7.2f} s {cells}")
+        for label, error in errors.items():
+            columns[label].append(error)
+    for label, values in columns.items():
+        print(
+            f"{label}: median absolute error {median(map(abs, values)):.1%} of {len(values)}, "
+            f"from {min(values):+.1%} to {max(values):+.1%}"
+        )
+
+
+def list_reference_digests(job: Job) -> list[str]:
+    trainer = ReferenceTrainer(job, len(os.sched_getaffinity(0)))
+    return [trainer.run_step(step)[1] for step in range(1, job.last_step + 1)]
+
+
+def verify_digests(options: argparse.Namespace) -> None:
+    records = defaultdict(list)
+    for record in read_records(options.records):
+        records[msgspec.json.encode(record.job)].append(record)
+    for group in records.values():
+        expected = list_reference_digests(group[0].job)
+        for record in group:
+            if (digests := [row.digest for row in record.rows]) != expected:
+                raise SystemExit(f"case {record.seed} has digests {digests}, expected {expected}")
+            print(f"{record.seed} {record.strategy}: {len(digests)} digests equal", flush=True)
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--cases", type=int, default=30)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    commands = {"run": run_cases, "report": report_errors, "verify": verify_digests}
+    parser.add_argument("command", choices=commands)
+    parser.add_argument("records", type=Path)
+    parser.add_argument("--address")
+    parser.add_argument("--ca-file", type=Path)
+    parser.add_argument("--tokens", type=Path, help="a path on all nodes; written if missing")
+    parser.add_argument("--cases", type=int, default=32)
     parser.add_argument("--first-seed", type=int, default=100, help="rates were fitted below 100")
-    parser.add_argument("--records", type=Path, default=Path(os.devnull), help="append cases here")
+    parser.add_argument("--step-seconds", type=float, default=4.0, help="the longest to aim for")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     options = parser.parse_args()
-    records = []
-    for seed in range(options.first_seed, options.first_seed + options.cases):
-        with tempfile.TemporaryDirectory(prefix="soapstone-prediction-") as directory:
-            records.append(record := measure_case(seed, Path(directory)))
-        with options.records.open("ab") as file:
-            file.write(msgspec.json.encode(record) + b"\n")
-        print(json.dumps({key: record[key] for key in record if key != "inputs"}), flush=True)
-    report_errors("step time", records, "predicted_seconds", "measured_seconds")
-    report_errors("step time without contention", records, "ideal_seconds", "measured_seconds")
-    report_errors("peak memory", records, "predicted_bytes", "measured_bytes")
-    if large := [record for record in records if record["measured_bytes"] >= 2**30]:
-        report_errors("peak memory from 1 GiB", large, "predicted_bytes", "measured_bytes")
+    commands[options.command](options)
 
 
 if __name__ == "__main__":

@@ -1,5 +1,7 @@
 from collections import Counter
 
+from msgspec.structs import replace
+
 from soapstone.protocol.links import MEASUREMENT_SECONDS, PEER_COUNT, request_link_measurements
 from soapstone.protocol.membership import Membership
 from soapstone.protocol.messages import Join, LinksMeasured
@@ -58,5 +60,28 @@ def test_planning_waits_for_the_results_and_uses_them():
 
 def test_planning_does_not_wait_forever():
     environment, membership = join_nodes(build_cluster(2).nodes)
-    environment.now += MEASUREMENT_SECONDS + Timeouts().silence_seconds
+    environment.now += 2 * MEASUREMENT_SECONDS + Timeouts().silence_seconds
     assert membership.is_settled()
+
+
+def test_each_node_also_measures_against_other_racks_with_even_flows():
+    nodes = {node.name: node for node in build_cluster(9).nodes}
+    environment, _ = join_nodes(list(nodes.values()))
+    pairs = [(name, p) for name, r in environment.requests for p, _ in r.cross_rack_addresses]
+    assert all(nodes[name].rack != nodes[peer].rack for name, peer in pairs)
+    assert Counter(peer for _, peer in pairs) == dict.fromkeys(nodes, PEER_COUNT)
+    assert {request.rack_host_count for _, request in environment.requests} == {3}
+
+
+def test_an_uplink_limit_needs_half_of_the_nodes_and_yields_to_a_given_one():
+    def select_nodes(limits, given=None):
+        nodes = [
+            replace(node, cross_rack_round_trip_ms=9.0, rack_uplink_gbit_s=limit)
+            for node, limit in zip(build_cluster(4).nodes, limits, strict=True)
+        ]
+        return Cluster((), given).select_nodes(nodes)
+
+    assert select_nodes([2.0, 3.0, 7.0, None]).rack_uplink_gbit_s == 3.0
+    assert select_nodes([2.0, None, None, None]).rack_uplink_gbit_s is None
+    assert select_nodes([2.0] * 4, given=5.0).rack_uplink_gbit_s == 5.0
+    assert select_nodes([None] * 4).cross_rack_round_trip_ms == 9.0

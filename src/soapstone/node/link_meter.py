@@ -7,8 +7,9 @@ from contextlib import ExitStack, closing, suppress
 from typing import NamedTuple
 
 import psutil
+from msgspec.structs import replace
 
-from soapstone.protocol.messages import LinksMeasured
+from soapstone.protocol.messages import LinksMeasured, MeasureLinks
 from soapstone.spec.cluster import DEFAULT_NETWORK_CPU_SECONDS_PER_GB
 from soapstone.storage import messages
 from soapstone.storage.segment import PIECE_BYTES
@@ -19,14 +20,17 @@ ROUND_TRIP_COUNT = 3
 MARGIN_FRACTION = 0.2
 """The first and the last part of the load are not measured: peers start at different times."""
 
+UPLINK_LIMIT_FRACTION = 0.75
+"""A rate from other racks below this part of the rate within the rack is charged to the uplink."""
+
 
 class _Counters(NamedTuple):
     """Totals of the whole host, which include tunnels, interrupts and its other nodes."""
 
     seconds: float
     busy_seconds: float
-    sent_bytes: int
-    received_bytes: int
+    sent_bytes: float
+    received_bytes: float
 
 
 def find_interface(local_host: str) -> str | None:
@@ -37,33 +41,56 @@ def find_interface(local_host: str) -> str | None:
     return None
 
 
-def measure_links(
-    addresses: Sequence[Address], secret: str, seconds: float
-) -> LinksMeasured | None:
-    """Download from the stores at `addresses` for `seconds`. Return None if that fails."""
+def measure_links(request: MeasureLinks, secret: str) -> LinksMeasured | None:
+    """Download within the rack, then from other racks. Return None if that fails.
+
+    Both periods are timed from the call, so that they coincide on all nodes.
+    """
+    start_time = time.monotonic()
     with suppress(OSError), ExitStack() as stack:
-        start = time.monotonic()
-        connections = [stack.enter_context(closing(_connect(a, secret))) for a in addresses]
-        interface = find_interface(connections[0].socket.getsockname()[0])
-        round_trip_seconds = min(map(_time_round_trip, connections * ROUND_TRIP_COUNT))
-        stop = max(start + seconds, time.monotonic() + seconds / 2)
-        with ThreadPoolExecutor(len(connections)) as threads:
-            downloads = [threads.submit(_download_until, c, stop) for c in connections]
-            time.sleep(MARGIN_FRACTION * seconds)
-            first = _read_counters(interface)
-            time.sleep(max(0.0, stop - MARGIN_FRACTION * seconds - time.monotonic()))
-            last = _read_counters(interface)
-        for download in downloads:
-            download.result()
-        elapsed, busy_seconds, sent, received = (b - a for a, b in zip(first, last, strict=True))
-        if received:
-            cpu_seconds_per_gb = busy_seconds * 1e9 / (sent + received)
-            return LinksMeasured(
-                network_gbit_s=8e-9 * max(sent, received) / elapsed,
-                network_cpu_seconds_per_gb=cpu_seconds_per_gb or DEFAULT_NETWORK_CPU_SECONDS_PER_GB,
-                round_trip_ms=1e3 * round_trip_seconds,
-            )
+        local, remote = (
+            [stack.enter_context(closing(_connect(address, secret))) for address in addresses]
+            for addresses in (request.addresses, request.cross_rack_addresses)
+        )
+        round_trip_ms = _measure_round_trip_ms(local)
+        remote_round_trip_ms = _measure_round_trip_ms(remote) if remote else None
+        load = _measure_load(local, start_time + request.seconds, request.seconds)
+        cpu_seconds_per_gb = load.busy_seconds * 1e9 / (load.sent_bytes + load.received_bytes)
+        links = LinksMeasured(
+            network_gbit_s=8e-9 * max(load.sent_bytes, load.received_bytes) / load.seconds,
+            network_cpu_seconds_per_gb=cpu_seconds_per_gb or DEFAULT_NETWORK_CPU_SECONDS_PER_GB,
+            round_trip_ms=round_trip_ms,
+            cross_rack_round_trip_ms=remote_round_trip_ms,
+        )
+        if not remote:
+            return links
+        load = _measure_load(remote, start_time + 2 * request.seconds, request.seconds)
+        gbit_s = 8e-9 * load.received_bytes / load.seconds
+        if gbit_s > UPLINK_LIMIT_FRACTION * links.network_gbit_s:
+            return links
+        return replace(links, rack_uplink_gbit_s=gbit_s * request.rack_host_count)
     return None
+
+
+def _measure_load(connections: Sequence[Connection], stop_time: float, seconds: float) -> _Counters:
+    """Download until `stop_time`, close `connections`, and return the rise of the counters."""
+    interface = find_interface(connections[0].socket.getsockname()[0])
+    stop_time = max(stop_time, time.monotonic() + seconds / 2)
+    with ThreadPoolExecutor(len(connections)) as threads:
+        downloads = [threads.submit(_download_until, c, stop_time) for c in connections]
+        time.sleep(MARGIN_FRACTION * seconds)
+        first = _read_counters(interface)
+        time.sleep(max(0.0, stop_time - MARGIN_FRACTION * seconds - time.monotonic()))
+        last = _read_counters(interface)
+    for download in downloads:
+        download.result()
+    if last.received_bytes == first.received_bytes:
+        raise OSError(f"network interface {interface} received nothing")
+    return _Counters(*(b - a for a, b in zip(first, last, strict=True)))
+
+
+def _measure_round_trip_ms(connections: list[Connection]) -> float:
+    return 1e3 * min(map(_time_round_trip, connections * ROUND_TRIP_COUNT))
 
 
 def _connect(address: Address, secret: str) -> Connection:
@@ -81,8 +108,9 @@ def _time_round_trip(connection: Connection) -> float:
 def _download_until(connection: Connection, stop: float) -> None:
     connection.send(messages.ReadZeros(messages.MAX_ZERO_BYTES))
     buffer = bytearray(PIECE_BYTES)
-    while time.monotonic() < stop and connection.socket.recv_into(buffer):
-        pass
+    with closing(connection):
+        while time.monotonic() < stop and connection.socket.recv_into(buffer):
+            pass
 
 
 def _read_counters(interface: str | None) -> _Counters:

@@ -105,7 +105,7 @@ class Session:
                 self.supervisor.stop_job_worker(message.job_id, message.generation)
 
     def _measure_links(self, request: messages.MeasureLinks) -> None:
-        if links := measure_links(request.addresses, self.worker_settings.secret, request.seconds):
+        if links := measure_links(request, self.worker_settings.secret):
             self.node = links.update_node(self.node)
             self.send_from_thread(links)
 

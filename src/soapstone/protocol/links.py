@@ -1,11 +1,15 @@
 """Has new nodes measure their links, all at the same time, before any plan uses them."""
 
+from collections import Counter
+from collections.abc import Iterator
+from itertools import cycle, islice
+
 from soapstone.protocol.environment import Environment
 from soapstone.protocol.membership import Member, Membership
 from soapstone.protocol.messages import MeasureLinks
 
 PEER_COUNT = 3
-MEASUREMENT_SECONDS = 1.5
+MEASUREMENT_SECONDS = 2.0
 
 
 def request_link_measurements(environment: Environment, membership: Membership) -> None:
@@ -14,14 +18,33 @@ def request_link_measurements(environment: Environment, membership: Membership) 
     waiting = [member for member in members if member.needs_link_measurement]
     if not waiting or not membership.has_started() or not membership.have_joins_settled():
         return
+    hosts = {(member.node.rack, member.node.host) for member in waiting}
+    host_counts = Counter(rack for rack, _ in hosts)
+    cross_rack_peers = _choose_cross_rack_peers(waiting)
     for position, member in enumerate(waiting):
         # Cyclic offsets give each node as many flows out as in. Other new nodes are idle.
         candidates = waiting[position + 1 :] + waiting[:position]
         if peers := _choose_peers(member, candidates) or _choose_peers(member, members):
-            addresses = tuple(peer.join.store_address for peer in peers)
-            request = MeasureLinks(addresses=addresses, seconds=MEASUREMENT_SECONDS)
+            remote = cross_rack_peers[position]
+            request = MeasureLinks(
+                addresses=tuple(peer.join.store_address for peer in peers),
+                seconds=MEASUREMENT_SECONDS,
+                cross_rack_addresses=tuple(peer.join.store_address for peer in remote),
+                rack_host_count=host_counts[member.node.rack],
+            )
             environment.send([member.node.name], request)
-            membership.await_links(member.node.name, MEASUREMENT_SECONDS)
+            membership.await_links(member.node.name, MEASUREMENT_SECONDS * (1 + bool(remote)))
+
+
+def _choose_cross_rack_peers(members: list[Member]) -> list[list[Member]]:
+    """Return each member's peers in other racks, which are taken in turn to even out the flows."""
+    ordered = sorted(members, key=lambda member: member.node.rack or "")
+    sources: dict[str | None, Iterator[Member]] = {}
+    for rack in {member.node.rack for member in members}:
+        start = next(index for index, member in enumerate(ordered) if member.node.rack == rack)
+        others = [peer for peer in ordered[start:] + ordered[:start] if peer.node.rack != rack]
+        sources[rack] = cycle(others)
+    return [list(islice(sources[member.node.rack], PEER_COUNT)) for member in members]
 
 
 def _choose_peers(member: Member, candidates: list[Member]) -> list[Member]:

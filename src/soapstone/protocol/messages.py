@@ -131,10 +131,15 @@ class Ping(Message, frozen=True, kw_only=True):
 
 
 class MeasureLinks(Message, frozen=True, kw_only=True):
-    """Download from the stores at `addresses` for `seconds`, and answer if that succeeds."""
+    """Download from the stores at `addresses` for `seconds`, and answer if that succeeds.
+
+    Then do the same with `cross_rack_addresses`, as `rack_host_count` hosts of this rack do.
+    """
 
     addresses: tuple[Address, ...]
     seconds: float
+    cross_rack_addresses: tuple[Address, ...] = ()
+    rack_host_count: int = 1
 
 
 class LinksMeasured(Message, frozen=True, kw_only=True):
@@ -143,6 +148,8 @@ class LinksMeasured(Message, frozen=True, kw_only=True):
     network_gbit_s: float
     network_cpu_seconds_per_gb: float
     round_trip_ms: float
+    cross_rack_round_trip_ms: float | None = None
+    rack_uplink_gbit_s: float | None = None
 
     def update_node(self, node: Node) -> Node:
         """Return `node` with these figures."""

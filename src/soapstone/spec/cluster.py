@@ -16,7 +16,8 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     traffic to each other stays on one machine. `network_cpu_seconds_per_gb` is the CPU time that
     the node spends on each gigabyte that it sends, and on each that it receives. `round_trip_ms` is
     set once the node has measured its links. `idle_memory_bytes` is what it uses without a worker,
-    which is less where several nodes share a host's pages.
+    which is less where several nodes share a host's pages. `cross_rack_round_trip_ms` is set once
+    it has measured against other racks, and `rack_uplink_gbit_s` if an uplink limited that rate.
     """
 
     name: str
@@ -32,17 +33,31 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     network_cpu_seconds_per_gb: float = DEFAULT_NETWORK_CPU_SECONDS_PER_GB
     round_trip_ms: float | None = None
     idle_memory_bytes: int = DEFAULT_IDLE_MEMORY_BYTES
+    cross_rack_round_trip_ms: float | None = None
+    rack_uplink_gbit_s: float | None = None
 
 
 class Cluster(msgspec.Struct, frozen=True):
-    """Nodes and the network between them."""
+    """Nodes and the network between them. `round_trip_ms` holds between racks too by default."""
 
     nodes: tuple[Node, ...]
     rack_uplink_gbit_s: float | None = None
     round_trip_ms: float = 0.1
+    cross_rack_round_trip_ms: float | None = None
 
     def select_nodes(self, nodes: Sequence[Node]) -> "Cluster":
-        """Return this network with `nodes`, and the median round trip of those that have one."""
-        measured = [node.round_trip_ms for node in nodes if node.round_trip_ms is not None]
-        round_trip_ms = median(measured or [self.round_trip_ms])
-        return msgspec.structs.replace(self, nodes=tuple(nodes), round_trip_ms=round_trip_ms)
+        """Return this network with `nodes`, and with the medians of what they have measured.
+
+        A given uplink rate stays. Otherwise at least half of the nodes that measured must have
+        found a limit, because a node that joins later measures alone or beside a running job.
+        """
+        round_trips = [node.round_trip_ms for node in nodes if node.round_trip_ms is not None]
+        remote = [ms for node in nodes if (ms := node.cross_rack_round_trip_ms) is not None]
+        uplinks = [rate for node in nodes if (rate := node.rack_uplink_gbit_s) is not None]
+        uplink_gbit_s = median(uplinks) if uplinks and 2 * len(uplinks) >= len(remote) else None
+        return Cluster(
+            tuple(nodes),
+            self.rack_uplink_gbit_s or uplink_gbit_s,
+            median(round_trips or [self.round_trip_ms]),
+            median(remote) if remote else self.cross_rack_round_trip_ms,
+        )

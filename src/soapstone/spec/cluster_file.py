@@ -42,6 +42,7 @@ class NetworkTable(msgspec.Struct, frozen=True):
 
     rack_uplink_gbit_s: PositiveFloat | None = None
     round_trip_ms: NonNegativeFloat = 0.1
+    cross_rack_round_trip_ms: NonNegativeFloat | None = None
 
 
 class ClusterFile(msgspec.Struct, frozen=True):
@@ -62,7 +63,7 @@ def read_cluster(path: Path) -> Cluster:
                 f"expected a multiple of nodes_per_host = {group.nodes_per_host}"
             )
         nodes += [_build_node(group, len(nodes), offset) for offset in range(group.count)]
-    return Cluster(tuple(nodes), file.network.rack_uplink_gbit_s, file.network.round_trip_ms)
+    return Cluster(tuple(nodes), **msgspec.structs.asdict(file.network))
 
 
 def _build_node(group: NodeGroup, first_index: int, offset: int) -> Node:
@@ -104,7 +105,7 @@ def format_cluster(cluster: Cluster) -> str:
             "nodes_per_rack": None if nodes[0].rack is None else len(nodes),
         }
         lines += ["[[nodes]]", *_format_values(values), ""]
-    network = NetworkTable(cluster.rack_uplink_gbit_s, cluster.round_trip_ms)
+    network = msgspec.convert(cluster, NetworkTable, from_attributes=True)
     return "\n".join([*lines, "[network]", *_format_values(msgspec.structs.asdict(network)), ""])
 
 
