@@ -77,8 +77,10 @@ def find_replacement(specification: Specification, cluster: Cluster, running: Pl
     outline = outline_plan(job, msgspec.structs.replace(plan, may_reassign=True))
     if not {node.name for node in cluster.nodes}.issuperset(running.nodes):
         return outline
-    seconds = rebalance_plan(job, cluster, running, running.schedule).step_seconds
-    return msgspec.structs.replace(outline, running_step_seconds=seconds)
+    _, seconds, unbalanced = rebalance_plan(job, cluster, running, running.schedule)
+    return msgspec.structs.replace(
+        outline, running_step_seconds=seconds, unbalanced_step_seconds=unbalanced
+    )
 
 
 def find_rebalance(job: Job, cluster: Cluster, request: RebalanceRequest) -> Rebalance:

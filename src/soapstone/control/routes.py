@@ -128,7 +128,8 @@ async def get_timeline(active: ActiveController, request: web.Request) -> api.Me
     plan = await asyncio.to_thread(decompress_broadcast, traced.plan.outline.plan, Plan)
     spans = [traced.step.reports[name].work.spans for name in plan.nodes]
     cluster = scale_cluster(traced.cluster, traced.plan.speeds)
-    return api.MeasuredStep(traced.step.metrics.step, plan, cluster, spans)
+    calibrated = scale_cluster(traced.cluster, traced.speeds)
+    return api.MeasuredStep(traced.step.metrics.step, plan, cluster, spans, calibrated)
 
 
 async def get_history(active: ActiveController, request: web.Request) -> object:

@@ -16,6 +16,7 @@ MIN_REBALANCE_GAIN, MIN_GAIN_JITTER_MULTIPLE = 0.02, 1.0
 MIN_IDLE_RATIO, MAX_IDLE_RATIO = 4, 64
 """The planner idles for this multiple of its last answer's time, doubled by each useless answer."""
 
+MIN_RELATIVE_GAIN, MAX_GAIN_MARGIN = 0.05, 0.25
 MIN_SEARCH_DEPARTURE = 1.25
 MIN_SEARCH_INTERVAL_SECONDS, SEARCH_INTERVAL_STARTS, MAX_SEARCH_DOUBLINGS = 30.0, 10, 6
 
@@ -56,7 +57,7 @@ class Rebalancer:
             job_id=context.job_id,
             specification=context.writer.blobs[context.writer.desired.specification_id],
             cluster=cluster.select_nodes(nodes),
-            speeds=speeds,
+            speeds=tracker.apply_common(speeds, names),
             plan=self.run.outline.plan,
             schedule=self._schedule,
         )
@@ -83,6 +84,17 @@ class Rebalancer:
             self._idle_ratio = min(2 * self._idle_ratio, MAX_IDLE_RATIO)
         now, self._request = context.environment.get_time(), None
         self._idle_until = now + self._idle_ratio * (now - self._requested_at)
+
+
+def compute_min_gain(predicted: Sequence[float], measured_seconds: float, jitter: float) -> float:
+    """Return the part of a step that a new plan must be predicted to save.
+
+    A search exploits errors of the speeds and of the model. The first is `jitter`. The second is
+    by how much the running plan's `measured_seconds` lie outside its `predicted` times, which are
+    those with the first and with the best schedule.
+    """
+    error = max(0.0, min(predicted) - measured_seconds, measured_seconds - max(predicted))
+    return MIN_RELATIVE_GAIN + min(MAX_GAIN_MARGIN, jitter + error / measured_seconds)
 
 
 def have_stragglers_recovered(planned: Speeds, speeds: Speeds) -> bool:

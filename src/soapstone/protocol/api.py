@@ -146,12 +146,16 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class MeasuredStep(msgspec.Struct, frozen=True):
-    """The `spans` of each of `plan.nodes` in `step`, and the `cluster` that `plan` assumed."""
+    """The `spans` of each of `plan.nodes` in `step`, and the `cluster` that `plan` assumed.
+
+    `calibrated` is that cluster at the speeds that were measured up to `step`.
+    """
 
     step: int
     plan: Plan
     cluster: Cluster
     spans: list[tuple[Span, ...]]
+    calibrated: Cluster | None = None
 
 
 class CheckpointStatus(msgspec.Struct, frozen=True):

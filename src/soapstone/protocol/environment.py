@@ -78,7 +78,8 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
 
     `owned_chunks` is indexed like `nodes`. `state_bytes` is the size of one copy of one step, to
     which the redo log adds at most `log_bytes`. `running_step_seconds` is that of the request's
-    `running` plan, rebalanced for the same speeds.
+    `running` plan, rebalanced for the same speeds, and `unbalanced_step_seconds` is that of the
+    same plan with its first schedule.
     """
 
     plan: bytes
@@ -90,6 +91,7 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     log_bytes: int = 0
     step_seconds: float
     running_step_seconds: float | None = None
+    unbalanced_step_seconds: float | None = None
 
 
 class PlanFailure(msgspec.Struct, frozen=True, tag=True):

@@ -303,11 +303,17 @@ class Span(msgspec.Struct, frozen=True, array_like=True):
 class StepWork(msgspec.Struct, frozen=True):
     """A worker's compute time in a step. At `Node.gflops_per_core` = 1 it should take
     `gflop_per_core` seconds. All workers send `spans` in the same few steps.
+
+    For `preempted_seconds` of `busy_seconds` the executor had no CPU. For each of its cores, the
+    worker's other threads used `background_seconds` and its host moved `network_gb`.
     """
 
     busy_seconds: float = 0.0
     gflop_per_core: float = 0.0
     spans: tuple[Span, ...] = ()
+    preempted_seconds: float = 0.0
+    background_seconds: float = 0.0
+    network_gb: float = 0.0
 
 
 class StepStored(JobMessage, frozen=True, kw_only=True):

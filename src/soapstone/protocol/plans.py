@@ -1,10 +1,17 @@
 """Decides when a job needs a new plan, and whether by repair or by search."""
 
-from collections.abc import Iterable
+from collections import deque
+from collections.abc import Sequence
+from statistics import median_low
 
 import msgspec
 
-from soapstone.protocol.adaptation import Rebalancer, SearchTrigger, have_stragglers_recovered
+from soapstone.protocol.adaptation import (
+    Rebalancer,
+    SearchTrigger,
+    compute_min_gain,
+    have_stragglers_recovered,
+)
 from soapstone.protocol.api import Planning
 from soapstone.protocol.context import JobContext
 from soapstone.protocol.encoding import compress_value, decompress_value
@@ -21,9 +28,9 @@ from soapstone.spec.cluster import Cluster
 # The nodes that the planner could choose from, as (name, cores, memory bytes).
 Offer = frozenset[tuple[str, int, int]]
 
-MIN_RELATIVE_GAIN = 0.05
 MAX_PLANNER_FAILURES = 3
 LONG_STEP_STARTS = 2
+RECENT_STEP_COUNT = 3
 
 
 class StoredPlan(msgspec.Struct, frozen=True):
@@ -37,11 +44,12 @@ class StoredPlan(msgspec.Struct, frozen=True):
 
 
 class TracedStep(msgspec.Struct, frozen=True):
-    """A step whose reports have spans, its plan, and the profiles of that plan's nodes."""
+    """A step whose reports have spans, its plan, and that plan's nodes: profiles and `speeds`."""
 
     step: StoredStep
     plan: StoredPlan
     cluster: Cluster
+    speeds: Speeds
 
 
 def build_offer(cluster: Cluster) -> Offer:
@@ -73,6 +81,7 @@ class PlanSelector:
         self._searched_speeds = self.current.speeds if self.current else {}
         self._search_trigger = SearchTrigger(context.environment.get_time())
         self._sampler, self._has_long_steps = SpeedSampler(), False
+        self._step_seconds: deque[float] = deque(maxlen=RECENT_STEP_COUNT)
         self.rebalancer: Rebalancer | None = None
         self.traced: TracedStep | None = None
 
@@ -112,16 +121,21 @@ class PlanSelector:
         if self.rebalancer is None or self.rebalancer.run is not run:
             speeds = self.current.speeds if self.current else {}
             self.rebalancer, self._sampler = Rebalancer(self._context, run, speeds), SpeedSampler()
-        if self.current is not None and step.reports[run.outline.nodes[0]].work.spans:
-            nodes = [membership.known[name] for name in run.outline.nodes]
-            self.traced = TracedStep(step, self.current, cluster.select_nodes(nodes))
+            self._step_seconds.clear()
+        self._step_seconds.append(step.seconds)
         self._sampler.add_step(step.reports, step.seconds)
-        if self._sampler.seconds < MIN_SAMPLE_SECONDS:
-            return
-        sampler, self._sampler = self._sampler, SpeedSampler()
         names, tracker = [node.name for node in cluster.nodes], membership.speeds
-        tracker.add_sample(sampler.compute_sample(membership.known), run.outline.nodes, now)
-        tracker.expire_estimates(set(names).difference(run.outline.nodes), now, sampler.seconds)
+        workers, sampler = run.outline.nodes, self._sampler
+        if sampler.seconds >= MIN_SAMPLE_SECONDS:
+            self._sampler = SpeedSampler()
+            tracker.add_sample(sampler.compute_sample(membership.known), workers, now)
+            tracker.expire_estimates(set(names).difference(workers), now, sampler.seconds)
+        if self.current is not None and step.reports[workers[0]].work.spans:
+            nodes = cluster.select_nodes([membership.known[name] for name in workers])
+            speeds = tracker.apply_common(tracker.get_recent(workers), workers)
+            self.traced = TracedStep(step, self.current, nodes, speeds)
+        if sampler.seconds < MIN_SAMPLE_SECONDS:
+            return
         self._has_long_steps = step.seconds > LONG_STEP_STARTS * run.start_seconds
         if planning.plan is not None:
             return
@@ -143,7 +157,9 @@ class PlanSelector:
             self._searched_offer, self._searched_speeds = offer, request.speeds
         if isinstance(result, PlanOutline):
             if self.current is None or request.running != self.current.outline.plan:
-                result = msgspec.structs.replace(result, running_step_seconds=None)
+                result = msgspec.structs.replace(
+                    result, running_step_seconds=None, unbalanced_step_seconds=None
+                )
             is_repair = request.previous is not None
             plan = StoredPlan(result, specification_id, offer, is_repair, request.speeds)
             if request.is_background:
@@ -178,7 +194,7 @@ class PlanSelector:
         running_seconds = candidate.outline.running_step_seconds or current.outline.step_seconds
         gain_seconds = running_seconds - candidate.outline.step_seconds
         if is_searching:
-            min_gain_seconds = MIN_RELATIVE_GAIN * running_seconds
+            min_gain_seconds = self._get_min_gain(candidate, current) * running_seconds
             is_better = gain_seconds > min_gain_seconds and gain_seconds * step_count > cost_seconds
             speeds = self._context.membership.speeds.get_recent(candidate.speeds)
             if is_better and have_stragglers_recovered(candidate.speeds, speeds):
@@ -196,10 +212,18 @@ class PlanSelector:
         """Let the planner try again for a cluster that it has failed on."""
         self._failure, self._planner_failure_count = None, 0
 
-    def _get_speeds(self, names: Iterable[str]) -> Speeds:
+    def _get_min_gain(self, candidate: StoredPlan, current: StoredPlan) -> float:
+        outline, tracker = candidate.outline, self._context.membership.speeds
+        predicted = [outline.running_step_seconds or current.outline.step_seconds]
+        predicted.append(outline.unbalanced_step_seconds or predicted[0])
+        jitter = median_low(map(tracker.get_jitter, current.outline.nodes))
+        return compute_min_gain(predicted, median_low(self._step_seconds or predicted), jitter)
+
+    def _get_speeds(self, names: Sequence[str]) -> Speeds:
         """Waiting for lasting speeds is not worth it if one step costs more than a restart."""
         tracker = self._context.membership.speeds
-        return tracker.get_recent(names) if self._has_long_steps else tracker.get_lasting(names)
+        speeds = tracker.get_recent(names) if self._has_long_steps else tracker.get_lasting(names)
+        return tracker.apply_common(speeds, names)
 
     def _get_valid_plan(self) -> StoredPlan | None:
         specification_id = self._context.writer.desired.specification_id
@@ -233,7 +257,7 @@ class PlanSelector:
             cluster=cluster,
             previous=previous,
             is_background=is_background,
-            speeds=self._get_speeds(node.name for node in cluster.nodes),
+            speeds=self._get_speeds([node.name for node in cluster.nodes]),
             running=self.current.outline.plan if is_background and self.current else None,
         )
         self._awaited[is_background] = request

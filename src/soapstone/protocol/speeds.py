@@ -1,7 +1,7 @@
 """Estimates each node's speed from its workers' reports, relative to its profile.
 
-The median node of a job defines speed 1, so an error of the cost model that is common to all
-nodes changes no estimate. journal/stragglers.md explains the constants.
+The median node of a job defines speed 1. What all nodes have in common is estimated apart: it
+corrects predictions, and makes no node a straggler. journal/stragglers.md explains the constants.
 """
 
 from collections import defaultdict, deque
@@ -11,7 +11,7 @@ from statistics import median_high, median_low
 
 import msgspec
 
-from soapstone.protocol.messages import StepStored
+from soapstone.protocol.messages import StepStored, StepWork
 from soapstone.spec.cluster import Cluster, Node
 
 MIN_SAMPLE_SECONDS = 0.5
@@ -30,17 +30,21 @@ MIN_RETRY_SECONDS, RETRY_SAMPLE_COUNT, MAX_RETRY_DOUBLINGS = 120.0, 40, 6
 
 
 class Speed(msgspec.Struct, frozen=True):
-    """The rates of a node's CPU, link and disk, as multiples of those in its profile."""
+    """The rates of a node's CPU, link and disk, as multiples of those in its profile.
+
+    `common` multiplies the compute rate of every node, whether it has been measured or not.
+    """
 
     cpu: float = 1.0
     link: float = 1.0
     disk: float = 1.0
+    common: float = 1.0
 
     def scale_node(self, node: Node) -> Node:
         """Return the profile `node` at this speed."""
         return msgspec.structs.replace(
             node,
-            gflops_per_core=node.gflops_per_core * self.cpu,
+            gflops_per_core=node.gflops_per_core * self.cpu * self.common,
             network_cpu_seconds_per_gb=node.network_cpu_seconds_per_gb / self.cpu,
             network_gbit_s=node.network_gbit_s * self.link,
             disk_write_mb_s=node.disk_write_mb_s * self.disk,
@@ -69,13 +73,28 @@ def get_max_departure(first: Speeds, second: Speeds, names: Iterable[str]) -> fl
     return max((one.get_departure(other) for one, other in pairs), default=1.0)
 
 
+def _compute_rate(steps: list[StepWork], node: Node) -> float:
+    """Return the compute rate of `node` in `steps`, as a multiple of that in its profile.
+
+    The simulator charges communication to the cores, so only the preemption that communication
+    cannot explain lowers the rate.
+    """
+    busy_seconds = sum(work.busy_seconds for work in steps)
+    cpu_seconds = busy_seconds - sum(work.preempted_seconds for work in steps) or busy_seconds
+    explained_seconds = cpu_seconds + sum(
+        work.background_seconds + work.network_gb * node.network_cpu_seconds_per_gb
+        for work in steps
+    )
+    gflops = sum(work.gflop_per_core for work in steps) / cpu_seconds
+    return gflops * min(1.0, explained_seconds / busy_seconds) / node.gflops_per_core
+
+
 class SpeedSampler:
     """Sums the reports of consecutive steps of one run, until they make a sample."""
 
     def __init__(self) -> None:
         self.seconds = 0.0
-        self._work: dict[str, float] = defaultdict(float)
-        self._busy_seconds: dict[str, float] = defaultdict(float)
+        self._work: dict[str, list[StepWork]] = defaultdict(list)
         self._stored_bytes: dict[str, int] = defaultdict(int)
         self._store_seconds: dict[tuple[str, str], float] = defaultdict(float)
 
@@ -84,8 +103,7 @@ class SpeedSampler:
         self.seconds += step_seconds
         for name, report in reports.items():
             if report.work.gflop_per_core > 0 and report.work.busy_seconds > 0:
-                self._work[name] += report.work.gflop_per_core
-                self._busy_seconds[name] += report.work.busy_seconds
+                self._work[name].append(report.work)
             if report.stored_bytes:
                 self._stored_bytes[name] += report.stored_bytes
                 for holder, seconds in report.store_seconds.items():
@@ -93,10 +111,7 @@ class SpeedSampler:
 
     def compute_sample(self, nodes: Mapping[str, Node]) -> Speeds:
         """Return the speed of each node that has computed. `nodes` are the profiles."""
-        rates = {
-            name: work / self._busy_seconds[name] / nodes[name].gflops_per_core
-            for name, work in self._work.items()
-        }
+        rates = {name: _compute_rate(steps, nodes[name]) for name, steps in self._work.items()}
         common_rate = median_high(rates.values() or [1.0])
         disk_delays, link_delays = self._find_store_delays()
         return {
@@ -104,6 +119,7 @@ class SpeedSampler:
                 rate / common_rate,
                 1 / (1 + link_delays.get(name, 0.0) * nodes[name].network_gbit_s * 1e9 / 8),
                 1 / (1 + disk_delays.get(name, 0.0) * nodes[name].disk_write_mb_s * 1e6),
+                common_rate,
             )
             for name, rate in rates.items()
         }
@@ -185,6 +201,7 @@ class SpeedTracker:
 
     def __init__(self) -> None:
         self._estimates: dict[str, _Estimate] = defaultdict(_Estimate)
+        self._common = _Estimate()
         self._retries: dict[str, tuple[float, int]] = {}  # The last one's time, and the doublings.
 
     def add_sample(self, sample: Speeds, workers: Iterable[str], now: float) -> None:
@@ -192,7 +209,16 @@ class SpeedTracker:
         for name in (self._estimates.keys() & workers) - sample.keys():
             self._estimates[name].repeat_sample()
         for name, speed in sample.items():
-            self._estimates[name].add_sample(speed, now)
+            self._estimates[name].add_sample(msgspec.structs.replace(speed, common=1.0), now)
+        if sample:
+            self._common.add_sample(Speed(next(iter(sample.values())).common), now)
+
+    def apply_common(self, speeds: Speeds, names: Iterable[str]) -> Speeds:
+        """Return `speeds` with the common factor, which those of `names` without one get too."""
+        if not self._common.mean:
+            return speeds
+        common, normal = exp(self._common.mean), Speed()
+        return {n: msgspec.structs.replace(speeds.get(n, normal), common=common) for n in names}
 
     def expire_estimates(self, names: Iterable[str], now: float, sample_seconds: float) -> None:
         """Forget those of `names` that have long had no work, so that they are tried again.

@@ -1,7 +1,11 @@
 """Describes a step's tasks for the controller: their expected work, and when they ran."""
 
+import os
+import threading
 from collections.abc import Mapping, Sequence
 from math import ceil
+
+import psutil
 
 from soapstone.kernels import pool
 from soapstone.planner.rates import Work
@@ -24,6 +28,7 @@ class WorkMeter:
     def __init__(self, job: Job, templates: Mapping[int, Template], node_count: int) -> None:
         self._last_step, self._step_count = job.last_step, 0
         self._max_span_count = max(1, MAX_SPAN_COUNT // node_count)
+        self._totals = _read_totals()
         self._full_work = {
             (stage, phase): PhaseProfile([template], stage, phase, 1.0).work[0]
             for stage, template in templates.items()
@@ -44,8 +49,16 @@ class WorkMeter:
         self._step_count += 1
         is_due = self._step_count.bit_count() == 1 or step % TRACE_INTERVAL_STEPS == 0
         is_traced = is_due or step == self._last_step
+        previous, self._totals = self._totals, _read_totals()
+        background_seconds, network_gb = (
+            max(0.0, after - before) for before, after in zip(previous, self._totals, strict=True)
+        )
+        busy_seconds = sum(timing.busy_seconds for timing in timings)
         return StepWork(
-            busy_seconds=sum(timing.busy_seconds for timing in timings),
+            busy_seconds=busy_seconds,
+            preempted_seconds=max(0.0, busy_seconds - sum(t.cpu_seconds for t in timings)),
+            background_seconds=background_seconds,
+            network_gb=network_gb,
             gflop_per_core=work.get_seconds(pool.get_thread_count(), 1.0),
             spans=self._build_spans(timings, start_time, stop_time) if is_traced else (),
         )
@@ -61,3 +74,18 @@ class WorkMeter:
             wait_seconds = sum(timing.wait_seconds for timing in group)
             spans.append(Span(start, stop, wait_seconds, group[0].task, len(group)))
         return tuple(spans)
+
+
+def _read_totals() -> tuple[float, float]:
+    """Return the CPU seconds of threads that run no kernels, and the host's GB, for each core.
+
+    A tunnel's bytes appear on two interfaces, so the busiest one counts.
+    """
+    kernel_ids = {t.native_id for t in threading.enumerate() if t.name.startswith("kernel-")}
+    kernel_ids.add(threading.get_native_id())
+    threads = psutil.Process().threads()
+    seconds = sum(t.user_time + t.system_time for t in threads if t.id not in kernel_ids)
+    interfaces = psutil.net_io_counters(pernic=True)
+    byte_counts = [c.bytes_sent + c.bytes_recv for name, c in interfaces.items() if name != "lo"]
+    host_gb = max(byte_counts, default=0) / 1e9
+    return seconds / pool.get_thread_count(), host_gb / (os.cpu_count() or 1)

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from math import floor
 
-from soapstone.protocol.plans import MIN_RELATIVE_GAIN
+from soapstone.protocol.adaptation import MIN_RELATIVE_GAIN
 from soapstone.protocol.queue.allocation import Demand, compute_quantum
 from soapstone.protocol.queue.registry import Registry
 from soapstone.protocol.queue.scheduler import Grant, Scheduler
