@@ -6,8 +6,9 @@
     python -m benchmarks.prediction verify records.jsonl
 
 `run` appends one record for each case: a random model, batch and strategy. `report` predicts the
-recorded plans again with the present simulator: from the nodes' profiles at join, and from the
-speeds that the jobs before each case had measured. `verify` compares digests with the reference.
+recorded plans again with the present simulator: from the nodes' profiles at join, from the
+speeds that earlier jobs had measured, and from those after the case's first step. Steps 2 to 4 are
+the measurement. `verify` compares digests with the reference.
 """
 
 import argparse
@@ -35,7 +36,7 @@ POLL_SECONDS, TIMEOUT_STEPS = 0.2, 40
 
 
 class Record(msgspec.Struct):
-    """One run. `profile` is the cluster at join, and `traced.cluster` the calibrated one."""
+    """One run. Its cluster is `profile` at join, and `traced.cluster` after the earlier jobs."""
 
     seed: int
     strategy: str
@@ -45,6 +46,7 @@ class Record(msgspec.Struct):
     rows: list[HistoryRow]
     peak_memory_bytes: int
     job_id: str
+    after_first_step: Cluster | None = None
 
     @property
     def step_seconds(self) -> float:
@@ -61,7 +63,10 @@ def run_case(client: Client, seed: int, options: argparse.Namespace) -> Record |
         )
     job_id = client.submit_job(job, plan=plan)
     deadline = time.monotonic() + TIMEOUT_STEPS * options.step_seconds
+    first = None
     while not (status := client.get_status(job_id)).is_final:
+        if status.step == 1 and first is None:
+            first = client.get_timeline(job_id)
         if time.monotonic() > deadline:
             client.cancel_job(job_id)
         time.sleep(POLL_SECONDS)
@@ -70,7 +75,9 @@ def run_case(client: Client, seed: int, options: argparse.Namespace) -> Record |
     if len(rows) < job.last_step or rows[0].generation != rows[-1].generation or traced is None:
         print(f"case {seed} ({strategy}) is {status.state}: {status.reason}", file=sys.stderr)
         return None
-    return Record(seed, strategy, job, profile, traced, rows, status.peak_memory_bytes, job_id)
+    calibrated = first.calibrated if first and first.step == 1 else None
+    peak_bytes = status.peak_memory_bytes
+    return Record(seed, strategy, job, profile, traced, rows, peak_bytes, job_id, calibrated)
 
 
 def run_cases(options: argparse.Namespace) -> None:
@@ -93,7 +100,12 @@ def read_records(path: Path) -> list[Record]:
 def compute_errors(record: Record) -> dict[str, float]:
     """Return the relative error of each prediction of `record`."""
     errors, plan = {}, record.traced.plan
-    for label, cluster in (("at join", record.profile), ("calibrated", record.traced.cluster)):
+    clusters = {
+        "at join": record.profile,
+        "after earlier jobs": record.traced.cluster,
+        "after step 1": record.after_first_step or record.traced.cluster,
+    }
+    for label, cluster in clusters.items():
         for suffix, contention in (("", True), (", no contention", False)):
             simulated = simulate_plan(record.job, cluster, plan, contention)
             errors[label + suffix] = simulated.simulation.step_seconds / record.step_seconds - 1

@@ -1,9 +1,11 @@
-"""Measures step times before, while and after busy loops take two thirds of one node's core.
+"""Measures step times before, while and after busy loops take two thirds of one node's cores.
 
-    python -m benchmarks.stragglers --nodes 8 --modes static data search
+    python -m benchmarks.stragglers job.toml --address ADDRESS --reference steps.jsonl
 
-`static` runs the `data` plan as a given plan, which is never adapted. Every run's digests must
-equal the reference's. Each node needs a core of its own.
+Run it on the machine of the node that is to be slowed, under `taskset` if nodes share that machine.
+The token is read from SOAPSTONE_TOKEN. A mode is a strategy, or a given data-parallel plan with
+small micro-batches, which gets no new schedule: `static` without and `reassign` with reassignment
+within a step. `--loops 0` compares the modes at the machines' own drift.
 """
 
 import argparse
@@ -12,108 +14,121 @@ import json
 import os
 import subprocess
 import sys
-import tempfile
+import time
 from collections.abc import Iterator
 from itertools import pairwise
 from pathlib import Path
-from statistics import median
+from statistics import mean, median
 
-from tests.support.commands import (
-    BackgroundCommand,
-    read_json,
-    read_results,
-    read_steps,
-    run_command,
-    write_job_file,
-)
+import psutil
+from msgspec.structs import replace
 
-CONFIG = {
-    "vocab_size": 2048,
-    "hidden_size": 256,
-    "intermediate_size": 704,
-    "num_hidden_layers": 4,
-    "num_attention_heads": 4,
-    "num_key_value_heads": 4,
-}
-LOOP_COUNT = 2
+from benchmarks.cluster_run import compare_digests
+from soapstone.cli.connection import create_client
+from soapstone.client import Client
+from soapstone.jobs.resolve import resolve_job
+from soapstone.planner.planning import build_plan, plan_job
+from soapstone.spec.job import Job
+
 ADAPTATION_STEPS = 3
+POLL_SECONDS = 0.2
 
 
 @contextlib.contextmanager
-def occupy_cores(cpu_ids: set[int]) -> Iterator[None]:
-    """Run `LOOP_COUNT` busy loops on each of `cpu_ids`, each in a scheduling group of its own."""
+def occupy_cores(loop_count: int) -> Iterator[list[psutil.Popen]]:
+    """Run `loop_count` busy loops on each usable CPU, each in a scheduling group of its own."""
     with contextlib.ExitStack() as stack:
-        for cpu_id in [*cpu_ids] * LOOP_COUNT:
-            command = [sys.executable, "-c", "while True: pass"]
-            process = stack.enter_context(subprocess.Popen(command, start_new_session=True))
+        processes = []
+        for cpu_id in [*os.sched_getaffinity(0)] * loop_count:
+            command = [sys.executable, "-S", "-c", "while True: pass"]
+            process = psutil.Popen(command, stdin=subprocess.DEVNULL, start_new_session=True)
+            processes.append(stack.enter_context(process))
             stack.callback(process.kill)
-            os.sched_setaffinity(process.pid, {cpu_id})
-        yield
+            process.cpu_affinity([cpu_id])
+        yield processes
 
 
-def run_mode(job_path: Path, output: Path, mode: str, options: argparse.Namespace) -> list[dict]:
-    """Train with the last node slowed in the middle third of the steps. Return the steps."""
-    nodes = ("--nodes", options.nodes, "--cores-per-node", 1)
-    planning: tuple[object, ...] = ("--strategy", mode)
-    if mode == "static":
-        planning = ("--plan", output.with_suffix(".json"))
-        run_command("plan", job_path, *nodes, "--strategy", "data", "--output", planning[1])
-    arguments = ("train", job_path, "--output", output, *nodes, *planning)
-    with BackgroundCommand(output.with_suffix(".log"), *arguments) as command:
-        command.wait_for_step(output, options.phase_steps)
-        node = read_json(output / "cluster.json")["nodes"][-1]
-        with occupy_cores(os.sched_getaffinity(node["pid"])):
-            command.wait_for_step(output, 2 * options.phase_steps)
-        command.wait_for_exit()
-    return read_steps(output)
-
-
-def summarize_run(rows: list[dict], options: argparse.Namespace) -> dict:
-    """Return the median step time of each phase, and what the remaining capacity allows."""
-    times, count = [row["committed_at"] for row in rows], options.phase_steps
-    seconds = [later - earlier for earlier, later in pairwise([times[0], *times])]
-    normal, slowed, recovered = (
-        median(seconds[start + ADAPTATION_STEPS : start + count]) for start in (0, count, 2 * count)
+def submit_mode(client: Client, job: Job, mode: str, micro_batch_tokens: int) -> str:
+    if mode not in ("static", "reassign"):
+        return client.submit_job(job, strategy=mode)
+    cluster = client.get_cluster()
+    strategy = replace(
+        plan_job(job, cluster, "data").strategy, micro_batch_tokens=micro_batch_tokens
     )
-    allowed = normal * options.nodes / (options.nodes - LOOP_COUNT / (LOOP_COUNT + 1))
+    plan = replace(build_plan(job, cluster, strategy), may_reassign=mode == "reassign")
+    return client.submit_job(job, plan=plan)
+
+
+def wait_for_step(client: Client, job_id: str, step: int) -> None:
+    while (status := client.get_status(job_id)).step < step:
+        if status.is_final:
+            raise SystemExit(f"job {job_id} is {status.state}: {status.reason}")
+        time.sleep(POLL_SECONDS)
+
+
+def run_mode(client: Client, job: Job, mode: str, options: argparse.Namespace) -> dict:
+    """Train with the loops running in the middle phase, and return the figures of the run."""
+    job_id = submit_mode(client, job, mode, options.micro_batch_tokens)
+    first_count, slowed_count, _ = options.phase_steps
+    wait_for_step(client, job_id, first_count)
+    with occupy_cores(options.loops) as loops:
+        start_time = time.monotonic()
+        wait_for_step(client, job_id, first_count + slowed_count)
+        loop_seconds = sum(sum(loop.cpu_times()[:2]) for loop in loops)
+        lost_cores = loop_seconds / (time.monotonic() - start_time)
+        speeds = [item.speed.cpu for item in client.list_nodes() if item.speed]
+    wait_for_step(client, job_id, job.last_step)
+    rows, plan = client.get_history(job_id), client.get_plan(job_id)
+    while not client.get_status(job_id).is_final:
+        time.sleep(POLL_SECONDS)
+    client.delete_job(job_id)
+    times = [row.committed_at for row in rows]
+    seconds = [rows[0].step_seconds, *(b - a for a, b in pairwise(times))]
+    normal = median(seconds[1:first_count])
+    slowed = seconds[first_count : first_count + slowed_count][ADAPTATION_STEPS:]
+    core_count = sum(node.cores for node in client.get_cluster().nodes)
+    allowed = normal / (
+        1 - options.loops / (options.loops + 1) * len(os.sched_getaffinity(0)) / core_count
+    )
     return {
+        "mode": mode,
         "normal_seconds": round(normal, 3),
-        "slowed_seconds": round(slowed, 3),
-        "slowed_over_allowed": round(slowed / allowed, 3),
-        "recovered_seconds": round(recovered, 3),
-        "node_counts": sorted({row["node_count"] for row in rows}),
-        "step_seconds": [round(value, 2) for value in seconds[1:]],
+        "slowed_seconds": round(median(slowed), 3),
+        "slowed_over_allowed": round(median(slowed) / allowed, 3),
+        "mean_seconds": round(mean(seconds[1:-1]), 3),
+        "cores_of_the_loops": round(lost_cores, 3),
+        "lowest_measured_speed": round(min(speeds), 3),
+        "stage_count": len(plan.strategy.stages),
+        "micro_batch_count": plan.schedule.micro_batch_count,
+        "step_seconds": [round(value, 2) for value in seconds],
+        "node_counts": [row.node_count for row in rows],
+        "generations": [row.generation for row in rows],
+        "digests": compare_digests(rows, options.reference) if options.reference else None,
+        "last_digest": rows[-1].digest,
     }
 
 
 def main() -> None:
     """Run the modes alternately, and print one line of JSON for each run."""
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--nodes", type=int, default=8)
-    parser.add_argument("--modes", nargs="+", default=["static", "data", "search"])
-    parser.add_argument("--samples-per-node", type=int, default=16)
-    parser.add_argument("--phase-steps", type=int, default=10)
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
+    )
+    parser.add_argument("job", type=Path)
+    parser.add_argument("--address", required=True)
+    parser.add_argument("--ca-file", type=Path)
+    parser.add_argument("--reference", type=Path, help="the reference's steps.jsonl")
+    parser.add_argument("--modes", nargs="+", default=["static", "reassign", "data", "search"])
+    parser.add_argument("--phase-steps", type=int, nargs=3, default=[6, 8, 2])
+    parser.add_argument("--loops", type=int, default=2, help="for each CPU")
+    parser.add_argument("--micro-batch-tokens", type=int, default=512)
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--directory", type=Path, help="keep the runs' files here")
     options = parser.parse_args()
-    with tempfile.TemporaryDirectory() as temporary:
-        directory = options.directory or Path(temporary)
-        batch_size = options.nodes * options.samples_per_node
-        job_path = write_job_file(
-            directory,
-            config=CONFIG,
-            token_count=200_000,
-            steps=3 * options.phase_steps,
-            data={"sequence_length": 256},
-            training={"global_batch_size": batch_size, "token_block": 256, "feature_block": 128},
-        )
-        run_command("reference", job_path, "--output", directory / "reference")
-        for repeat in range(options.repeats):
-            for mode in options.modes:
-                output = directory / f"{mode}-{repeat}"
-                rows = run_mode(job_path, output, mode, options)
-                assert read_results(output) == read_results(directory / "reference")
-                print(json.dumps({"mode": mode} | summarize_run(rows, options)), flush=True)
+    client = create_client(options.address, options.ca_file)
+    job = resolve_job(options.job, [f"steps={sum(options.phase_steps)}"])
+    for mode in options.modes * options.repeats:
+        print(json.dumps(result := run_mode(client, job, mode, options)), flush=True)
+        if result["digests"] and result["digests"]["different_steps"]:
+            raise SystemExit(f"mode {mode} differs from {options.reference}")
 
 
 if __name__ == "__main__":

@@ -4,6 +4,7 @@ from statistics import fmean
 
 import pytest
 
+from soapstone.protocol.adaptation import compute_min_gain
 from soapstone.protocol.api import Planning
 from tests.support.adaptation import ClosedLoop
 
@@ -121,3 +122,11 @@ def test_a_fixed_strategy_is_not_searched_and_a_given_plan_is_not_rebalanced():
     assert fixed.counts["node2"] <= 1 and not fixed.switches
     assert (given.request_count, given.switches) == (0, [])
     assert given.membership.speeds.get_lasting(["node2"])["node2"].cpu == pytest.approx(0.1)
+
+
+@pytest.mark.parametrize(
+    ("measured_seconds", "jitter", "expected"),
+    [(9.0, 0.0, 0.05), (9.0, 0.08, 0.13), (12.5, 0.0, 0.25), (100.0, 0.1, 0.3)],
+)
+def test_a_new_plan_must_gain_more_than_the_errors(measured_seconds, jitter, expected):
+    assert compute_min_gain([8.0, 10.0], measured_seconds, jitter) == pytest.approx(expected)

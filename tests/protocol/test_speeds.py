@@ -18,7 +18,7 @@ def sample_stores(get_seconds):
             metrics=None,
             partial_digest="",
             holders=(name, partner),
-            work=StepWork(5.0, 400.0),
+            work=StepWork(5.0, 500.0),
             stored_bytes=STORED_BYTES,
             store_seconds={holder: get_seconds(name, holder) for holder in (name, partner)},
         )
@@ -51,3 +51,33 @@ def test_the_recent_speed_jumps_at_once_and_the_lasting_one_after_three_samples(
         speeds.append((tracker.get_recent(["a"])["a"].cpu, tracker.get_lasting(["a"]).get("a")))
     assert [recent for recent, _ in speeds] == pytest.approx([1] * 5 + [0.3] * 3)
     assert [lasting for _, lasting in speeds] == [None] * 2 + [Speed()] * 5 + [Speed(0.3)]
+
+
+def sample_work(work_by_name):
+    """Return the sample of a step in which the other nodes compute at their profiles' rate."""
+    sampler, fields = SpeedSampler(), {"metrics": None, "partial_digest": "", "holders": ()}
+    reports = {
+        name: StepStored(
+            job_id="job", generation=1, work=work_by_name.get(name, StepWork(5.0, 500.0)), **fields
+        )
+        for name in NODES
+    }
+    sampler.add_step(reports, 10.0)
+    return sampler.compute_sample(NODES)
+
+
+def test_only_preemption_that_communication_cannot_explain_lowers_a_speed():
+    network_gb = 4.0 / NODES["node0"].network_cpu_seconds_per_gb
+    communicating = StepWork(10.0, 500.0, (), 5.0, background_seconds=1.0, network_gb=network_gb)
+    sample = sample_work({"node0": communicating, "node1": StepWork(15.0, 500.0, (), 10.0)})
+    assert sample["node0"].cpu == pytest.approx(1)
+    assert sample["node1"].cpu == pytest.approx(1 / 3)
+
+
+def test_a_common_error_scales_every_node_and_makes_no_straggler():
+    tracker = SpeedTracker()
+    tracker.add_sample(sample_work(dict.fromkeys(NODES, StepWork(10.0, 500.0))), NODES, 0.0)
+    assert set(tracker.get_recent(NODES).values()) == {Speed()}
+    speeds = tracker.apply_common(tracker.get_recent(NODES), [*NODES, "unmeasured"])
+    rates = [speed.scale_node(NODES["node0"]).gflops_per_core for speed in speeds.values()]
+    assert rates == pytest.approx([50.0] * 7)

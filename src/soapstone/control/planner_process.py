@@ -42,7 +42,8 @@ def choose_plan(specification: Specification, cluster: Cluster, previous: Plan |
     job, planning = specification.job, specification.planning
     if planning.plan is not None:
         try:
-            return adapt_plan(job, cluster, planning.plan)
+            plan = adapt_plan(job, cluster, planning.plan)
+            return msgspec.structs.replace(plan, may_reassign=planning.plan.may_reassign)
         except InputError:
             if previous is None:
                 raise

@@ -45,6 +45,7 @@ class TaskTiming(NamedTuple):
     """When a task ran, in Unix seconds, and how much of that time it waited for other nodes.
 
     `fill` is the work of its micro-batch relative to a full one of samples of mean length.
+    `cpu_seconds` is the CPU time of the executor thread.
     """
 
     task: Task
@@ -52,6 +53,7 @@ class TaskTiming(NamedTuple):
     stop_time: float
     wait_seconds: float
     fill: float
+    cpu_seconds: float
 
     @property
     def busy_seconds(self) -> float:
@@ -135,6 +137,7 @@ class Executor:
         self, program: Program, binding: _Binding, before_flush: Callable[[], object] | None = None
     ) -> None:
         start_time, earlier_wait_seconds = time.time(), self._monitor.wait_seconds
+        start_cpu_seconds = time.thread_time()
         for instruction, launches in self._record_kernels(
             binding, binding.action.list_instructions()
         ):
@@ -145,8 +148,9 @@ class Executor:
             self.completed_fraction += self._increment
         if binding.action.kind == ActionKind.RUN:
             waited = self._monitor.wait_seconds - earlier_wait_seconds
+            task, cpu_seconds = binding.action.task, time.thread_time() - start_cpu_seconds
             self.timings.append(
-                TaskTiming(binding.action.task, start_time, time.time(), waited, binding.fill)
+                TaskTiming(task, start_time, time.time(), waited, binding.fill, cpu_seconds)
             )
 
     def _bind_micro_batch(

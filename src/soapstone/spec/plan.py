@@ -113,7 +113,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     `owners` gives each chunk's owner as (chunk count, node index) runs in chunk order. A chunk's
     whole state is stored every `snapshot_interval` steps, and its gradient in the steps between.
     With `may_reassign`, replicas of one node may take each other's unstarted micro-batches. It is
-    set unless the user gave the plan, which then runs exactly as written (journal/stragglers.md).
+    set unless the user gave a plan without it (journal/stragglers.md).
     """
 
     nodes: tuple[str, ...]
