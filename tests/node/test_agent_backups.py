@@ -4,19 +4,17 @@ import threading
 from contextlib import closing
 
 import fsspec
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from soapstone.jobs.backup import MANIFEST_NAME, read_backup
+from soapstone.jobs.backup import MANIFEST_NAME
 from soapstone.models.build import build_graph
-from soapstone.models.weights import load_initial_state
 from soapstone.node.backups import back_up_state
-from soapstone.optimizer.state import ChunkState
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.messages import WriteBackup
 from soapstone.storage.errors import StoreError
+from tests.faults.recorder import compute_backup_digest
 from tests.support import stores
 from tests.support.jobs import build_tiny_job
 
@@ -51,17 +49,6 @@ def backup_request(request, store, tmp_path):
 
 def run_backup(store, request, is_cancelled=None):
     back_up_state(store.store, request, stores.SECRET, is_cancelled or threading.Event())
-
-
-def compute_backup_digest(directory):
-    job, step, state = read_backup(directory)
-    graph = build_graph(job)
-    states = {
-        chunk.number: ChunkState(*np.zeros((3, chunk.region.element_count), np.float32))
-        for chunk in graph.chunks
-    }
-    load_initial_state(replace(job, initial_state=state, start_step=step), graph, states)
-    return stores.compute_digest(states, step)
 
 
 def test_backup_to_a_path_restores_the_digest_and_is_written_once(store, backup_request, tmp_path):

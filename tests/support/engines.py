@@ -9,27 +9,20 @@ from soapstone.models.weights import load_initial_weights
 from soapstone.optimizer.state import format_digest, hash_chunk
 from soapstone.reference import ReferenceTrainer
 from soapstone.runtime.engine import Engine
-from soapstone.spec.cluster import Cluster, Node
 from tests.support.mesh import create_mesh_factories
+from tests.support.planning import describe_cluster
 
 
 def build_cluster(node_count):
     """Return `node_count` like nodes on separate hosts, with ample memory and disk."""
-    return Cluster(
-        tuple(
-            Node(
-                name=f"n{index}",
-                host=f"h{index}",
-                rack=f"r{index // 3}",
-                cores=1,
-                memory_bytes=8 << 30,
-                gflops_per_core=100.0,
-                network_gbit_s=10.0,
-                disk_write_mb_s=1000.0,
-                disk_bytes=100 << 30,
-            )
-            for index in range(node_count)
-        )
+    indices = range(node_count)
+    return describe_cluster(
+        node_count,
+        name=[f"n{index}" for index in indices],
+        host=[f"h{index}" for index in indices],
+        rack=[f"r{index // 3}" for index in indices],
+        memory_bytes=8 << 30,
+        disk_bytes=100 << 30,
     )
 
 

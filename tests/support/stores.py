@@ -2,7 +2,6 @@
 
 import copy
 import os
-import time
 
 import numpy as np
 
@@ -17,6 +16,7 @@ from soapstone.storage.server import StoreServer
 from soapstone.storage.store import ChunkStore
 from soapstone.storage.writer import AppliedGradient, StateWriter
 from soapstone.transport.address import get_listener_address, open_listener
+from tests.support import commands
 
 JOB_ID = "job-1"
 SECRET = "secret"
@@ -119,11 +119,8 @@ def fail_call(monkeypatch, name, error_number, skip_count=0):
     monkeypatch.setattr(os, name, call_or_fail)
 
 
-def wait_until(predicate):
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while not predicate():
-        assert time.monotonic() < deadline
-        time.sleep(0.01)
+def wait_until(condition):
+    return commands.wait_until(condition, TIMEOUT_SECONDS)
 
 
 class LoggedTraining:

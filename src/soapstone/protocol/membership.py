@@ -52,6 +52,11 @@ class Member:
         return self.join.node
 
     @property
+    def disk_name(self) -> str:
+        """The same for all members that share a disk. Loopback nodes are on one machine."""
+        return "" if self.node.loopback else self.node.host
+
+    @property
     def is_reliable_holder(self) -> bool:
         """Whether the node's copies count towards the two that a chunk should keep."""
         return not self.is_draining and self.heartbeat.store_error is None

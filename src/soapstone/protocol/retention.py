@@ -37,7 +37,7 @@ def is_lasting_step(job: Job, step: int) -> bool:
 
 def has_disk_for_checkpoint(holders: Sequence[Member], state_bytes: int) -> bool:
     """Return whether `holders` can keep one more state of `state_bytes` and still train."""
-    disk_count = len({"" if item.node.loopback else item.node.host for item in holders})
+    disk_count = len({member.disk_name for member in holders})
     required_bytes = REQUIRED_FREE_STEPS * COPY_COUNT * state_bytes / disk_count
     return all(member.heartbeat.free_disk_bytes >= required_bytes for member in holders)
 

@@ -1,4 +1,4 @@
-"""Length-prefixed MessagePack frames, and helpers for scatter-gather I/O."""
+"""Length-prefixed MessagePack frames, and buffer lists for scatter-gather I/O."""
 
 import struct
 from collections.abc import Iterable

@@ -83,8 +83,7 @@ def find_disk_shortages(active: Sequence[JobMachine], members: Sequence[Member])
     Space that started jobs are yet to write does not count as free.
     """
     disks = {
-        "" if member.node.loopback else member.node.host: member.heartbeat.free_disk_bytes
-        or member.node.disk_bytes
+        member.disk_name: member.heartbeat.free_disk_bytes or member.node.disk_bytes
         for member in members
     }
     free_bytes, shortages = sum(disks.values()), {}
