@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from soapstone.protocol import retention
 from soapstone.protocol.identity import hash_mathematics
-from soapstone.protocol.membership import Membership
+from soapstone.protocol.membership import Member, Membership
 from soapstone.protocol.messages import Heartbeat, Join
 from soapstone.protocol.queue.allocation import Demand
 from soapstone.protocol.queue.registry import Registry
@@ -64,7 +64,8 @@ def test_default_checkpoints_are_spaced_and_stay_within_the_disk():
 def test_nodes_on_one_machine_share_their_free_disk():
     def build_holders(loopback):
         nodes = [replace(build_node(name), loopback=loopback) for name in "abcd"]
-        return [SimpleNamespace(node=n, heartbeat=Heartbeat(free_disk_bytes=200)) for n in nodes]
+        joins = [Join(versions=VERSIONS, node=n, disk_id="", store_address=("", 0)) for n in nodes]
+        return [Member(join, 0.0, 0.0, set(), Heartbeat(free_disk_bytes=200)) for join in joins]
 
     assert retention.has_disk_for_checkpoint(build_holders(False), state_bytes=100)
     assert not retention.has_disk_for_checkpoint(build_holders(True), state_bytes=100)
