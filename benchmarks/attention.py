@@ -76,8 +76,8 @@ def measure_seconds(passes: list[Callable[[], None]], repeat_count: int) -> list
     return [statistics.median(seconds[1:]) for seconds in timings]
 
 
-def report_attention(repeat_count: int) -> None:
-    """Print the rate of each direction for each shape, and its share of the FMA peak."""
+def report_attention(repeat_count: int, bfloat16: bool) -> None:
+    """Print the rate of each direction for each shape, and its share of the float32 peak."""
     for name, (lengths, groups, heads, size, window, dropout) in ATTENTION_SHAPES.items():
         query = Tensor("query", build_head_dimension("query", groups, heads, size))
         keys = build_head_dimension("key", groups, 1, size)
@@ -89,6 +89,7 @@ def report_attention(repeat_count: int) -> None:
             dropout=dropout,
             scale=size**-0.5,
             mean_sample_tokens=lengths[0],
+            bfloat16=bfloat16,
         )
         peaks: list[float] = []
         passes = [*bind_passes(operator, lengths), partial(record_peak, peaks)]
@@ -131,11 +132,12 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=7)
     parser.add_argument("--only", choices=["attention", "loss"])
     parser.add_argument("--tile-tokens", type=int, help="tokens per tile of the loss")
+    parser.add_argument("--bfloat16", action="store_true", help="for attention")
     arguments = parser.parse_args()
     pool.start_threads(arguments.threads, cores)
     os.sched_setaffinity(0, cores[:1])
     if arguments.only != "loss":
-        report_attention(arguments.repeats)
+        report_attention(arguments.repeats, arguments.bfloat16)
     if arguments.only != "attention":
         report_loss(arguments.repeats, arguments.tile_tokens)
 

@@ -16,13 +16,13 @@ from tests.support.jobs import TINY_CONFIGS, build_tiny_job, compute_reference_d
 
 STORED_DIGESTS = {
     ("gpt2", "fp32"): "597cc3323f14cef7ac2e1a1fad6ba0da",
-    ("gpt2", "bf16"): "8f3ff1cb0b27d206bd944938083bb8d3",
+    ("gpt2", "bf16"): "70fb8fcbcc7f543effe8db4604b98b3c",
     ("llama", "fp32"): "974e1dbb88c6ffc04e672482cf3bb8f3",
-    ("llama", "bf16"): "b4a45e0fb5d17417341c3a02318fcd9c",
+    ("llama", "bf16"): "7d914fea3050934ba5ccbfe2b90e3533",
     ("mistral", "fp32"): "7ab67346f441a2c5b7db2bd944dd6ef0",
-    ("mistral", "bf16"): "1986ea670bbe802917174ab7c5dcee36",
+    ("mistral", "bf16"): "e6b4cdaabb8ee59538c96f0bab8b8cca",
     ("qwen2", "fp32"): "aa4d34ff6a95004495bac06d4987e40a",
-    ("qwen2", "bf16"): "1f60742f0a1dd775afa077bd4a37896b",
+    ("qwen2", "bf16"): "793b3188f56f302a8aa9f4f448253e80",
 }
 """The digests after 4 steps. Once released, they change only with ARITHMETIC_VERSION."""
 

@@ -1,6 +1,6 @@
 """Generated cases of attention, rotary embedding and the loss."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from soapstone.graph.batch import PassContext
 from soapstone.graph.dimension import build_dimension, build_head_dimension
@@ -21,6 +21,7 @@ class Case:
     window: int | None = None
     dropout: float = 0.0
     magnitude: float = 2.0
+    bfloat16: bool = False
 
     def generate_inputs(self):
         """Return the query, key, value and output gradient."""
@@ -42,6 +43,7 @@ class Case:
             dropout=self.dropout,
             scale=self.head_size**-0.5,
             mean_sample_tokens=100,
+            bfloat16=self.bfloat16,
         )
         sources = (*tensors, operator.output.gradient)
         values = dict(zip(sources, inputs or self.generate_inputs(), strict=True))
@@ -105,6 +107,9 @@ def compute_digests():
     """Return the digest of the results of each case."""
     digests = {name: hash_arrays(case.run()) for name, case in CASES.items()}
     digests["dropout"] = hash_arrays(DROPOUT_CASE.run())
+    cases = [*CASES.values(), DROPOUT_CASE]
+    results = [array for case in cases for array in replace(case, bfloat16=True).run()]
+    digests["bfloat16"] = hash_arrays(results)
     llama3 = RotarySettings(5e5, 5000, "llama3", 32.0, 1.0, 4.0, 1024)
     digests["rotary"] = hash_arrays(run_rotary(80, llama3))
     context, *gradients = run_loss(generate_loss_inputs())

@@ -15,12 +15,13 @@ from soapstone.kernels import simd
 from soapstone.kernels.attention_backward import differentiate_key_block
 from soapstone.kernels.attention_dropout import NO_DROPOUT, WeightDropout
 from soapstone.kernels.attention_forward import attend_query_block
-from soapstone.kernels.attention_tiles import TILE_SIZE, get_head_stride, get_rows
+from soapstone.kernels.attention_tiles import SCORE_BYTES, TILE_SIZE, get_head_stride, get_rows
 from soapstone.kernels.combine import combine_tree
 from soapstone.kernels.compiler import Float32Matrix, Int64Array, Int64Matrix
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
 from soapstone.kernels.pool import get_thread_count, kernel
 from soapstone.kernels.rows import count_row_items, get_item_rows, load_columns
+from soapstone.kernels.simd.bfloat16 import round_to_bfloat16
 
 _MAX_BLOCK_BYTES = 600 * 2**10
 _MIN_ITEMS_PER_THREAD = 4
@@ -35,6 +36,7 @@ class AttentionProblem(NamedTuple):
     scale: float
     sliding_window: int | None
     dropout: WeightDropout = NO_DROPOUT
+    bfloat16: bool = False
 
     @property
     def window(self) -> int:
@@ -55,14 +57,22 @@ def compute_attention(
     head_count = log_sums.shape[1]
     block_size = _choose_block_size(problem, head_count, tiles_per_panel=2)
     blocks = _list_query_blocks(tuple(problem.sample_boundaries.tolist()), problem.rows, block_size)
-    settings = (problem.rows.start, problem.window, problem.scale, *problem.dropout)
+    settings = (
+        problem.rows.start,
+        problem.window,
+        problem.scale,
+        problem.bfloat16,
+        *problem.dropout,
+    )
     arrays = (query, key, value, output, log_sums)
     attend_query_block.run_in_order(len(blocks) * head_count, blocks, *settings, *arrays)
 
 
-def compute_deltas(output: Float32Matrix, gradient: Float32Matrix, deltas: Float32Matrix) -> None:
+def compute_deltas(
+    output: Float32Matrix, gradient: Float32Matrix, deltas: Float32Matrix, *, bfloat16: bool = False
+) -> None:
     """Write the dot product of `output` and its `gradient` for each row and head."""
-    _compute_delta_rows.run(count_row_items(output, gradient), output, gradient, deltas)
+    _compute_delta_rows.run(count_row_items(output, gradient), output, gradient, deltas, bfloat16)
 
 
 def compute_attention_gradients(
@@ -82,7 +92,13 @@ def compute_attention_gradients(
     boundaries = tuple(problem.sample_boundaries.tolist())
     blocks = _list_key_blocks(boundaries, problem.rows, problem.window, block_size)
     progress = np.zeros((len(blocks) * head_count, 16), np.int64)  # Two cache lines per item.
-    settings = (problem.rows.start, problem.window, problem.scale, *problem.dropout)
+    settings = (
+        problem.rows.start,
+        problem.window,
+        problem.scale,
+        problem.bfloat16,
+        *problem.dropout,
+    )
     arguments = (blocks, progress, *settings, *arrays[:7], *terms)
     differentiate_key_block.run_in_order(len(progress), *arguments)
     if group_heads > 1:
@@ -95,8 +111,8 @@ def compute_attention_gradients(
 def _choose_block_size(problem: AttentionProblem, head_count: int, tiles_per_panel: int) -> int:
     """Return the most rows per item that leave enough items and keep an item's tiles in cache."""
     tile_bytes = TILE_SIZE * get_head_stride.py_func(problem.head_size)
-    # Five head tiles' worth of memory covers the tiles that all panels of an item share.
-    if (5 + tiles_per_panel) * tile_bytes > SCRATCH_BYTES_PER_THREAD:
+    # All panels of an item share up to 5 head tiles, 3 score tiles and a few rows.
+    if (5 + tiles_per_panel) * tile_bytes + 3.25 * SCORE_BYTES > SCRATCH_BYTES_PER_THREAD:
         raise ValueError(f"head_size={problem.head_size} exceeds the scratch memory of a thread")
     min_item_count = _MIN_ITEMS_PER_THREAD * get_thread_count()
     tile_count = len(problem.rows) * head_count // (TILE_SIZE * min_item_count)
@@ -151,7 +167,12 @@ def _list_key_blocks(
 
 @kernel
 def _compute_delta_rows(
-    item: int, scratch: int, output: Float32Matrix, gradient: Float32Matrix, deltas: Float32Matrix
+    item: int,
+    scratch: int,
+    output: Float32Matrix,
+    gradient: Float32Matrix,
+    deltas: Float32Matrix,
+    bfloat16: bool,
 ) -> None:
     head_size = output.shape[1] // deltas.shape[1]
     for row in get_item_rows(item, output.shape):
@@ -161,5 +182,7 @@ def _compute_delta_rows(
             sums = simd.broadcast(np.float32, 0.0)
             for feature in range(0, head_size, simd.LANE_COUNT):
                 outputs = load_columns(left, feature, head_size)
-                sums = simd.fma(outputs, load_columns(right, feature, head_size), sums)
+                gradients = load_columns(right, feature, head_size)
+                gradients = round_to_bfloat16(gradients) if bfloat16 else gradients
+                sums = simd.fma(outputs, gradients, sums)
             deltas[row, head] = simd.sum_lanes(sums)

@@ -32,6 +32,8 @@ from soapstone.kernels.attention_tiles import (
     get_rows,
     mask_scores,
     multiply_tiles,
+    pair_columns,
+    pair_rows,
     skip_rows,
     transpose_rows,
 )
@@ -62,11 +64,15 @@ class _QueryOperands(NamedTuple):
 class _Tiles(NamedTuple):
     """An item's scratch memory. `stride` is the row stride of a head tile.
 
+    With `bfloat16`, the `paired_` tiles have words along their rows, and the tiles that they come
+    from along their columns. Otherwise they are those tiles.
+
     The last five fields are for the whole block: the tile of key `k` is `k * stride` bytes further.
     """
 
     head_size: int
     stride: int
+    bfloat16: bool
     weights: int
     score_gradients: int
     statistics: int
@@ -74,6 +80,9 @@ class _Tiles(NamedTuple):
     queries: int
     output_gradients: int
     query_gradients: int
+    paired_score_gradients: int
+    paired_queries: int
+    paired_output_gradients: int
     keys: int
     transposed_keys: int
     transposed_values: int
@@ -82,18 +91,20 @@ class _Tiles(NamedTuple):
 
 
 @inline_function
-def _divide_scratch(address: int, head_size: int, key_count: int) -> _Tiles:
+def _divide_scratch(address: int, head_size: int, key_count: int, bfloat16: bool) -> _Tiles:
     stride = get_head_stride(head_size)
     tile_bytes = TILE_SIZE * stride
     size = -(-key_count // TILE_SIZE) * tile_bytes
-    statistics = address + 2 * SCORE_BYTES
+    statistics = address + 3 * SCORE_BYTES
     streams = statistics + 2 * PANEL_ROW_BYTES
     queries = streams + STREAM_BYTES
-    keys = queries + 3 * tile_bytes
-    scores = (head_size, stride, address, address + SCORE_BYTES, statistics, streams)
+    keys = queries + 5 * tile_bytes
+    scores = (head_size, stride, bfloat16, address, address + SCORE_BYTES, statistics, streams)
     query_tiles = (queries, queries + tile_bytes, queries + 2 * tile_bytes)
     key_blocks = (keys, keys + size, keys + 2 * size, keys + 3 * size, keys + 4 * size)
-    return _Tiles(*(scores + query_tiles + key_blocks))
+    paired_queries = queries + 3 * tile_bytes * bfloat16
+    paired = (address + SCORE_BYTES * (1 + bfloat16), paired_queries, paired_queries + tile_bytes)
+    return _Tiles(*(scores + query_tiles + paired + key_blocks))
 
 
 @native_function
@@ -104,6 +115,8 @@ def _pack_panels(tiles: _Tiles, target: int, source: Rows, key_count: int, facto
         count, panel = min(TILE_SIZE, key_count - key), target + key * tiles.stride
         copy_rows(buffer, skip_rows(source, key), count, tiles.head_size, factor)
         transpose_rows((panel, PANEL_ROW_BYTES), buffer, count, tiles.head_size)
+        if tiles.bfloat16:
+            pair_rows((panel, PANEL_ROW_BYTES), tiles.head_size, TILE_SIZE)
 
 
 @native_function
@@ -117,6 +130,18 @@ def _unpack_panels(tiles: _Tiles, target: Rows, source: int, key_count: int) -> 
 
 
 @inline_function
+def _reverse_rows(rows: Rows, row_count: int) -> Rows:
+    return skip_rows(rows, row_count - 1)[0], -rows[1]
+
+
+@inline_function
+def _pair_both_ways(target: int, source: Rows, row_count: int, column_count: int) -> None:
+    """Write the words of `source` for a sum over columns, then convert it for one over queries."""
+    pair_columns((target, source[1]), source, row_count, column_count)
+    pair_rows(_reverse_rows(source, row_count), row_count, column_count)
+
+
+@inline_function
 def _load_queries(
     tiles: _Tiles, operands: _QueryOperands, row: int, count: int, scale: float
 ) -> None:
@@ -125,6 +150,11 @@ def _load_queries(
     copy_rows((tiles.queries, stride), skip_rows(operands.queries, row), count, size, 1.0)
     gradients = skip_rows(operands.output_gradients, row)
     copy_rows((tiles.output_gradients, stride), gradients, count, size, 1.0)
+    if tiles.bfloat16:
+        _pair_both_ways(tiles.paired_queries, (tiles.queries, stride), count, size)
+        _pair_both_ways(
+            tiles.paired_output_gradients, (tiles.output_gradients, stride), count, size
+        )
     for index in range(count):
         log_sum = simd.load_scalar(np.float32, skip_rows(operands.log_sums, row + index)[0])
         delta = simd.load_scalar(np.float32, skip_rows(operands.deltas, row + index)[0])
@@ -134,9 +164,12 @@ def _load_queries(
 
 @native_function
 def _differentiate_softmax(
-    tiles: _Tiles, query_count: int, key_position: int, dropout: WeightDropout
+    tiles: _Tiles, query_count: int, key_position: int, factor: float, dropout: WeightDropout
 ) -> None:
-    """Replace the scores by the weights, and the weights' gradients by those of the scores."""
+    """Replace the scores by the weights, and the weights' gradients by those of the scores.
+
+    `factor` is the part of the scale that the transposed values do not include.
+    """
     for query in range(query_count):
         log_sum = simd.load_scalar(np.float32, tiles.statistics + 4 * query)
         delta = simd.load_scalar(np.float32, tiles.statistics + PANEL_ROW_BYTES + 4 * query)
@@ -150,7 +183,9 @@ def _differentiate_softmax(
                 kept_weights = simd.select(mask, 0.0, weights * dropout.factor)
                 gradients = simd.select(mask, 0.0, gradients * dropout.factor)
             simd.store(tiles.weights + offset, kept_weights)
-            simd.store(tiles.score_gradients + offset, weights * (gradients - delta))
+            simd.store(
+                tiles.score_gradients + offset, weights * simd.fma(gradients, factor, -delta)
+            )
 
 
 @inline_function
@@ -160,7 +195,9 @@ def _multiply_by_panel(
     """Write the product of the head tile `left` and a panel of transposed keys or values."""
     scores, right = (target, PANEL_ROW_BYTES), (panel, PANEL_ROW_BYTES)
     shape, operand = (query_count, tiles.head_size), (left, tiles.stride)
-    multiply_tiles(scores, operand, 4, right, shape, False, upcoming, 4 * tiles.head_size)
+    multiply_tiles(
+        scores, operand, 4, right, shape, False, upcoming, 4 * tiles.head_size, tiles.bfloat16
+    )
 
 
 @inline_function
@@ -168,20 +205,21 @@ def _add_to_panel(
     tiles: _Tiles, panel: int, left: int, scores: int, query_count: int, upcoming: Rows
 ) -> None:
     """Add the product of the transposed head tile `left` and `scores`, last query first."""
-    last, shape = query_count - 1, (tiles.head_size, query_count)
-    operand = left + last * tiles.stride, 4
-    right = scores + last * PANEL_ROW_BYTES, -PANEL_ROW_BYTES
-    target = panel, PANEL_ROW_BYTES
-    multiply_tiles(target, operand, -tiles.stride, right, shape, True, upcoming, 4)
+    operand = _reverse_rows((left, tiles.stride), query_count)[0], 4
+    right = _reverse_rows((scores, PANEL_ROW_BYTES), query_count)
+    target, shape = (panel, PANEL_ROW_BYTES), (tiles.head_size, query_count)
+    multiply_tiles(target, operand, -tiles.stride, right, shape, True, upcoming, 4, tiles.bfloat16)
 
 
 @inline_function
 def _add_query_gradients(tiles: _Tiles, keys: int, shape: tuple[int, int], upcoming: Rows) -> None:
-    gradients, row_bytes = (tiles.score_gradients, PANEL_ROW_BYTES), 4 * tiles.head_size
+    gradients, row_bytes = (tiles.paired_score_gradients, PANEL_ROW_BYTES), 4 * tiles.head_size
     for column in range(0, row_bytes, PANEL_ROW_BYTES):
         target = tiles.query_gradients + column, tiles.stride
         right = keys + column, tiles.stride
-        multiply_tiles(target, gradients, 4, right, shape, True, upcoming, row_bytes)
+        multiply_tiles(
+            target, gradients, 4, right, shape, True, upcoming, row_bytes, tiles.bfloat16
+        )
         row_bytes = 0
 
 
@@ -203,6 +241,7 @@ def _process_query_tile(
     queries: tuple[int, int, int],
     keys: tuple[int, int, int],
     window: int,
+    factor: float,
     dropout: WeightDropout,
 ) -> None:
     """Add the terms of the loaded queries and the block's keys to all three gradients.
@@ -219,12 +258,18 @@ def _process_query_tile(
         # Each product of the last panel prefetches one operand of the next query tile.
         ahead = row - TILE_SIZE if key + count == key_count else row
         panel, upcoming = tiles.transposed_keys + offset, skip_rows(operands.queries, ahead)
-        _multiply_by_panel(tiles, weights, tiles.queries, panel, query_count, upcoming)
+        _multiply_by_panel(tiles, weights, tiles.paired_queries, panel, query_count, upcoming)
         mask_scores(weights, query_count, distance - window + 1, window)
         panel = tiles.transposed_values + offset
         upcoming = skip_rows(operands.output_gradients, ahead)
-        _multiply_by_panel(tiles, gradients, tiles.output_gradients, panel, query_count, upcoming)
-        _differentiate_softmax(tiles, query_count, key_position + key, dropout)
+        _multiply_by_panel(
+            tiles, gradients, tiles.paired_output_gradients, panel, query_count, upcoming
+        )
+        _differentiate_softmax(tiles, query_count, key_position + key, factor, dropout)
+        if tiles.bfloat16:
+            paired, rows = tiles.paired_score_gradients, (weights, PANEL_ROW_BYTES)
+            _pair_both_ways(paired, (gradients, PANEL_ROW_BYTES), query_count, count)
+            pair_rows(_reverse_rows(rows, query_count), query_count, count)
         upcoming = skip_rows(operands.query_gradients, ahead)
         _add_query_gradients(tiles, tiles.keys + offset, (own_count, count), upcoming)
         if key_row >= 0:
@@ -243,6 +288,7 @@ def differentiate_key_block(
     first_row: int,
     window: int,
     scale: float,
+    bfloat16: bool,
     token_keys: Int64Array,
     first_head: int,
     drop_threshold: int,
@@ -271,7 +317,8 @@ def differentiate_key_block(
     query_stop, stored_stop = blocks[block, 2] - first_row, blocks[block, 3] - first_row
     previous_progress = simd.get_row_address(progress, blocks[block, 5] * head_count + head)
     dropout = WeightDropout(token_keys, first_head, drop_threshold, kept_factor)
-    tiles, key_column = _divide_scratch(scratch, size, key_count), head // group_heads * size
+    tiles = _divide_scratch(scratch, size, key_count, bfloat16)
+    key_column = head // group_heads * size
     operands = _QueryOperands(
         get_rows(query, 0, column),
         get_rows(output_gradient, 0, column),
@@ -282,9 +329,13 @@ def differentiate_key_block(
 
     source = get_rows(key, blocks[block, 0], key_column)
     copy_rows((tiles.keys, tiles.stride), source, key_count, size, 1.0)
+    for row in range(0, key_count * bfloat16, TILE_SIZE):
+        pair_rows(skip_rows((tiles.keys, tiles.stride), row), min(TILE_SIZE, key_count - row), size)
     _pack_panels(tiles, tiles.transposed_keys, source, key_count, scale * LOG2_E)
     source = get_rows(value, blocks[block, 0], key_column)
-    _pack_panels(tiles, tiles.transposed_values, source, key_count, scale)
+    # A weight's gradient nearly cancels the delta, so values must round as in the forward pass.
+    value_factor, factor = (1.0, scale) if bfloat16 else (scale, 1.0)
+    _pack_panels(tiles, tiles.transposed_values, source, key_count, value_factor)
     fill_vectors(tiles.key_gradients, 2 * (tiles.value_gradients - tiles.key_gradients), 0.0)
 
     start, buffer = max(0, key_row), (tiles.query_gradients, tiles.stride)
@@ -300,7 +351,7 @@ def differentiate_key_block(
         new_bytes = (own_count - stored_count) * tiles.stride
         fill_vectors(skip_rows(buffer, stored_count)[0], new_bytes, 0.0)
         keys = key_row, key_count, blocks[block, 4]
-        _process_query_tile(tiles, operands, (row, count, own_count), keys, window, dropout)
+        _process_query_tile(tiles, operands, (row, count, own_count), keys, window, factor, dropout)
         if own_count:
             copy_rows(stored, buffer, own_count, size, 1.0)
             system.atomic_exchange(simd.get_row_address(progress, item), own_stop - row)

@@ -27,6 +27,8 @@ from soapstone.kernels.attention_tiles import (
     get_rows,
     mask_scores,
     multiply_tiles,
+    pair_columns,
+    pair_rows,
     skip_rows,
     transpose_rows,
 )
@@ -118,6 +120,7 @@ def attend_query_block(
     first_row: int,
     window: int,
     scale: float,
+    bfloat16: bool,
     token_keys: Int64Array,
     first_head: int,
     drop_threshold: int,
@@ -143,6 +146,8 @@ def attend_query_block(
         source = get_rows(query, row - first_row, head * head_size)
         query_count = min(TILE_SIZE, stop - row)
         transpose_rows((panel.queries, PANEL_ROW_BYTES), source, query_count, head_size)
+        if bfloat16:
+            pair_rows((panel.queries, PANEL_ROW_BYTES), head_size, TILE_SIZE)
         store_streams(panel.streams, dropout, row - first_row, query_count, head)
         fill_vectors(panel.maxima, PANEL_ROW_BYTES, _INITIAL_MAXIMUM)
         fill_vectors(panel.sums, PANEL_ROW_BYTES, 0.0)
@@ -157,6 +162,9 @@ def attend_query_block(
         )
         copy_rows(keys, key_rows, key_count, head_size, scale * LOG2_E)
         copy_rows(values, value_rows, key_count, head_size, 1.0)
+        if bfloat16:
+            pair_columns(keys, keys, key_count, head_size)
+            pair_rows(values, key_count, head_size)
         upcoming_bytes = 4 * head_size  # The first panel prefetches the next key tile.
         for row in range(start, min(stop, key_row + key_count - 1 + window), TILE_SIZE):
             count = min(key_count, row + TILE_SIZE - key_row)
@@ -165,14 +173,20 @@ def attend_query_block(
             panel = _get_panel(panels, (row - start) // TILE_SIZE, head_size)
             queries, outputs = (panel.queries, PANEL_ROW_BYTES), (panel.outputs, PANEL_ROW_BYTES)
             shape, upcoming = (count, head_size), skip_rows(key_rows, TILE_SIZE)
-            multiply_tiles(weights, keys, 4, queries, shape, False, upcoming, upcoming_bytes)
+            multiply_tiles(
+                weights, keys, 4, queries, shape, False, upcoming, upcoming_bytes, bfloat16
+            )
             mask_scores(scores, count, key_row - row, window)
             _update_softmax(panel, scores, count, head_size)
             if drop_threshold:
                 _drop_weights(panel, scores, count, key_row - sample_start, dropout)
+            if bfloat16:
+                pair_rows(weights, count, TILE_SIZE)
             shape, upcoming = (head_size, count), skip_rows(value_rows, TILE_SIZE)
             left = values[0], 4
-            multiply_tiles(outputs, left, stride, weights, shape, True, upcoming, upcoming_bytes)
+            multiply_tiles(
+                outputs, left, stride, weights, shape, True, upcoming, upcoming_bytes, bfloat16
+            )
             upcoming_bytes = 0
 
     for row in range(start, stop, TILE_SIZE):

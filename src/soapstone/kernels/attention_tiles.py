@@ -3,6 +3,9 @@
 A panel has `TILE_SIZE` float32 columns and a row stride of `PANEL_ROW_BYTES`. A head tile has
 `TILE_SIZE` rows of one head's features. Strides are in bytes. Padding rows and columns hold
 arbitrary values: they reach only padding of the results, because no sum runs over them.
+
+With bfloat16, `pair_rows` and `pair_columns` convert operands to words. A chain keeps its order
+and a missing term adds zero, so no bit depends on where a pair starts.
 """
 
 import math
@@ -13,6 +16,13 @@ import numpy as np
 from soapstone.kernels import simd
 from soapstone.kernels.cache import has_cpu_feature
 from soapstone.kernels.compiler import Float32Matrix, inline_function, unspecialized_function
+from soapstone.kernels.simd.bfloat16 import (
+    HAS_BFLOAT16_PAIRS,
+    multiply_words,
+    pair_lanes,
+    pair_vectors,
+    round_to_bfloat16,
+)
 
 Rows = tuple[int, int]
 """A matrix in memory: its address and row stride."""
@@ -67,14 +77,30 @@ def _store_row(address: int, sums: Any) -> None:
 
 
 @inline_function
-def _add_scaled_row(sums: Any, row: Any, factor_address: int) -> Any:
-    factor = simd.load_scalar(np.float32, factor_address)
+def _add_scaled_row(sums: Any, row: Any, factor_address: int, bfloat16: bool) -> Any:
+    factor = simd.broadcast(np.float32, simd.load_scalar(np.float32, factor_address))
     return (
-        simd.fma(row[0], factor, sums[0]),
-        simd.fma(row[1], factor, sums[1]),
-        simd.fma(row[2], factor, sums[2]),
-        simd.fma(row[3], factor, sums[3]),
+        multiply_words(row[0], factor, sums[0], bfloat16),
+        multiply_words(row[1], factor, sums[1], bfloat16),
+        multiply_words(row[2], factor, sums[2], bfloat16),
+        multiply_words(row[3], factor, sums[3], bfloat16),
     )
+
+
+@inline_function
+def _run_chains(
+    sums: Any, left: Rows, left_column_stride: int, right: Rows, word_count: int, bfloat16: bool
+) -> Any:
+    """Return the 4 rows `sums` plus the product of 4 rows of `left` and `right`."""
+    first, second, third, fourth = sums
+    for word in range(word_count):
+        values = _load_row(right[0] + word * right[1])
+        factors = left[0] + word * left_column_stride
+        first = _add_scaled_row(first, values, factors, bfloat16)
+        second = _add_scaled_row(second, values, factors + left[1], bfloat16)
+        third = _add_scaled_row(third, values, factors + 2 * left[1], bfloat16)
+        fourth = _add_scaled_row(fourth, values, factors + 3 * left[1], bfloat16)
+    return first, second, third, fourth
 
 
 @inline_function
@@ -94,13 +120,15 @@ def multiply_tiles(
     accumulate: bool,
     upcoming: Rows,
     upcoming_row_bytes: int,
+    bfloat16: bool,
 ) -> None:
     """Compute 64 columns of `left` * `right`, each element as one FMA chain.
 
-    `shape` is that of `left`; its row count is rounded up to a multiple of 4. With `accumulate`,
-    the chains continue from `target`. The tile `upcoming` is prefetched meanwhile.
+    `shape` is that of `left` before any pairing; its row count is rounded up to a multiple of 4.
+    With `accumulate`, the chains continue from `target`. `upcoming` is prefetched meanwhile.
     """
     stride, zero = target[1], simd.broadcast(np.float32, 0.0)
+    pair_count = (shape[1] + 1) >> 1
     for column in range(0, PANEL_ROW_BYTES, _REGISTER_ROW_BYTES):
         for row in range(0, shape[0], 4):
             if column == 0 and row < TILE_SIZE:
@@ -110,17 +138,43 @@ def multiply_tiles(
             if accumulate:
                 first, second = _load_row(address), _load_row(address + stride)
                 third, fourth = _load_row(address + 2 * stride), _load_row(address + 3 * stride)
-            for step in range(shape[1]):
-                values = _load_row(right[0] + step * right[1] + column)
-                factors = left[0] + row * left[1] + step * left_column_stride
-                first = _add_scaled_row(first, values, factors)
-                second = _add_scaled_row(second, values, factors + left[1])
-                third = _add_scaled_row(third, values, factors + 2 * left[1])
-                fourth = _add_scaled_row(fourth, values, factors + 3 * left[1])
+            sums, factors = (first, second, third, fourth), skip_rows(left, row)
+            values = right[0] + column, right[1]
+            if bfloat16 and HAS_BFLOAT16_PAIRS:
+                sums = _run_chains(sums, factors, left_column_stride, values, pair_count, True)
+            else:
+                sums = _run_chains(sums, factors, left_column_stride, values, shape[1], False)
+            first, second, third, fourth = sums
             _store_row(address, first)
             _store_row(address + stride, second)
             _store_row(address + 2 * stride, third)
             _store_row(address + 3 * stride, fourth)
+
+
+@unspecialized_function
+def pair_rows(rows: Rows, row_count: int, column_count: int) -> None:
+    """Convert an operand whose rows are summed to bfloat16 words, in place."""
+    for row in range(0, row_count, 1 + HAS_BFLOAT16_PAIRS):
+        source, target = skip_rows(rows, row)[0], skip_rows(rows, row >> HAS_BFLOAT16_PAIRS)[0]
+        for offset in range(0, 4 * column_count, VECTOR_BYTES):
+            first, second = simd.load(np.float32, source + offset), simd.broadcast(np.float32, 0.0)
+            if HAS_BFLOAT16_PAIRS and row + 1 < row_count:
+                second = simd.load(np.float32, source + rows[1] + offset)
+            words = pair_vectors(first, second) if HAS_BFLOAT16_PAIRS else round_to_bfloat16(first)
+            simd.store(target + offset, words)
+
+
+@unspecialized_function
+def pair_columns(target: Rows, source: Rows, row_count: int, column_count: int) -> None:
+    """Convert an operand whose columns are summed to bfloat16 words. `target` may be `source`."""
+    for column in range(0, column_count, simd.LANE_COUNT << HAS_BFLOAT16_PAIRS):
+        count = column_count - column
+        for row in range(row_count):
+            address = skip_rows(source, row)[0] + 4 * column
+            first = simd.load_masked(np.float32, address, count)
+            second = simd.load_masked(np.float32, address + VECTOR_BYTES, count - simd.LANE_COUNT)
+            words = pair_lanes(first, second) if HAS_BFLOAT16_PAIRS else round_to_bfloat16(first)
+            simd.store(skip_rows(target, row)[0] + 4 * (column >> HAS_BFLOAT16_PAIRS), words)
 
 
 @unspecialized_function

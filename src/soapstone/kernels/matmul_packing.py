@@ -9,7 +9,8 @@ from soapstone.kernels.compiler import inline_function, native_function
 from soapstone.kernels.matmul_partition import PACKED_LEFT_STRIDE
 from soapstone.kernels.matmul_schedule import START, STOP, WORD_START
 from soapstone.kernels.simd import system
-from soapstone.kernels.simd.tile import HAS_BFLOAT16_PAIRS, TILE_COLUMNS, pack_block
+from soapstone.kernels.simd.bfloat16 import HAS_BFLOAT16_PAIRS
+from soapstone.kernels.simd.tile import TILE_COLUMNS, pack_block
 
 PANEL_ROW_BYTES = 4 * TILE_COLUMNS
 

@@ -15,7 +15,7 @@ import numpy as np
 
 from soapstone.kernels.compiler import Int64Matrix
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.simd.tile import HAS_BFLOAT16_PAIRS
+from soapstone.kernels.simd.bfloat16 import HAS_BFLOAT16_PAIRS
 
 # Columns of the step table. A step resumes the stack's top entry if IS_RESUMED, adds MERGE_COUNT
 # entries, and pushes the sum at LEVEL. Earlier groups pushed the entries below LOCAL_LEVEL.

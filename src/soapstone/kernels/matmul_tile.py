@@ -22,7 +22,8 @@ from soapstone.kernels.matmul_schedule import (
 )
 from soapstone.kernels.simd import system
 from soapstone.kernels.simd import tile as tiles
-from soapstone.kernels.simd.tile import HAS_BFLOAT16_PAIRS, TILE_BYTES, TILE_COLUMNS, TILE_ROWS
+from soapstone.kernels.simd.bfloat16 import HAS_BFLOAT16_PAIRS
+from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
 
 _ITERATION_WORDS = 4 if tiles.HAS_WIDE_VECTORS else 8
 """The words of one iteration of the inner loop, which takes 48 cycles either way."""

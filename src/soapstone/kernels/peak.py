@@ -9,6 +9,7 @@ from soapstone.kernels import pool, simd
 from soapstone.kernels.matmul import multiply
 from soapstone.kernels.pool import kernel
 from soapstone.kernels.simd import tile as tiles
+from soapstone.kernels.simd.bfloat16 import HAS_BFLOAT16_PAIRS
 
 _ITEM_REPEATS = 2**12
 _ITEMS_PER_THREAD = 64
@@ -40,7 +41,7 @@ def _measure_gflops(run: Callable[[], object], flop_count: int, seconds: float) 
 def measure_fma_peak(seconds: float, *, bfloat16: bool = False) -> float:
     """Return the rate of back-to-back FMAs (or bfloat16 pair products) on all pool threads."""
     item_count = _ITEMS_PER_THREAD * pool.get_thread_count()
-    term_count = _ITEM_REPEATS * (1 + (bfloat16 and tiles.HAS_BFLOAT16_PAIRS))
+    term_count = _ITEM_REPEATS * (1 + (bfloat16 and HAS_BFLOAT16_PAIRS))
     flop_count = 2 * item_count * term_count * tiles.TILE_ROWS * tiles.TILE_COLUMNS
     return _measure_gflops(
         lambda: _repeat_tile_products.run(item_count, bfloat16), flop_count, seconds

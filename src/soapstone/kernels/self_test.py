@@ -58,15 +58,17 @@ def _run_matmul(bfloat16: bool) -> list[np.ndarray]:
     return [outputs, accumulator]
 
 
-def _run_attention() -> list[np.ndarray]:
+def _run_attention(*, bfloat16: bool) -> list[np.ndarray]:
     query, gradient = _create_matrix(1, 150, 48), _create_matrix(2, 150, 48)
     key, value = _create_matrix(3, 150, 24), _create_matrix(4, 150, 24)
     output, query_gradient = np.zeros((2, 150, 48), np.float32)
     key_gradient, value_gradient = np.zeros((2, 150, 24), np.float32)
     log_sums, deltas = np.zeros((2, 150, 2), np.float32)
-    problem = attention.AttentionProblem(np.array([0, 9, 150]), range(150), 24, 0.25, 100)
+    problem = attention.AttentionProblem(
+        np.array([0, 9, 150]), range(150), 24, 0.25, 100, bfloat16=bfloat16
+    )
     attention.compute_attention(problem, query, key, value, output, log_sums)
-    attention.compute_deltas(output, gradient, deltas)
+    attention.compute_deltas(output, gradient, deltas, bfloat16=bfloat16)
     gradients = query_gradient, key_gradient, value_gradient
     inputs = query, key, value, gradient, log_sums, deltas
     head_terms = np.zeros((2, 150, 48), np.float32)
@@ -150,7 +152,8 @@ def _run_adamw() -> list[np.ndarray]:
 _KNOWN_ANSWERS: dict[str, tuple[Callable[[], list[np.ndarray]], str]] = {
     "matmul": (lambda: _run_matmul(bfloat16=False), "fb05343e94c6f597"),
     "matmul in bfloat16": (lambda: _run_matmul(bfloat16=True), "017f9b708c20487b"),
-    "attention": (_run_attention, "c52e8a5c447e78da"),
+    "attention": (lambda: _run_attention(bfloat16=False), "c52e8a5c447e78da"),
+    "attention in bfloat16": (lambda: _run_attention(bfloat16=True), "1a7757545279cadb"),
     "rotary": (_run_rotary, "855fdf787ac45f00"),
     "cross-entropy": (_run_cross_entropy, "0b70b58d5c8d392d"),
     "norm": (_run_norm, "06a210d222a3a5be"),

@@ -104,6 +104,7 @@ class _GraphBuilder:
             dropout=model.attention_dropout,
             scale=model.attention_scales[layer],
             mean_sample_tokens=self._job.data.mean_sample_tokens,
+            bfloat16=self._bfloat16,
         )
         branch = self._add(attention)
         return self._add_residual(name, "output", stream, branch, model.has_attention_output_bias)

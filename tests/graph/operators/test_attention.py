@@ -42,6 +42,15 @@ def test_results_match_float64(name):
         assert get_relative_error(actual, expected) < 5e-6
 
 
+@pytest.mark.parametrize("name", CASES)
+def test_bfloat16_results_match_float64_to_its_precision(name):
+    case = replace(CASES[name], magnitude=1.0, bfloat16=True)
+    results, expected = case.run(), compute_expected(case)
+    assert get_relative_error(results[0], expected[0]) > 1e-4
+    for actual, exact in zip(results, expected, strict=True):
+        np.testing.assert_allclose(actual, exact, atol=0.01 * max(abs(exact).max(), 1e-3))
+
+
 def test_scores_beyond_the_range_of_exp_are_stable():
     case = Case((200,), 1, 2, 64, magnitude=20.0)
     for actual, expected in zip(case.run(), compute_expected(case), strict=True):
@@ -61,7 +70,9 @@ def test_long_sample_matches_float64_in_its_last_row():
 
 
 @pytest.mark.parametrize("case", [*CASES.values(), DROPOUT_CASE], ids=[*CASES, "dropout"])
-def test_bits_do_not_depend_on_cuts_or_threads(case):
+@pytest.mark.parametrize("bfloat16", [False, True])
+def test_bits_do_not_depend_on_cuts_or_threads(case, bfloat16):
+    case = replace(case, bfloat16=bfloat16)
     expected, row_count = hash_arrays(case.run()), sum(case.lengths)
     generator = np.random.default_rng(0)
     for degree in range(1, case.group_count * case.group_heads + 1):

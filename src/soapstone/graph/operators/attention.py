@@ -19,7 +19,8 @@ class Attention(Operator):
     """Compute softmax(`scale` * query * key^T) * value for each query head.
 
     The one dimension is the query head dimension. With `sliding_window`, a token attends to that
-    many keys, its own included. `mean_sample_tokens` affects only the declared costs.
+    many keys, its own included. `mean_sample_tokens` affects only the declared costs. With
+    `bfloat16`, the operands of all tile products are rounded to bfloat16.
     """
 
     output: Tensor
@@ -36,10 +37,11 @@ class Attention(Operator):
         dropout: float,
         scale: float,
         mean_sample_tokens: float,
+        bfloat16: bool,
     ) -> None:
         self.name, self.inputs, self.dimensions = name, (query, key, value), (query.features,)
         self.output = Tensor(name, query.features)
-        self._head_size, self._sliding_window = head_size, sliding_window
+        self._head_size, self._sliding_window, self._bfloat16 = head_size, sliding_window, bfloat16
         self._dropout, self._scale, self._mean_sample_tokens = dropout, scale, mean_sample_tokens
         group_count = key.features.size // head_size
         self._group_size = query.features.size // group_count
@@ -87,7 +89,7 @@ class Attention(Operator):
         def run(_: PassContext, output: Matrix, gradient: Matrix, deltas: Matrix) -> None:
             from soapstone.kernels.attention import compute_deltas
 
-            compute_deltas(output, gradient, deltas)
+            compute_deltas(output, gradient, deltas, bfloat16=self._bfloat16)
 
         element_count = len(tokens) * heads.size
         return Pass(
@@ -152,7 +154,7 @@ class Attention(Operator):
             first_head = shard.features[0].start // self._head_size
             later = (values[rows.start :] for values in identities)
             dropout = build_dropout(self._dropout, key, first_head, *later)
-        settings = (self._head_size, self._scale, self._sliding_window, dropout)
+        settings = (self._head_size, self._scale, self._sliding_window, dropout, self._bfloat16)
         return AttentionProblem(batch.sample_boundaries, range(rows.start, rows.stop), *settings)
 
     def _build_group_access(self, tensor: Tensor, tokens: range, heads: Subtree) -> Access:

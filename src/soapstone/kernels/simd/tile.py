@@ -1,8 +1,7 @@
 """The register tile of the matrix product, and the packing of its operands into 32-bit words.
 
-A word is one float32 value, or a pair of bfloat16 values on a CPU with `vdpbf16ps`. Elsewhere a
-bfloat16 operand is packed as rounded float32 words with each pair swapped, so that the float32 tile
-adds the products in that instruction's order: the odd element, then the even one.
+Without `vdpbf16ps`, a bfloat16 operand is packed as rounded float32 words with each pair swapped,
+so that the float32 tile adds the products in that instruction's order: odd element, then even.
 """
 
 import functools
@@ -16,21 +15,23 @@ from numba.extending import intrinsic
 from soapstone.kernels.cache import has_cpu_feature
 from soapstone.kernels.constants import LANE_COUNT
 from soapstone.kernels.simd.arithmetic import emit_fixed_point
+from soapstone.kernels.simd.bfloat16 import (
+    HAS_BFLOAT16_PAIRS,
+    emit_pairs,
+    emit_product,
+    emit_rounding,
+)
 from soapstone.kernels.simd.codegen import (
     FLOAT32_VECTOR,
-    INT32,
     INT64,
     emit_any,
     emit_broadcast,
-    emit_call,
     emit_load,
-    emit_math,
     emit_shuffle,
     emit_store,
 )
 from soapstone.kernels.simd.lanes import emit_four_columns, emit_transpose
 
-HAS_BFLOAT16_PAIRS = has_cpu_feature("avx512bf16")
 HAS_WIDE_VECTORS = has_cpu_feature("avx512f")
 TILE_ROWS = 6
 # The accumulators take 24 of 32 registers with AVX-512, and 12 of 16 with AVX2.
@@ -40,15 +41,6 @@ TILE_BYTES = 4 * TILE_ROWS * TILE_COLUMNS
 
 _TILE = types.UniTuple(FLOAT32_VECTOR, TILE_ROWS * TILE_VECTORS)
 _FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
-_WORDS = ir.VectorType(INT32, LANE_COUNT)
-
-
-class _BFloat16Type(ir.Type):
-    def _to_string(self) -> str:
-        return "bfloat"
-
-
-_BFLOAT16_PAIRS = ir.VectorType(_BFloat16Type(), 2 * LANE_COUNT)
 
 
 def _emit_offset(builder: Any, address: Any, index: int, stride: Any) -> Any:
@@ -120,20 +112,6 @@ def accumulate_tile(typing: Any, address: Any, row_stride: Any, tile: Any, limit
     return types.boolean(types.int64, types.int64, _TILE, types.float64), lower
 
 
-def _emit_pair_product(builder: Any, left: Any, right: Any, addend: Any) -> Any:
-    pairs = [builder.bitcast(operand, _BFLOAT16_PAIRS) for operand in (left, right)]
-    return emit_call(builder, "llvm.x86.avx512bf16.dpbf16ps.512", _FLOATS, [addend, *pairs])
-
-
-def _emit_float_product(builder: Any, left: Any, right: Any, addend: Any) -> Any:
-    return emit_math(builder, "fma", left, right, addend)
-
-
-def _get_product_emitter(bfloat16: Any) -> Any:
-    has_pairs = bfloat16.literal_value and HAS_BFLOAT16_PAIRS
-    return _emit_pair_product if has_pairs else _emit_float_product
-
-
 @intrinsic(prefer_literal=True)
 def update_tile(
     typing: Any, tile: Any, left: Any, left_stride: Any, right: Any, count: Any, bfloat16: Any
@@ -143,7 +121,7 @@ def update_tile(
     `left` has `TILE_ROWS` rows of consecutive words, `left_stride` bytes apart. `right` has `count`
     contiguous rows of `TILE_COLUMNS` words.
     """
-    emit_product = _get_product_emitter(bfloat16)
+    is_rounded = bfloat16.literal_value
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         sums = cgutils.unpack_tuple(builder, values[0])
@@ -157,7 +135,7 @@ def update_tile(
             for row, pointer in enumerate(rows):
                 factor = emit_broadcast(builder, builder.load(builder.gep(pointer, [INT64(word)])))
                 for index, vector in enumerate(vectors, start=row * TILE_VECTORS):
-                    sums[index] = emit_product(builder, factor, vector, sums[index])
+                    sums[index] = emit_product(builder, factor, vector, sums[index], is_rounded)
         return cgutils.pack_array(builder, sums)
 
     return _TILE(_TILE, types.int64, types.int64, types.int64, count, bfloat16), lower
@@ -166,42 +144,16 @@ def update_tile(
 @intrinsic(prefer_literal=True)
 def add_product(typing: Any, tile: Any, factor: Any, bfloat16: Any) -> Any:
     """Add the square of one vector of words to every vector of `tile`, without memory accesses."""
-    emit_product = _get_product_emitter(bfloat16)
+    is_rounded = bfloat16.literal_value
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         sums = cgutils.unpack_tuple(builder, values[0])
-        products = [emit_product(builder, values[1], values[1], total) for total in sums]
+        products = [
+            emit_product(builder, values[1], values[1], total, is_rounded) for total in sums
+        ]
         return cgutils.pack_array(builder, products)
 
     return _TILE(_TILE, FLOAT32_VECTOR, bfloat16), lower
-
-
-def _emit_bfloat16_rounding(builder: Any, vector: Any) -> Any:
-    """Emit what `vcvtne2ps2bf16` computes, as float32: denormals become zero, NaN stays NaN."""
-    bits = builder.bitcast(vector, _WORDS)
-
-    def emit_constant(value: int) -> Any:
-        return emit_broadcast(builder, INT32(value))
-
-    is_odd = builder.and_(builder.lshr(bits, emit_constant(16)), emit_constant(1))
-    rounded = builder.add(builder.add(bits, emit_constant(0x7FFF)), is_odd)
-    magnitude = builder.and_(bits, emit_constant(0x7FFFFFFF))
-    is_nan = builder.icmp_signed(">", magnitude, emit_constant(0x7F800000))
-    rounded = builder.select(is_nan, builder.or_(bits, emit_constant(0x400000)), rounded)
-    is_denormal = builder.icmp_signed("<", magnitude, emit_constant(0x800000))
-    rounded = builder.select(is_denormal, builder.xor(bits, magnitude), rounded)
-    return builder.bitcast(builder.and_(rounded, emit_constant(-0x10000)), _FLOATS)
-
-
-def _emit_pairs(builder: Any, first: Any, second: Any, *, interleave: bool) -> Any:
-    """Emit 16 words: the bfloat16 values of two vectors, concatenated or interleaved."""
-    name = "llvm.x86.avx512bf16.cvtne2ps2bf16.512"
-    values = emit_call(builder, name, _BFLOAT16_PAIRS, [second, first])
-    if interleave:
-        halves = builder.bitcast(values, ir.VectorType(ir.IntType(16), 2 * LANE_COUNT))
-        lanes = [lane // 2 + LANE_COUNT * (lane % 2) for lane in range(2 * LANE_COUNT)]
-        values = emit_shuffle(builder, halves, halves, lanes)
-    return builder.bitcast(values, _FLOATS)
 
 
 def _emit_words(builder: Any, load: Any, row: int, is_sum_contiguous: bool, bfloat16: bool) -> Any:
@@ -209,12 +161,12 @@ def _emit_words(builder: Any, load: Any, row: int, is_sum_contiguous: bool, bflo
     if not bfloat16:
         return load(row, 0)
     if HAS_BFLOAT16_PAIRS and is_sum_contiguous:
-        return _emit_pairs(builder, load(row, 0), load(row, 1), interleave=False)
+        return emit_pairs(builder, load(row, 0), load(row, 1), interleave=False)
     if HAS_BFLOAT16_PAIRS:
-        return _emit_pairs(builder, load(2 * row, 0), load(2 * row + 1, 0), interleave=True)
+        return emit_pairs(builder, load(2 * row, 0), load(2 * row + 1, 0), interleave=True)
     if not is_sum_contiguous:
-        return _emit_bfloat16_rounding(builder, load(row ^ 1, 0))
-    rounded = _emit_bfloat16_rounding(builder, load(row, 0))
+        return emit_rounding(builder, load(row ^ 1, 0))
+    rounded = emit_rounding(builder, load(row, 0))
     return emit_shuffle(builder, rounded, rounded, [lane ^ 1 for lane in range(LANE_COUNT)])
 
 
@@ -228,7 +180,7 @@ def _emit_narrow_transpose(
     for first in range(0, LANE_COUNT, 4):
         columns = emit_four_columns(builder, [builder.add(row, INT64(4 * first)) for row in rows])
         for column, values in enumerate(columns, start=first):
-            words = _emit_bfloat16_rounding(builder, values) if bfloat16 else values
+            words = emit_rounding(builder, values) if bfloat16 else values
             address = _emit_offset(builder, target, column ^ column_swap, target_stride)
             emit_store(builder, address, words)
 
