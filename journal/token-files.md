@@ -10,7 +10,7 @@ within a fixed memory limit. Timings below are from 2 cores of a busy machine.
 
 | Option | Verdict |
 |---|---|
-| Size and modification time | Not built: a restore or a copy would make the same data look changed, and a job could not resume |
+| Size and modification time | Not built at first: a restore or a copy would make the same data look changed (see the next section) |
 | Hash of everything | Not built for large corpora: each node would read 2 TB |
 | Size and 5 probes of 4 KiB | Chosen above 256 MiB. It misses an edit of the same size between the probes. |
 | Full hash for a small corpus | Chosen up to 256 MiB, where a hand edit is plausible and the scan for bad ids reads everything anyway |
@@ -24,6 +24,26 @@ put 40% in `fsspec.url_to_fs`, and 34% in verifying fingerprints that had just b
 overlap). Reusing one local filesystem object and skipping that second verification gave 2.2 to
 3.7 s. I timed the two changes only together. Reading a sample from a verified file, which only the
 first change affects, fell from 115 to 54 us. The frozen job is 2.05 MB of JSON.
+
+## Edits between the probes
+
+The probes cover 20 KiB of a 200 MB file, so they found about one in 10,000 single-token edits above
+256 MiB, and the job trained on the changed data. Rejecting timestamps was the wrong call: a false
+stop costs a command, and a missed edit costs the result.
+
+| Option | Verdict |
+|---|---|
+| More probes | Not built: any fixed number misses almost every small edit |
+| Hash each block when it is first read | Not built: a first read has nothing to compare with, and most blocks are read once |
+| Change time and inode | Not used to stop a job. They cannot be forged, but `chmod`, a new hard link or a copy on each node changes them. They still trigger a verification. |
+| Modification time, or ETag | Chosen as the *version*. It comes with the `stat` that gives the size, and `cp -p`, `rsync -t` and `tar` keep it. Whole seconds would miss an edit in the second of the last write, so nanoseconds count unless the copy has none. |
+| Hash of every byte at submission, compared only when the version differs | Chosen up to 2 GiB, and with `data.full_hash`. A touched or copied file then needs no confirmation, and nodes on a shared file system never read it whole. |
+
+Without a hash, a new version is either an edit or a copy, and only the user knows which. The job
+stops, and `--accept-timestamps` records the new versions, so later edits are caught again. A key
+that ignores versions for good would have been less code and would have switched the check off.
+Versions and hashes are not part of a job's identity: otherwise the controller would refuse the
+confirmed job as different mathematics.
 
 ## Document boundaries
 

@@ -6,11 +6,12 @@ import pytest
 
 from soapstone import reference
 from soapstone.kernels import pool
+from soapstone.models.build import build_graph
 from soapstone.models.config import read_model
 from soapstone.models.export import write_model
 from soapstone.optimizer.state import ChunkState
 from soapstone.reference import ReferenceTrainer
-from soapstone.spec.errors import DataChangedError, GradientOverflowError
+from soapstone.spec.errors import DataChangedError, GradientOverflowError, InputError
 from soapstone.spec.job import InitialState, Optimizer
 from tests.support.jobs import TINY_CONFIGS, build_tiny_job, compute_reference_digests
 
@@ -116,3 +117,15 @@ def test_non_finite_weights_stop_the_step_before_the_update(tmp_path):
     with pytest.raises(GradientOverflowError, match="step 1"):
         trainer.run_step(1)
     assert trainer.compute_digest(0) == digest
+
+
+def test_micro_batches_shrink_to_the_memory_until_one_sample_does_not_fit(tmp_path):
+    job = build_tiny_job(tmp_path, "llama", global_batch_size=16)
+    graph = build_graph(job)
+    sizes = {rows: reference.estimate_memory_bytes(job, graph, rows, 1) for rows in (32, 128, 512)}
+    for rows, memory_bytes in sizes.items():
+        assert reference.choose_max_rows(job, graph, 1, memory_bytes) == rows
+    trainer = ReferenceTrainer(job, 1, memory_bytes=sizes[32])
+    assert trainer.run_step(1) == ReferenceTrainer(job, 1).run_step(1)
+    with pytest.raises(InputError, match=r"needs 40\d\.\d MiB .* one sample of 32 tokens"):
+        ReferenceTrainer(job, 1, memory_bytes=sizes[32] - 1)

@@ -21,19 +21,27 @@ from soapstone.graph.operator import Access, Matrix, Operator, Pass
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.kernels import pool
 from soapstone.kernels.combine import combine_tree
+from soapstone.kernels.constants import LANE_COUNT, SCRATCH_BYTES_PER_THREAD
 from soapstone.models.build import build_graph
 from soapstone.models.weights import load_initial_state
 from soapstone.optimizer import adamw
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
-from soapstone.spec.errors import DataChangedError, GradientOverflowError
+from soapstone.spec.errors import DataChangedError, GradientOverflowError, InputError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Phase
+from soapstone.spec.units import format_bytes
 
 MICRO_BATCH_TOKENS = 4096
 """Samples run together up to this many tokens. It affects speed and memory, never a result."""
 
 _MIN_HUGE_PAGE_ALLOCATION_BYTES = 1 << 20
+_HUGE_PAGE_BYTES = 2 << 20
+_PARAMETER_BYTES = 24
+"""Weights, two moments, the float32 gradient and its int64 accumulator."""
+
+_PROCESS_BYTES = 400 << 20
+"""The compiled kernels, the input files' buffers and the export's."""
 
 ParameterArrays = dict[Parameter, NDArray[Any]]
 
@@ -45,10 +53,18 @@ def _allocate_zeros(shape: tuple[int, int], dtype: DTypeLike) -> NDArray[Any]:
     return pool.allocate_huge_pages(byte_count).view(dtype).reshape(shape)
 
 
+def _round_to_pages(byte_count: int) -> int:
+    is_small = byte_count < _MIN_HUGE_PAGE_ALLOCATION_BYTES
+    return byte_count if is_small else -(-byte_count // _HUGE_PAGE_BYTES) * _HUGE_PAGE_BYTES
+
+
 def _allocate_parameter_arrays(graph: Graph, dtype: DTypeLike) -> ParameterArrays:
+    """All arrays share one allocation, because each allocation rounds up to a huge page."""
+    sizes = [-(-p.region.element_count // LANE_COUNT) * LANE_COUNT for p in graph.parameters]
+    parts = np.split(_allocate_zeros((1, sum(sizes)), dtype)[0], np.cumsum(sizes)[:-1])
     return {
-        parameter: _allocate_zeros((parameter.rows.size, parameter.region.column_count), dtype)
-        for parameter in graph.parameters
+        parameter: part[: parameter.region.element_count].reshape(parameter.rows.size, -1)
+        for parameter, part in zip(graph.parameters, parts, strict=True)
     }
 
 
@@ -148,18 +164,78 @@ class _GraphWalker:
             self._free_buffers[buffer.shape].append(buffer)
 
 
+class _BufferMeter(_GraphWalker):
+    """Walks the graph without running a kernel, and records the part of each buffer in use."""
+
+    def __init__(self, graph: Graph, max_rows: int) -> None:
+        super().__init__(graph, {}, {}, max_rows)
+        self.used_bytes: dict[int, int] = defaultdict(int)
+
+    def _run_call(self, call: _Call, context: PassContext) -> None:
+        for read in call.work.reads:
+            if len(self._terms[read.tensor]) > 1:
+                total = self._acquire_buffer(read.tensor)
+                self.used_bytes[id(total)] = total.nbytes
+                self._release_buffers(read.tensor)
+                self._terms[read.tensor][()] = total
+        for write in call.work.writes:
+            path = self._graph.get_term_path(call.operator, write.tensor)
+            view = self._get_view(call, context.batch, write, path)
+            buffer = self._terms[write.tensor][path]
+            stop = view.ctypes.data - buffer.ctypes.data + view.nbytes
+            self.used_bytes[id(buffer)] = max(self.used_bytes[id(buffer)], stop)
+
+
+def estimate_memory_bytes(job: Job, graph: Graph, max_rows: int, thread_count: int) -> int:
+    """Return a bound on the memory that training needs with micro-batches of `max_rows` tokens."""
+    meter = _BufferMeter(graph, max_rows)
+    batch = MicroBatch([(0, 0, np.zeros(max_rows + 1, np.int64))], job.token_block)
+    meter.run_micro_batch(PassContext(batch, job.seed, True, 1.0))
+    parameter_count = sum(parameter.region.element_count for parameter in graph.parameters)
+    return (
+        parameter_count * _PARAMETER_BYTES
+        + sum(map(_round_to_pages, meter.used_bytes.values()))
+        + _PROCESS_BYTES
+        + thread_count * SCRATCH_BYTES_PER_THREAD
+    )
+
+
+def choose_max_rows(job: Job, graph: Graph, thread_count: int, memory_bytes: int | None) -> int:
+    """Return the tokens of a micro-batch: up to MICRO_BATCH_TOKENS, as `memory_bytes` allows."""
+    longest = max(job.data.max_sample_tokens, (job.validation or job.data).max_sample_tokens)
+    max_rows = max(longest, min(MICRO_BATCH_TOKENS, longest * job.global_batch_size))
+    while memory_bytes is not None:
+        needed_bytes = estimate_memory_bytes(job, graph, max_rows, thread_count)
+        if needed_bytes <= memory_bytes:
+            break
+        if max_rows == longest:
+            raise InputError(
+                f"the reference needs {format_bytes(needed_bytes)} of memory "
+                f"({_PARAMETER_BYTES} bytes a parameter, and the activations of one sample of "
+                f"{longest} tokens), but {format_bytes(memory_bytes)} is available. Use a "
+                "larger machine, or pass --memory if swap space makes up the difference"
+            )
+        max_rows = max(longest, max_rows // 2)
+    return max_rows
+
+
 class ReferenceTrainer:
-    """Trains `job` on `thread_count` threads.
+    """Trains `job` on `thread_count` threads, within `memory_bytes` if that is given.
 
     It starts from the job's initial state, or from a copy of `states`, given in chunk order.
     """
 
     def __init__(
-        self, job: Job, thread_count: int, states: Iterable[ChunkState] | None = None
+        self,
+        job: Job,
+        thread_count: int,
+        states: Iterable[ChunkState] | None = None,
+        memory_bytes: int | None = None,
     ) -> None:
-        pool.start_threads(thread_count)
         self._job, self._thread_count = job, thread_count
         self.graph = graph = build_graph(job)
+        self._max_rows = choose_max_rows(job, graph, thread_count, memory_bytes)
+        pool.start_threads(thread_count)
         fields = [_allocate_parameter_arrays(graph, np.float32) for _ in ChunkState._fields]
         self.states = [
             ChunkState(*(_get_chunk_view(arrays, chunk) for arrays in fields))
@@ -172,8 +248,6 @@ class ReferenceTrainer:
         self._accumulators = [_get_chunk_view(accumulators, chunk) for chunk in graph.chunks]
         self._reader = SampleReader(job.data)
         self._validation_reader = SampleReader(job.validation or job.data)
-        longest = max(job.data.max_sample_tokens, (job.validation or job.data).max_sample_tokens)
-        self._max_rows = max(longest, min(MICRO_BATCH_TOKENS, longest * job.global_batch_size))
         self._walker = _GraphWalker(graph, fields[0], accumulators, self._max_rows)
 
     def run_step(self, step: int) -> tuple[StepMetrics, str]:

@@ -9,7 +9,7 @@ import typer
 
 from soapstone.cli import options
 from soapstone.protocol.checkpoint import HistoryRow
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import InputError, prefix_errors
 
 
 def run_reference(
@@ -19,15 +19,20 @@ def run_reference(
     thread_count: Annotated[
         int | None, typer.Option("--threads", min=1, max=1024, help="Default: one per core.")
     ] = None,
+    memory_bytes: Annotated[
+        int | None, options.build_size_option("--memory", "Such as 32GiB. Default: what is free.")
+    ] = None,
 ) -> None:
     """Train in one process, without checkpoints, and write the same model/ and steps.jsonl."""
     from soapstone.atomic_files import write_json
     from soapstone.jobs.resolve import resolve_job
+    from soapstone.node.memory import read_available_bytes
     from soapstone.outputs.directory import OutputDirectory
     from soapstone.outputs.progress import ProgressDisplay
     from soapstone.outputs.step_log import StepLog
 
     job = resolve_job(job_path, overrides or ())
+    memory_bytes = memory_bytes or read_available_bytes()
     directory = OutputDirectory(output)
     if directory.state_path.exists():
         raise InputError(f"--output {output} holds the state of a cluster; choose another one")
@@ -35,7 +40,9 @@ def run_reference(
     from soapstone.models.export import write_model
     from soapstone.reference import ReferenceTrainer
 
-    trainer = ReferenceTrainer(job, thread_count or len(os.sched_getaffinity(0)))
+    thread_count = thread_count or len(os.sched_getaffinity(0))
+    with prefix_errors(str(job_path)):
+        trainer = ReferenceTrainer(job, thread_count, memory_bytes=memory_bytes)
     with directory:
         directory.steps_path.unlink(missing_ok=True)
         write_json(directory.job_path, job)

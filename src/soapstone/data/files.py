@@ -54,7 +54,8 @@ def _open_filesystem(url: str) -> Iterator[tuple[Any, str]]:
         raise
     except Exception as error:  # Each fsspec backend raises the exceptions of its own client.
         cause = error.__cause__ or error
-        raise DataUnavailableError(f"cannot read {url}: {type(cause).__name__}: {cause}") from error
+        reason = getattr(cause, "strerror", None) or f"{type(cause).__name__}: {cause}"
+        raise DataUnavailableError(f"cannot read {url}: {reason}") from error
 
 
 def _read_bytes(url: str, ranges: Sequence[tuple[int, int]] | None = None) -> list[bytes]:
@@ -144,7 +145,7 @@ def read_status(url: str) -> FileStatus:
     with _open_filesystem(url) as (filesystem, path):
         status = _read_remote_status(filesystem, path) if is_url(url) else _read_local_status(path)
     if status is None:
-        raise DataUnavailableError(f"{url} is a directory; name its files, as in {url}/*.bin")
+        raise DataUnavailableError(f"{url} is a directory; name its files, as in {url}/*")
     return status
 
 

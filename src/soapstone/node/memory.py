@@ -1,4 +1,4 @@
-"""The memory of all of a node's processes."""
+"""The memory of all of a node's processes, and the memory that the machine has free."""
 
 import time
 from collections import Counter
@@ -6,8 +6,21 @@ from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
+import psutil
+
 # The kernel walks a process's page tables to compute its proportional size.
 _BASE_INTERVAL_SECONDS = 10.0
+
+_CONTAINER_LIMIT_PATHS = (
+    Path("/sys/fs/cgroup/memory.max"),
+    Path("/sys/fs/cgroup/memory/memory.limit_in_bytes"),
+)
+
+
+def read_available_bytes() -> int:
+    """Return the machine's available memory, or the container's limit if that is lower."""
+    limits = [path.read_text().strip() for path in _CONTAINER_LIMIT_PATHS if path.exists()]
+    return min([psutil.virtual_memory().available, *(int(n) for n in limits if n.isdigit())])
 
 
 class MemoryMeter:
