@@ -4,6 +4,7 @@ import pytest
 
 from soapstone.protocol import api, commands
 from soapstone.protocol.queue import accounts, reports, reservations
+from soapstone.protocol.queue.deferred_admission import DeferredAdmission
 from soapstone.protocol.queue.registry import Account, Limits
 from soapstone.protocol.record import Sizing
 from soapstone.spec.errors import InputError
@@ -117,6 +118,18 @@ def test_a_storage_quota_counts_the_redo_log():
     )
     with pytest.raises(InputError, match=r"needs 7.8 KiB of storage"):
         submit_job(world, "a", last_step=90, sizing=Sizing(1, None, 1000, 4.0, log_bytes=2000))
+
+
+def test_a_new_quota_does_not_fail_an_unsized_job_that_has_committed():
+    world = World(seed=1, node_count=4)
+    job_id, admission = submit_job(world, "a"), DeferredAdmission(world.coordinator)
+    world.wait_for_status(job_id, "running", 2)
+    assert admission.find_unsized_job() is None
+    limits = Limits(storage_quota_bytes=3000)
+    accounts.add_account(world.coordinator, "a", Account("0" * 64, limits))
+    admission.handle_sizing(*admission.find_unsized_job(), Sizing(1, None, 1000, 4.0))
+    assert admission.find_unsized_job() is None
+    world.wait_for_status(job_id, "running", 6)
 
 
 def test_usage_counts_the_redo_log_until_the_last_step():

@@ -45,7 +45,9 @@ class DeferredAdmission:
         specification_id = hash_bytes(request.specification)
         if not machine.is_active or specification_id != machine.record.specification_id:
             return
-        if isinstance(result, Sizing):
+        if isinstance(result, Sizing) and machine.record.latest is not None:
+            machine.writer.update(sizing=result)  # After a commit, a quota only holds a job.
+        elif isinstance(result, Sizing):
             self._apply_limits(machine, result)
         elif result.is_input_error and self._is_conclusive(machine, request):
             _refuse_job(machine, result.reason)
