@@ -46,6 +46,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [queue](queue.md) | The fair-share policy against its alternatives; access control |
 | [installation](installation.md) | `init`, `doctor`, and how the operator's guide was checked |
 | [web-page](web-page.md) | A page that stays usable with 1,000 nodes and 100,000 steps |
+| [structure-review](structure-review.md) | A newcomer's reading of the code and the manual; three gaps in the queue |
 
 ## Measurements
 
