@@ -34,6 +34,10 @@ class ClusterUnavailableError(SoapstoneError):
     """No active controller answered within the timeout. A change may or may not have applied."""
 
 
+class UntrustedClusterError(InputError, ClusterUnavailableError):
+    """No controller's certificate can be verified. Repeating the request would not help."""
+
+
 def parse_address(address: str) -> SplitResult:
     """Parse the URL of one controller. `host:port` means `http://host:port`."""
     try:
@@ -91,7 +95,7 @@ class Client:
     """Calls the active one of the controllers in the comma-separated list `address`.
 
     Every call is idempotent and is retried for `timeout_seconds`, after which it raises
-    `ClusterUnavailableError`. An invalid request, token or job id raises `InputError`.
+    `ClusterUnavailableError`. An invalid request, token, job id or `ca_file` raises `InputError`.
     """
 
     def __init__(
@@ -275,7 +279,7 @@ class Client:
         deadline = time.monotonic() + self._timeout_seconds
         timeout_seconds = min(ATTEMPT_TIMEOUT_SECONDS, self._timeout_seconds)
         while True:
-            failures = []
+            failures, untrusted_count = [], 0
             first_index = self._active_index
             for offset in range(len(self._urls)):
                 index = (first_index + offset) % len(self._urls)
@@ -286,11 +290,14 @@ class Client:
                     )
                 except CONNECTION_ERRORS as error:
                     failures.append(f"{url.netloc}: {error}")
+                    untrusted_count += isinstance(error, ssl.SSLCertVerificationError)
                     continue
                 if status != 503:
                     self._active_index = index
                     return status, response
                 failures.append(f"{url.netloc}: {_decode_error(status, response)}")
+            if untrusted_count == len(self._urls):
+                raise UntrustedClusterError(f"check --ca-file ({'; '.join(failures)})")
             if time.monotonic() >= deadline:
                 raise ClusterUnavailableError(f"no controller answered ({'; '.join(failures)})")
             time.sleep(RETRY_SECONDS)

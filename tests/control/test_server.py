@@ -7,7 +7,7 @@ import socket
 import pytest
 from msgspec.structs import replace
 
-from soapstone.client import Client, ClusterUnavailableError, parse_address, send_request
+from soapstone.client import Client, parse_address, send_request
 from soapstone.control.options import ControllerOptions, EtcdOptions
 from soapstone.control.server import serve_controller
 from soapstone.protocol import api, messages
@@ -179,8 +179,8 @@ def test_the_api_uses_tls_with_a_certificate(tmp_path):
     with ControllerProcess(tmp_path, certificate_file=certificate, key_file=key) as controller:
         assert controller.address.startswith("https://")
         assert controller.client.list_jobs() == []
-        with pytest.raises(ClusterUnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
-            Client(controller.address, TOKEN, timeout_seconds=1).list_jobs()
+        with pytest.raises(InputError, match="CERTIFICATE_VERIFY_FAILED"):
+            Client(controller.address, TOKEN, timeout_seconds=120).list_jobs()
 
 
 def test_unsafe_options_are_refused_before_anything_listens(controller, tmp_path):

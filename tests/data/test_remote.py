@@ -19,6 +19,7 @@ from soapstone.models.build import build_graph
 from soapstone.models.config import read_model
 from soapstone.models.export import write_model
 from soapstone.models.weights import load_initial_weights
+from soapstone.node import backups
 from soapstone.spec.errors import DataChangedError, DataUnavailableError, InputError
 from tests.support.jobs import build_tiny_job
 from tests.support.token_files import (
@@ -35,12 +36,17 @@ DOCUMENTS = generate_documents(12)
 
 @pytest.fixture
 def http_server(tmp_path):
-    """Serves `tmp_path`. `failure_status` makes it fail, and `ignores_ranges` send whole files."""
-    server = SimpleNamespace(failure_status=None, ignores_ranges=False, upload=lambda: None)
+    """Serves `tmp_path`. `failure_status` makes it fail, and `ignores_ranges` send whole files.
+
+    Only paths that end with `failure_suffix` fail.
+    """
+    server = SimpleNamespace(
+        failure_status=None, failure_suffix="", ignores_ranges=False, upload=lambda: None
+    )
 
     @web.middleware
     async def inject_faults(request, handler):
-        if server.failure_status:
+        if server.failure_status and request.path.endswith(server.failure_suffix):
             return web.Response(status=server.failure_status)
         if server.ignores_ranges and "Range" in request.headers:
             return web.Response(body=(tmp_path / request.path[1:]).read_bytes())
@@ -142,6 +148,21 @@ def test_imports_weights(tmp_path, server):
     np.testing.assert_equal(actual, expected)
 
 
+def test_only_a_whole_upload_replaces_an_object(tmp_path, s3_server):
+    def cancel_upload(byte_count):
+        raise InterruptedError
+
+    path, url = tmp_path / "file", f"{s3_server.url}/backup"
+    path.write_bytes(b"first")
+    backups._upload_directory(tmp_path, url, lambda byte_count: None)
+    path.write_bytes(b"second")
+    with pytest.raises(InterruptedError):
+        backups._upload_directory(tmp_path, url, cancel_upload)
+    filesystem = fsspec.filesystem("s3")
+    assert filesystem.cat_file(f"{url}/file") == b"first"
+    assert not filesystem.list_multipart_uploads("corpus")
+
+
 def test_a_failing_server_is_unavailable_until_it_recovers(tmp_path, http_server):
     write_numpy(tmp_path / "a.npy", DOCUMENTS)
     reader = SampleReader(freeze_paths(f"{http_server.url}/a.npy?signature=1"))
@@ -151,6 +172,16 @@ def test_a_failing_server_is_unavailable_until_it_recovers(tmp_path, http_server
             reader.read_tokens(1)
         http_server.failure_status = None
         assert reader.read_tokens(1).tolist() == list_expected_samples(DOCUMENTS)[1]
+
+
+def test_an_unavailable_index_is_not_taken_for_an_absent_one(tmp_path, http_server):
+    write_megatron(tmp_path / "a.bin", DOCUMENTS)
+    url, http_server.failure_suffix = f"{http_server.url}/a.bin", ".idx"
+    http_server.failure_status = 503
+    with pytest.raises(InputError, match=r"a\.idx.*503"):
+        freeze_paths(url, dtype="uint16")
+    http_server.failure_status = 403  # A bucket that may not be listed has no 404.
+    assert freeze_paths(url, dtype="uint16").files[0].index is None
 
 
 def test_refuses_a_server_without_range_requests(tmp_path, http_server):

@@ -196,6 +196,19 @@ def test_export_replaces_only_the_previous_model(tmp_path):
     assert config["architectures"] == ["LlamaForCausalLM"]
 
 
+@pytest.mark.parametrize("table", [{"rope_type": "default"}, {"rope_type": "linear", "factor": 2}])
+def test_export_states_rope_settings_for_transformers_4_too(tmp_path, table):
+    """Transformers 4 ignores `rope_parameters`, and would assume `rope_theta` = 10000."""
+    parameters = table | {"rope_theta": 500.0}
+    config = {k: v for k, v in TINY_CONFIGS["llama"].items() if not k.startswith("rope")}
+    job = build_tiny_job(tmp_path)
+    model = msgspec.structs.replace(job.model, config=config | {"rope_parameters": parameters})
+    export_job(msgspec.structs.replace(job, model=model), tmp_path / "model")
+    exported = read_model(init_from=str(tmp_path / "model")).config
+    assert (exported["rope_theta"], exported["rope_scaling"]) == (500.0, parameters)
+    assert load_model(tmp_path / "model").config.rope_parameters == parameters
+
+
 def test_failed_export_changes_nothing(tmp_path):
     job = build_tiny_job(tmp_path)
     export_job(job, tmp_path / "old")

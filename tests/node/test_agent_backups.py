@@ -1,7 +1,7 @@
 """Backups that a node writes from stored chunks."""
 
 import threading
-from contextlib import closing
+from contextlib import closing, suppress
 
 import fsspec
 import pytest
@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from soapstone.jobs.backup import MANIFEST_NAME
 from soapstone.models.build import build_graph
-from soapstone.node.backups import back_up_state
+from soapstone.node import backups
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.messages import WriteBackup
@@ -48,7 +48,7 @@ def backup_request(request, store, tmp_path):
 
 
 def run_backup(store, request, is_cancelled=None):
-    back_up_state(store.store, request, stores.SECRET, is_cancelled or threading.Event())
+    backups.back_up_state(store.store, request, stores.SECRET, is_cancelled or threading.Event())
 
 
 def test_backup_to_a_path_restores_the_digest_and_is_written_once(store, backup_request, tmp_path):
@@ -64,6 +64,38 @@ def test_backup_to_a_url_leaves_no_staged_files(store, backup_request, tmp_path)
     fsspec.filesystem("memory").get(url, str(tmp_path / "download"), recursive=True)
     assert compute_backup_digest(tmp_path / "download") == backup_request.digest
     assert not list((store.directory / "temporary").iterdir())
+
+
+@pytest.mark.parametrize(
+    ("protocol", "late_function"), [("", "run_backup_process"), ("memory://", "_upload_file")]
+)
+def test_a_deposed_writer_does_not_damage_its_successors_backup(
+    store, backup_request, tmp_path, monkeypatch, protocol, late_function
+):
+    """The successor completes the backup just before the first writer calls `late_function`."""
+    request = replace(backup_request, url=protocol + backup_request.url)
+    original, is_cancelled = getattr(backups, late_function), threading.Event()
+
+    def run_successor_first(*arguments):
+        monkeypatch.setattr(backups, late_function, original)
+        run_backup(store, request)
+        is_cancelled.set()
+        original(*arguments)
+
+    monkeypatch.setattr(backups, "BUFFER_BYTES", 100)
+    monkeypatch.setattr(backups, late_function, run_successor_first)
+    with suppress(StoreError):
+        run_backup(store, request, is_cancelled)
+    filesystem, path = fsspec.url_to_fs(request.url)
+    filesystem.get(path, str(tmp_path / "download"), recursive=True)
+    assert compute_backup_digest(tmp_path / "download") == request.digest
+
+
+def test_failed_backup_leaves_the_previous_one_in_its_directory(store, backup_request, tmp_path):
+    run_backup(store, backup_request)
+    with pytest.raises(StoreError, match=f"expected {'0' * 32}"):
+        run_backup(store, replace(backup_request, digest="0" * 32))
+    assert compute_backup_digest(tmp_path / "backups/step-3") == backup_request.digest
 
 
 def test_cancelled_or_mismatched_backup_has_no_manifest(store, backup_request, tmp_path):

@@ -14,7 +14,7 @@ from soapstone.control.dashboard import routes as dashboard
 from soapstone.control.estimates import SizingInProgressError
 from soapstone.control.metadata import DeposedError
 from soapstone.control.queue_routes import QUEUE_ROUTES
-from soapstone.control.routes import ROUTES, ChunksUnavailableError, Handler
+from soapstone.control.routes import ROUTES, Handler, StepUnavailableError
 from soapstone.control.store import MetadataUnavailableError
 from soapstone.protocol import api
 from soapstone.protocol.commands import UnknownJobError
@@ -79,7 +79,7 @@ async def _translate_errors(request: web.Request, handler: RequestHandler) -> we
         return _respond_with_error(error.status, error.text or error.reason)
     except InputError as error:
         return _respond_with_error(404 if isinstance(error, UnknownJobError) else 400, str(error))
-    except (DeposedError, MetadataUnavailableError, ChunksUnavailableError) as error:
+    except (DeposedError, MetadataUnavailableError, StepUnavailableError) as error:
         return _respond_with_error(503, str(error))
     except SizingInProgressError as error:
         return _respond_with_error(202, str(error))

@@ -33,7 +33,7 @@ JOB_COMMANDS = {
 }
 
 
-class ChunksUnavailableError(Exception):
+class StepUnavailableError(Exception):
     """A pinned step cannot be read until its holders return."""
 
 
@@ -170,7 +170,7 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
         raise InputError(f"pin {name!r} expired or was removed before it could be used")
     checkpoint = stored.checkpoint
     if not survey.is_available(checkpoint):
-        raise ChunksUnavailableError(survey.describe_missing(stored))
+        raise StepUnavailableError(survey.describe_missing(stored))
     location = survey.build_location(checkpoint.key, survey.get_placement(checkpoint))
     expires_at = int(time.time()) + CREDENTIAL_SECONDS
     credential = derive_credential(active.options.secret, machine.record.job_id, expires_at)

@@ -17,6 +17,8 @@ BLOCK_BYTES = 1 << 23
 """The size of one read when a whole file is scanned."""
 
 _REMOTE_VERSION_KEYS = ("ETag", "etag", "Last-Modified", "last_modified", "mtime")
+_ABSENT_STATUSES = (400, 403, 404, 410)
+"""A bucket that may not be listed answers 403 for an absent file."""
 
 
 def get_absolute_url(name: str) -> str:
@@ -81,9 +83,16 @@ def refuse_unreadable_files() -> Iterator[None]:
 
 
 def exists(url: str) -> bool:
-    """Return whether `url` is a file."""
+    """Return whether `url` is a file. fsspec's `isfile` would take any failure for a no."""
     with refuse_unreadable_files(), _open_filesystem(url) as (filesystem, path):
-        return filesystem.isfile(path)
+        try:
+            return bool(filesystem.info(path)["type"] == "file")
+        except (FileNotFoundError, NotADirectoryError, PermissionError) as error:
+            # The HTTP backend raises FileNotFoundError for every failure.
+            status = getattr(error.__cause__, "status", None)
+            if url.startswith("http") and status not in _ABSENT_STATUSES:
+                raise
+            return False
 
 
 def expand_pattern(pattern: str) -> list[str]:

@@ -1,6 +1,8 @@
 """Full-state backups: a model directory, the two Adam moments in the same format, and the job."""
 
 from collections.abc import Callable
+from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
@@ -9,10 +11,10 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from soapstone.atomic_files import write_json
+from soapstone.atomic_files import sync_path, write_json
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.models.config import read_model
-from soapstone.models.export import write_model
+from soapstone.models.export import stage_model
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InitialState, InputFile, Job
 
@@ -44,17 +46,20 @@ class Backup(NamedTuple):
 
 
 def write_backup(manifest: Manifest, graph: Graph, read_part: PartReader, directory: Path) -> None:
-    """Write the full state that `manifest` describes. `directory` also loads as a model."""
-    (directory / MANIFEST_NAME).unlink(missing_ok=True)
+    """Write the full state that `manifest` describes. `directory` also loads as a model.
+
+    A backup that `directory` already holds stays complete until the whole state has been read.
+    """
     job = manifest.job
     job_without_tokenizer = replace(job, model=replace(job.model, tokenizer=None))
-    for part, relative_path in PART_DIRECTORIES.items():
-        write_model(
-            job if part == "weights" else job_without_tokenizer,
-            graph,
-            lambda chunk, part=part: read_part(chunk, part),  # type: ignore[misc]
-            directory / relative_path,
-        )
+    with ExitStack() as staged_parts:
+        for part, relative_path in PART_DIRECTORIES.items():
+            read_weights = partial(lambda part, chunk: read_part(chunk, part), part)
+            part_job = job if part == "weights" else job_without_tokenizer
+            part_directory = directory / relative_path
+            staged_parts.enter_context(stage_model(part_job, graph, read_weights, part_directory))
+        (directory / MANIFEST_NAME).unlink(missing_ok=True)
+        sync_path(directory)
     write_json(directory / MANIFEST_NAME, manifest)
 
 

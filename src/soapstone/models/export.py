@@ -5,13 +5,14 @@ import math
 import shutil
 import tempfile
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.atomic_files import sync_path
+from soapstone.atomic_files import create_directory, sync_path
 from soapstone.data.tokenizer import write_tokenizer
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.models.architecture import parse_architecture
@@ -49,6 +50,20 @@ def write_model(
     Memory holds one tensor at most. `directory` is loadable only when it is complete; a model
     that it already holds is replaced, and its other files stay.
     """
+    with stage_model(job, graph, read_weights, directory, dtype, max_shard_bytes):
+        pass
+
+
+@contextmanager
+def stage_model(
+    job: Job,
+    graph: Graph,
+    read_weights: WeightReader,
+    directory: Path | str,
+    dtype: str = "float32",
+    max_shard_bytes: int = MAX_SHARD_BYTES,
+) -> Iterator[None]:
+    """Like `write_model`, but `directory` changes only when the block ends without an error."""
     if dtype not in _DTYPE_CODES:
         raise InputError(f"dtype = {dtype!r} is not one of {', '.join(_DTYPE_CODES)}")
     directory = Path(directory).absolute()
@@ -56,7 +71,7 @@ def write_model(
         raise InputError(f"{directory} exists and is not a directory")
     parent = directory if directory.exists() else directory.parent
     with refuse_unwritable("directory", directory):
-        parent.mkdir(parents=True, exist_ok=True)
+        create_directory(parent)
         temporary_directory = tempfile.TemporaryDirectory(prefix=_STAGING_PREFIX, dir=parent)
     with temporary_directory as temporary:
         staging = Path(temporary) / "model"
@@ -65,6 +80,9 @@ def write_model(
             write_tokenizer(job.model.tokenizer, staging)
         _write_json(staging / CONFIG_NAME, _build_config(job.model.config, dtype))
         _write_weights(job, graph, read_weights, staging, _DTYPE_CODES[dtype], max_shard_bytes)
+        for path in (*staging.iterdir(), staging):
+            sync_path(path)
+        yield
         _publish_directory(staging, directory)
 
 
@@ -78,6 +96,9 @@ def remove_partial_exports(directory: Path) -> None:
 def _build_config(config: dict[str, Any], dtype: str) -> dict[str, Any]:
     # Transformers takes a mistral config with any layer_types key, even null, for another family.
     kept = {key: value for key, value in config.items() if (key, value) != ("layer_types", None)}
+    if rope := config.get("rope_parameters"):  # Transformers 4 reads only the older keys.
+        kept["rope_scaling"] = rope
+        kept |= {"rope_theta": rope["rope_theta"]} if "rope_theta" in rope else {}
     class_name = _CLASS_NAMES[config["model_type"]]
     return kept | {"architectures": [class_name], "dtype": dtype, "torch_dtype": dtype}
 
@@ -145,8 +166,6 @@ def _read_blocks(
 
 def _publish_directory(staging: Path, directory: Path) -> None:
     """Rename `staging` to `directory`, or move its files in, with the config last."""
-    for path in (*staging.iterdir(), staging):
-        sync_path(path)
     if not directory.exists():
         staging.rename(directory)
         sync_path(directory.parent)

@@ -5,6 +5,7 @@ import threading
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -43,7 +44,8 @@ def back_up_state(
         return
     with store.disk.create_temporary_directory() as staging_directory:
         write_directory(str(staging_directory))
-        _upload_directory(staging_directory, request.url, record_progress)
+        if not _is_complete(request):  # Another node may have taken over in the meantime.
+            _upload_directory(staging_directory, request.url, record_progress)
 
 
 def _check_destination(url: str) -> None:
@@ -66,14 +68,22 @@ def _upload_directory(directory: Path, url: str, record_progress: Callable[[int]
     """Upload the manifest last, because it marks the backup as complete."""
     from fsspec.core import url_to_fs
 
-    filesystem, root = url_to_fs(url, use_listings_cache=False)
+    # A transaction covers all writes of its instance, so the instance is not shared.
+    filesystem, root = url_to_fs(url, use_listings_cache=False, skip_instance_cache=True)
     if filesystem.exists(f"{root}/{MANIFEST_NAME}"):
         filesystem.rm_file(f"{root}/{MANIFEST_NAME}")
     paths = [path for path in directory.rglob("*") if path.is_file()]
     for path in sorted(paths, key=lambda path: path.name == MANIFEST_NAME):
         target = f"{root}/{path.relative_to(directory)}"
         filesystem.makedirs(posixpath.dirname(target), exist_ok=True)
-        with path.open("rb") as source, filesystem.open(target, "wb") as destination:
-            while data := source.read(BUFFER_BYTES):
-                destination.write(data)
-                record_progress(len(data))
+        _upload_file(path, filesystem, target, record_progress)
+
+
+def _upload_file(
+    path: Path, filesystem: Any, target: str, record_progress: Callable[[int], None]
+) -> None:
+    """Without a transaction, fsspec also commits a file that an exception has cut short."""
+    with filesystem.transaction, path.open("rb") as source, filesystem.open(target, "wb") as file:
+        while data := source.read(BUFFER_BYTES):
+            file.write(data)
+            record_progress(len(data))

@@ -8,6 +8,7 @@ from typing import Self
 
 import msgspec
 
+from soapstone.atomic_files import create_directory
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 
@@ -33,7 +34,7 @@ class OutputDirectory:
 
     def __enter__(self) -> Self:
         try:
-            self.path.mkdir(parents=True, exist_ok=True)
+            create_directory(self.path)
             self.lock_descriptor = os.open(self.path, os.O_RDONLY | os.O_DIRECTORY)
         except OSError as error:
             raise InputError(f"{self.path}: cannot use the directory: {error.strerror}") from None
@@ -69,7 +70,7 @@ class OutputDirectory:
 
     def create_state_directory(self) -> None:
         """Create the directory of an embedded cluster's state, which holds its secrets."""
-        self.state_path.mkdir(mode=0o700, exist_ok=True)
+        create_directory(self.state_path, mode=0o700)
 
     def is_locked(self) -> bool:
         """Return whether a command is using the directory, which must exist."""
