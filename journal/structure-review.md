@@ -5,9 +5,8 @@ disk, add an operator, and use the commands from the manual alone. The method wa
 one job and one gradient, to scan it mechanically, and to type the README and over 100 commands, more than
 half with a mistake, into a fresh clone and virtual environment.
 
-The reading covered nearly all of `protocol`, `runtime`, `storage`, `node`, `data`, `models`, `cli` and
-`transport`, and most of `control`, `program` and `planner`. Of `kernels` and the larger operators it covered
-the interfaces, but not the inner loops; of the simulator, nothing. Those had only the scans.
+The reading covered nearly all of `src/`; a few short modules and the end of the SIMD layer had only the
+scans. The kernels were read for structure, without checking their index arithmetic.
 
 ## Structure
 
@@ -40,6 +39,9 @@ Left as they are:
   that were being changed for speed at the time.
 - Three directory locks call `flock` themselves. Each has its own waiting rule and message.
 - Three benchmarks each build a `Job` by hand.
+- In `kernels`, three short loops are written twice: the stack of the sum tree (`norm.py` and
+  `cross_entropy.py`), a token's random key (`dropout.py` and `attention_dropout.py`) and a spin wait
+  (`attention_backward.py` and `dispatch.py`). They are in inner loops, so merging them needs a benchmark.
 
 ## A new operator
 

@@ -37,7 +37,7 @@ def _sum_products(
         for _ in range(merge_counts[leaf]):
             top -= 4
             value = simd.load_scalar(np.float32, top) + value
-        simd.store_masked(top, simd.broadcast(np.float32, value), 1)
+        simd.store(top, value)
         top += 4
     total[row, 0] = simd.load_scalar(np.float32, scratch)
 
