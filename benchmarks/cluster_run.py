@@ -39,6 +39,7 @@ class Restart:
     detected_at: float
     step: int
     phases: dict[str, float] = field(default_factory=dict)
+    moved_bytes: int = 0
 
 
 class Observer:
@@ -67,6 +68,7 @@ class Observer:
         if has_restarted and status.step != self.restarts[-1].step:
             self.restarts.append(Restart(time.time(), status.step))
         phase, restart = status.reason or status.state, self.restarts[-1]
+        restart.moved_bytes += status.moved_bytes - previous.moved_bytes
         if status.step == restart.step:
             restart.phases.setdefault(phase, round(time.time() - restart.detected_at, 2))
         if (status.step, phase) != (previous.step, previous.reason or previous.state):
@@ -106,6 +108,7 @@ def describe_restart(restart, rows, step_seconds):
     by_step = {row.metrics.step: row for row in rows}
     before, after = by_step.get(restart.step), by_step.get(restart.step + 1)
     figures = {"detected_at": round(restart.detected_at, 2), "phases": restart.phases}
+    figures["moved_bytes"] = restart.moved_bytes
     if after is not None:
         overhead_seconds = after.committed_at - restart.detected_at - step_seconds
         figures |= {
@@ -162,6 +165,7 @@ def build_report(observer, rows, reference_path):
         report["goodput_tokens_per_second"] = round(token_count / seconds, 1)
     return report | {
         "step_count": len(rows),
+        "all_step_seconds": [round(row.step_seconds, 1) for row in rows],
         "digests": compare_digests(rows, reference_path) if reference_path else None,
         "peak_memory_bytes": status.peak_memory_bytes,
         "status_ms": {key: summarize_values(v, 1000) for key, v in observer.latencies.items()},
