@@ -4,7 +4,7 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
 import msgspec
 import numpy as np
@@ -35,6 +35,7 @@ class Manifest(msgspec.Struct, frozen=True):
     step: int
     digest: str
     job: Job
+    version: Literal[1] = 1
 
 
 class Backup(NamedTuple):

@@ -116,6 +116,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     set unless the user gave a plan without it (journal/stragglers.md).
     """
 
+    version: Literal[1] = 1
     nodes: tuple[str, ...]
     node_count: int
     strategy: Strategy
