@@ -170,6 +170,10 @@ class Cluster:
         for path in self.directory.glob(f"{phase}.*.held"):
             path.unlink()
 
+    def is_armed(self, phase) -> bool:
+        """Return whether the breakpoint at `phase` is set, and no member has reached it."""
+        return (self.directory / f"{phase}.armed").exists()
+
     def _build_etcd_function(self, name, is_replacement=False):
         command = build_etcd_command(name, [*self._etcd_urls], self._etcd_options, is_replacement)
         return functools.partial(run_program, command, self.directory)

@@ -40,6 +40,10 @@ def run_phase(scenario, action, role, phase):
         with cluster.set_breakpoint(phase) as wait_for_member:
             with contextlib.ExitStack() as first_fault:
                 if phase in PHASE_GROUPS["recovery"]:
+                    # A switch of plans may just have ended the worker that is to be killed.
+                    scenario.wait_until(
+                        lambda: first_target.list_workers() or not cluster.is_armed(phase)
+                    )
                     first_role = "agent" if phase == "copy" else "worker"
                     first_fault.enter_context(
                         scenario.inject_fault("kill", first_role, first_target)
