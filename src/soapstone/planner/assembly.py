@@ -10,7 +10,7 @@ from soapstone.planner.fit import find_excess
 from soapstone.planner.memory_budget import MemoryBudget
 from soapstone.planner.problem import Problem
 from soapstone.planner.stage_profile import PhaseProfile
-from soapstone.planner.task_times import list_stage_timings, list_useful_in_flight
+from soapstone.planner.task_times import list_stage_timings
 from soapstone.planner.workload import get_fill, get_micro_batch_count
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.node_program import NodeProgram, Program
@@ -53,14 +53,13 @@ class Assembler:
         self._memory = MemoryBudget(problem, self._lowerings)
 
     def assemble(self, previous_owners: Mapping[int, int]) -> Assembly:
-        """Choose a schedule and owners. Raise DoesNotFitError if even the leanest do not fit."""
+        """Choose a schedule and owners. Raise DoesNotFitError if even the smallest do not fit."""
         stages, hardware = self._strategy.stages, self._problem.hardware
         timings = list_stage_timings(hardware, stages, self._profiles)
         count = get_micro_batch_count(self._problem.job, self._strategy.micro_batch_tokens)
         routes = assign_routes(stages, timings, count)
-        useful = list_useful_in_flight(stages, timings, routes)
         errors = []
-        for limits in self._memory.list_limits(useful, previous_owners):
+        for limits in self._memory.list_limits(timings, routes, previous_owners):
             schedule = Schedule(routes, order_tasks(stages, timings, routes, limits))
             program, node_programs, task_bytes = self._expand_nodes(schedule)
             owners = self._memory.choose_owners(task_bytes, previous_owners)

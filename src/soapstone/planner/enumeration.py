@@ -1,12 +1,14 @@
 """The first tier of the search: regular layouts, of which the named baselines are subsets."""
 
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import accumulate, groupby, pairwise, product
-from math import log
+from math import inf, log
 from typing import Literal, NamedTuple
 
 from soapstone.planner.estimator import Estimate, Estimator
 from soapstone.planner.layouts import Layout, LayoutBuilder, divide_evenly
+from soapstone.planner.moves import list_exchange_names
 from soapstone.planner.problem import Problem
 from soapstone.planner.styles import Recomputation, Style
 from soapstone.planner.workload import get_micro_batch_count, list_token_budgets
@@ -26,7 +28,8 @@ _MAX_DEPTH = 48
 MAX_TENSOR_WIDTH = 64
 _MAX_BUDGET_COUNT = 4
 _MAX_MEMORY_RATIO = 0.97
-_RECOMPUTATIONS: tuple[Recomputation, ...] = ("none", "rowwise", "blocks")
+_PRUNED_RATIO = 1.3
+RECOMPUTATIONS: tuple[Recomputation, ...] = ("none", "rowwise", "blocks")
 
 
 class Candidate(NamedTuple):
@@ -64,22 +67,25 @@ class Enumerator:
     """Lists and estimates regular strategies."""
 
     def __init__(self, problem: Problem) -> None:
-        self._problem, self._estimator = problem, Estimator(problem)
-        self.builder = LayoutBuilder(problem, self._estimator.loads)
+        self._problem, self.estimator = problem, Estimator(problem)
+        self.builder = LayoutBuilder(problem, self.estimator.loads)
         self._node_count, self._operator_count = len(problem.hardware), len(problem.graph.operators)
         self._budgets = list_token_budgets(problem.job)
         gflops = sorted(map(problem.hardware.get_gflops, range(self._node_count)), reverse=True)
-        speeds = (value / self._estimator.loads.groups.reference_gflops for value in gflops)
+        speeds = (value / self.estimator.loads.groups.reference_gflops for value in gflops)
         self._cumulative_speeds = list(accumulate(speeds, initial=0.0))
         self._candidates: dict[Layout, Candidate] = {}
 
     def evaluate_strategy(self, strategy: Strategy) -> Candidate:
-        """Return `strategy` with its estimate and its cost.
+        """Return `strategy` with its closed-form estimate and its cost."""
+        return self.build_candidate(strategy, self.estimator.estimate_strategy(strategy))
+
+    def build_candidate(self, strategy: Strategy, estimate: Estimate) -> Candidate:
+        """Return `strategy` with the cost of `estimate`.
 
         The cost is the step time. A small part of it is the mean over the groups, which rewards
         relieving one of several bottlenecks, and long schedules and not fitting cost extra.
         """
-        estimate = self._estimator.estimate_strategy(strategy)
         cost = 0.97 * estimate.step_seconds + 0.03 * estimate.mean_seconds
         cost *= 1 + 0.002 * log(estimate.task_count) + 0.002 * estimate.task_count / MAX_TASK_COUNT
         if count_nodes(strategy) < self._node_count:
@@ -130,44 +136,63 @@ class Enumerator:
     ) -> list[Candidate]:
         """Estimate `layouts`, which ascend in width, except those that cannot be the best.
 
-        Transfers grow with the width, so the widths after two hopeless ones are skipped too.
+        Transfers grow with the width, so the widths after two pruned ones are skipped too. So are
+        the larger token budgets of a layout that is far from the best and grew worse with them.
         """
         candidates: list[Candidate] = []
-        best_cost, hopeless_count = float("inf"), 0
+        best_cost, pruned_width_count = inf, 0
+        shape_costs: dict[Layout, float] = defaultdict(lambda: inf)
+        pruned_shapes: set[Layout] = set()
         for _, same_width in groupby(layouts, lambda layout: layout.style.width):
-            hopeless_count += 1
+            pruned_width_count += 1
             for layout in same_width:
-                if self._get_lower_bound(layout) < best_cost:
-                    variants = list(self._list_variants(layout, may_change_residency))
-                    best_cost, hopeless_count = min(best_cost, *(v.cost for v in variants)), 0
+                shape = layout._replace(tokens=0)
+                if shape not in pruned_shapes and self._get_lower_bound(layout) < best_cost:
+                    variants = list(self._list_variants(layout, may_change_residency, best_cost))
+                    cost, pruned_width_count = min(variant.cost for variant in variants), 0
+                    if cost > max(shape_costs[shape], _PRUNED_RATIO * best_cost):
+                        pruned_shapes.add(shape)
+                    shape_costs[shape], best_cost = cost, min(best_cost, cost)
                     candidates += variants
-            if hopeless_count == 2:
+            if pruned_width_count == 2:
                 break
         return sort_candidates(candidates)
 
-    def _list_variants(self, layout: Layout, may_change_residency: bool) -> Iterator[Candidate]:
-        yield from self._relieve_memory(layout, may_change_residency)
+    def _list_variants(
+        self, layout: Layout, may_change_residency: bool, best_cost: float
+    ) -> Iterator[Candidate]:
+        """Variants that save memory only add time, so those far above `best_cost` end a series."""
+        layouts = [layout]
         if not layout.is_uniform and len(layout.group_sizes) > 1 and layout.stages_per_group == 1:
-            resized = self.builder.resize_groups(layout)
-            yield from self._relieve_memory(resized, may_change_residency)
+            layouts.append(self.builder.resize_groups(layout))
+        for start in layouts:
+            for candidate in self._relieve_memory(start, may_change_residency):
+                yield candidate
+                if candidate.estimate.least_seconds > _PRUNED_RATIO * best_cost:
+                    break
 
-    def _evaluate_layout(self, layout: Layout) -> Candidate:
+    def evaluate_layout(self, layout: Layout) -> Candidate:
+        """Return the strategy of `layout` with its closed-form estimate and its cost."""
         if layout not in self._candidates:
             self._candidates[layout] = self.evaluate_strategy(self.builder.build_strategy(layout))
         return self._candidates[layout]
 
+    def get_layouts(self) -> dict[Strategy, Layout]:
+        """Return the layout of each strategy that has been evaluated as one."""
+        return {candidate.strategy: layout for layout, candidate in self._candidates.items()}
+
     def _relieve_memory(self, layout: Layout, may_change_residency: bool) -> Iterator[Candidate]:
-        """Yield `layout`, then ever leaner variants of it for as long as memory binds."""
+        """Yield `layout`, then variants with ever less memory for as long as memory binds."""
         residencies = [(layout.resident_weights, layout.resident_accumulators)]
         residencies += [(True, False), (False, False)] if may_change_residency else []
         is_plain_pipeline = len(layout.group_sizes) > 1 and layout.stages_per_group == 1
-        recomputations = _RECOMPUTATIONS[:2] if layout.defer_weight_gradients else _RECOMPUTATIONS
+        recomputations = RECOMPUTATIONS[:2] if layout.deferring_laps else RECOMPUTATIONS
         for (weights, accumulators), recomputation, memory_weight in product(
-            residencies[:1] if layout.defer_weight_gradients else residencies,
+            residencies[:1] if layout.deferring_laps else residencies,
             recomputations,
             (0.0, 0.6) if is_plain_pipeline else (0.0,),
         ):
-            candidate = self._evaluate_layout(
+            candidate = self.evaluate_layout(
                 layout._replace(
                     style=layout.style._replace(recomputation=recomputation),
                     resident_weights=weights,
@@ -227,6 +252,7 @@ class Enumerator:
 
     def _list_layouts(self, style: Style, tokens: int) -> Iterator[Layout]:
         count = get_micro_batch_count(self._problem.job, tokens)
+        exchange = list_exchange_names(self._problem.hardware)[-1]
         for sizes in self._list_group_sizes(style.width, count):
             depth = len(sizes)
             options = [(1, False)]
@@ -239,7 +265,16 @@ class Enumerator:
                     and stage_count * count * (2 + is_deferred) <= MAX_TASK_COUNT
                 )
                 if is_short:
-                    layout = Layout(style, tokens, sizes, stages_per_group, True, True, is_deferred)
+                    layout = Layout(
+                        style,
+                        tokens,
+                        sizes,
+                        stages_per_group,
+                        True,
+                        True,
+                        stages_per_group * is_deferred,
+                    )
+                    layout = layout._replace(exchange=exchange)
                     yield layout
                     if stages_per_group > 1 and is_deferred:
                         yield layout._replace(is_looped=True)

@@ -43,7 +43,8 @@ class Estimate(NamedTuple):
     """`memory_ratio` is the least possible arena over the limit, on the tightest node.
 
     `is_memory_bound` says that memory limits the in-flight micro-batches. `mean_seconds` is the
-    mean over the node groups, of which `step_seconds` is the maximum.
+    mean over the node groups, of which `step_seconds` is the maximum. `least_seconds` is the step
+    with a perfect schedule.
     """
 
     step_seconds: float
@@ -51,6 +52,21 @@ class Estimate(NamedTuple):
     memory_ratio: float
     is_memory_bound: bool
     task_count: int
+    least_seconds: float
+
+
+class GroupLoad(NamedTuple):
+    """What a node of a group needs in a step besides its tasks.
+
+    `least_bytes` is its arena with one micro-batch in each stage. Storing takes `store_seconds` of
+    its cores, and its links and disk allow no step below `transfer_seconds`. `update_seconds` is
+    the optimizer and the barrier, which overlap nothing.
+    """
+
+    least_bytes: float
+    store_seconds: float
+    transfer_seconds: float
+    update_seconds: float
 
 
 class _Position(NamedTuple):
@@ -73,23 +89,52 @@ class Estimator:
         level_seconds = problem.hardware.round_trip_seconds + 2 * rates.MESSAGE_SECONDS
         self._barrier_seconds = level_seconds * log2(len(problem.hardware)) + rates.STEP_SECONDS
 
-    def estimate_strategy(self, strategy: Strategy) -> Estimate:
-        """Return the estimate for `strategy`."""
+    def list_loads(self, strategy: Strategy) -> list[StageLoad]:
+        """Return the load of each stage."""
         stages, tokens = strategy.stages, strategy.micro_batch_tokens
-        count = get_micro_batch_count(self._problem.job, tokens)
         starts = accumulate((len(stage.splits) for stage in stages), initial=0)
         first_replica = stages[0].replicas[0]
         options = ExchangeOptions(strategy.gradient_exchange, strategy.pack_gradients)
-        loads = [
+        return [
             self.loads.get_load(stage, start, tokens, stage.replicas[0] == first_replica, options)
             for stage, start in zip(stages, starts, strict=False)
         ]
+
+    def sum_group_load(self, loads: list[StageLoad], count: int) -> GroupLoad:
+        """Return the totals for the stages `loads` of one group, with `count` micro-batches."""
+        group, owned = loads[0].group, sum(load.owned_elements for load in loads)
+        least_bytes = self._buffer_bytes + max(load.scratch_bytes for load in loads)
+        least_bytes += sum(load.state_bytes + load.frame_bytes for load in loads)
+        # A node also stores the second copy for a partner, whose share is assumed to be the mean.
+        state_bytes = (owned + self._mean_owned_elements) * self._problem.written_bytes_per_element
+        store_seconds = state_bytes * rates.STORE_SECONDS_PER_BYTE * group.thread_scale
+        store_seconds += state_bytes * group.io_byte_seconds + rates.COMMIT_CPU_SECONDS
+        share = ceil(count / len(group.replicas))
+        link_seconds = state_bytes / 2 * group.byte_seconds.between_groups + sum(
+            share * load.link_seconds + load.fetch.seconds + load.flush.seconds for load in loads
+        )
+        disk_seconds = max(state_bytes * group.disk_byte_seconds, store_seconds / 2)
+        update_work = rates.get_memory_work(
+            owned * (rates.CONVERT_BYTES_PER_ELEMENT + rates.UPDATE_BYTES_PER_ELEMENT),
+            2 * ceil(owned / self.loads.mean_chunk_elements),
+        )
+        return GroupLoad(
+            least_bytes,
+            store_seconds * group.core_share,
+            max(link_seconds, rates.COMMIT_SECONDS + disk_seconds),
+            self._problem.costs.get_seconds(update_work) / group.mean_speed + self._barrier_seconds,
+        )
+
+    def estimate_strategy(self, strategy: Strategy) -> Estimate:
+        """Return the estimate for `strategy`."""
+        stages, loads = strategy.stages, self.list_loads(strategy)
+        count = get_micro_batch_count(self._problem.job, strategy.micro_batch_tokens)
         groups: dict[NodeGroup, list[_Position]] = defaultdict(list)
         for position in _list_positions(loads):
             groups[position.load.group].append(position)
         busy_seconds = max(_get_busy_seconds(positions, count) for positions in groups.values())
         loss_fraction = _get_loss_fraction(groups)
-        seconds, ratios, are_bound = zip(
+        seconds, least_seconds, ratios, are_bound = zip(
             *(
                 self._estimate_group(group, count, busy_seconds, loss_fraction)
                 for group in groups.values()
@@ -102,41 +147,32 @@ class Estimator:
             max(ratios),
             any(are_bound),
             count * sum(2 + stage.defer_weight_gradients for stage in stages),
+            max(least_seconds),
         )
 
     def _estimate_group(
         self, positions: list[_Position], count: int, busy_seconds: float, loss_fraction: float
-    ) -> tuple[float, float, bool]:
-        """Return when the group finishes its step, its memory ratio and whether that binds."""
-        loads, first = [position.load for position in positions], positions[0]
-        group = first.load.group
-        share, owned = ceil(count / len(group.replicas)), sum(load.owned_elements for load in loads)
-        least_bytes = self._buffer_bytes + max(load.scratch_bytes for load in loads)
-        least_bytes += sum(load.state_bytes + load.frame_bytes for load in loads)
-        spare_bytes = group.arena_bytes - least_bytes
+    ) -> tuple[float, float, float, bool]:
+        """Return the group's step time, its least one, its memory ratio and whether that binds."""
+        first, group = positions[0], positions[0].load.group
+        totals = self.sum_group_load([position.load for position in positions], count)
+        share, spare_bytes = (
+            ceil(count / len(group.replicas)),
+            group.arena_bytes - totals.least_bytes,
+        )
         limits, is_bound = _limit_in_flight(positions, share, busy_seconds, spare_bytes)
-        stalled_seconds = _get_stalled_seconds(positions, share, limits)
-        # A node also stores the second copy for a partner, whose share is assumed to be the mean.
-        state_bytes = (owned + self._mean_owned_elements) * self._problem.written_bytes_per_element
-        store_seconds = state_bytes * rates.STORE_SECONDS_PER_BYTE * group.thread_scale
-        store_seconds += state_bytes * group.io_byte_seconds + rates.COMMIT_CPU_SECONDS
-        busy = _get_busy_seconds(positions, count) + store_seconds * group.core_share
-        link_seconds = state_bytes / 2 * group.byte_seconds.between_groups + sum(
-            share * load.link_seconds + load.fetch.seconds + load.flush.seconds for load in loads
+        busy = _get_busy_seconds(positions, count) + totals.store_seconds
+        scheduled = max(
+            busy + _get_idle_seconds(positions, limits, loss_fraction),
+            _get_stalled_seconds(positions, share, limits),
         )
-        seconds = max(
-            max(busy + _get_idle_seconds(positions, limits, loss_fraction), stalled_seconds)
-            + first.start_seconds
-            + _get_exchange_seconds(positions),
-            link_seconds,
-            rates.COMMIT_SECONDS + max(state_bytes * group.disk_byte_seconds, store_seconds / 2),
+        exposed = first.start_seconds + _get_exchange_seconds(positions)
+        return (
+            max(scheduled + exposed, totals.transfer_seconds) + totals.update_seconds,
+            max(busy + exposed, totals.transfer_seconds) + totals.update_seconds,
+            totals.least_bytes / max(1, group.arena_bytes),
+            is_bound,
         )
-        update_work = rates.get_memory_work(
-            owned * (rates.CONVERT_BYTES_PER_ELEMENT + rates.UPDATE_BYTES_PER_ELEMENT),
-            2 * ceil(owned / self.loads.mean_chunk_elements),
-        )
-        seconds += self._problem.costs.get_seconds(update_work) / group.mean_speed
-        return seconds + self._barrier_seconds, least_bytes / max(1, group.arena_bytes), is_bound
 
 
 def _list_positions(loads: list[StageLoad]) -> list[_Position]:

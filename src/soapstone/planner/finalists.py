@@ -84,22 +84,22 @@ def select_finalist(
     The budget does not apply until one fits, nor to those of `required` whose estimate is close to
     the best one's. If nothing fits, raise InputError.
     """
-    contest = _Contest(problem, previous_owners)
-    for candidate in iterate_fit_attempts(candidates, contest.errors):
-        contest.add_candidate(candidate)
-        if contest.best is not None:
+    finalists = _FinalistSet(problem, previous_owners)
+    for candidate in iterate_fit_attempts(candidates, finalists.errors):
+        finalists.add_candidate(candidate)
+        if finalists.best is not None:
             break
-    if contest.best is None:
-        raise build_fit_error(problem, contest.errors)
+    if finalists.best is None:
+        raise build_fit_error(problem, finalists.errors)
     for candidate in required:
         is_cheap = get_effort(problem, candidate) <= _MAX_EFFORT / 8
-        if candidate.cost < contest.best.cost * (_CLOSE_RATIO if is_cheap else 1.0):
-            contest.add_candidate(candidate)
+        if candidate.cost < finalists.best.cost * (_CLOSE_RATIO if is_cheap else 1.0):
+            finalists.add_candidate(candidate)
     for candidate in candidates[:_MAX_FINALIST_COUNT]:
-        is_affordable = contest.effort + get_effort(problem, candidate) <= effort_budget
-        if is_affordable and candidate.cost < contest.best.cost * _CLOSE_RATIO:
-            contest.add_candidate(candidate)
-    return contest.best.finalist
+        is_affordable = finalists.effort + get_effort(problem, candidate) <= effort_budget
+        if is_affordable and candidate.cost < finalists.best.cost * _CLOSE_RATIO:
+            finalists.add_candidate(candidate)
+    return finalists.best.finalist
 
 
 def iterate_fit_attempts(candidates: Sequence[Candidate], errors: Sized) -> Iterator[Candidate]:
@@ -113,7 +113,7 @@ class _Result(NamedTuple):
     finalist: Finalist
 
 
-class _Contest:
+class _FinalistSet:
     """Simulates candidates, each at most once, and keeps the best."""
 
     def __init__(self, problem: Problem, previous_owners: Mapping[int, int]) -> None:

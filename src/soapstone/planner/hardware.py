@@ -59,6 +59,8 @@ class Hardware:
         self._indices: dict[Resource, int] = {}
         self.node_resources = [self._add_node(node) for node in self.nodes]
         self.resources = list(self._indices)
+        self.host_numbers = _number_names([node.host for node in self.nodes])
+        self.rack_numbers = _number_names([node.rack for node in self.nodes])
         self.round_trip_seconds = cluster.round_trip_ms / 1e3
         uplink = cluster.rack_uplink_gbit_s
         self.uplink_byte_seconds = 8e-9 / uplink if uplink else 0.0
@@ -85,14 +87,6 @@ class Hardware:
     def get_gflops(self, node: int) -> float:
         """Return the matmul rate of all cores of `node`."""
         return self.nodes[node].cores * self.nodes[node].gflops_per_core
-
-    def list_rack_numbers(self) -> tuple[int, ...]:
-        """Return a number for each node's rack."""
-        return _number_names([node.rack for node in self.nodes])
-
-    def list_host_numbers(self) -> tuple[int, ...]:
-        """Return a number for each node's host."""
-        return _number_names([node.host for node in self.nodes])
 
     def get_fixed_bytes(self, node: int) -> int:
         """Return the memory that `node` needs besides its arena."""

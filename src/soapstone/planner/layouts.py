@@ -6,13 +6,14 @@ from collections.abc import Sequence
 from itertools import accumulate, pairwise
 from typing import NamedTuple
 
+from soapstone.planner.moves import SetExchange
 from soapstone.planner.node_groups import Replicas
 from soapstone.planner.problem import Problem
 from soapstone.planner.stage_load import StageLoads
 from soapstone.planner.styles import Style, build_splits
 from soapstone.planner.workload import get_fill, get_micro_batch_count
 from soapstone.program.shards import TokenBudget
-from soapstone.spec.plan import Split, Stage, Strategy
+from soapstone.spec.plan import ExchangeName, Split, Stage, Strategy
 
 _CUT_WINDOW = 6
 """How many operators on each side of the balanced cut are tried for a cheaper boundary."""
@@ -25,6 +26,9 @@ class Layout(NamedTuple):
     model and tied embeddings stay on it. With `is_looped` it always runs forth, which needs half as
     many micro-batches to fill. With `is_uniform`, neither placement nor cuts consider the nodes'
     speeds. Cuts balance a blend of time and, with `memory_weight` up to 1, parameters per node.
+    Each stage of a group has `lap_growth` times the work of its previous one: short first stages
+    fill and drain the pipeline sooner, and expose less of their weights' and gradients' exchange.
+    A group's first `deferring_laps` stages defer their weight gradients.
     """
 
     style: Style
@@ -33,10 +37,12 @@ class Layout(NamedTuple):
     stages_per_group: int = 1
     resident_weights: bool = True
     resident_accumulators: bool = True
-    defer_weight_gradients: bool = False
+    deferring_laps: int = 0
     is_uniform: bool = False
     memory_weight: float = 0.0
     is_looped: bool = False
+    lap_growth: float = 1.0
+    exchange: ExchangeName = "direct"
 
 
 def divide_evenly(total: int, part_count: int) -> tuple[int, ...]:
@@ -83,11 +89,16 @@ class LayoutBuilder:
         """Return the strategy of `layout`, which has at most one stage for each operator."""
         placement, cuts = self._place_stages(layout)
         splits = self.get_splits(layout.style, layout.tokens)
+        deferring_count = layout.deferring_laps * len(layout.group_sizes)
         stages = tuple(
-            Stage(splits[start:stop], replicas, *layout[4:7])
-            for replicas, (start, stop) in zip(placement, pairwise(cuts), strict=True)
+            Stage(splits[start:stop], replicas, *layout[4:6], index < deferring_count)
+            for index, (replicas, (start, stop)) in enumerate(
+                zip(placement, pairwise(cuts), strict=True)
+            )
         )
-        return Strategy(stages, layout.tokens)
+        return SetExchange(layout.exchange, self._problem.hardware).apply(
+            Strategy(stages, layout.tokens)
+        )
 
     def resize_groups(self, layout: Layout) -> Layout:
         """Return `layout` with replicas moved to groups whose operators could not be cut evenly."""
@@ -115,6 +126,7 @@ class LayoutBuilder:
             is_uniform=layout.is_uniform,
             memory_weight=layout.memory_weight,
             is_looped=layout.is_looped,
+            lap_growth=layout.lap_growth,
         )
         if key not in self._strategies:
             width = layout.style.width
@@ -138,6 +150,7 @@ class LayoutBuilder:
                 layout.tokens,
                 layout.is_uniform,
                 layout.memory_weight,
+                layout.lap_growth,
             )
             self._strategies[key] = placement, cuts
         return self._strategies[key]
@@ -149,6 +162,7 @@ class LayoutBuilder:
         tokens: int,
         is_uniform: bool = False,
         memory_weight: float = 0.0,
+        lap_growth: float = 1.0,
     ) -> list[int]:
         """Return cuts that give each group work in proportion to its throughput, or equal work.
 
@@ -170,7 +184,8 @@ class LayoutBuilder:
         byte_count = 4 * tokens * get_fill(problem.job, tokens)
         for stage in range(len(groups) - 1, 0, -1):
             group, stop = groups[stage], cuts[-1]
-            share = needs[group] / stages_left[group] / sum(needs.values())
+            lap_total = sum(lap_growth**-lap for lap in range(stages_left[group]))
+            share = needs[group] / lap_total / sum(needs.values())
             target = prefix[stop] * (1 - share)
             # Both sides spend CPU time on each feature that crosses the cut, in both directions.
             feature_seconds = byte_count * (

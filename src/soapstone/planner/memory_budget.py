@@ -7,16 +7,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.graph.graph import Chunk
+from soapstone.planner.in_flight import (
+    RESERVED_FRACTIONS,
+    InFlightLimits,
+    Limits,
+    get_frame_fractions,
+)
 from soapstone.planner.problem import Problem
 from soapstone.planner.workload import get_micro_batch_count
 from soapstone.program.arena_layout import ArenaLayout
 from soapstone.program.instructions import Compute, Pool, Template
 from soapstone.program.lowering import Lowering
 from soapstone.program.ownership import OwnerLimits, assign_owners, list_chunk_users
+from soapstone.program.schedule import Routes, StageTiming
 from soapstone.spec.plan import Phase
-
-Limits = tuple[tuple[int, ...], ...]
-"""The most micro-batches in flight, for each replica of each stage."""
 
 _INSTRUCTION_BYTES, _PASS_BYTES, _TASK_BYTES = 300, 2000, 300
 _SCHEDULE_COUNT = 3
@@ -30,11 +34,6 @@ _FRAME_POOLS = (Pool.FRAME, Pool.FORWARD_INBOX, Pool.GRADIENT_INBOX)
 _PROTECTED_FRACTIONS = (0.45, 0.2, 0.0)
 """Owned chunks spill to other nodes to leave memory for the first of these parts of the useful
 in-flight micro-batches that is possible. A third is 1F1B; below that, nodes idle."""
-
-_ESSENTIAL_FRACTION = 0.6
-_RESERVED_FRACTIONS = (0.02, 0.07)
-"""The parts of a node's memory that in-flight micro-batches leave free, up to and beyond
-_ESSENTIAL_FRACTION of the useful ones. Owners leave the first part free if they can."""
 
 _ATTEMPT_FRACTIONS = (1.0, 0.75, 0.45, 0.0)
 """The parts of the spare memory that successive attempts give to in-flight micro-batches."""
@@ -56,29 +55,35 @@ class MemoryBudget:
         self._fixed_bytes = [hardware.get_fixed_bytes(node) + program_bytes for node in nodes]
         keys = [tuple(templates.values()) for templates in self._templates]
         sizes = {key: ArenaLayout(problem.graph, key, 0, []).size_bytes for key in set(keys)}
-        total_bytes = np.array([node.memory_bytes for node in hardware.nodes])
-        self._reserves = [(total_bytes * fraction).astype(int) for fraction in _RESERVED_FRACTIONS]
-        self._free_bytes = total_bytes - self._fixed_bytes - [sizes[key] for key in keys]
+        self._total_bytes = np.array([node.memory_bytes for node in hardware.nodes])
+        self._reserves = (self._total_bytes * RESERVED_FRACTIONS[0]).astype(int)
+        self._frame_bytes = [
+            [sum(template.pool_bytes[pool] for pool in _FRAME_POOLS) for template in templates]
+            for templates in lowerings[0].templates
+        ]
+        self._free_bytes = self._total_bytes - self._fixed_bytes - [sizes[key] for key in keys]
 
-    def list_limits(self, useful: Limits, previous_owners: Mapping[int, int]) -> list[Limits]:
+    def list_limits(
+        self, timings: Sequence[StageTiming], routes: Routes, previous_owners: Mapping[int, int]
+    ) -> list[Limits]:
         """Return in-flight limits to try in order, from those that should just fit down to 1."""
-        least_bytes = self._estimate_task_bytes(self._scale_limits(useful, 0 * self._free_bytes))
-        extra_bytes = np.maximum(1, self._estimate_task_bytes(useful) - least_bytes)
-        low_reserve, high_reserve = self._reserves
+        least_bytes = self._estimate_least_task_bytes()
+        in_flight = InFlightLimits(
+            self._stages, timings, routes, self._frame_bytes, len(least_bytes)
+        )
+        extra_bytes = in_flight.extra_bytes
         for fraction in _PROTECTED_FRACTIONS:
             spare_bytes = self._free_bytes - least_bytes
-            protected = np.clip(spare_bytes - low_reserve, 0, fraction * extra_bytes)
+            protected = np.clip(spare_bytes - self._reserves, 0, fraction * extra_bytes)
             owners = self.choose_owners(least_bytes + protected.astype(int), previous_owners)
             for size, users, node in zip(
                 self._problem.chunk_sizes, self._users, owners, strict=True
             ):
                 spare_bytes[node] -= size * users.element_bytes[node]
-            if all(spare_bytes + 1 >= protected + low_reserve):
+            if all(spare_bytes + 1 >= protected + self._reserves):
                 break
-        essential = np.clip((spare_bytes - low_reserve) / extra_bytes, 0, _ESSENTIAL_FRACTION)
-        scales = np.clip((spare_bytes - high_reserve) / extra_bytes, essential, None)
-        attempts = (np.minimum(1, scales * fraction) for fraction in _ATTEMPT_FRACTIONS)
-        return list(dict.fromkeys(self._scale_limits(useful, scales) for scales in attempts))
+        scales = get_frame_fractions(spare_bytes, extra_bytes, self._total_bytes)
+        return list(dict.fromkeys(in_flight.get_limits(scales * f) for f in _ATTEMPT_FRACTIONS))
 
     def choose_owners(
         self, task_bytes: NDArray[np.int64], previous_owners: Mapping[int, int]
@@ -90,9 +95,7 @@ class MemoryBudget:
         # Differences below a factor of 1.5 are within the noise of the nodes' measurements.
         speeds = np.minimum(1.0, 1.5 * (np.median(byte_seconds, axis=0) / byte_seconds).min(axis=1))
         disk_elements = disk_bytes // problem.disk_bytes_per_element
-        limits = OwnerLimits(
-            self._free_bytes - self._reserves[0] - task_bytes, disk_elements, speeds
-        )
+        limits = OwnerLimits(self._free_bytes - self._reserves - task_bytes, disk_elements, speeds)
         return assign_owners(problem.chunk_sizes, self._users, limits, previous_owners)
 
     def measure_nodes(self, task_bytes: NDArray[np.int64], owners: Sequence[int]) -> list[int]:
@@ -106,29 +109,16 @@ class MemoryBudget:
             for node, templates in enumerate(self._templates)
         ]
 
-    def _scale_limits(self, useful: Limits, node_scales: NDArray[np.number]) -> Limits:
-        scales = node_scales.tolist()
-        return tuple(
-            tuple(
-                1 + int((limit - 1) * min(scales[node] for node in replica))
-                for replica, limit in zip(stage.replicas, limits, strict=True)
-            )
-            for stage, limits in zip(self._stages, useful, strict=True)
+    def _estimate_least_task_bytes(self) -> NDArray[np.int64]:
+        """Return about how much task memory each node needs for one micro-batch in each stage."""
+        own_pools = (*_FRAME_POOLS, Pool.FORWARD_OUTBOX, Pool.GRADIENT_OUTBOX)
+        return np.array(
+            [
+                max((t.pool_bytes[Pool.SCRATCH] for t in templates.values()), default=0)
+                + sum(t.pool_bytes[pool] for t in templates.values() for pool in own_pools)
+                for templates in self._templates
+            ]
         )
-
-    def _estimate_task_bytes(self, limits: Limits) -> NDArray[np.int64]:
-        """Return about how much task memory each node needs with these in-flight limits."""
-        totals = [
-            max((template.pool_bytes[Pool.SCRATCH] for template in templates.values()), default=0)
-            for templates in self._templates
-        ]
-        for index, stage in enumerate(self._stages):
-            for replica, limit in zip(stage.replicas, limits[index], strict=True):
-                for node in replica:
-                    pools = self._templates[node][index].pool_bytes
-                    totals[node] += limit * sum(pools[pool] for pool in _FRAME_POOLS)
-                    totals[node] += pools[Pool.FORWARD_OUTBOX] + pools[Pool.GRADIENT_OUTBOX]
-        return np.array(totals)
 
 
 def _estimate_program_bytes(problem: Problem, lowerings: Sequence[Lowering]) -> int:

@@ -146,8 +146,8 @@ class SetExchange:
 
     def apply(self, strategy: Strategy) -> Strategy:
         """Return the changed strategy."""
-        hosts = self.hardware.list_host_numbers() if self.name in ("host", "rack") else ()
-        racks = self.hardware.list_rack_numbers() if self.name == "rack" else ()
+        hosts = self.hardware.host_numbers if self.name in ("host", "rack") else ()
+        racks = self.hardware.rack_numbers if self.name == "rack" else ()
         if racks and len(set(hosts)) == len(hosts):
             hosts = ()
         return replace(strategy, gradient_exchange=self.name, racks=racks, hosts=hosts)
@@ -167,7 +167,7 @@ class SetPacking:
 def list_exchange_names(hardware: Hardware) -> list[ExchangeName]:
     """Return the topologies that can be the fastest. A ring never is (journal/relays.md)."""
     names: list[ExchangeName] = ["direct"]
-    if 1 < len({node.host for node in hardware.nodes}) < len(hardware):
+    if 1 < len(set(hardware.host_numbers)) < len(hardware):
         names.append("host")
     if hardware.uplink_byte_seconds:
         names.append("rack")

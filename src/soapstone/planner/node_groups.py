@@ -26,6 +26,19 @@ class AllToAll(NamedTuple):
     thread_seconds: float
 
 
+def get_makespan(speeds: Sequence[float], task_count: int) -> float:
+    """Return the time in which replicas of `speeds` finish `task_count` tasks of unit work."""
+    ideal = task_count / sum(speeds)
+    counts = [int(ideal * speed + 1e-9) for speed in speeds]
+    remainder = task_count - sum(counts)
+    ends = sorted(
+        (count + extra) / speed
+        for count, speed in zip(counts, speeds, strict=True)
+        for extra in (1, 2, 3)
+    )
+    return ends[remainder - 1] if remainder > 0 else ideal
+
+
 class NodeGroups:
     """Builds and caches a NodeGroup for each set of replicas."""
 
@@ -81,15 +94,7 @@ class NodeGroup:
     def get_makespan(self, task_count: int) -> float:
         """Return the time for `task_count` equal tasks, in units of one on the reference node."""
         if task_count not in self._makespans:
-            ideal = task_count / sum(self.speeds)
-            counts = [int(ideal * speed + 1e-9) for speed in self.speeds]
-            remainder = task_count - sum(counts)
-            ends = sorted(
-                (count + extra) / speed
-                for count, speed in zip(counts, self.speeds, strict=True)
-                for extra in (1, 2, 3)
-            )
-            self._makespans[task_count] = ends[remainder - 1] if remainder > 0 else ideal
+            self._makespans[task_count] = get_makespan(self.speeds, task_count)
         return self._makespans[task_count]
 
     def get_exchange(self, name: ExchangeName) -> AllToAll:

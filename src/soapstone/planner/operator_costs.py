@@ -22,7 +22,9 @@ _Pieces = list[tuple[int, Region]]
 class StageCost(NamedTuple):
     """One micro-batch on the busiest rank of a replica of reference nodes.
 
-    Transfers are those between the ranks. The last two fields are maxima, the others sums.
+    Deferred weight gradients keep `deferred_bytes` of gradients, and do not need `released_bytes`
+    of the saved ones. Transfers are those between the ranks. The last two fields are maxima, the
+    others sums.
     """
 
     forward_seconds: float
@@ -33,6 +35,7 @@ class StageCost(NamedTuple):
     transfer_rounds: float
     saved_bytes: float
     deferred_bytes: float
+    released_bytes: float
     weight_elements: float
     weight_count: float
     gathered_elements: float
@@ -98,11 +101,13 @@ class OperatorCosts:
         backward = [Phase.INPUT_GRADIENT, Phase.WEIGHT_GRADIENT]
         reads, saved = producer.get_reads(own, backward), producer.get_reads(own, backward)
         gradient_writes: _Pieces = []
+        kept = producer.get_reads(own, backward[1:])
         for number, other in zip(structure.consumers[index], consumer_splits, strict=False):
             consumer = self._get_accesses(number, other, tokens)
             key = structure.operators[number].inputs.index(output)
             reads += consumer.get_reads(key, Phase)
             saved += consumer.get_reads(key, Phase if other.recompute else backward)
+            kept += consumer.get_reads(key, Phase if other.recompute else backward[1:])
             gradient_writes += consumer.writes[~key]
         moves = [_measure_transfers(producer.writes[own], reads)] * (1 + split.recompute)
         moves.append(_measure_transfers(gradient_writes, producer.get_reads(~own, Phase)))
@@ -121,7 +126,8 @@ class OperatorCosts:
             transfer_count=cost.transfer_count + count,
             transfer_rounds=cost.transfer_rounds + sum(bool(move[1]) for move in moves),
             saved_bytes=0 if split.recompute else held_bytes,
-            deferred_bytes=deferred_bytes + split.recompute * held_bytes,
+            deferred_bytes=deferred_bytes,
+            released_bytes=0 if split.recompute else held_bytes - _get_largest_rank_bytes(kept),
             scratch_bytes=cost.scratch_bytes + 5 * _get_largest_rank_bytes(reads),
         )
 
@@ -180,6 +186,7 @@ class OperatorCosts:
             transfer_rounds=rounds,
             saved_bytes=0.0,
             deferred_bytes=0.0,
+            released_bytes=0.0,
             weight_elements=weight_elements,
             weight_count=len(operator.parameters),
             gathered_elements=max(gathered.values(), default=0) + split.recompute * weight_elements,

@@ -1,10 +1,10 @@
-"""The tiered search: enumeration, MCMC refinement and simulation of the finalists."""
+"""The tiered search: enumeration, descent, MCMC refinement and simulation of the finalists."""
 
 import math
-from collections.abc import Iterable
 from itertools import chain, zip_longest
 from random import Random
 
+from soapstone.planner.descent import Descent
 from soapstone.planner.enumeration import (
     BASELINE_NAMES,
     MAX_TASK_COUNT,
@@ -21,15 +21,15 @@ from soapstone.planner.finalists import (
     select_finalist,
 )
 from soapstone.planner.mcmc import search_mcmc
-from soapstone.planner.moves import SetExchange, list_exchange_names
 from soapstone.planner.problem import Problem
 from soapstone.planner.proposer import Proposer
 from soapstone.spec.plan import Strategy
 
 _CHAIN_COUNT = 3
 _CLOSE_RATIO = 1.15
-_MIN_GAIN = 0.98
-"""A refined strategy is simulated first only below this ratio to the best regular estimate."""
+_DESCENT_FRACTION = 0.75
+_LARGE_WALK_FRACTION = 0.3
+"""Parts of a tier's effort. On large clusters the walks gain little (journal/search.md)."""
 
 
 def search_strategy(problem: Problem, random: Random) -> Finalist:
@@ -43,25 +43,35 @@ def search_strategy(problem: Problem, random: Random) -> Finalist:
         for candidate in list_baseline_finalists(problem, enumerator.list_baseline(name))
     )
     regular = sort_candidates([*enumerator.list_regular(), *baselines])
-    regular = sort_candidates([*regular, *_list_relayed(problem, enumerator, regular)])
-    effort = get_effort_budget(regular[0])
-    shapes = select_distinct_shapes(regular)
-    proposal_effort = 2e-4 * min(len(problem.hardware), 8) + 2e-6 * len(problem.graph.operators)
-    proposal_count = int(effort / proposal_effort / _CHAIN_COUNT)
+    effort, descent = get_effort_budget(regular[0]), Descent(problem, enumerator)
+    descent.descend(regular, _DESCENT_FRACTION * effort)
+    starts = select_distinct_shapes(descent.list_ranked())[:_CHAIN_COUNT]
+    refined = _refine_candidates(problem, enumerator, starts, effort, random)
+    for candidate in refined[:_CHAIN_COUNT]:
+        descent.rank_candidate(candidate)
+    ranked = descent.list_ranked()
+    # Each ranking has errors of its own, so the best of all three take turns.
+    rounds = select_distinct_shapes(ranked), refined, ranked, select_distinct_shapes(regular)
+    finalists: dict[Strategy, Candidate] = {}
+    for candidate in filter(None, chain(*zip_longest(*rounds), regular)):
+        finalists.setdefault(candidate.strategy, candidate)
+    return select_finalist(problem, list(finalists.values()), effort, {}, required=baselines)
+
+
+def _refine_candidates(
+    problem: Problem, enumerator: Enumerator, starts: list[Candidate], effort: float, random: Random
+) -> list[Candidate]:
+    """Return the best strategy of each good shape that walks from `starts` visit."""
+    node_count = len(problem.hardware)
+    proposal_effort = 2e-4 * min(node_count, 8) + 2e-6 * len(problem.graph.operators)
+    effort *= _LARGE_WALK_FRACTION if node_count > MAX_TENSOR_WIDTH else 1.0
+    proposal_count = int(effort / proposal_effort / len(starts))
     visited = sort_candidates(
         candidate
-        for start in shapes[:_CHAIN_COUNT]
+        for start in starts
         for candidate in refine_candidate(problem, enumerator, start, proposal_count, random)
     )
-    # A walk exploits the estimator's errors, so regular strategies keep every second position.
-    refined = [
-        c for c in select_distinct_shapes(visited) if c.cost < _CLOSE_RATIO * visited[0].cost
-    ]
-    rounds = (
-        [shapes, refined] if refined[0].cost > _MIN_GAIN * shapes[0].cost else [refined, shapes]
-    )
-    finalists = dict.fromkeys(filter(None, chain(*zip_longest(*rounds), regular)))
-    return select_finalist(problem, list(finalists), effort, {}, required=baselines)
+    return [c for c in select_distinct_shapes(visited) if c.cost < _CLOSE_RATIO * visited[0].cost]
 
 
 def refine_candidate(
@@ -80,15 +90,3 @@ def refine_candidate(
     propose = Proposer(problem, enumerator.builder).propose_strategy
     search_mcmc(start.strategy, propose, get_cost, proposal_count, random)
     return sort_candidates(visited)
-
-
-def _list_relayed(
-    problem: Problem, enumerator: Enumerator, candidates: list[Candidate]
-) -> Iterable[Candidate]:
-    """Yield the relayed variants of the best candidates that gain from it."""
-    for name in list_exchange_names(problem.hardware)[1:]:
-        move = SetExchange(name, problem.hardware)
-        for candidate in candidates[:100]:
-            relayed = enumerator.evaluate_strategy(move.apply(candidate.strategy))
-            if relayed.cost < candidate.cost:
-                yield relayed

@@ -121,7 +121,11 @@ class StageLoads:
             load.boundary_seconds = self._problem.hardware.round_trip_seconds + message_seconds
             load.boundary_seconds += fill * inbound * group.byte_seconds.between_groups / 2
         load.frame_bytes = cost.saved_bytes + inbound + outbound
-        load.frame_bytes += stage.defer_weight_gradients * cost.deferred_bytes
+        # Deferred gradients reuse the memory of released tensors, except in the first layer.
+        reused_bytes = max(0.0, cost.released_bytes - 0.6 * cost.scratch_bytes)
+        load.frame_bytes += stage.defer_weight_gradients * max(
+            0, cost.deferred_bytes - reused_bytes
+        )
         load.scratch_bytes = cost.scratch_bytes + inbound + outbound
 
     def _add_parameters(

@@ -46,16 +46,21 @@ def _get_core_seconds_per_byte(hardware: Hardware, nodes: Sequence[int]) -> floa
 
 
 def list_useful_in_flight(
-    stages: Sequence[Stage], timings: Sequence[StageTiming], routes: Routes
+    stages: Sequence[Stage], timings: Sequence[StageTiming], routes: Routes, is_steady: bool = False
 ) -> tuple[tuple[int, ...], ...]:
-    """Return for each replica of each stage the most micro-batches that are worth holding."""
+    """Return for each replica of each stage the most micro-batches that are worth holding.
+
+    With `is_steady`, leave out those whose weight gradients only fill the pipeline's drain.
+    """
     shares = [Counter(route) for route in routes]
     busy_seconds: dict[int, float] = defaultdict(float)
+    deferred_seconds: dict[tuple[int, ...], float] = defaultdict(float)
     forward, backward = [], []
     for stage, (task_seconds, transfer), counts in zip(stages, timings, shares, strict=True):
         for replica, count in counts.items():
             for node in stage.replicas[replica]:
                 busy_seconds[node] += count * sum(task_seconds[replica])
+            deferred_seconds[stage.replicas[replica]] += sum(task_seconds[replica][2:])
         forward.append(transfer + max(task_seconds[replica][0] for replica in counts))
         backward.append(transfer + max(task_seconds[replica][1] for replica in counts))
     returns, step_seconds = list(accumulate(backward, initial=0.0)), max(busy_seconds.values())
@@ -63,11 +68,12 @@ def list_useful_in_flight(
         tuple(
             get_useful_in_flight(
                 sum(forward[index + 1 :]) + returns[-1] - returns[index + 1],
-                returns[index] * stage.defer_weight_gradients,
+                stage.defer_weight_gradients
+                * (deferred_seconds[nodes] if is_steady else returns[index]),
                 step_seconds,
                 shares[index][replica],
             )
-            for replica in range(len(stage.replicas))
+            for replica, nodes in enumerate(stage.replicas)
         )
         for index, stage in enumerate(stages)
     )

@@ -5,12 +5,14 @@ from collections import defaultdict, deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 from math import ceil
+from statistics import fmean
 from typing import NamedTuple
 
 from soapstone.spec.plan import Phase, Stage, Task
 
 Routes = tuple[tuple[int, ...], ...]
 _PHASES = tuple(Phase)
+_NO_DEADLINE = 1e9
 
 
 class StageTiming(NamedTuple):
@@ -68,6 +70,8 @@ class _Replica:
     task_seconds: Sequence[float]
     free_frames: int
     last_phase: Phase
+    forward_delay: float
+    backward_delay: float
     forwards: deque[int] = field(default_factory=deque)
     arrived: set[int] = field(default_factory=set)
     input_gradients: list[int] = field(default_factory=list)
@@ -75,13 +79,21 @@ class _Replica:
     neighbors: "list[_Replica]" = field(default_factory=list)  # On a common node, itself included.
     busy_neighbor_count: int = 0
 
-    def get_next_task(self) -> tuple[int, int] | None:
-        """Return the (phase, micro-batch) that should start next, if any can."""
+    def get_next_task(self) -> tuple[float, int, int] | None:
+        """Return the (deadline, phase, micro-batch) that should start next, if any can."""
+        task = None
+        if self.forwards and (micro_batch := self.forwards[0]) in self.arrived:
+            if self.free_frames:
+                task = micro_batch + self.forward_delay, 0, micro_batch
+            elif self.weight_gradients:
+                task = micro_batch + self.forward_delay, 2, self.weight_gradients[0]
         if self.input_gradients:
-            return 1, self.input_gradients[0]
-        if self.free_frames and self.forwards and self.forwards[0] in self.arrived:
-            return 0, self.forwards[0]
-        return (2, self.weight_gradients[0]) if self.weight_gradients else None
+            deadline = self.input_gradients[0] + self.backward_delay
+            if task is None or deadline <= task[0]:
+                return deadline, 1, self.input_gradients[0]
+        elif task is None and self.weight_gradients:
+            return _NO_DEADLINE - self.stage, 2, self.weight_gradients[0]
+        return task
 
     def start_task(self, phase: int) -> None:
         if phase == 0:
@@ -117,10 +129,11 @@ def order_tasks(
 ) -> tuple[Task, ...]:
     """Return all tasks in the order in which they start when no node idles without need.
 
-    A replica takes an input gradient, otherwise a forward task while it has fewer than
-    `in_flight_limits[stage][replica]` micro-batches in flight, otherwise a deferred weight
-    gradient. That is 1F1B without deferral and a zero-bubble schedule with it. Among the stages of
-    one node, forward tasks go first. Replicas start micro-batches in index order, so the lowest
+    A node takes the task with the earliest deadline (see `_list_delays`). A forward task needs
+    fewer than `in_flight_limits[stage][replica]` micro-batches in flight. A deferred weight
+    gradient has no deadline until a forward task waits for its frame; those of later stages go
+    first, so that their accumulators leave early. That is 1F1B without deferral
+    and a zero-bubble schedule with it. Replicas start micro-batches in index order, so the lowest
     unfinished one can always proceed, with any limits of at least 1.
     """
     replicas = _build_replicas(stages, timings, routes, in_flight_limits)
@@ -149,13 +162,35 @@ def order_tasks(
             for replica in candidates
             if not replica.busy_neighbor_count and (task := replica.get_next_task())
         }
-        for (phase, micro_batch, stage), replica in sorted(ready.items()):
+        for (_, phase, micro_batch, stage), replica in sorted(ready.items()):
             if not replica.busy_neighbor_count:
                 replica.start_task(phase)
                 order.append(Task(stage, micro_batch, _PHASES[phase]))
                 end = now + replica.task_seconds[phase]
                 heapq.heappush(events, (end, stage, micro_batch, phase, True))
     return tuple(order)
+
+
+def _list_delays(
+    timings: Sequence[StageTiming], in_flight_limits: Sequence[Sequence[int]]
+) -> list[tuple[float, float]]:
+    """Return the deadlines of micro-batch 0's forward and input-gradient task in each stage.
+
+    Micro-batch m has them m later. They follow its path, stretched until the limits of some stage
+    in the first half are full: ample memory lets forward tasks run ahead, and scarce memory makes
+    the oldest micro-batch go first (journal/scheduler.md).
+    """
+    forward, backward, clock = [], [], 0.0
+    for task_seconds, transfer_seconds in timings:
+        forward.append(clock + transfer_seconds)
+        clock = forward[-1] + fmean(phases[0] for phases in task_seconds)
+    for task_seconds, transfer_seconds in reversed(timings):
+        backward.append(clock)
+        clock += transfer_seconds + fmean(phases[1] for phases in task_seconds)
+    starts = list(zip(forward, reversed(backward), strict=True))
+    first_half = zip(starts[: (len(starts) + 1) // 2], in_flight_limits, strict=False)
+    rate = min(sum(limits) / (stop - start) for (start, stop), limits in first_half)
+    return [(rate * start, rate * stop) for start, stop in starts]
 
 
 def _build_replicas(
@@ -166,10 +201,13 @@ def _build_replicas(
 ) -> list[list[_Replica]]:
     replicas: list[list[_Replica]] = []
     by_node: dict[int, list[_Replica]] = defaultdict(list)
+    delays = _list_delays(timings, in_flight_limits)
     for index, stage in enumerate(stages):
         last_phase = Phase.WEIGHT_GRADIENT if stage.defer_weight_gradients else Phase.INPUT_GRADIENT
         settings = zip(timings[index].task_seconds, in_flight_limits[index], strict=True)
-        replicas.append([_Replica(index, *setting, last_phase) for setting in settings])
+        replicas.append(
+            [_Replica(index, *setting, last_phase, *delays[index]) for setting in settings]
+        )
         for micro_batch, replica_index in enumerate(routes[index]):
             replicas[index][replica_index].forwards.append(micro_batch)
         for replica, nodes in zip(replicas[index], stage.replicas, strict=True):
