@@ -57,7 +57,10 @@ class Pass:
 
     Arrays are 2-D, with unit column stride and the actual rows of their regions. A pass overwrites
     all of each write and adds to its accumulators. It is skipped if its shard has no actual rows.
-    It may modify a read only if no other shard or operator reads that tensor.
+    It may modify a read only if that tensor is private to the operator and no other shard reads it.
+
+    With `allows_in_place`, any write may be given the memory of any read of the same region. With
+    `is_identity`, each write is a copy of the only read, so programs share its buffer instead.
 
     `run` may be called ahead of time under `pool.record_launches`, so it accesses the arrays'
     elements only in pool jobs or through `pool.submit_launch`.
@@ -74,6 +77,8 @@ class Pass:
     writes: tuple[Access, ...] = ()
     accumulators: tuple[ParameterShard, ...] = ()
     is_gradient: bool = False
+    allows_in_place: bool = False
+    is_identity: bool = False
 
 
 def build_access(tensor: Tensor, tokens: range, features: Subtree | None = None) -> Access:

@@ -160,6 +160,23 @@ def list_buffers(instruction: Instruction) -> Iterator[Buffer]:
             yield instruction.use.buffer
 
 
+def list_in_place_pairs(instruction: Instruction) -> list[tuple[Buffer, Buffer]]:
+    """Return the (written, read) buffers for which `instruction` may be given the same memory."""
+    match instruction:
+        case Compute() if instruction.work.allows_in_place:
+            writes, reads = instruction.writes, instruction.reads
+        case Combine():
+            writes, reads = (instruction.output,), instruction.sources
+        case _:
+            return []
+    return [
+        (write.buffer, read.buffer)
+        for write in writes
+        for read in reads
+        if write.buffer.region == write.region == read.region == read.buffer.region
+    ]
+
+
 @dataclass(eq=False)
 class Template:
     """The work of one rank of one stage, the same for every replica and micro-batch.

@@ -2,9 +2,10 @@
 
 from bisect import bisect_left
 from collections.abc import Sequence
+from itertools import chain
 from typing import NamedTuple
 
-from soapstone.program.instructions import Buffer, Pool, Template, list_buffers
+from soapstone.program.instructions import Buffer, Pool, Template, list_buffers, list_in_place_pairs
 from soapstone.spec.plan import Phase
 
 ALIGNMENT_BYTES = 64
@@ -59,10 +60,14 @@ def _add_gap(gaps: list[tuple[int, int]], start: int, stop: int) -> None:
     gaps.insert(index, (start, stop))
 
 
+_Uses = dict[Buffer, tuple[Phase, int]]
+"""The phase and the position of one use of each buffer."""
+
+
 def lay_out_template(template: Template) -> None:
     """Give each buffer of `template` its pool and offset, and record the size of each pool."""
-    first_uses: dict[Buffer, tuple[Phase, int]] = {}
-    last_uses: dict[Buffer, tuple[Phase, int]] = {}
+    first_uses: _Uses = {}
+    last_uses: _Uses = {}
     position = 0
     for phase, instructions in template.phases.items():
         for instruction in instructions:
@@ -70,6 +75,7 @@ def lay_out_template(template: Template) -> None:
             for buffer in list_buffers(instruction):
                 last_uses[buffer] = (phase, position)
                 first_uses.setdefault(buffer, (phase, position))
+    aliases = _merge_in_place_buffers(template, first_uses, last_uses)
     pools: dict[Pool, dict[Buffer, Lifetime]] = {pool: {} for pool in Pool}
     for buffer, (first_phase, first) in first_uses.items():
         last_phase, last = last_uses[buffer]
@@ -82,3 +88,27 @@ def lay_out_template(template: Template) -> None:
         offsets, template.pool_bytes[pool] = assign_offsets(list(lifetimes.values()))
         for buffer, offset in zip(lifetimes, offsets, strict=True):
             buffer.offset = offset
+    for alias, buffer in aliases.items():
+        alias.pool, alias.offset = buffer.pool, buffer.offset
+
+
+def _merge_in_place_buffers(
+    template: Template, first_uses: _Uses, last_uses: _Uses
+) -> dict[Buffer, Buffer]:
+    """Return outputs that overwrite an input at its last use, and the buffers that they extend.
+
+    The store then hits a cache line that was just read, so the line is not fetched again.
+    """
+    aliases: dict[Buffer, Buffer] = {}
+    for position, instruction in enumerate(chain(*template.phases.values()), start=1):
+        for written, read in list_in_place_pairs(instruction):
+            buffer = aliases.get(read, read)
+            if (
+                written not in aliases
+                and written.pool == buffer.pool == Pool.SCRATCH
+                and first_uses[written][1] == position == last_uses[buffer][1]
+                and last_uses[written][1] > position
+            ):
+                aliases[written], last_uses[buffer] = buffer, last_uses[written]
+                del first_uses[written]
+    return aliases

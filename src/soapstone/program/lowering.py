@@ -157,24 +157,28 @@ class _Lowerer:
             self._dataflow,
             defaultdict[int, PendingInstructions](PendingInstructions),
         )
-        computes = []
+        results = []
         for (shard, rank), work in shards:
             location = Location(stage, rank)
+            reads = tuple(dataflow.resolve_read(r, location, phase, pending) for r in work.reads)
+            if work.is_identity:
+                results.append((location, work, reads * len(work.writes)))
+                continue
             compute = Compute(
                 operator,
                 work,
                 shard.tokens,
-                tuple(dataflow.resolve_read(read, location, phase, pending) for read in work.reads),
+                reads,
                 tuple(weights[rank, weight] for weight in work.weights),
                 tuple(dataflow.allocate_view(write.region) for write in work.writes),
                 tuple(accumulators[rank, accumulator] for accumulator in work.accumulators),
             )
             pending[rank].before.append(compute)
-            computes.append((location, compute))
+            results.append((location, work, compute.writes))
         for rank, instructions in pending.items():
             self._templates[stage][rank].phases[phase] += instructions.before + instructions.after
-        for location, compute in computes:
-            for write, view in zip(compute.work.writes, compute.writes, strict=True):
+        for location, work, views in results:
+            for write, view in zip(work.writes, views, strict=True):
                 term_path = self._graph.get_term_path(self._graph.operators[operator], write.tensor)
                 dataflow.record_write(write.tensor, term_path + write.path, view, location, phase)
 

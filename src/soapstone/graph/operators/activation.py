@@ -38,6 +38,7 @@ class Activation(Operator):
                 reads=self.inputs,
                 writes=[self.output],
                 flops_per_element=flops,
+                allows_in_place=True,
             ),
             build_rowwise_pass(
                 Phase.INPUT_GRADIENT,
@@ -47,6 +48,7 @@ class Activation(Operator):
                 reads=[self.output.gradient, *self.inputs],
                 writes=[tensor.gradient for tensor in self.inputs],
                 flops_per_element=1.5 * flops,
+                allows_in_place=True,
             ),
         ]
 

@@ -1,7 +1,9 @@
 """The elementwise sum of two activations."""
 
+from dataclasses import replace
+
 from soapstone.graph.batch import PassContext
-from soapstone.graph.operator import Matrix, Operator, Pass, Shard
+from soapstone.graph.operator import Cost, Matrix, Operator, Pass, Shard
 from soapstone.graph.operators.rowwise import build_rowwise_pass, check_operands
 from soapstone.graph.tensor import Tensor
 from soapstone.spec.plan import Phase
@@ -20,19 +22,24 @@ class Add(Operator):
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the sum, and the copy of the output's gradient to both inputs."""
         tokens, (features,) = shard.tokens, shard.features
-        return [
-            build_rowwise_pass(
-                Phase.FORWARD, _add, tokens, features, reads=self.inputs, writes=[self.output]
-            ),
-            build_rowwise_pass(
-                Phase.INPUT_GRADIENT,
-                _copy_gradient,
-                tokens,
-                features,
-                reads=[self.output.gradient],
-                writes=[tensor.gradient for tensor in self.inputs],
-            ),
-        ]
+        forward = build_rowwise_pass(
+            Phase.FORWARD,
+            _add,
+            tokens,
+            features,
+            reads=self.inputs,
+            writes=[self.output],
+            allows_in_place=True,
+        )
+        backward = build_rowwise_pass(
+            Phase.INPUT_GRADIENT,
+            _copy_gradient,
+            tokens,
+            features,
+            reads=[self.output.gradient],
+            writes=[tensor.gradient for tensor in self.inputs],
+        )
+        return [forward, replace(backward, cost=Cost("rowwise", 0.0, 0.0), is_identity=True)]
 
 
 def _add(_: PassContext, left: Matrix, right: Matrix, output: Matrix) -> None:

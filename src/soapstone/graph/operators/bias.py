@@ -41,6 +41,7 @@ class Bias(Operator):
                 reads=self.inputs,
                 weights=self.parameters,
                 writes=[self.output],
+                allows_in_place=True,
             ),
             build_rowwise_pass(
                 Phase.INPUT_GRADIENT,
@@ -50,6 +51,7 @@ class Bias(Operator):
                 reads=[self.output.gradient],
                 writes=[self.inputs[0].gradient],
                 accumulators=self.parameters,
+                allows_in_place=True,
             ),
         ]
 

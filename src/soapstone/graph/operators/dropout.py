@@ -42,7 +42,14 @@ class Dropout(Operator):
 
         return [
             build_rowwise_pass(
-                phase, run, tokens, features, reads=[read], writes=[write], flops_per_element=20.0
+                phase,
+                run,
+                tokens,
+                features,
+                reads=[read],
+                writes=[write],
+                flops_per_element=20.0,
+                allows_in_place=True,
             )
             for phase, read, write in (
                 (Phase.FORWARD, source, self.output),

@@ -95,6 +95,7 @@ class Rotary(Operator):
                 reads=(build_access(operand, tokens, heads),),
                 writes=(build_access(result, tokens, heads),),
                 is_gradient=is_gradient,
+                allows_in_place=True,
             )
 
         return [

@@ -19,6 +19,7 @@ def build_rowwise_pass(
     weights: Sequence[Parameter] = (),
     accumulators: Sequence[Parameter] = (),
     flops_per_element: float = 1.0,
+    allows_in_place: bool = False,
 ) -> Pass:
     """Return a pass on the same `tokens` and `features` of each tensor and vector parameter."""
     region = Region(features.start, features.stop, 0, 1)
@@ -33,6 +34,7 @@ def build_rowwise_pass(
         writes=tuple(build_access(tensor, tokens, features) for tensor in writes),
         accumulators=tuple(ParameterShard(parameter, region) for parameter in accumulators),
         is_gradient=phase != Phase.FORWARD,
+        allows_in_place=allows_in_place,
     )
 
 
