@@ -36,6 +36,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [history-blocks](history-blocks.md) | Keeping job history within etcd's quota; the planner's timeout |
 | [fault-simulator](fault-simulator.md) | Seeded fault schedules on the real state machines |
 | [fault-testing](fault-testing.md) | The promises checked on real processes, and the bugs found |
+| [library-review](library-review.md) | The code against etcd, fsspec and Transformers; tests that depended on timing |
 
 ## Using and operating
 

@@ -76,6 +76,17 @@ def test_pieces_give_the_ids_of_the_whole_text(tmp_path, style):
     assert tokenize_documents(tmp_path, "a.txt", str(tmp_path)) == [expected]
 
 
+def test_text_without_spaces_is_cut_at_the_ends_of_clauses(tmp_path):
+    text = "".join(random.Random(0).choices(["東京", "天気", "学習", "\u3002", "\n"], k=3000))
+    tokenizer = Tokenizer(models.BPE())
+    steps = [pre_tokenizers.Metaspace(), pre_tokenizers.UnicodeScripts()]
+    tokenizer.pre_tokenizer = pre_tokenizers.Sequence(steps)
+    tokenizer.train_from_iterator([text, "a"], trainers.BpeTrainer(show_progress=False))
+    tokenizer.save(str(tmp_path / "tokenizer.json"))
+    (tmp_path / "a.txt").write_text(text, "utf-8")
+    assert tokenize_documents(tmp_path, "a.txt", str(tmp_path)) == [tokenizer.encode(text).ids]
+
+
 def test_ids_above_65535_are_kept(tmp_path):
     content = json.loads(Tokenizer(models.WordLevel({"a": 0}, unk_token="a")).to_str())
     content["model"]["vocab"]["big"] = 70_000

@@ -15,11 +15,15 @@ from soapstone.spec.errors import InputError
 PIECE_CHARACTERS = 1 << 15
 """A longer document is tokenized in pieces of about this size, in parallel."""
 
+CLAUSE_ENDS = "\uff0c\u3002\u3001\uff01\uff1f\n"
+"""The full-width comma, full stop and other marks before which text without spaces is cut."""
+
 _READ_BYTES = 1 << 20
 _JSON_SUFFIXES = (".jsonl", ".ndjson", ".json")
 _BINARY_SUFFIXES = (".gz", ".zst", ".bz2", ".xz", ".zip", ".parquet", ".arrow")
 # Pre-tokenizers start a new word at a single space between two letters.
 _WORD_BOUNDARY = re.compile(r"(?<=[^\W\d_]) (?=[^\W\d_])")
+_CLAUSE_BOUNDARY = re.compile(rf"(?<=[^\W\d_])[{CLAUSE_ENDS}]")
 
 
 @dataclass
@@ -49,17 +53,18 @@ class TextBatch:
 
 
 def split_text(text: str) -> list[str]:
-    """Cut `text` before single spaces between words, or anywhere in a long stretch without one."""
+    """Cut `text` before single spaces between words, else at a clause's end, else anywhere."""
     pieces, start = [], 0
     while len(text) - start > 8 * PIECE_CHARACTERS or _find_cut(text, start):
-        stop = _find_cut(text, start) or start + 8 * PIECE_CHARACTERS
+        stop = _find_cut(text, start) or _find_cut(text, start, _CLAUSE_BOUNDARY)
+        stop = stop or start + 8 * PIECE_CHARACTERS
         pieces.append(text[start:stop])
         start = stop
     return [*pieces, text[start:]]
 
 
-def _find_cut(text: str, start: int) -> int | None:
-    match = _WORD_BOUNDARY.search(text, start + PIECE_CHARACTERS, start + 8 * PIECE_CHARACTERS)
+def _find_cut(text: str, start: int, boundary: re.Pattern[str] = _WORD_BOUNDARY) -> int | None:
+    match = boundary.search(text, start + PIECE_CHARACTERS, start + 8 * PIECE_CHARACTERS)
     return match.start() if match else None
 
 

@@ -20,7 +20,7 @@ from soapstone.data.indexes import (
     MEGATRON_MAGIC,
     get_megatron_index_url,
 )
-from soapstone.data.text import TextBatch, read_text_batches
+from soapstone.data.text import CLAUSE_ENDS, TextBatch, read_text_batches
 from soapstone.data.token_source import Tokens
 from soapstone.data.tokenizer import TextEncoder, load_encoder
 from soapstone.spec.errors import InputError, refuse_unwritable
@@ -159,7 +159,7 @@ def _encode_batch(batch: TextBatch, starts_document: bool, encoder: TextEncoder)
     """
     starts = [starts_document, *batch.ends_document]
     texts = [
-        text if is_start or not text.startswith(" ") else _DUMMY_WORD + text
+        text if is_start or not text.startswith((" ", *CLAUSE_ENDS)) else _DUMMY_WORD + text
         for text, is_start in zip(batch.texts, starts, strict=False)
     ]
     dummy_ids, *sequences = encoder.encode_texts([_DUMMY_WORD, *texts])
