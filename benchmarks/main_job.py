@@ -36,8 +36,8 @@ def parse_arguments() -> argparse.Namespace:
     add_job_arguments(parser)
     add = parser.add_argument
     add("--cores", type=int, default=16, help="the first cores of this process's affinity set")
-    add("--nodes", type=int, default=2)
-    add("--memory-per-node", default="32GiB")
+    add("--nodes", type=int, help="default: that of train, as for the next option")
+    add("--memory-per-node")
     add("--strategy", default="search")
     add("--reference-directory", type=Path, help="reuse the reference's output for this job")
     return parser.parse_args()
@@ -79,8 +79,8 @@ def measure_job(options: argparse.Namespace, directory: Path) -> dict:
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: options.cores])
     run_soapstone(
         *("train", job, "--output", output, "--strategy", options.strategy),
-        *("--nodes", options.nodes, "--cores-per-node", max(1, options.cores // options.nodes)),
-        *("--memory-per-node", options.memory_per_node),
+        *(("--nodes", options.nodes) if options.nodes else ()),
+        *(("--memory-per-node", options.memory_per_node) if options.memory_per_node else ()),
     )
     steps = read_steps(output)
     if [s["digest"] for s in steps] != [s["digest"] for s in read_steps(reference)]:

@@ -11,6 +11,11 @@ from pathlib import Path
 from tests.support.commands import read_steps, run_command, write_job_file
 
 
+def list_digests(output: Path) -> list[str]:
+    """Return the digest of each step in the output directory."""
+    return [row["digest"] for row in read_steps(output)]
+
+
 def measure_start(job_path: Path, output: Path, node_count: int, cache: Path) -> str:
     """Train the job, and return the seconds to its first commit and to the command's exit."""
     start_time = time.time()
@@ -31,10 +36,13 @@ def main() -> None:
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         job_path = write_job_file(directory, steps=2)
+        run_command("reference", job_path, "--output", directory / "reference")
         for run in range(1 + arguments.repeats):
             result = measure_start(
                 job_path, directory / f"{run}", arguments.nodes, directory / "cache"
             )
+            if list_digests(directory / f"{run}") != list_digests(directory / "reference"):
+                raise SystemExit("the digests differ from the reference's")
             print(f"{'warm' if run else 'cold'}: {result}", flush=True)
 
 

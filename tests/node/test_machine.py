@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from soapstone.node.machine import MachineShares
+from soapstone.node.machine import MachineShares, choose_node_count, divide_machine
 from soapstone.node.options import NodeOptions
 
 
@@ -18,3 +18,17 @@ def test_only_many_nodes_on_a_cpu_change_priority_and_timeouts(
     shares = MachineShares(node_count, 1, 1 << 30, 1 << 30)
     options = shares.build_node(0, NodeOptions(directory="", controllers=(), secret="")).options
     assert (options.worker_niceness, options.io_timeout_seconds) == (niceness, io_timeout_seconds)
+
+
+@pytest.mark.parametrize(
+    ("cpu_count", "gibibytes", "expected"),
+    [(1, 1, 2), (16, 64, 2), (24, 64, 4), (32, 128, 4), (64, 256, 8), (192, 768, 32), (192, 16, 4)],
+)
+def test_default_node_count_follows_cores_and_memory(cpu_count, gibibytes, expected):
+    assert choose_node_count(cpu_count, gibibytes << 30) == expected
+
+
+def test_a_given_share_is_not_multiplied_on_a_large_machine(monkeypatch):
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: set(range(64)))
+    assert divide_machine(None, None, core_count=4).node_count == 2
+    assert divide_machine(None, None, memory_bytes=1 << 30).node_count == 2

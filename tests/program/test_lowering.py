@@ -110,3 +110,27 @@ def test_an_invalid_split_is_refused_by_operator_name(job, graph, split):
     first = msgspec.structs.replace(first, splits=(split, *first.splits[1:]))
     with pytest.raises(InputError, match=graph.operators[0].name):
         check_strategy(job, graph, Strategy((first, second), TOKENS), 2)
+
+
+def test_elementwise_passes_overwrite_only_inputs_that_are_not_read_again(job, graph):
+    stage = Stage((Split(),) * len(graph.operators), ((0,),))
+    ((template,),) = lower_strategy(job, graph, Strategy((stage,), TOKENS)).templates
+
+    def list_overwritten_reads(name):
+        return [
+            [
+                index
+                for index, read in enumerate(compute.reads)
+                for write in compute.writes
+                if (read.buffer.pool, read.buffer.offset)
+                == (write.buffer.pool, write.buffer.offset)
+            ]
+            for compute in list_instructions(template, Compute)
+            if graph.operators[compute.operator].name == f"layers.0.{name}"
+        ]
+
+    assert list_overwritten_reads("attention.query_rotary") == [[0], [0]]
+    assert list_overwritten_reads("mlp.activation") == [[], [0, 1]]
+    assert list_overwritten_reads("mlp.norm") == [[], []]
+    # The norm's backward pass needs the stream, and the addition has no backward instruction.
+    assert list_overwritten_reads("mlp.residual") == [[1]]

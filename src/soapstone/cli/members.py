@@ -52,7 +52,7 @@ def _build_file_option(description: str) -> object:
 
 def run_local(
     directory_path: Directory,
-    node_count: options.NodeCount = options.DEFAULT_NODE_COUNT,
+    node_count: options.NodeCount = None,
     core_count: options.CoresPerNode = None,
     memory_bytes: options.MemoryPerNode = None,
     controller_count: Annotated[

@@ -13,7 +13,6 @@ from soapstone.spec.errors import InputError, refuse_unwritable
 from soapstone.spec.plan import Plan, StrategyName
 from soapstone.spec.units import parse_bytes
 
-DEFAULT_NODE_COUNT = 2
 MAX_NODE_COUNT = 1000
 
 
@@ -83,8 +82,12 @@ AcceptTimestamps = Annotated[
 ]
 Step = Annotated[int | None, typer.Option("--step", min=1, help="A kept step. Default: the last.")]
 
-NODES_OPTION = typer.Option("--nodes", min=1, max=MAX_NODE_COUNT, help="Nodes on this machine.")
-NodeCount = Annotated[int, NODES_OPTION]
+NodeCount = Annotated[
+    int | None,
+    typer.Option(
+        "--nodes", min=1, max=MAX_NODE_COUNT, help="Default: one for about 8 cores, at least 2."
+    ),
+]
 CoresPerNode = Annotated[
     int | None,
     typer.Option("--cores-per-node", min=1, max=1024, help="Default: an equal share of the cores."),

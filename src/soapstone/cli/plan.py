@@ -39,7 +39,7 @@ def run_plan(
         bool,
         typer.Option("--without-data", help="Read no token files; assume full-length samples."),
     ] = False,
-    node_count: Annotated[int | None, options.NODES_OPTION] = None,
+    node_count: options.NodeCount = None,
     core_count: options.CoresPerNode = None,
     memory_bytes: options.MemoryPerNode = None,
     overrides: options.Overrides = None,
@@ -102,5 +102,4 @@ def _describe_machine(
         raise InputError(
             f"--cluster {cluster_path} excludes --nodes, --cores-per-node and --memory-per-node"
         )
-    node_count = node_count or options.DEFAULT_NODE_COUNT
     return divide_machine(None, node_count, core_count, memory_bytes).estimate_cluster()

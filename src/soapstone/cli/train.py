@@ -10,7 +10,7 @@ from soapstone.cli import options
 def run_train(
     job_path: options.JobPath,
     output: options.OutputPath,
-    node_count: options.NodeCount = options.DEFAULT_NODE_COUNT,
+    node_count: options.NodeCount = None,
     core_count: options.CoresPerNode = None,
     memory_bytes: options.MemoryPerNode = None,
     overrides: options.Overrides = None,

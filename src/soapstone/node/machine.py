@@ -17,6 +17,10 @@ from soapstone.spec.units import format_bytes
 
 USABLE_FRACTION = 0.9
 
+# Kernels scale to about 8 threads, and each further node adds traffic (journal/step-time.md).
+MIN_CHOSEN_NODE_CORES = 6
+MIN_CHOSEN_NODE_BYTES = 4 << 30
+
 # With more threads on each CPU than these, workers lower their priority so that agents and
 # controllers still run, and timeouts grow (journal/scaling.md).
 MAX_NORMAL_PRIORITY_THREADS = 8
@@ -94,9 +98,15 @@ class MachineShares:
         return Cluster(tuple(nodes))
 
 
+def choose_node_count(cpu_count: int, memory_bytes: int) -> int:
+    """Return the largest power of two that leaves each node its minimum share, and at least 2."""
+    max_count = min(cpu_count // MIN_CHOSEN_NODE_CORES, memory_bytes // MIN_CHOSEN_NODE_BYTES)
+    return 1 << max(1, max_count.bit_length() - 1)
+
+
 def divide_machine(
     state_directory: Path | None,
-    node_count: int,
+    node_count: int | None,
     core_count: int | None = None,
     memory_bytes: int | None = None,
 ) -> MachineShares:
@@ -104,6 +114,10 @@ def divide_machine(
 
     The nodes' disk is the free space at `state_directory` plus what they already store there.
     """
+    if node_count is None:
+        has_given_share = core_count or memory_bytes
+        totals = len(os.sched_getaffinity(0)), psutil.virtual_memory().total
+        node_count = 2 if has_given_share else choose_node_count(*totals)
     directory = (state_directory or Path()).absolute()
     existing_parent = next(path for path in (directory, *directory.parents) if path.exists())
     stored_files = directory.rglob("*") if state_directory else ()
