@@ -7,7 +7,7 @@
 
 `run` appends one record for each case: a random model, batch and strategy. `report` predicts the
 recorded plans again with the present simulator: from the nodes' profiles at join, from the
-speeds that earlier jobs had measured, and from those after the case's first step. Steps 2 to 4 are
+speeds that earlier jobs had measured, and from those after the case's second step. Steps 3 to 5 are
 the measurement. `verify` compares digests with the reference.
 """
 
@@ -46,12 +46,12 @@ class Record(msgspec.Struct):
     rows: list[HistoryRow]
     peak_memory_bytes: int
     job_id: str
-    after_first_step: Cluster | None = None
+    after_two_steps: Cluster | None = None
 
     @property
     def step_seconds(self) -> float:
-        """The first step overlaps no commit, and the last commit overlaps no computation."""
-        return mean(row.step_seconds for row in self.rows[1:-1])
+        """Two steps calibrate, and the last commit overlaps no computation."""
+        return mean(row.step_seconds for row in self.rows[2:-1])
 
 
 def run_case(client: Client, seed: int, options: argparse.Namespace) -> Record | None:
@@ -65,7 +65,7 @@ def run_case(client: Client, seed: int, options: argparse.Namespace) -> Record |
     deadline = time.monotonic() + TIMEOUT_STEPS * options.step_seconds
     first = None
     while not (status := client.get_status(job_id)).is_final:
-        if status.step == 1 and first is None:
+        if status.step == 2 and first is None:
             first = client.get_timeline(job_id)
         if time.monotonic() > deadline:
             client.cancel_job(job_id)
@@ -75,7 +75,7 @@ def run_case(client: Client, seed: int, options: argparse.Namespace) -> Record |
     if len(rows) < job.last_step or rows[0].generation != rows[-1].generation or traced is None:
         print(f"case {seed} ({strategy}) is {status.state}: {status.reason}", file=sys.stderr)
         return None
-    calibrated = first.calibrated if first and first.step == 1 else None
+    calibrated = first.calibrated if first and first.step == 2 else None
     peak_bytes = status.peak_memory_bytes
     return Record(seed, strategy, job, profile, traced, rows, peak_bytes, job_id, calibrated)
 
@@ -103,7 +103,7 @@ def compute_errors(record: Record) -> dict[str, float]:
     clusters = {
         "at join": record.profile,
         "after earlier jobs": record.traced.cluster,
-        "after step 1": record.after_first_step or record.traced.cluster,
+        "after step 2": record.after_two_steps or record.traced.cluster,
     }
     for label, cluster in clusters.items():
         for suffix, contention in (("", True), (", no contention", False)):

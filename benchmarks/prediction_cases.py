@@ -14,7 +14,7 @@ from soapstone.spec.job import Job
 from soapstone.spec.plan import Plan
 
 STRATEGIES = ("search", "data", "pipeline", "3d", "fsdp", "random", "tensor", "random")
-STEP_COUNT = 5
+STEP_COUNT = 6
 TOKEN_COUNT, VOCABULARY_SIZE = 1_000_000, 8192
 MAX_BATCH_SIZE, MAX_DRAW_COUNT = 256, 6
 
@@ -26,6 +26,7 @@ MODELS = [
     (256, 12, 4, 8192, False, 1024),
     (1024, 3, 4, 8192, True, 256),
 ]
+SMALL_MODELS = (0, 1, 3)
 
 
 def write_tokens(path: Path) -> None:
@@ -59,16 +60,18 @@ def build_job(directory: Path, tokens: Path, model: int, batch_size: int, *setti
 def draw_case(
     seed: int, directory: Path, tokens: Path, cluster: Cluster, max_seconds: float, *settings: str
 ) -> tuple[str, Job, Plan]:
-    """Return a strategy name, a job and its plan, with a predicted step of at most `max_seconds`.
+    """Return a strategy name, a job and its plan, with a predicted step near `max_seconds`.
 
     The batch shrinks until the step is that short. The last draw is returned whatever its step.
     """
     random, strategy = Random(seed), STRATEGIES[seed % len(STRATEGIES)]
     model, batch_size = random.randrange(len(MODELS)), MAX_BATCH_SIZE
+    if strategy in ("data", "fsdp"):
+        model = random.choice(SMALL_MODELS)
     gflops = sum(node.cores * node.gflops_per_core for node in cluster.nodes)
     hidden_size, layer_count, _, vocabulary_size, _, length = MODELS[model]
     sample_gflop = 6e-9 * length * hidden_size * (vocabulary_size + 12 * hidden_size * layer_count)
-    while batch_size > 2 and batch_size * sample_gflop > 0.7 * gflops * max_seconds:
+    while batch_size > 2 and batch_size * sample_gflop > 0.8 * gflops * max_seconds:
         batch_size //= 2
     if strategy in ("random", "tensor"):
         batch_size = max(2, batch_size // 4)
@@ -80,7 +83,9 @@ def draw_case(
         except InputError:
             batch_size = max(2, batch_size // 2)
             continue
-        if (ratio := case[2].predicted.step_seconds / max_seconds) <= 1:
+        if (ratio := case[2].predicted.step_seconds / max_seconds) <= 1.25:
+            break
+        if strategy in ("data", "fsdp"):  # Their traffic does not shrink with the batch.
             break
         batch_size = max(2, batch_size // (2 if ratio < 2 else 4))
     if case is None:

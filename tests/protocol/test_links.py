@@ -85,3 +85,11 @@ def test_an_uplink_limit_needs_half_of_the_nodes_and_yields_to_a_given_one():
     assert select_nodes([2.0, None, None, None]).rack_uplink_gbit_s is None
     assert select_nodes([2.0] * 4, given=5.0).rack_uplink_gbit_s == 5.0
     assert select_nodes([None] * 4).cross_rack_round_trip_ms == 9.0
+
+
+def test_like_nodes_share_their_median_figures_and_an_outlier_keeps_its_own():
+    environment, membership = join_nodes(build_cluster(5).nodes)
+    for name, rate in zip(list(membership.members), [0.6, 0.8, 0.9, 1.4, 0.1], strict=True):
+        membership.record_links(name, replace(LINKS, network_gbit_s=rate))
+    request_link_measurements(environment, membership)
+    assert [node.network_gbit_s for node in membership.list_usable()] == [0.8] * 4 + [0.1]

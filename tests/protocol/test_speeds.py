@@ -1,3 +1,5 @@
+from math import log
+
 import pytest
 
 from soapstone.protocol.messages import StepStored, StepWork
@@ -25,7 +27,11 @@ def sample_stores(get_seconds):
         for name, partner in zip(names, names[1:] + names[:1], strict=True)
     }
     sampler.add_step(reports, 10.0)
-    return {n: speed for n, speed in sampler.compute_sample(NODES).items() if speed != Speed()}
+    return {
+        n: speed
+        for n, speed in sampler.compute_sample(NODES, SpeedTracker()).items()
+        if speed != Speed()
+    }
 
 
 def test_a_slow_disk_is_not_blamed_on_links_or_on_its_writers():
@@ -53,8 +59,8 @@ def test_the_recent_speed_jumps_at_once_and_the_lasting_one_after_three_samples(
     assert [lasting for _, lasting in speeds] == [None] * 2 + [Speed()] * 5 + [Speed(0.3)]
 
 
-def sample_work(work_by_name):
-    """Return the sample of a step in which the other nodes compute at their profiles' rate."""
+def sample_work(tracker, work_by_name):
+    """Add a 10 s step in which the other nodes compute at their profiles' rate."""
     sampler, fields = SpeedSampler(), {"metrics": None, "partial_digest": "", "holders": ()}
     reports = {
         name: StepStored(
@@ -63,21 +69,40 @@ def sample_work(work_by_name):
         for name in NODES
     }
     sampler.add_step(reports, 10.0)
-    return sampler.compute_sample(NODES)
+    tracker.add_sample(sampler.compute_sample(NODES, tracker), NODES, 0.0)
+    speeds = tracker.apply_common(tracker.get_recent(NODES), [*NODES, "unmeasured"])
+    return {name: speed.scale_node(NODES["node0"]) for name, speed in speeds.items()}
+
+
+def get_gb(network_seconds):
+    return network_seconds / NODES["node0"].network_cpu_seconds_per_gb
 
 
 def test_only_preemption_that_communication_cannot_explain_lowers_a_speed():
-    network_gb = 4.0 / NODES["node0"].network_cpu_seconds_per_gb
-    communicating = StepWork(10.0, 500.0, (), 5.0, background_seconds=1.0, network_gb=network_gb)
-    sample = sample_work({"node0": communicating, "node1": StepWork(15.0, 500.0, (), 10.0)})
-    assert sample["node0"].cpu == pytest.approx(1)
-    assert sample["node1"].cpu == pytest.approx(1 / 3)
+    communicating = StepWork(10.0, 700.0, preempted_seconds=3.0, network_gb=get_gb(3.0))
+    disturbed = StepWork(9.0, 300.0, preempted_seconds=6.0)
+    tracker = SpeedTracker()
+    sample_work(tracker, {"node0": communicating, "node1": disturbed})
+    speeds = tracker.get_recent(NODES)
+    assert (speeds["node0"].cpu, speeds["node1"].cpu) == pytest.approx((1, 1 / 3))
 
 
 def test_a_common_error_scales_every_node_and_makes_no_straggler():
     tracker = SpeedTracker()
-    tracker.add_sample(sample_work(dict.fromkeys(NODES, StepWork(10.0, 500.0))), NODES, 0.0)
+    nodes = sample_work(tracker, dict.fromkeys(NODES, StepWork(10.0, 500.0)))
     assert set(tracker.get_recent(NODES).values()) == {Speed()}
-    speeds = tracker.apply_common(tracker.get_recent(NODES), [*NODES, "unmeasured"])
-    rates = [speed.scale_node(NODES["node0"]).gflops_per_core for speed in speeds.values()]
-    assert rates == pytest.approx([50.0] * 7)
+    assert [node.gflops_per_core for node in nodes.values()] == pytest.approx([50.0] * 7)
+
+
+def test_a_step_of_mostly_traffic_calibrates_its_cost_and_no_compute_rate():
+    work = StepWork(1.0, 10.0, preempted_seconds=0.5, network_gb=get_gb(4.0), host_seconds=8.0)
+    nodes = sample_work(SpeedTracker(), dict.fromkeys(NODES, work))
+    assert nodes["node3"].gflops_per_core == NODES["node3"].gflops_per_core
+    assert get_gb(1.0) * nodes["unmeasured"].network_cpu_seconds_per_gb == pytest.approx(2)
+
+
+def test_the_deviation_is_that_of_each_sample_from_the_estimate_before_it():
+    tracker = SpeedTracker()
+    sample_work(tracker, {})
+    nodes = sample_work(tracker, dict.fromkeys(["node0", "node1"], StepWork(6.0, 500.0)))
+    assert nodes["node2"].speed_deviation == pytest.approx(log(1.2) * (2 / 6) ** 0.5)

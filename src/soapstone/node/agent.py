@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import ipaddress
 import logging
 import os
 import random
@@ -15,6 +16,7 @@ from soapstone.node.memory import MemoryMeter
 from soapstone.node.options import NodeOptions
 from soapstone.node.profiler import get_core_count, profile_node
 from soapstone.node.session import Session
+from soapstone.node.speed_probe import ComputeSpeed
 from soapstone.node.supervisor import Supervisor
 from soapstone.node.zygote import Zygote
 from soapstone.protocol import messages
@@ -73,21 +75,25 @@ class _Agent:
             asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
         with suppress(asyncio.CancelledError):
             async with asyncio.TaskGroup() as task_group:
-                gflops_per_core = 0.0
+                speed = ComputeSpeed()
                 if self._zygote is not None:
                     task_group.create_task(self._zygote.receive_replies())
-                    gflops_per_core = await self._zygote.wait_until_ready()
+                    speed = await self._zygote.wait_until_ready()
                 supervisor = Supervisor(self._zygote, self._meter, task_group)
-                await self._run_sessions(supervisor, gflops_per_core)
+                await self._run_sessions(supervisor, speed)
 
-    async def _run_sessions(self, supervisor: Supervisor, gflops_per_core: float) -> None:
+    async def _run_sessions(self, supervisor: Supervisor, speed: ComputeSpeed) -> None:
         options, store = self._options, self._store
         channel = await connect_to_controller(options)
+        if self._zygote is not None and not ipaddress.ip_address(channel.local_host).is_loopback:
+            channel.close()  # The controller expects a `Join` sooner than the measurement ends.
+            speed = await self._zygote.measure_speed(get_core_count(options))
+            channel = await connect_to_controller(options)
         settings = self._build_worker_settings(channel.local_host)
         store_address = settings.advertise_host, self._start_store_server(settings.bind_host)
         self._meter.measure_memory(None, refresh_base=True)
         idle_bytes = self._meter.memory_bytes
-        node = profile_node(options, store, gflops_per_core, idle_bytes, channel.local_host)
+        node = profile_node(options, store, speed, idle_bytes, channel.local_host)
         store.disk.release_buffers()  # The profile's buffer is a third of an idle node's memory.
         while True:
             join = messages.Join(

@@ -1,5 +1,6 @@
 """Measures a host's network under load, because nominal speeds can be ten times too high."""
 
+import os
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -20,12 +21,13 @@ ROUND_TRIP_COUNT = 3
 MARGIN_FRACTION = 0.2
 """The first and the last part of the load are not measured: peers start at different times."""
 
-UPLINK_LIMIT_FRACTION = 0.75
+SATURATED_FRACTION = 0.8
+UPLINK_LIMIT_FRACTION = 0.65
 """A rate from other racks below this part of the rate within the rack is charged to the uplink."""
 
 
 class _Counters(NamedTuple):
-    """Totals of the whole host, which include tunnels, interrupts and its other nodes."""
+    """Totals of the whole host, with its tunnels, interrupts, hypervisor and other nodes."""
 
     seconds: float
     busy_seconds: float
@@ -56,8 +58,9 @@ def measure_links(request: MeasureLinks, secret: str) -> LinksMeasured | None:
         remote_round_trip_ms = _measure_round_trip_ms(remote) if remote else None
         load = _measure_load(local, start_time + request.seconds, request.seconds)
         cpu_seconds_per_gb = load.busy_seconds * 1e9 / (load.sent_bytes + load.received_bytes)
+        local_gbit_s = 8e-9 * load.received_bytes / load.seconds
         links = LinksMeasured(
-            network_gbit_s=8e-9 * max(load.sent_bytes, load.received_bytes) / load.seconds,
+            network_gbit_s=_get_interface_gbit_s(load),
             network_cpu_seconds_per_gb=cpu_seconds_per_gb or DEFAULT_NETWORK_CPU_SECONDS_PER_GB,
             round_trip_ms=round_trip_ms,
             cross_rack_round_trip_ms=remote_round_trip_ms,
@@ -66,10 +69,17 @@ def measure_links(request: MeasureLinks, secret: str) -> LinksMeasured | None:
             return links
         load = _measure_load(remote, start_time + 2 * request.seconds, request.seconds)
         gbit_s = 8e-9 * load.received_bytes / load.seconds
-        if gbit_s > UPLINK_LIMIT_FRACTION * links.network_gbit_s:
+        if gbit_s > UPLINK_LIMIT_FRACTION * local_gbit_s:
             return links
         return replace(links, rack_uplink_gbit_s=gbit_s * request.rack_host_count)
     return None
+
+
+def _get_interface_gbit_s(load: _Counters) -> float:
+    """If the cores limited both directions together, one direction alone can have their sum."""
+    is_saturated = load.busy_seconds > SATURATED_FRACTION * load.seconds * (os.cpu_count() or 1)
+    byte_counts = load.sent_bytes, load.received_bytes
+    return 8e-9 * (sum(byte_counts) if is_saturated else max(byte_counts)) / load.seconds
 
 
 def _measure_load(connections: Sequence[Connection], stop_time: float, seconds: float) -> _Counters:
@@ -117,5 +127,5 @@ def _read_counters(interface: str | None) -> _Counters:
     cpu, network = psutil.cpu_times(), psutil.net_io_counters(pernic=True).get(interface or "")
     if network is None:
         raise OSError(f"network interface {interface} has no counters")
-    busy_seconds = cpu.user + cpu.nice + cpu.system + cpu.irq + cpu.softirq
+    busy_seconds = cpu.user + cpu.nice + cpu.system + cpu.irq + cpu.softirq + cpu.steal
     return _Counters(time.monotonic(), busy_seconds, network.bytes_sent, network.bytes_recv)

@@ -9,9 +9,11 @@ from contextlib import suppress
 from pathlib import Path
 
 import psutil
+from msgspec.structs import asdict
 
 from soapstone.node.link_meter import find_interface
 from soapstone.node.options import NodeOptions
+from soapstone.node.speed_probe import ComputeSpeed
 from soapstone.spec.cluster import Node
 from soapstone.storage.disk import BLOCK_BYTES, Disk, open_direct, write_all
 from soapstone.storage.errors import DiskError
@@ -51,7 +53,7 @@ def measure_disk_write(disk: Disk) -> float:
 def profile_node(
     options: NodeOptions,
     store: ChunkStore,
-    gflops_per_core: float,
+    speed: ComputeSpeed,
     idle_memory_bytes: int,
     local_host: str,
 ) -> Node:
@@ -66,7 +68,7 @@ def profile_node(
         rack=options.rack,
         cores=get_core_count(options),
         memory_bytes=options.memory_bytes or default_memory_bytes,
-        gflops_per_core=gflops_per_core,
+        **asdict(speed),
         network_gbit_s=options.network_gbit_s or link_gbit_s,
         disk_write_mb_s=measure_disk_write(store.disk),
         disk_bytes=options.disk_bytes or store.disk.free_bytes + stored_bytes,

@@ -10,37 +10,32 @@ import gc
 import os
 import signal
 import socket
-import time
 from contextlib import suppress
+from typing import Any
 
 import msgspec
 
 from soapstone.node.processes import fork_child
+from soapstone.node.speed_probe import ComputeSpeed, measure_quickly, measure_sustained
 from soapstone.spec.errors import SoapstoneError
 
-_MEASUREMENT_SECONDS = 0.04
 _MAX_REPLY_BYTES = 1 << 16
 
 
 @functools.cache
-def prepare_kernels() -> float:
-    """Load and verify all that a worker needs, and return the GFLOP/s of one core.
-
-    The rate is per CPU second, so other processes that start at the same time do not lower it.
-    """
+def prepare_kernels() -> ComputeSpeed:
+    """Load and verify all that a worker needs, and return the speed of one core."""
     gc.disable()  # Collections would take a fifth of the import time.
     try:
         import soapstone.runtime.worker  # noqa: F401
-        from soapstone.kernels import loading, peak, self_test
+        from soapstone.kernels import loading, self_test
 
         loading.load_kernels()
         try:
             self_test.verify_kernels()
         except self_test.KernelMismatchError as error:
             raise SoapstoneError(f"the kernel self-test failed: {error}") from error
-        wall_start, cpu_start = time.perf_counter(), time.thread_time()
-        gflops = peak.measure_matmul_gflops(_MEASUREMENT_SECONDS)
-        return gflops * (time.perf_counter() - wall_start) / (time.thread_time() - cpu_start)
+        return measure_quickly()
     finally:
         gc.freeze()  # A collection would write to every shared page.
         gc.enable()
@@ -59,7 +54,7 @@ class Zygote:
         with child_socket:
             self.process_id = fork_child(run_child)
         self._socket.setblocking(False)
-        self._replies: asyncio.Queue[int | float] = asyncio.Queue()
+        self._replies: asyncio.Queue[Any] = asyncio.Queue()
 
     async def receive_replies(self) -> None:
         """Feed the other coroutines. Raises SoapstoneError when the zygote fails or ends."""
@@ -72,9 +67,15 @@ class Zygote:
                 self._replies.put_nowait(reply)
         raise SoapstoneError(f"process {self.process_id}, which starts the node's workers, ended")
 
-    async def wait_until_ready(self) -> float:
+    async def wait_until_ready(self) -> ComputeSpeed:
         """Return the result of `prepare_kernels`."""
-        return await self._replies.get()
+        return ComputeSpeed(**await self._replies.get())
+
+    async def measure_speed(self, thread_count: int) -> ComputeSpeed:
+        """Return the result of `measure_sustained`. Call this before the first worker starts."""
+        with suppress(ConnectionError):
+            self._socket.send(str(thread_count).encode())
+        return ComputeSpeed(**await self._replies.get())
 
     async def fork_worker(self, worker_socket: socket.socket) -> int:
         """Start a worker that talks to the agent over `worker_socket`, and return its id."""
@@ -102,7 +103,7 @@ def _run_zygote(agent_socket: socket.socket) -> None:
     ):  # The agent decides when its children end.
         signal.signal(signal_number, signal.SIG_IGN)
 
-    def send_reply(reply: float | str) -> None:
+    def send_reply(reply: ComputeSpeed | int | str) -> None:
         agent_socket.send(msgspec.msgpack.encode(reply))
 
     try:
@@ -110,7 +111,13 @@ def _run_zygote(agent_socket: socket.socket) -> None:
     except SoapstoneError as error:
         send_reply(str(error))
         return
-    while descriptors := socket.recv_fds(agent_socket, _MAX_REPLY_BYTES, 1)[1]:
+    while True:
+        request, descriptors, *_ = socket.recv_fds(agent_socket, _MAX_REPLY_BYTES, 1)
+        if request.isdigit():
+            send_reply(measure_sustained(int(request)))
+            continue
+        if not descriptors:
+            return
         with socket.socket(fileno=descriptors[0]) as worker_socket:
             worker_id = fork_child(functools.partial(_run_worker, agent_socket, worker_socket))
         send_reply(worker_id)

@@ -1,15 +1,19 @@
 """A cluster as shared resources: cores, threads, network links and disks."""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Hashable, Iterable, Mapping, Sequence
+from operator import attrgetter
+from statistics import median
 from typing import Literal, NamedTuple
 
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
-from soapstone.planner.rates import MESSAGE_SECONDS, REFERENCE_GFLOPS, Work
+from soapstone.planner.rates import MESSAGE_BYTES, MESSAGE_SECONDS, REFERENCE_GFLOPS, Work
 from soapstone.spec.cluster import DEFAULT_NETWORK_CPU_SECONDS_PER_GB, Cluster, Node
 
 WORKER_BYTES = 175 * 10**6
 """An upper bound on a worker's memory without its arena, kernel scratch and programs."""
+
+_get_rates = attrgetter("cores", "gflops_per_core", "network_gbit_s", "network_cpu_seconds_per_gb")
 
 Usage = defaultdict[int, float]
 """The seconds for which an activity would occupy each resource if it had it alone."""
@@ -66,6 +70,7 @@ class Hardware:
         self.uplink_byte_seconds = 8e-9 / uplink if uplink else 0.0
         self.nic_byte_seconds = [8e-9 / node.network_gbit_s for node in self.nodes]
         self.message_seconds = [self.scale_seconds(i, MESSAGE_SECONDS) for i in range(len(self))]
+        self.speed_deviation = median(node.speed_deviation for node in self.nodes)
         disk_rates: dict[int, list[float]] = defaultdict(list)
         for node, resources in zip(self.nodes, self.node_resources, strict=True):
             disk_rates[resources.disk].append(node.disk_write_mb_s)
@@ -87,6 +92,27 @@ class Hardware:
     def get_gflops(self, node: int) -> float:
         """Return the matmul rate of all cores of `node`."""
         return self.nodes[node].cores * self.nodes[node].gflops_per_core
+
+    def get_driver_seconds(self, node: int, byte_count: float, message_count: float) -> float:
+        """Return the time of all cores that traffic to other hosts takes outside the worker."""
+        seconds = self.get_cpu_byte_seconds(node, False) - self.get_cpu_byte_seconds(node, True)
+        return (byte_count + message_count * MESSAGE_BYTES) * seconds / self.nodes[node].cores
+
+    def get_round_trip_seconds(self, nodes: Iterable[int]) -> float:
+        """Return the longest round trip among `nodes`."""
+        cross_rack_ms = self.cluster.cross_rack_round_trip_ms
+        if cross_rack_ms is None or len({self.nodes[node].rack for node in nodes}) < 2:
+            return self.round_trip_seconds
+        return cross_rack_ms / 1e3
+
+    def describe_replica(self, nodes: Sequence[int]) -> Hashable:
+        """Return a value that is equal for replicas on which a task takes equally long."""
+        specs = [self.nodes[node] for node in nodes]
+        return (
+            _number_names([spec.host for spec in specs]),
+            _number_names([spec.rack for spec in specs]),
+            *map(_get_rates, specs),
+        )
 
     def get_fixed_bytes(self, node: int) -> int:
         """Return the memory that `node` needs besides its arena."""
@@ -171,11 +197,12 @@ class Hardware:
     ) -> None:
         """Charge one node's traffic, of which `host_bytes` and `rack_bytes` cross those borders."""
         resources = self.node_resources[node]
-        seconds = host_bytes * self.get_cpu_byte_seconds(node, is_local=False)
-        seconds += (byte_count - host_bytes) * self.get_cpu_byte_seconds(node, is_local=True)
+        seconds = byte_count * self.get_cpu_byte_seconds(node, is_local=True)
         seconds += message_count * self.message_seconds[node]
         self.add_thread_time(usage, node, resources.io_thread, seconds)
         if host_bytes >= 1:
+            remote_count = message_count * host_bytes / byte_count
+            usage[resources.cores] += self.get_driver_seconds(node, host_bytes, remote_count)
             nic = resources.nic_out if is_sender else resources.nic_in
             usage[nic] += host_bytes * self.nic_byte_seconds[node]
         if rack_bytes >= 1 and self.uplink_byte_seconds:

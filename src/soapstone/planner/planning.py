@@ -153,7 +153,7 @@ def simulate_plan(job: Job, cluster: Cluster, plan: Plan, contention: bool = Tru
             f"one of {len(plan.nodes)} nodes"
         )
     assembly = Assembler(problem, plan.strategy).restore(plan.schedule, plan.list_owners())
-    finalist = Finalist(assembly, simulate_step(problem, assembly, contention))
+    finalist = Finalist(assembly, simulate_step(problem, assembly, contention, plan.may_reassign))
     return _build_result(problem, finalist, plan.search_seconds)
 
 

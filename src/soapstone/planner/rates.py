@@ -22,6 +22,12 @@ THREAD_WAKE_SECONDS = 15e-6
 MESSAGE_SECONDS = 100e-6
 """CPU time of one transfer on each side, with the request or credit that precedes it."""
 
+MESSAGE_BYTES = 50e3
+"""The bytes that cost a network driver or tunnel as much as the small packets of one transfer."""
+
+POST_SECONDS = 130e-6
+"""Executor time to start a transfer or a gather: locks, a system call and a thread's wake-up."""
+
 MEMORY_SECONDS_PER_BYTE = 0.1e-9
 """Time of a core's share of the memory bandwidth."""
 

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Hashable, Sequence
 from dataclasses import dataclass
+from itertools import chain
 from math import ceil, log2
 from random import Random
 from typing import NamedTuple
@@ -10,6 +11,7 @@ from typing import NamedTuple
 from soapstone.graph.operator import ParameterShard
 from soapstone.planner import rates
 from soapstone.planner.assembly import Assembly
+from soapstone.planner.drift import get_drift_seconds
 from soapstone.planner.events import ActivityGraph, Load, Timeline, run_activities
 from soapstone.planner.exchange import ExchangeModel
 from soapstone.planner.problem import Problem
@@ -39,6 +41,7 @@ class Simulation:
     """`executor_spans` occupy their nodes' executors, and `background_spans` overlap them.
 
     `busy_seconds` has the time for which each of the hardware's resources is fully used.
+    `step_seconds` exceeds the timeline by the expected wait for nodes slower than their estimates.
     """
 
     step_seconds: float
@@ -64,7 +67,9 @@ class _Request(NamedTuple):
     nodes: tuple[int, ...]
 
 
-def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True) -> Simulation:
+def simulate_step(
+    problem: Problem, assembly: Assembly, contention: bool = True, may_reassign: bool = True
+) -> Simulation:
     """Simulate from the start of one AdamW update to the start of the next.
 
     Turn `contention` off only for comparison: it gives each activity all its resources alone,
@@ -76,7 +81,8 @@ def simulate_step(problem: Problem, assembly: Assembly, contention: bool = True)
     busy_seconds = graph.sum_busy_seconds().tolist()
     timeline = run_activities(graph, max(busy_seconds) / solve_count, contention)
     spans = builder.spans, builder.background_spans
-    return Simulation(max(timeline.ends), busy_seconds, graph, timeline, *spans)
+    drift_seconds = get_drift_seconds(problem.hardware, assembly, busy_seconds, may_reassign)
+    return Simulation(max(timeline.ends) + drift_seconds, busy_seconds, graph, timeline, *spans)
 
 
 class _StepBuilder:
@@ -92,6 +98,9 @@ class _StepBuilder:
         self.background_spans: list[Span] = []
         random = Random(0)
         self._jitter = [random.lognormvariate(0, rates.TASK_JITTER) for _ in range(_JITTER_COUNT)]
+        self._round_trips = [
+            self._hardware.get_round_trip_seconds(chain(*stage.replicas)) for stage in self._stages
+        ]
         self._task_counts = [0] * len(self._hardware)
         self._loads: dict[Hashable, _TaskLoads] = {}
         self._transfer_loads: dict[Hashable, Load] = {}
@@ -161,7 +170,7 @@ class _StepBuilder:
             first = graph.add_activity(Load({}))
             last = self._add_segments(task, loads, jitter, first, fetches + flushes)
         if loads.exchange:
-            flow = graph.add_activity(loads.exchange, [first], self._hardware.round_trip_seconds)
+            flow = graph.add_activity(loads.exchange, [first], self._round_trips[task.stage])
             # The first gather and the last flush of a task overlap no computation.
             use_count = len(self._assembly.profiles[task.stage][task.phase].uses) / len(nodes)
             exposed = min(loads.exchange.seconds, loads.compute.seconds) / max(1.0, use_count)
@@ -216,7 +225,7 @@ class _StepBuilder:
             nodes = [node for replica in replicas for node in replica]
             tokens = get_step_tokens(self._problem.job) / len(self._stages[stage].replicas)
             load = self._exchange.build_load(uses, replicas, tokens)
-            round_trip = self._hardware.round_trip_seconds
+            round_trip = self._round_trips[stage]
             if kind == UseKind.FETCH:
                 earlier = {last_fetches[node] for node in nodes if node in last_fetches}
                 flow = self.graph.add_activity(load, earlier, 0.0 if earlier else round_trip)
@@ -241,7 +250,8 @@ class _StepBuilder:
             if (load := self._transfer_loads.get(key)) is None:
                 usage = get_traffic_usage(hardware, traffic, span.nodes, target.nodes)
                 load = self._transfer_loads[key] = Load(usage)
-            flow = self.graph.add_activity(load, [span.last], hardware.round_trip_seconds / 2)
+            round_trip = hardware.get_round_trip_seconds((span.nodes[0], target.nodes[0]))
+            flow = self.graph.add_activity(load, [span.last], round_trip / 2)
             self.graph.add_dependencies([flow], target.first)
             self._inbound[target_task].append(flow)
             self._outbound[task, stage] = flow
@@ -285,7 +295,8 @@ class _StepBuilder:
     def _add_step_end(self, last_activities: list[int]) -> None:
         """Add the last relays, then the sum of the gradient norm over a tree of all nodes."""
         hardware = self._hardware
-        level_seconds = hardware.round_trip_seconds + 2 * max(hardware.message_seconds)
+        level_seconds = hardware.get_round_trip_seconds(range(len(hardware)))
+        level_seconds += 2 * max(hardware.message_seconds)
         replica_count = max(len(s.replicas) * s.resident_accumulators for s in self._stages)
         relay_seconds = self._exchange.get_relay_seconds(replica_count)
         barrier = Load({}, relay_seconds + level_seconds * log2(len(hardware)))

@@ -1,7 +1,7 @@
 """The work, traffic and critical path of a stage's templates."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Hashable, Sequence
 from enum import Enum
 from typing import NamedTuple
 
@@ -71,22 +71,11 @@ class PhaseProfile:
         self.recomputed_work = [0.0] * len(templates)
         self._transfers: dict[int, tuple[int, int, float]] = {}
         self._steps = [self._compress(rank, t.phases[phase]) for rank, t in enumerate(templates)]
-        self._seconds: dict[tuple[tuple[float, ...], ...], TaskSeconds] = {}
+        self._seconds: dict[Hashable, TaskSeconds] = {}
 
     def get_seconds(self, hardware: Hardware, nodes: Sequence[int]) -> TaskSeconds:
         """Return the time of a task on the replica `nodes`, with nothing else on their links."""
-        specs = [hardware.nodes[node] for node in nodes]
-        hosts = [node.host for node in specs]
-        key = tuple(
-            (
-                n.cores,
-                n.gflops_per_core,
-                n.network_gbit_s,
-                n.network_cpu_seconds_per_gb,
-                hosts.index(n.host),
-            )
-            for n in specs
-        )
+        key = hardware.describe_replica(nodes)
         if key not in self._seconds:
             compute = self._trace(hardware, nodes, charge_transfers=False)
             total = self._trace(hardware, nodes, charge_transfers=True) if self.traffic else compute
@@ -127,6 +116,8 @@ class PhaseProfile:
             byte_count = 4 * self._fill * instruction.output.region.element_count
             return rates.get_memory_work(byte_count * (1 + len(instruction.sources)))
         seconds = rates.INSTRUCTION_SECONDS
+        if isinstance(instruction, Send | Receive | Gather):
+            seconds += rates.POST_SECONDS
         if isinstance(instruction, Clear):
             seconds += (
                 8 * instruction.use.shard.region.element_count * rates.MEMORY_SECONDS_PER_BYTE
@@ -173,20 +164,18 @@ class PhaseProfile:
     ) -> float:
         """Return when a transfer ends that queues at both ends' I/O threads and interfaces."""
         sender, receiver, byte_count = self._transfers[channel]
-        is_local, end = hardware.share_host(nodes[sender], nodes[receiver]), start
+        is_remote, end = not hardware.share_host(nodes[sender], nodes[receiver]), start
         for rank, direction in ((sender, 1), (receiver, 2)):
             node = nodes[rank]
-            thread_seconds = byte_count * hardware.get_cpu_byte_seconds(node, is_local)
+            thread_seconds = byte_count * hardware.get_cpu_byte_seconds(node, is_local=True)
+            thread_seconds += is_remote * hardware.get_driver_seconds(node, byte_count, 1)
             for key, seconds in (
                 (3 * rank, thread_seconds + hardware.message_seconds[node]),
-                (
-                    3 * rank + direction,
-                    byte_count * hardware.nic_byte_seconds[node] * (not is_local),
-                ),
+                (3 * rank + direction, byte_count * hardware.nic_byte_seconds[node] * is_remote),
             ):
                 clocks[key] = max(clocks[key], start) + seconds
                 end = max(end, clocks[key])
-        return end + hardware.round_trip_seconds
+        return end + hardware.get_round_trip_seconds((nodes[sender], nodes[receiver]))
 
 
 def _list_uses(instruction: Instruction, phase: Phase) -> list[tuple[UseKind, ParameterShard]]:

@@ -1,8 +1,11 @@
 """Has new nodes measure their links, all at the same time, before any plan uses them."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import cycle, islice
+from statistics import median
+
+from msgspec.structs import replace
 
 from soapstone.protocol.environment import Environment
 from soapstone.protocol.membership import Member, Membership
@@ -10,11 +13,14 @@ from soapstone.protocol.messages import MeasureLinks
 
 PEER_COUNT = 3
 MEASUREMENT_SECONDS = 2.0
+MAX_NOISE_FACTOR = 2.5
+_POOLED_KEYS = ("network_gbit_s", "network_cpu_seconds_per_gb")
 
 
 def request_link_measurements(environment: Environment, membership: Membership) -> None:
     """Send `MeasureLinks` to each member that asked for it and has a peer on another host."""
     members = list(membership.members.values())
+    _pool_measurements(membership)
     waiting = [member for member in members if member.needs_link_measurement]
     if not waiting or not membership.has_started() or not membership.have_joins_settled():
         return
@@ -34,6 +40,29 @@ def request_link_measurements(environment: Environment, membership: Membership) 
             )
             environment.send([member.node.name], request)
             membership.await_links(member.node.name, MEASUREMENT_SECONDS * (1 + bool(remote)))
+
+
+def _pool_measurements(membership: Membership) -> None:
+    """Give like nodes their median figures, unless a node's differ by more than noise does.
+
+    One measurement depends on the node's few peers as much as on the node.
+    """
+    measured = [m for m in membership.members.values() if m.node.round_trip_ms is not None]
+    if all(member.has_pooled_links for member in measured) or not membership.is_settled():
+        return
+    groups: dict[int, list[Member]] = defaultdict(list)
+    for member in measured:
+        groups[member.node.cores].append(member)
+    for group in groups.values():
+        medians = {key: median(getattr(m.node, key) for m in group) for key in _POOLED_KEYS}
+        for member in (member for member in group if not member.has_pooled_links):
+            figures = {
+                key: value
+                for key, value in medians.items()
+                if value / MAX_NOISE_FACTOR < getattr(member.node, key) < value * MAX_NOISE_FACTOR
+            }
+            membership.set_profile(replace(member.node, **figures))
+            member.has_pooled_links = True
 
 
 def _choose_cross_rack_peers(members: list[Member]) -> list[list[Member]]:

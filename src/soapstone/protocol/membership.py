@@ -35,6 +35,7 @@ class Member:
     heartbeat: Heartbeat = field(default_factory=Heartbeat)
     links_due_at: float | None = None
     is_drained: bool = False
+    has_pooled_links: bool = False
 
     @property
     def is_draining(self) -> bool:
@@ -248,8 +249,13 @@ class Membership:
     def record_links(self, name: str, links: LinksMeasured) -> None:
         """Replace the nominal network figures of node `name` by measured ones."""
         member = self.members[name]
-        member.join = replace(member.join, node=links.update_node(member.node))
-        member.links_due_at, self.known[name] = self._environment.get_time(), member.node
+        self.set_profile(links.update_node(member.node))
+        member.links_due_at = self._environment.get_time()
+
+    def set_profile(self, node: Node) -> None:
+        """Replace the profile of the member `node.name`."""
+        member = self.members[node.name]
+        member.join, self.known[node.name] = replace(member.join, node=node), node
 
     def is_settled(self) -> bool:
         """Return whether the nodes that are joining have joined and have measured their links."""

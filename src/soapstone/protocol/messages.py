@@ -305,7 +305,8 @@ class StepWork(msgspec.Struct, frozen=True):
     `gflop_per_core` seconds. All workers send `spans` in the same few steps.
 
     For `preempted_seconds` of `busy_seconds` the executor had no CPU. For each of its cores, the
-    worker's other threads used `background_seconds` and its host moved `network_gb`.
+    worker's other threads used `background_seconds` and its host moved `network_gb`. Besides the
+    executor's CPU time, the host's cores were busy or stolen for `host_seconds` on average.
     """
 
     busy_seconds: float = 0.0
@@ -314,6 +315,7 @@ class StepWork(msgspec.Struct, frozen=True):
     preempted_seconds: float = 0.0
     background_seconds: float = 0.0
     network_gb: float = 0.0
+    host_seconds: float = 0.0
 
 
 class StepStored(JobMessage, frozen=True, kw_only=True):

@@ -128,7 +128,8 @@ class PlanSelector:
         workers, sampler = run.outline.nodes, self._sampler
         if sampler.seconds >= MIN_SAMPLE_SECONDS:
             self._sampler = SpeedSampler()
-            tracker.add_sample(sampler.compute_sample(membership.known), workers, now)
+            sample = sampler.compute_sample(membership.known, tracker)
+            tracker.add_sample(sample, workers, now)
             tracker.expire_estimates(set(names).difference(workers), now, sampler.seconds)
         if self.current is not None and step.reports[workers[0]].work.spans:
             nodes = cluster.select_nodes([membership.known[name] for name in workers])

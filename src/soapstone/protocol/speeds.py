@@ -11,6 +11,7 @@ from statistics import median_high, median_low
 
 import msgspec
 
+from soapstone.protocol.calibration import Calibration, Calibrator, NodeWork
 from soapstone.protocol.messages import StepStored, StepWork
 from soapstone.spec.cluster import Cluster, Node
 
@@ -32,20 +33,22 @@ MIN_RETRY_SECONDS, RETRY_SAMPLE_COUNT, MAX_RETRY_DOUBLINGS = 120.0, 40, 6
 class Speed(msgspec.Struct, frozen=True):
     """The rates of a node's CPU, link and disk, as multiples of those in its profile.
 
-    `common` multiplies the compute rate of every node, whether it has been measured or not.
+    `common` corrects every node, whether it has been measured or not.
     """
 
     cpu: float = 1.0
     link: float = 1.0
     disk: float = 1.0
-    common: float = 1.0
+    common: Calibration = Calibration()
 
     def scale_node(self, node: Node) -> Node:
         """Return the profile `node` at this speed."""
+        # The usual variation of a core's arithmetic speed does not change what its traffic costs.
+        node, straggler_speed = self.common.scale_node(node), min(1.0, self.cpu * exp(MIN_JUMP))
         return msgspec.structs.replace(
             node,
-            gflops_per_core=node.gflops_per_core * self.cpu * self.common,
-            network_cpu_seconds_per_gb=node.network_cpu_seconds_per_gb / self.cpu,
+            gflops_per_core=node.gflops_per_core * self.cpu,
+            network_cpu_seconds_per_gb=node.network_cpu_seconds_per_gb / straggler_speed,
             network_gbit_s=node.network_gbit_s * self.link,
             disk_write_mb_s=node.disk_write_mb_s * self.disk,
         )
@@ -73,22 +76,6 @@ def get_max_departure(first: Speeds, second: Speeds, names: Iterable[str]) -> fl
     return max((one.get_departure(other) for one, other in pairs), default=1.0)
 
 
-def _compute_rate(steps: list[StepWork], node: Node) -> float:
-    """Return the compute rate of `node` in `steps`, as a multiple of that in its profile.
-
-    The simulator charges communication to the cores, so only the preemption that communication
-    cannot explain lowers the rate.
-    """
-    busy_seconds = sum(work.busy_seconds for work in steps)
-    cpu_seconds = busy_seconds - sum(work.preempted_seconds for work in steps) or busy_seconds
-    explained_seconds = cpu_seconds + sum(
-        work.background_seconds + work.network_gb * node.network_cpu_seconds_per_gb
-        for work in steps
-    )
-    gflops = sum(work.gflop_per_core for work in steps) / cpu_seconds
-    return gflops * min(1.0, explained_seconds / busy_seconds) / node.gflops_per_core
-
-
 class SpeedSampler:
     """Sums the reports of consecutive steps of one run, until they make a sample."""
 
@@ -109,19 +96,33 @@ class SpeedSampler:
                 for holder, seconds in report.store_seconds.items():
                     self._store_seconds[name, holder] += seconds
 
-    def compute_sample(self, nodes: Mapping[str, Node]) -> Speeds:
-        """Return the speed of each node that has computed. `nodes` are the profiles."""
-        rates = {name: _compute_rate(steps, nodes[name]) for name, steps in self._work.items()}
-        common_rate = median_high(rates.values() or [1.0])
+    def compute_sample(self, nodes: Mapping[str, Node], tracker: "SpeedTracker") -> Speeds:
+        """Return the speed of each node that has computed, and give `tracker` the common part.
+
+        `nodes` are the profiles. A node whose traffic hides its compute rate keeps its CPU speed.
+        """
+        works = {n: NodeWork.sum_steps(nodes[n], self.seconds, s) for n, s in self._work.items()}
+        calibrator, recent = tracker.calibrator, tracker.get_recent(works)
+        calibrator.add_traffic(works.values())
+        network_cpu = calibrator.calibration.network_cpu
+        rates = {n: rate for n, work in works.items() if (rate := work.compute_rate(network_cpu))}
+        cpu_speeds = {name: recent.get(name, Speed()).cpu for name in works}
+        if rates:
+            common_rate = median_high(rates.values())
+            if len(rates) < len(nodes):
+                common_rate /= median_high(cpu_speeds[name] for name in rates)
+            calibrator.add_rate(common_rate)
+            known = rates.keys() & recent.keys()
+            calibrator.add_errors([log(rates[n] / common_rate / recent[n].cpu) for n in known])
+            cpu_speeds |= {name: rate / common_rate for name, rate in rates.items()}
         disk_delays, link_delays = self._find_store_delays()
         return {
             name: Speed(
-                rate / common_rate,
+                cpu,
                 1 / (1 + link_delays.get(name, 0.0) * nodes[name].network_gbit_s * 1e9 / 8),
                 1 / (1 + disk_delays.get(name, 0.0) * nodes[name].disk_write_mb_s * 1e6),
-                common_rate,
             )
-            for name, rate in rates.items()
+            for name, cpu in cpu_speeds.items()
         }
 
     def _find_store_delays(self) -> tuple[dict[str, float], dict[str, float]]:
@@ -192,8 +193,9 @@ class _Estimate:
     def _append_sample(self, sample: Speed) -> None:
         self._samples.append(sample)
         if len(self._samples) > LASTING_SAMPLE_COUNT // 2:
-            columns = zip(*map(msgspec.structs.astuple, self._samples), strict=True)
-            self.lasting = Speed(*map(median_high, columns))
+            columns = zip(*((s.cpu, s.link, s.disk) for s in self._samples), strict=True)
+            cpu, link, disk = map(median_high, columns)
+            self.lasting = Speed(cpu, link, disk)
 
 
 class SpeedTracker:
@@ -201,7 +203,7 @@ class SpeedTracker:
 
     def __init__(self) -> None:
         self._estimates: dict[str, _Estimate] = defaultdict(_Estimate)
-        self._common = _Estimate()
+        self.calibrator = Calibrator()
         self._retries: dict[str, tuple[float, int]] = {}  # The last one's time, and the doublings.
 
     def add_sample(self, sample: Speeds, workers: Iterable[str], now: float) -> None:
@@ -209,15 +211,13 @@ class SpeedTracker:
         for name in (self._estimates.keys() & workers) - sample.keys():
             self._estimates[name].repeat_sample()
         for name, speed in sample.items():
-            self._estimates[name].add_sample(msgspec.structs.replace(speed, common=1.0), now)
-        if sample:
-            self._common.add_sample(Speed(next(iter(sample.values())).common), now)
+            self._estimates[name].add_sample(speed, now)
 
     def apply_common(self, speeds: Speeds, names: Iterable[str]) -> Speeds:
-        """Return `speeds` with the common factor, which those of `names` without one get too."""
-        if not self._common.mean:
+        """Return `speeds` with the calibration, which those of `names` without a speed get too."""
+        common, normal = self.calibrator.calibration, Speed()
+        if common == normal.common:
             return speeds
-        common, normal = exp(self._common.mean), Speed()
         return {n: msgspec.structs.replace(speeds.get(n, normal), common=common) for n in names}
 
     def expire_estimates(self, names: Iterable[str], now: float, sample_seconds: float) -> None:

@@ -6,10 +6,7 @@ from collections.abc import Mapping
 from soapstone.program.lowering import Lowering
 from soapstone.program.node_program import Program
 from soapstone.runtime.batches import Batch
-from soapstone.spec.plan import Schedule
-
-MIN_REASSIGNED_SHARE = 3
-"""With fewer micro-batches a replica, all are claimed before any difference in speed shows."""
+from soapstone.spec.plan import Schedule, can_reassign
 
 
 class Assignment:
@@ -34,12 +31,10 @@ class Assignment:
         They can if each runs on a single node from start to end. All nodes get the same answer.
         """
         program = self.programs[True]
-        stage, *later_stages = program.lowering.strategy.stages
-        if later_stages or stage.width > 1 or len(batch.runs) > 1:
-            return None
-        if not 1 < len(stage.replicas) <= len(batch.filled) / MIN_REASSIGNED_SHARE:
+        stages = program.lowering.strategy.stages
+        if len(batch.runs) > 1 or not can_reassign(stages, len(batch.filled)):
             return None
         queues = defaultdict(list)
         for number in batch.filled:
-            queues[stage.replicas[program.schedule.routes[0][number]][0]].append(number)
+            queues[stages[0].replicas[program.schedule.routes[0][number]][0]].append(number)
         return queues

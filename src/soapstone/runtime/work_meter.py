@@ -2,8 +2,11 @@
 
 import os
 import threading
+import time
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from math import ceil
+from typing import NamedTuple
 
 import psutil
 
@@ -20,6 +23,7 @@ MAX_SPAN_COUNT = 20_000
 """About the most spans of one step on all nodes together."""
 
 TRACE_INTERVAL_STEPS = 64
+_HOST_CPU_COUNT = os.cpu_count() or 1
 
 
 class WorkMeter:
@@ -49,16 +53,17 @@ class WorkMeter:
         self._step_count += 1
         is_due = self._step_count.bit_count() == 1 or step % TRACE_INTERVAL_STEPS == 0
         is_traced = is_due or step == self._last_step
-        previous, self._totals = self._totals, _read_totals()
-        background_seconds, network_gb = (
-            max(0.0, after - before) for before, after in zip(previous, self._totals, strict=True)
-        )
+        previous, totals = self._totals, _read_totals()
+        self._totals = totals
+        # A tunnel's bytes appear on two interfaces, so the busiest one counts.
+        byte_count = max((totals.interface_bytes - previous.interface_bytes).values(), default=0)
         busy_seconds = sum(timing.busy_seconds for timing in timings)
         return StepWork(
             busy_seconds=busy_seconds,
             preempted_seconds=max(0.0, busy_seconds - sum(t.cpu_seconds for t in timings)),
-            background_seconds=background_seconds,
-            network_gb=network_gb,
+            background_seconds=max(0.0, totals.background_seconds - previous.background_seconds),
+            network_gb=byte_count / 1e9 / _HOST_CPU_COUNT,
+            host_seconds=totals.host_seconds - previous.host_seconds,
             gflop_per_core=work.get_seconds(pool.get_thread_count(), 1.0),
             spans=self._build_spans(timings, start_time, stop_time) if is_traced else (),
         )
@@ -76,16 +81,23 @@ class WorkMeter:
         return tuple(spans)
 
 
-def _read_totals() -> tuple[float, float]:
-    """Return the CPU seconds of threads that run no kernels, and the host's GB, for each core.
+class _Totals(NamedTuple):
+    """CPU seconds and bytes by interface, as `StepWork` describes them, since some earlier time."""
 
-    A tunnel's bytes appear on two interfaces, so the busiest one counts.
-    """
+    background_seconds: float
+    host_seconds: float
+    interface_bytes: Counter[str]
+
+
+def _read_totals() -> _Totals:
     kernel_ids = {t.native_id for t in threading.enumerate() if t.name.startswith("kernel-")}
     kernel_ids.add(threading.get_native_id())
-    threads = psutil.Process().threads()
+    threads, cpu = psutil.Process().threads(), psutil.cpu_times()
     seconds = sum(t.user_time + t.system_time for t in threads if t.id not in kernel_ids)
+    host_seconds = cpu.user + cpu.nice + cpu.system + cpu.irq + cpu.softirq + cpu.steal
     interfaces = psutil.net_io_counters(pernic=True)
-    byte_counts = [c.bytes_sent + c.bytes_recv for name, c in interfaces.items() if name != "lo"]
-    host_gb = max(byte_counts, default=0) / 1e9
-    return seconds / pool.get_thread_count(), host_gb / (os.cpu_count() or 1)
+    return _Totals(
+        seconds / pool.get_thread_count(),
+        host_seconds / _HOST_CPU_COUNT - time.thread_time(),
+        Counter({n: c.bytes_sent + c.bytes_recv for n, c in interfaces.items() if n != "lo"}),
+    )

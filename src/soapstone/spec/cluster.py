@@ -18,6 +18,8 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     set once the node has measured its links. `idle_memory_bytes` is what it uses without a worker,
     which is less where several nodes share a host's pages. `cross_rack_round_trip_ms` is set once
     it has measured against other racks, and `rack_uplink_gbit_s` if an uplink limited that rate.
+    `bfloat16_speedup` is the rate of bfloat16 products over `gflops_per_core`. `speed_deviation` is
+    the relative standard deviation of the node's speed in a step around `gflops_per_core`.
     """
 
     name: str
@@ -35,6 +37,8 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     idle_memory_bytes: int = DEFAULT_IDLE_MEMORY_BYTES
     cross_rack_round_trip_ms: float | None = None
     rack_uplink_gbit_s: float | None = None
+    bfloat16_speedup: float = 1.0
+    speed_deviation: float = 0.0
 
 
 class Cluster(msgspec.Struct, frozen=True):

@@ -1,5 +1,6 @@
 """Strategies, and plans: a strategy with its task order, chunk owners and predictions."""
 
+from collections.abc import Sequence
 from enum import IntEnum
 from typing import Literal
 
@@ -9,6 +10,9 @@ from soapstone.spec.job import SnapshotInterval
 
 StrategyName = Literal["search", "data", "fsdp", "pipeline", "tensor", "3d", "random"]
 ExchangeName = Literal["direct", "ring", "host", "rack"]
+
+MIN_REASSIGNED_SHARE = 3
+"""With fewer micro-batches a replica, all are claimed before any difference in speed shows."""
 
 
 class Phase(IntEnum):
@@ -71,6 +75,12 @@ class Strategy(msgspec.Struct, frozen=True):
     racks: tuple[int, ...] = ()
     hosts: tuple[int, ...] = ()
     pack_gradients: bool = True
+
+
+def can_reassign(stages: Sequence[Stage], micro_batch_count: int) -> bool:
+    """Return whether each micro-batch runs on one node, which another can replace in time."""
+    is_one_node = len(stages) == 1 and stages[0].width == 1
+    return is_one_node and 1 < len(stages[0].replicas) <= micro_batch_count / MIN_REASSIGNED_SHARE
 
 
 class Task(msgspec.Struct, frozen=True, array_like=True):

@@ -1,0 +1,119 @@
+"""What a running job shows about all its nodes together, and corrects in their profiles."""
+
+from collections.abc import Collection, Sequence
+from math import exp, log, sqrt
+from statistics import fmean, median
+from typing import NamedTuple
+
+import msgspec
+
+from soapstone.protocol.messages import StepWork
+from soapstone.spec.cluster import Node
+
+WEIGHT = 0.3
+MIN_NETWORK_FRACTION = 0.15
+"""Traffic that takes less of a node's time is not measurable beside its other background work."""
+
+MIN_COMPUTE_RATIO, MAX_STRAGGLER_SHARE = 1.5, 0.6
+"""A node that computes less, relative to its communication, mostly shows the cost model's error for
+small kernels with cold caches. It is measured only if other programs leave it at most this share.
+"""
+
+MAX_SPEED_ERROR = log(1.4)
+"""A larger error is a straggler, for which the job adapts, and not part of the usual deviation."""
+
+
+class Calibration(msgspec.Struct, frozen=True):
+    """Factors on each node's compute rate and its CPU time per byte, and its `speed_deviation`."""
+
+    compute: float = 1.0
+    network_cpu: float = 1.0
+    deviation: float | None = None
+
+    def scale_node(self, node: Node) -> Node:
+        """Return the profile `node` with these corrections."""
+        return msgspec.structs.replace(
+            node,
+            gflops_per_core=node.gflops_per_core * self.compute,
+            network_cpu_seconds_per_gb=node.network_cpu_seconds_per_gb * self.network_cpu,
+            speed_deviation=node.speed_deviation if self.deviation is None else self.deviation,
+        )
+
+
+class NodeWork(NamedTuple):
+    """The sums of the `StepWork` of `node` over steps that took `seconds`."""
+
+    node: Node
+    seconds: float
+    gflop_per_core: float
+    busy_seconds: float
+    preempted_seconds: float
+    background_seconds: float
+    network_gb: float
+    host_seconds: float
+
+    @classmethod
+    def sum_steps(cls, node: Node, seconds: float, steps: Sequence[StepWork]) -> "NodeWork":
+        """Return the sums of `steps`."""
+        return cls(node, seconds, *(sum(getattr(s, key) for s in steps) for key in cls._fields[2:]))
+
+    @property
+    def cpu_seconds(self) -> float:
+        """The executor's CPU time in its tasks."""
+        return self.busy_seconds - self.preempted_seconds or self.busy_seconds
+
+    @property
+    def network_seconds(self) -> float:
+        """The time that the profile gives the node's traffic."""
+        return self.network_gb * self.node.network_cpu_seconds_per_gb
+
+    def compute_rate(self, network_cpu: float) -> float | None:
+        """Return the compute rate as a multiple of the profile's, or None if traffic hides it.
+
+        The simulator charges communication to the cores, so only preemption that communication
+        cannot explain lowers the rate. Communication is taken to be spread evenly over the step.
+        """
+        cpu_seconds = self.cpu_seconds
+        other_seconds = max(self.background_seconds, network_cpu * self.network_seconds)
+        share = cpu_seconds / self.busy_seconds + other_seconds / self.seconds
+        is_straggler = cpu_seconds + other_seconds < MAX_STRAGGLER_SHARE * self.busy_seconds
+        if cpu_seconds < MIN_COMPUTE_RATIO * other_seconds and not is_straggler:
+            return None
+        return self.gflop_per_core / cpu_seconds * min(1.0, share) / self.node.gflops_per_core
+
+
+class Calibrator:
+    """Moving averages of the parts of `calibration`, each of which starts with its first sample."""
+
+    def __init__(self) -> None:
+        self._means: dict[str, tuple[float, int]] = {}
+
+    @property
+    def calibration(self) -> Calibration:
+        """The present estimate."""
+        return Calibration(**{key: exp(mean) for key, (mean, _) in self._means.items()})
+
+    def add_traffic(self, works: Collection[NodeWork]) -> None:
+        """Compare the hosts' CPU time with the profiles', on nodes that mostly communicated."""
+        ratios = [
+            work.host_seconds / work.network_seconds
+            for work in works
+            if work.network_seconds > max(MIN_NETWORK_FRACTION * work.seconds, work.cpu_seconds)
+            and work.host_seconds > 0
+        ]
+        if len(ratios) > 2:  # One node may also be running another program.
+            self._add_sample("network_cpu", median(ratios))
+
+    def add_rate(self, rate: float) -> None:
+        """Add the compute rate of the median node, as a multiple of its profile's."""
+        self._add_sample("compute", rate)
+
+    def add_errors(self, errors: Collection[float]) -> None:
+        """Add the logarithm of each node's speed over its previous estimate."""
+        if len(errors) > 2 and any(errors):
+            squares = (min(abs(error), MAX_SPEED_ERROR) ** 2 for error in errors)
+            self._add_sample("deviation", sqrt(fmean(squares)))
+
+    def _add_sample(self, key: str, value: float) -> None:
+        mean, count = self._means.get(key, (0.0, 0))
+        self._means[key] = (mean + (log(value) - mean) * max(WEIGHT, 1 / (count + 1)), count + 1)
