@@ -1,7 +1,11 @@
 import pytest
+from msgspec.structs import replace
 
-from soapstone.planner import finalists, planning
-from soapstone.planner.planning import find_plan, plan_job
+from soapstone.planner import finalists, planning, repair
+from soapstone.planner.enumeration import Enumerator
+from soapstone.planner.planning import build_plan, find_plan, plan_job
+from soapstone.planner.problem import Problem
+from soapstone.planner.regrouping import Regrouper
 from tests.support.planning import describe_cluster, describe_job
 
 
@@ -25,3 +29,51 @@ def test_a_fixed_strategy_does_not_gather_weights_twice_for_one_extra_sample():
     assert plan.schedule.routes == ((0, 1, 2, 3),)
     assert plan.strategy.micro_batch_tokens == 2 * previous.strategy.micro_batch_tokens
     assert set(plan.list_owners()) == set(range(7))
+
+
+def build_two_groups(job, cluster, first_size):
+    """Return a plan of two stages: a few operators on `first_size` nodes, and the rest."""
+    strategy = plan_job(job, cluster, "data").strategy
+    (stage,) = strategy.stages
+    cut = len(stage.splits) * first_size // len(cluster.nodes)
+    stages = (
+        replace(stage, splits=stage.splits[:cut], replicas=stage.replicas[:first_size]),
+        replace(stage, splits=stage.splits[cut:], replicas=stage.replicas[first_size:]),
+    )
+    return build_plan(job, cluster, replace(strategy, stages=stages, micro_batch_tokens=256))
+
+
+def list_replica_names(plan):
+    return [[plan.nodes[node] for (node,) in stage.replicas] for stage in plan.strategy.stages]
+
+
+def test_a_spare_node_takes_the_role_of_a_lost_one():
+    job, cluster = describe_job(batch_size=48), describe_cluster(9)
+    previous = build_two_groups(job, cluster.select_nodes(cluster.nodes[:8]), 2)
+    plan = plan_job(job, cluster.select_nodes(cluster.nodes[1:]), previous=previous)
+    assert list_replica_names(plan) == [["node1", "node8"], list_replica_names(previous)[1]]
+
+
+def test_a_low_prediction_of_the_previous_plan_causes_no_reshape(monkeypatch):
+    job, cluster = describe_job(batch_size=56), describe_cluster(9)
+    previous = plan_job(job, describe_cluster(8), "data")
+    previous = replace(previous, predicted=replace(previous.predicted, step_seconds=1e-3))
+    monkeypatch.delattr(Enumerator, "list_regular")
+    assert plan_job(job, cluster.select_nodes(cluster.nodes[1:]), previous=previous).node_count == 8
+
+
+def test_a_group_that_loses_its_only_replica_gets_one_from_another_group():
+    job, cluster = describe_job(batch_size=48), describe_cluster(8)
+    previous = build_two_groups(job, cluster, 1)
+    indices = {node: node - 1 for node in range(1, 8)}
+    enumerator = Enumerator(Problem(job, cluster.select_nodes(cluster.nodes[1:])))
+    groupings = Regrouper(enumerator, previous.strategy, indices).list_groupings()
+    assert [[len(group) for group in groups.values()] for groups in groupings] == [[0, 7], [1, 6]]
+
+
+def test_a_large_cluster_chooses_new_owners_for_a_new_shape(monkeypatch):
+    job = describe_job(batch_size=48)
+    previous, cluster = plan_job(job, describe_cluster(8), "tensor"), describe_cluster(7)
+    monkeypatch.setattr(repair, "_LARGE_NODE_COUNT", 6)
+    plan = plan_job(job, cluster, previous=previous)
+    assert plan.owners == build_plan(job, cluster, plan.strategy).owners

@@ -1,6 +1,6 @@
 """A quick change of the previous plan to the nodes that there are now."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from itertools import accumulate, pairwise
 from math import ceil
 from typing import Literal, NamedTuple
@@ -12,19 +12,18 @@ from soapstone.planner.enumeration import BaselineName, Candidate, Enumerator, s
 from soapstone.planner.finalists import iterate_fit_attempts
 from soapstone.planner.fit import DoesNotFitError, build_fit_error
 from soapstone.planner.moves import SetExchange
-from soapstone.planner.node_groups import Replicas
 from soapstone.planner.problem import Problem
+from soapstone.planner.regrouping import Groups, Regrouper
 from soapstone.spec.plan import Plan, Strategy
 
-_TOLERATED_SLOWDOWN, _TOLERATED_LARGE_SLOWDOWN = 1.1, 1.25
+_TOLERATED_SLOWDOWN, _TOLERATED_LARGE_SLOWDOWN = 1.1, 1.5
 """A repair within this factor of what the node count allows is not compared with other shapes.
 The comparison takes seconds beyond _LARGE_NODE_COUNT nodes."""
 
 _LARGE_NODE_COUNT = 64
-_MAX_DONOR_COUNT = 4
 
 _RESHAPE_PENALTY = 1.05
-"""Owners stay where they are, so a new shape sends more than its estimate assumes."""
+"""A new shape either moves the state or sends more than its estimate assumes."""
 
 
 class Repair(NamedTuple):
@@ -49,15 +48,19 @@ def repair_plan(
     Nothing is simulated: that would take three quarters of the time (journal/recovery.md).
     """
     enumerator, owners = Enumerator(problem), list_remaining_owners(problem, previous)
+    reshapes: list[Candidate] = []
     if strategy_name == "search":
-        candidates = _list_candidates(problem, enumerator, previous)
+        candidates, reshapes = _list_candidates(problem, enumerator, previous)
     else:
         candidates = _list_baselines(problem, enumerator, strategy_name)
+    # In a large cluster, few owners would compute with their chunks, which can double the step.
+    unowned = {c.strategy for c in reshapes if len(problem.hardware) > _LARGE_NODE_COUNT}
     errors: dict[Strategy, DoesNotFitError] = {}
-    for candidate in iterate_fit_attempts(candidates, errors):
+    for candidate in iterate_fit_attempts(sort_candidates([*reshapes, *candidates]), errors):
         if candidate.strategy not in errors:
             try:
-                assembly = Assembler(problem, candidate.strategy).assemble(owners)
+                kept_owners = {} if candidate.strategy in unowned else owners
+                assembly = Assembler(problem, candidate.strategy).assemble(kept_owners)
                 return Repair(assembly, candidate.estimate.step_seconds)
             except DoesNotFitError as error:
                 errors[candidate.strategy] = error.with_traceback(None)
@@ -73,25 +76,33 @@ def _list_baselines(
     replica_count = ceil(sample_count / ceil(sample_count / node_count))
     if name in ("data", "fsdp") and replica_count < min(node_count, sample_count):
         candidates += enumerator.list_baseline(name, replica_count)
-    return sort_candidates(candidates)
+    return candidates
 
 
-def _list_candidates(problem: Problem, enumerator: Enumerator, previous: Plan) -> list[Candidate]:
-    """Keep the surviving replicas, regroup the other nodes and move the stage cuts.
+def _list_candidates(
+    problem: Problem, enumerator: Enumerator, previous: Plan
+) -> tuple[list[Candidate], list[Candidate]]:
+    """Return regrouped variants of `previous`, and the regular strategies that compete with them.
 
-    If that is much slower than the node count allows, regular strategies compete with it.
+    Those are listed only if every variant is much slower than the node count allows.
     """
-    repairs = sort_candidates(
-        map(enumerator.evaluate_strategy, _list_repairs(problem, enumerator, previous))
+    exchange = SetExchange(previous.strategy.gradient_exchange, problem.hardware)
+    regrouper = Regrouper(
+        enumerator, exchange.apply(previous.strategy), _map_nodes(problem, previous)
     )
-    expected = previous.predicted.step_seconds * previous.node_count / len(problem.hardware)
-    if not repairs or _is_poor(repairs[0], expected, len(problem.hardware)):
-        others = (c._replace(cost=c.cost * _RESHAPE_PENALTY) for c in enumerator.list_regular())
-        repairs = sort_candidates([*others, *repairs])
-    return repairs
+    repairs = sort_candidates(
+        enumerator.evaluate_strategy(strategy)
+        for groups in regrouper.list_groupings()
+        for strategy in _list_cuts(problem, enumerator, regrouper.strategy, groups)
+    )
+    node_count = len(problem.hardware)
+    expected_seconds = regrouper.estimate_intact() * previous.node_count / node_count
+    if repairs and not _needs_reshape(repairs[0], expected_seconds, node_count):
+        return repairs, []
+    return repairs, [c._replace(cost=c.cost * _RESHAPE_PENALTY) for c in enumerator.list_regular()]
 
 
-def _is_poor(candidate: Candidate, expected_seconds: float, node_count: int) -> bool:
+def _needs_reshape(candidate: Candidate, expected_seconds: float, node_count: int) -> bool:
     estimate = candidate.estimate
     factor = _TOLERATED_SLOWDOWN if node_count <= _LARGE_NODE_COUNT else _TOLERATED_LARGE_SLOWDOWN
     return estimate.step_seconds > factor * expected_seconds or estimate.memory_ratio > 0.95
@@ -102,22 +113,8 @@ def _map_nodes(problem: Problem, previous: Plan) -> dict[int, int]:
     return {old: indices[name] for old, name in enumerate(previous.nodes) if name in indices}
 
 
-def _list_repairs(problem: Problem, enumerator: Enumerator, previous: Plan) -> Iterator[Strategy]:
-    """Yield repairs with the surviving groups, and with one replica moved to the most reduced."""
-    strategy = previous.strategy
-    groups = _repair_groups(enumerator, strategy, _map_nodes(problem, previous))
-    strategy = SetExchange(strategy.gradient_exchange, problem.hardware).apply(strategy)
-    yield from _list_cuts(problem, enumerator, strategy, groups)
-    reduced = min(groups, key=lambda old: len(groups[old]) / len(old))
-    donors = [old for old in groups if len(groups[old]) > 1 and len(old[0]) == len(reduced[0])]
-    for donor in donors[:_MAX_DONOR_COUNT] if len(groups[reduced]) < len(reduced) else ():
-        if donor != reduced:
-            moved = {donor: groups[donor][:-1], reduced: groups[reduced] + groups[donor][-1:]}
-            yield from _list_cuts(problem, enumerator, strategy, groups | moved)
-
-
 def _list_cuts(
-    problem: Problem, enumerator: Enumerator, strategy: Strategy, groups: dict[Replicas, Replicas]
+    problem: Problem, enumerator: Enumerator, strategy: Strategy, groups: Groups
 ) -> Iterator[Strategy]:
     """Yield `strategy` on the new `groups` with its old cuts, and with cuts for their speeds."""
     stages = [
@@ -134,24 +131,3 @@ def _list_cuts(
         parts = zip(stages, pairwise(cuts), strict=True)
         recut = tuple(replace(stage, splits=splits[start:stop]) for stage, (start, stop) in parts)
         yield replace(strategy, stages=recut)
-
-
-def _repair_groups(
-    enumerator: Enumerator, strategy: Strategy, indices: Mapping[int, int]
-) -> dict[Replicas, Replicas]:
-    """Keep whole replicas, and give each new one to the group that has lost the largest part.
-
-    A node that was in several groups, which the estimator does not model, stays in the first.
-    """
-    groups: dict[Replicas, Replicas] = {}
-    used: set[int] = set()
-    for old in dict.fromkeys(stage.replicas for stage in strategy.stages):
-        whole = (tuple(indices[n] for n in nodes) for nodes in old if indices.keys() >= set(nodes))
-        groups[old] = tuple(nodes for nodes in whole if used.isdisjoint(nodes))
-        used.update(node for nodes in groups[old] for node in nodes)
-    free = [node for node in enumerator.builder.node_order if node not in used]
-    while fitting := [old for old in groups if len(old[0]) <= len(free)]:
-        old = min(fitting, key=lambda old: (len(groups[old]) / len(old), -len(old)))
-        groups[old] += (tuple(free[: len(old[0])]),)
-        free = free[len(old[0]) :]
-    return groups
