@@ -90,3 +90,35 @@ def test_a_straggler_stalls_equal_shares_but_not_adapted_ones():
     assert get_step_seconds(job, slow, plan) > 2.5 * plan.predicted.step_seconds
     adapted = plan_job(job, slow, previous=plan).predicted.step_seconds
     assert adapted < 1.1 * plan.predicted.step_seconds * 32 / (31 + 1 / 3)
+
+
+def test_faster_bfloat16_products_shorten_only_bfloat16_jobs():
+    def predict_step(precision, speedup):
+        job = describe_job(2048, 4, sequence_length=512, batch_size=8, precision=precision)
+        cluster = describe_cluster(1, bfloat16_speedup=speedup)
+        return plan_job(job, cluster, "data").predicted.step_seconds
+
+    seconds = predict_step("fp32", 1.0)
+    assert predict_step("fp32", 2.0) == predict_step("bf16", 1.0) == seconds
+    assert 0.5 * seconds < predict_step("bf16", 2.0) < 0.65 * seconds
+
+
+def test_uncertain_speeds_cost_the_wait_for_the_slowest_node_unless_work_is_reassigned():
+    job, exact = describe_job(batch_size=256), describe_cluster(8)
+    strategy = replace(plan_job(job, exact, "data").strategy, micro_batch_tokens=256)
+    plan, drifting = build_plan(job, exact, strategy), describe_cluster(8, speed_deviation=0.1)
+    seconds = plan.predicted.step_seconds
+    # The expected maximum of 8 normal variables is 1.42 deviations.
+    assert get_step_seconds(job, drifting, plan) == pytest.approx(1.155 * seconds, rel=0.01)
+    assert get_step_seconds(job, drifting, replace(plan, may_reassign=True)) < 1.04 * seconds
+
+
+def test_the_delay_between_racks_applies_only_to_replicas_that_span_them():
+    job = describe_job(batch_size=1)
+    plan = plan_job(job, describe_cluster(2), "tensor")
+    together, apart = (
+        get_step_seconds(job, replace(cluster, cross_rack_round_trip_ms=20.0), plan)
+        for cluster in (describe_cluster(2, nodes_per_rack=count) for count in (2, 1))
+    )
+    assert together == plan.predicted.step_seconds
+    assert apart > together + 6 * 4 * 0.02

@@ -6,7 +6,6 @@ from math import prod
 import msgspec
 
 from soapstone.graph.operator import Operator
-from soapstone.planner import rates
 from soapstone.planner.assembly import Assembly
 from soapstone.planner.enumeration import BASELINE_NAMES, BaselineName, Enumerator, count_nodes
 from soapstone.planner.finalists import get_effort, select_baseline
@@ -135,12 +134,13 @@ def measure_time_fractions(
     """Return where the cores' time goes in `simulation`."""
     hardware, nodes = problem.hardware, range(len(problem.hardware))
     useful = recomputed = executor = optimizer = 0.0
+    speedup = max(hardware.product_speedups)
     for stage, route, profiles in zip(
         assembly.strategy.stages, assembly.program.schedule.routes, assembly.profiles, strict=True
     ):
         for profile in profiles:
-            useful += len(route) * sum(profile.useful_work) * rates.REFERENCE_GFLOPS
-            recomputed += len(route) * sum(profile.recomputed_work) * rates.REFERENCE_GFLOPS
+            useful += len(route) * profile.useful_work.get_seconds(1, 1.0, speedup)
+            recomputed += len(route) * profile.recomputed_work.get_seconds(1, 1.0, speedup)
             executor += sum(
                 count * hardware.get_seconds(node, work) * hardware.get_gflops(node)
                 for replica, count in Counter(route).items()

@@ -13,7 +13,9 @@ from soapstone.spec.cluster import DEFAULT_NETWORK_CPU_SECONDS_PER_GB, Cluster, 
 WORKER_BYTES = 175 * 10**6
 """An upper bound on a worker's memory without its arena, kernel scratch and programs."""
 
-_get_rates = attrgetter("cores", "gflops_per_core", "network_gbit_s", "network_cpu_seconds_per_gb")
+_get_rates = attrgetter(
+    "cores", "gflops_per_core", "network_gbit_s", "network_cpu_seconds_per_gb", "bfloat16_speedup"
+)
 
 Usage = defaultdict[int, float]
 """The seconds for which an activity would occupy each resource if it had it alone."""
@@ -58,7 +60,7 @@ def _number_names(names: Sequence[str | None]) -> tuple[int, ...]:
 class Hardware:
     """Translates computing, sending and storing into the usage of `resources`."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, is_bfloat16: bool = False) -> None:
         self.cluster, self.nodes = cluster, cluster.nodes
         self._indices: dict[Resource, int] = {}
         self.node_resources = [self._add_node(node) for node in self.nodes]
@@ -70,6 +72,7 @@ class Hardware:
         self.uplink_byte_seconds = 8e-9 / uplink if uplink else 0.0
         self.nic_byte_seconds = [8e-9 / node.network_gbit_s for node in self.nodes]
         self.message_seconds = [self.scale_seconds(i, MESSAGE_SECONDS) for i in range(len(self))]
+        self.product_speedups = [n.bfloat16_speedup if is_bfloat16 else 1.0 for n in self.nodes]
         self.speed_deviation = median(node.speed_deviation for node in self.nodes)
         disk_rates: dict[int, list[float]] = defaultdict(list)
         for node, resources in zip(self.nodes, self.node_resources, strict=True):
@@ -83,7 +86,8 @@ class Hardware:
 
     def get_seconds(self, node: int, work: Work) -> float:
         """Return the time that `node` takes for `work`."""
-        return work.get_seconds(self.nodes[node].cores, self.nodes[node].gflops_per_core)
+        spec = self.nodes[node]
+        return work.get_seconds(spec.cores, spec.gflops_per_core, self.product_speedups[node])
 
     def scale_seconds(self, node: int, reference_seconds: float) -> float:
         """Return the time of one thread of `node` for `reference_seconds` of a reference core."""

@@ -69,7 +69,9 @@ class OperatorCosts:
 
     def get_seconds(self, work: rates.Work) -> float:
         """Return the time of `work` on the reference node."""
-        return work.get_seconds(self.reference.cores, self.reference.gflops_per_core)
+        node = self.reference
+        speedup = node.bfloat16_speedup if self._job.precision == "bf16" else 1.0
+        return work.get_seconds(node.cores, node.gflops_per_core, speedup)
 
     def get_stage_cost(self, start: int, splits: tuple[Split, ...], tokens: int) -> StageCost:
         """Return the cost of the operators from number `start` on, without stage boundaries."""

@@ -15,7 +15,8 @@ class Problem:
     """What to plan for. The job's `snapshot_every` overrides `snapshot_interval`."""
 
     def __init__(self, job: Job, cluster: Cluster, snapshot_interval: int | None = None) -> None:
-        self.job, self.graph, self.hardware = job, build_graph(job), Hardware(cluster)
+        self.job, self.graph = job, build_graph(job)
+        self.hardware = Hardware(cluster, job.precision == "bf16")
         self.chunk_sizes = [chunk.region.element_count for chunk in self.graph.chunks]
         self.snapshot_interval = (
             job.checkpoint.snapshot_every

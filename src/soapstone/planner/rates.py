@@ -63,12 +63,14 @@ TASK_JITTER = 0.02
 """Relative standard deviation of a task's time around the node's lasting speed."""
 
 _KIND_RATES = {
-    "matmul": (0.9, 0.2),
-    "accumulate": (0.85, 0.2),
-    "attention": (0.75, 1.0),
-    "rowwise": (2.0, 0.9),
+    "matmul": (0.9, 0.2, 1.0),
+    "accumulate": (0.85, 0.2, 0.9),
+    "attention": (0.75, 1.0, 0.7),
+    "rowwise": (2.0, 0.9, 0.0),
 }
-"""For each kind: its multiple of the matmul rate, and the unhidden part of its memory time."""
+"""For each kind: its multiple of the matmul rate, the unhidden part of its memory time, and the
+part of its arithmetic time that bfloat16 shortens.
+"""
 
 
 class GradientFormat(NamedTuple):
@@ -86,29 +88,41 @@ def get_gradient_format(is_packed: bool) -> GradientFormat:
 
 
 class Work(NamedTuple):
-    """Time that all cores share, time of the executor thread alone, and the kernel calls."""
+    """Time that all cores share, time of the executor thread alone, and the kernel calls.
+
+    `product_seconds` is the part of `parallel_seconds` in matrix products, at the float32 rate.
+    """
 
     parallel_seconds: float = 0.0
     serial_seconds: float = 0.0
     kernel_count: int = 0
+    product_seconds: float = 0.0
 
     def add(self, other: "Work") -> "Work":
         """Return the sum of both."""
-        return Work(self[0] + other[0], self[1] + other[1], self[2] + other[2])
+        return Work(self[0] + other[0], self[1] + other[1], self[2] + other[2], self[3] + other[3])
 
-    def get_seconds(self, cores: int, gflops_per_core: float) -> float:
-        """Return the time on a node."""
+    def scale_rows(self, fill: float) -> "Work":
+        """Return the work of the same calls on `fill` times as many tokens."""
+        return Work(fill * self[0], self[1], self[2], fill * self[3])
+
+    def get_seconds(
+        self, cores: int, gflops_per_core: float, product_speedup: float = 1.0
+    ) -> float:
+        """Return the time on a node whose products are `product_speedup` times as fast."""
+        shared_seconds = self.parallel_seconds - self.product_seconds * (1 - 1 / product_speedup)
         wake_seconds = self.kernel_count * THREAD_WAKE_SECONDS * log2(cores)
-        seconds = self.parallel_seconds / cores + self.serial_seconds + wake_seconds
+        seconds = shared_seconds / cores + self.serial_seconds + wake_seconds
         return seconds * REFERENCE_GFLOPS / gflops_per_core
 
 
 def get_kernel_work(cost: Cost, fill: float = 1.0) -> Work:
     """Return the work of one pass on a micro-batch that uses `fill` of its token budget."""
-    efficiency, exposed_fraction = _KIND_RATES[cost.kind]
-    seconds = cost.flops / (efficiency * REFERENCE_GFLOPS * 1e9)
-    seconds += exposed_fraction * cost.memory_bytes * MEMORY_SECONDS_PER_BYTE
-    return Work(fill * seconds, INSTRUCTION_SECONDS + KERNEL_CALL_SECONDS, 1)
+    efficiency, exposed_fraction, product_fraction = _KIND_RATES[cost.kind]
+    seconds = fill * cost.flops / (efficiency * REFERENCE_GFLOPS * 1e9)
+    memory_seconds = fill * exposed_fraction * cost.memory_bytes * MEMORY_SECONDS_PER_BYTE
+    call_seconds = INSTRUCTION_SECONDS + KERNEL_CALL_SECONDS
+    return Work(seconds + memory_seconds, call_seconds, 1, product_fraction * seconds)
 
 
 def get_memory_work(byte_count: float, kernel_count: int = 1) -> Work:

@@ -56,7 +56,7 @@ class PhaseProfile:
     """One phase of one stage, for micro-batches that use `fill` of their token budget.
 
     `traffic` is between the ranks of a replica, and `outbound[stage]` is to another stage.
-    `useful_work` leaves out recomputation, copies and the interpreter.
+    `useful_work`, of all ranks, leaves out recomputation, copies and the interpreter.
     """
 
     def __init__(
@@ -67,8 +67,7 @@ class PhaseProfile:
         self.outbound: dict[int, Traffic] = defaultdict(dict)
         self.uses: list[ShardUse] = []
         self.work: list[Work] = []
-        self.useful_work = [0.0] * len(templates)
-        self.recomputed_work = [0.0] * len(templates)
+        self.useful_work = self.recomputed_work = Work()
         self._transfers: dict[int, tuple[int, int, float]] = {}
         self._steps = [self._compress(rank, t.phases[phase]) for rank, t in enumerate(templates)]
         self._seconds: dict[Hashable, TaskSeconds] = {}
@@ -93,7 +92,7 @@ class PhaseProfile:
             for use in _list_uses(instruction, self._phase):
                 position = total.parallel_seconds + work.parallel_seconds
                 uses[use] = uses.get(use, position) if use[0] == UseKind.FETCH else position
-            work = work.add(self._record_work(rank, instruction))
+            work = work.add(self._record_work(instruction))
             if isinstance(instruction, Send):
                 self._record_send(rank, instruction)
             if isinstance(instruction, Send | Receive | Wait):
@@ -106,11 +105,15 @@ class PhaseProfile:
         self.uses += [ShardUse(kind, rank, shard, at / scale) for (kind, shard), at in uses.items()]
         return [*steps, (work, None)]
 
-    def _record_work(self, rank: int, instruction: Instruction) -> Work:
+    def _record_work(self, instruction: Instruction) -> Work:
         if isinstance(instruction, Compute):
             work = rates.get_kernel_work(instruction.work.cost, self._fill)
             is_repeated = instruction.work.phase == Phase.FORWARD and self._phase != Phase.FORWARD
-            (self.recomputed_work if is_repeated else self.useful_work)[rank] += work[0]
+            kernel_work = Work(work.parallel_seconds, product_seconds=work.product_seconds)
+            if is_repeated:
+                self.recomputed_work = self.recomputed_work.add(kernel_work)
+            else:
+                self.useful_work = self.useful_work.add(kernel_work)
             return work
         if isinstance(instruction, Combine):
             byte_count = 4 * self._fill * instruction.output.region.element_count

@@ -51,6 +51,7 @@ class NodeWork(NamedTuple):
     background_seconds: float
     network_gb: float
     host_seconds: float
+    bfloat16_gflop_per_core: float
 
     @classmethod
     def sum_steps(cls, node: Node, seconds: float, steps: Sequence[StepWork]) -> "NodeWork":
@@ -79,7 +80,13 @@ class NodeWork(NamedTuple):
         is_straggler = cpu_seconds + other_seconds < MAX_STRAGGLER_SHARE * self.busy_seconds
         if cpu_seconds < MIN_COMPUTE_RATIO * other_seconds and not is_straggler:
             return None
-        return self.gflop_per_core / cpu_seconds * min(1.0, share) / self.node.gflops_per_core
+        saved = self.bfloat16_gflop_per_core * (1 - 1 / self.node.bfloat16_speedup)
+        return (
+            (self.gflop_per_core - saved)
+            / cpu_seconds
+            * min(1.0, share)
+            / self.node.gflops_per_core
+        )
 
 
 class Calibrator:

@@ -307,6 +307,7 @@ class StepWork(msgspec.Struct, frozen=True):
     For `preempted_seconds` of `busy_seconds` the executor had no CPU. For each of its cores, the
     worker's other threads used `background_seconds` and its host moved `network_gb`. Besides the
     executor's CPU time, the host's cores were busy or stolen for `host_seconds` on average.
+    `bfloat16_gflop_per_core` is the part of the work that `Node.bfloat16_speedup` shortens.
     """
 
     busy_seconds: float = 0.0
@@ -316,6 +317,7 @@ class StepWork(msgspec.Struct, frozen=True):
     background_seconds: float = 0.0
     network_gb: float = 0.0
     host_seconds: float = 0.0
+    bfloat16_gflop_per_core: float = 0.0
 
 
 class StepStored(JobMessage, frozen=True, kw_only=True):

@@ -32,7 +32,7 @@ class WorkMeter:
     def __init__(self, job: Job, templates: Mapping[int, Template], node_count: int) -> None:
         self._last_step, self._step_count = job.last_step, 0
         self._max_span_count = max(1, MAX_SPAN_COUNT // node_count)
-        self._totals = _read_totals()
+        self._totals, self._is_bfloat16 = _read_totals(), job.precision == "bf16"
         self._full_work = {
             (stage, phase): PhaseProfile([template], stage, phase, 1.0).work[0]
             for stage, template in templates.items()
@@ -49,7 +49,7 @@ class WorkMeter:
         work = Work()
         for timing in timings:
             full = self._full_work[timing.task.stage, timing.task.phase]
-            work = work.add(full._replace(parallel_seconds=full.parallel_seconds * timing.fill))
+            work = work.add(full.scale_rows(timing.fill))
         self._step_count += 1
         is_due = self._step_count.bit_count() == 1 or step % TRACE_INTERVAL_STEPS == 0
         is_traced = is_due or step == self._last_step
@@ -58,6 +58,7 @@ class WorkMeter:
         # A tunnel's bytes appear on two interfaces, so the busiest one counts.
         byte_count = max((totals.interface_bytes - previous.interface_bytes).values(), default=0)
         busy_seconds = sum(timing.busy_seconds for timing in timings)
+        products = Work(work.product_seconds * self._is_bfloat16)
         return StepWork(
             busy_seconds=busy_seconds,
             preempted_seconds=max(0.0, busy_seconds - sum(t.cpu_seconds for t in timings)),
@@ -65,6 +66,7 @@ class WorkMeter:
             network_gb=byte_count / 1e9 / _HOST_CPU_COUNT,
             host_seconds=totals.host_seconds - previous.host_seconds,
             gflop_per_core=work.get_seconds(pool.get_thread_count(), 1.0),
+            bfloat16_gflop_per_core=products.get_seconds(pool.get_thread_count(), 1.0),
             spans=self._build_spans(timings, start_time, stop_time) if is_traced else (),
         )
 

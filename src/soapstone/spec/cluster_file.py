@@ -19,7 +19,14 @@ from soapstone.spec.settings import (
     read_settings,
 )
 
-_RATE_KEYS = ("gflops_per_core", "network_gbit_s", "disk_write_mb_s", "network_cpu_seconds_per_gb")
+_RATE_KEYS = (
+    "gflops_per_core",
+    "network_gbit_s",
+    "disk_write_mb_s",
+    "network_cpu_seconds_per_gb",
+    "bfloat16_speedup",
+    "speed_deviation",
+)
 
 
 class NodeGroup(msgspec.Struct, frozen=True, kw_only=True):
@@ -35,6 +42,8 @@ class NodeGroup(msgspec.Struct, frozen=True, kw_only=True):
     nodes_per_rack: PositiveInt | None = None
     nodes_per_host: PositiveInt = 1
     network_cpu_seconds_per_gb: NonNegativeFloat = DEFAULT_NETWORK_CPU_SECONDS_PER_GB
+    bfloat16_speedup: PositiveFloat = 1.0
+    speed_deviation: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
 
 
 class NetworkTable(msgspec.Struct, frozen=True):
@@ -75,11 +84,8 @@ def _build_node(group: NodeGroup, first_index: int, offset: int) -> Node:
         rack=f"rack{index - offset % group.nodes_per_rack}" if group.nodes_per_rack else None,
         cores=group.cores,
         memory_bytes=int(group.memory),
-        gflops_per_core=group.gflops_per_core,
-        network_gbit_s=group.network_gbit_s,
-        disk_write_mb_s=group.disk_write_mb_s,
         disk_bytes=int(group.disk),
-        network_cpu_seconds_per_gb=group.network_cpu_seconds_per_gb,
+        **{key: getattr(group, key) for key in _RATE_KEYS},
     )
 
 
