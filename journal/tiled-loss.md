@@ -16,7 +16,19 @@ operator on 4 threads of a shared Zen 5 virtual machine, medians of 5 alternatin
 | 49,152 x 576 | 424 | 534 | 571 | 564 |
 | 16,000 x 2,048 | 576 | 605 | 584 | 583 |
 
-1,024 gained 7% on one shape and lost 3% on the other, and needs twice the memory. The tile has 512 tokens.
+1,024 gained 7% on one shape and lost 3% on the other, and needs twice the memory, so the tile first had 512.
+
+More threads change that. The input gradient of a tile is only 512 x 576, and each thread packs its own
+columns of all 49,152 weight rows for few tokens. Milliseconds for 6,144 tokens on 6 threads, as forward +
+input gradient + weight gradient, medians of 5 alternating runs:
+
+| 49,152 x 576 | 512 tokens | 1,024 | 2,048 |
+|---|---|---|---|
+| float32 | 467 + 515 + 530 | 394 + 428 + 475 | 419 + 432 + 489 |
+| bfloat16 | 224 + 370 + 257 | 223 + 263 + 274 | 221 + 292 + 270 |
+
+That is 11 to 14% of the operator, and 2 to 3% of the 135M model's step. The tile has 1,024 tokens; a smaller
+micro-batch still needs only its own logits.
 
 ## Row passes
 

@@ -9,7 +9,7 @@ from soapstone.graph.operators.linear import Linear
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.spec.plan import Phase
 
-_MIN_TILE_TOKENS = 512
+_MIN_TILE_TOKENS = 1024
 """Each tile packs the weights again. journal/tiled-loss.md compares sizes."""
 
 
