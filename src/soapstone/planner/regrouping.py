@@ -37,14 +37,14 @@ class Regrouper:
             self._survivors[old] = tuple(nodes for nodes in whole if used.isdisjoint(nodes))
             used.update(node for nodes in self._survivors[old] for node in nodes)
 
-    def estimate_intact(self) -> float:
-        """Return the estimated step time if another node also had the role of each lost one."""
+    def evaluate_intact(self) -> Candidate:
+        """Return the previous strategy, with the speed of another node for each lost one."""
         substitute = self._nodes[len(self._nodes) // 2]
         groups: Groups = {
             old: tuple(tuple(self._indices.get(node, substitute) for node in r) for r in old)
             for old in self._survivors
         }
-        return self._evaluate_groups(groups).estimate.step_seconds
+        return self._evaluate_groups(groups)
 
     def list_groupings(self) -> list[Groups]:
         """Return groups that keep all surviving replicas, and groups in which some have moved."""

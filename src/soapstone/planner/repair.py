@@ -8,7 +8,14 @@ from typing import Literal, NamedTuple
 from msgspec.structs import replace
 
 from soapstone.planner.assembly import Assembler, Assembly
-from soapstone.planner.enumeration import BaselineName, Candidate, Enumerator, sort_candidates
+from soapstone.planner.descent import Descent
+from soapstone.planner.enumeration import (
+    BaselineName,
+    Candidate,
+    Enumerator,
+    select_distinct_shapes,
+    sort_candidates,
+)
 from soapstone.planner.finalists import iterate_fit_attempts
 from soapstone.planner.fit import DoesNotFitError, build_fit_error
 from soapstone.planner.moves import SetExchange
@@ -21,6 +28,7 @@ _TOLERATED_SLOWDOWN, _TOLERATED_LARGE_SLOWDOWN = 1.1, 1.5
 The comparison takes seconds beyond _LARGE_NODE_COUNT nodes."""
 
 _LARGE_NODE_COUNT = 64
+_RANKED_SHAPE_COUNT = 4
 
 _RESHAPE_PENALTY = 1.05
 """A new shape either moves the state or sends more than its estimate assumes."""
@@ -90,16 +98,20 @@ def _list_candidates(
     regrouper = Regrouper(
         enumerator, exchange.apply(previous.strategy), _map_nodes(problem, previous)
     )
+    rank_candidate = Descent(problem, enumerator).rank_candidate
     repairs = sort_candidates(
-        enumerator.evaluate_strategy(strategy)
+        rank_candidate(enumerator.evaluate_strategy(strategy))
         for groups in regrouper.list_groupings()
         for strategy in _list_cuts(problem, enumerator, regrouper.strategy, groups)
     )
     node_count = len(problem.hardware)
-    expected_seconds = regrouper.estimate_intact() * previous.node_count / node_count
+    intact_seconds = rank_candidate(regrouper.evaluate_intact()).estimate.step_seconds
+    expected_seconds = intact_seconds * previous.node_count / node_count
     if repairs and not _needs_reshape(repairs[0], expected_seconds, node_count):
         return repairs, []
-    return repairs, [c._replace(cost=c.cost * _RESHAPE_PENALTY) for c in enumerator.list_regular()]
+    regular = enumerator.list_regular()
+    ranked = map(rank_candidate, select_distinct_shapes(regular)[:_RANKED_SHAPE_COUNT])
+    return repairs, [c._replace(cost=c.cost * _RESHAPE_PENALTY) for c in (*regular, *ranked)]
 
 
 def _needs_reshape(candidate: Candidate, expected_seconds: float, node_count: int) -> bool:
