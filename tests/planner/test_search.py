@@ -5,7 +5,7 @@ from random import Random
 
 import pytest
 
-from soapstone.planner.enumeration import BASELINE_NAMES, IDLE_NODE_PENALTY, Enumerator, count_nodes
+from soapstone.planner.enumeration import BASELINE_NAMES, Enumerator, get_penalty
 from soapstone.planner.finalists import simulate_strategy
 from soapstone.planner.mcmc import search_mcmc
 from soapstone.planner.planning import plan_job
@@ -72,8 +72,9 @@ def test_the_search_finds_the_brute_force_optimum(options, batch_size):
     assert refined.cost <= candidates[0].cost
 
     def simulate_cost(strategy):
-        seconds = simulate_strategy(problem, strategy, {}).simulation.step_seconds
-        return seconds * (IDLE_NODE_PENALTY if count_nodes(strategy) < 2 else 1)
+        assembly, simulation = simulate_strategy(problem, strategy, {})
+        task_count = len(assembly.program.schedule.order)
+        return simulation.step_seconds * get_penalty(strategy, 2, task_count)
 
     assert simulate_cost(plan_job(job, cluster).strategy) <= 1.001 * min(
         map(simulate_cost, strategies)

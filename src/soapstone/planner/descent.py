@@ -77,34 +77,34 @@ class Descent:
                         visit_candidate(candidate, layout)
 
     def _list_neighbors(self, layout: Layout) -> Iterator[Layout]:
-        depth, laps, total = (
-            len(layout.group_sizes),
-            layout.stages_per_group,
-            sum(layout.group_sizes),
-        )
-        if depth == 1:
+        if len(layout.group_sizes) == 1:
             return
         yield self._enumerator.builder.resize_groups(layout)
-        if laps > 1:
+        if layout.stages_per_group > 1:
             index = _LAP_GROWTHS.index(layout.lap_growth)
             for growth in _LAP_GROWTHS[max(0, index - 1) : index + 3]:
                 yield layout._replace(lap_growth=growth)
             yield layout._replace(is_looped=not layout.is_looped)
         for recomputation in RECOMPUTATIONS[:2]:
             yield layout._replace(style=layout.style._replace(recomputation=recomputation))
-        for deferring_laps in (layout.deferring_laps - 1, layout.deferring_laps + 1):
-            if 0 <= deferring_laps <= laps:
-                yield layout._replace(deferring_laps=deferring_laps)
+        yield layout._replace(defer_weight_gradients=not layout.defer_weight_gradients)
         yield layout._replace(memory_weight=0.3 if layout.memory_weight != 0.3 else 0.0)
         yield layout._replace(exchange="direct")
-        max_stage_count = len(self._problem.graph.operators) // 4
-        for other in (laps - 1, laps + 1):
-            if 1 <= other <= min(_MAX_STAGES_PER_GROUP, max_stage_count // depth):
-                deferring_laps = max(0, layout.deferring_laps + other - laps)
-                yield layout._replace(stages_per_group=other, deferring_laps=deferring_laps)
-        for other in (depth - 1, depth + 1):
-            if 2 <= other <= min(total, max_stage_count // laps):
-                yield layout._replace(group_sizes=divide_evenly(total, other))
+        yield from self._list_other_shapes(layout)
+
+    def _list_other_shapes(self, layout: Layout) -> Iterator[Layout]:
+        """Change the number of groups or of their stages, or trade one for the other."""
+        depth, laps = len(layout.group_sizes), layout.stages_per_group
+        total, max_stage_count = sum(layout.group_sizes), len(self._problem.graph.operators) // 4
+        shapes = [(depth, laps - 1), (depth, laps + 1), (depth - 1, laps), (depth + 1, laps)]
+        shapes += [(depth * laps // other, other) for other in (laps - 1, laps + 1) if other]
+        for new_depth, new_laps in shapes:
+            is_short = new_depth * new_laps <= max_stage_count and new_laps <= _MAX_STAGES_PER_GROUP
+            if 2 <= new_depth <= total and new_laps and is_short:
+                sizes = (
+                    layout.group_sizes if new_depth == depth else divide_evenly(total, new_depth)
+                )
+                yield layout._replace(group_sizes=sizes, stages_per_group=new_laps)
 
 
 def _get_least_cost(candidate: Candidate) -> float:

@@ -17,9 +17,6 @@ from soapstone.spec.plan import Strategy
 BaselineName = Literal["data", "fsdp", "pipeline", "tensor", "3d"]
 BASELINE_NAMES: tuple[BaselineName, ...] = ("data", "fsdp", "pipeline", "tensor", "3d")
 
-IDLE_NODE_PENALTY = 1.02
-"""A plan leaves nodes idle only for a gain that is larger than the tasks' jitter."""
-
 MAX_TASK_COUNT = 160_000
 """Longer schedules take too long to order, simulate and distribute."""
 
@@ -44,6 +41,21 @@ def count_nodes(strategy: Strategy) -> int:
     """Return the number of nodes that are in any replica."""
     groups = {stage.replicas for stage in strategy.stages}
     return len({node for replicas in groups for replica in replicas for node in replica})
+
+
+def get_penalty(strategy: Strategy, node_count: int, task_count: int) -> float:
+    """Return a factor on the step time, which breaks near-ties towards the more robust strategy.
+
+    Nodes that wait for each other lose more to varying speeds than predicted. Long schedules have
+    small micro-batches, and take longer to repair (journal/search.md).
+    """
+    stages = strategy.stages
+    is_resident = all(stage.resident_weights and stage.resident_accumulators for stage in stages)
+    is_coupled = not is_resident or len(stages) > 1 or stages[0].width > 1
+    penalty = 0.02 * (count_nodes(strategy) < node_count) + 0.015 * is_coupled
+    penalty += 0.005 * (not is_resident)
+    penalty += 0.002 * any(split.recompute for stage in stages for split in stage.splits)
+    return 1 + penalty + 0.002 * log(task_count) + 0.005 * task_count / MAX_TASK_COUNT
 
 
 def sort_candidates(candidates: Iterable[Candidate]) -> list[Candidate]:
@@ -84,12 +96,10 @@ class Enumerator:
         """Return `strategy` with the cost of `estimate`.
 
         The cost is the step time. A small part of it is the mean over the groups, which rewards
-        relieving one of several bottlenecks, and long schedules and not fitting cost extra.
+        relieving one of several bottlenecks, and `get_penalty` and not fitting add to it.
         """
         cost = 0.97 * estimate.step_seconds + 0.03 * estimate.mean_seconds
-        cost *= 1 + 0.002 * log(estimate.task_count) + 0.002 * estimate.task_count / MAX_TASK_COUNT
-        if count_nodes(strategy) < self._node_count:
-            cost *= IDLE_NODE_PENALTY
+        cost *= get_penalty(strategy, self._node_count, estimate.task_count)
         if estimate.memory_ratio > _MAX_MEMORY_RATIO:
             cost *= 1 + 200 * (estimate.memory_ratio - _MAX_MEMORY_RATIO)
         return Candidate(cost, strategy, estimate)
@@ -186,9 +196,9 @@ class Enumerator:
         residencies = [(layout.resident_weights, layout.resident_accumulators)]
         residencies += [(True, False), (False, False)] if may_change_residency else []
         is_plain_pipeline = len(layout.group_sizes) > 1 and layout.stages_per_group == 1
-        recomputations = RECOMPUTATIONS[:2] if layout.deferring_laps else RECOMPUTATIONS
+        recomputations = RECOMPUTATIONS[:2] if layout.defer_weight_gradients else RECOMPUTATIONS
         for (weights, accumulators), recomputation, memory_weight in product(
-            residencies[:1] if layout.deferring_laps else residencies,
+            residencies[:1] if layout.defer_weight_gradients else residencies,
             recomputations,
             (0.0, 0.6) if is_plain_pipeline else (0.0,),
         ):
@@ -272,7 +282,7 @@ class Enumerator:
                         stages_per_group,
                         True,
                         True,
-                        stages_per_group * is_deferred,
+                        is_deferred,
                     )
                     layout = layout._replace(exchange=exchange)
                     yield layout

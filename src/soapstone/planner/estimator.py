@@ -58,12 +58,14 @@ class Estimate(NamedTuple):
 class GroupLoad(NamedTuple):
     """What a node of a group needs in a step besides its tasks.
 
-    `least_bytes` is its arena with one micro-batch in each stage. Storing takes `store_seconds` of
-    its cores, and its links and disk allow no step below `transfer_seconds`. `update_seconds` is
-    the optimizer and the barrier, which overlap nothing.
+    `least_bytes` is its arena with one micro-batch in each stage, of which other nodes could take
+    the chunks' `owned_bytes`. Storing takes `store_seconds` of its cores, and its links and disk
+    allow no step below `transfer_seconds`. `update_seconds` is the optimizer and the barrier, which
+    overlap nothing.
     """
 
     least_bytes: float
+    owned_bytes: float
     store_seconds: float
     transfer_seconds: float
     update_seconds: float
@@ -120,6 +122,7 @@ class Estimator:
         )
         return GroupLoad(
             least_bytes,
+            sum(load.owned_bytes for load in loads),
             store_seconds * group.core_share,
             max(link_seconds, rates.COMMIT_SECONDS + disk_seconds),
             self._problem.costs.get_seconds(update_work) / group.mean_speed + self._barrier_seconds,

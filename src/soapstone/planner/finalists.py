@@ -5,12 +5,7 @@ from itertools import accumulate
 from typing import NamedTuple
 
 from soapstone.planner.assembly import Assembler, Assembly
-from soapstone.planner.enumeration import (
-    IDLE_NODE_PENALTY,
-    Candidate,
-    count_nodes,
-    select_distinct_shapes,
-)
+from soapstone.planner.enumeration import Candidate, get_penalty, select_distinct_shapes
 from soapstone.planner.fit import DoesNotFitError, build_fit_error
 from soapstone.planner.problem import Problem
 from soapstone.planner.simulator import Simulation, simulate_step
@@ -133,9 +128,9 @@ class _FinalistSet:
         except DoesNotFitError as error:
             self.errors.append(error.with_traceback(None))
             return
+        node_count, task_count = len(self._problem.hardware), candidate.estimate.task_count
         cost = finalist.simulation.step_seconds
-        if count_nodes(candidate.strategy) < len(self._problem.hardware):
-            cost *= IDLE_NODE_PENALTY
+        cost *= get_penalty(candidate.strategy, node_count, task_count)
         if self.best is None or cost < self.best.cost:
             self.best = _Result(cost, finalist)
 

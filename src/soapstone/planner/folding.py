@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from soapstone.planner import rates
 from soapstone.planner.estimator import Estimator, GroupLoad
-from soapstone.planner.in_flight import InFlightLimits, get_frame_fractions
+from soapstone.planner.in_flight import PROTECTED_FRACTIONS, InFlightLimits, get_frame_fractions
 from soapstone.planner.node_groups import NodeGroup, get_makespan
 from soapstone.planner.problem import Problem
 from soapstone.planner.stage_load import StageLoad
@@ -24,6 +24,13 @@ from soapstone.spec.plan import Phase, Strategy, Task
 
 FOLDED_TASK_COUNT = 8000
 """Replicas are left out until about this many tasks remain."""
+
+_EXCHANGE_SLOWDOWNS = (1.25, 2.5)
+"""A simulated fetch or flush over an even all-to-all: of a node's first stage, and of a later one,
+which competes with the activations of the others."""
+
+_UNEQUAL_GROUP_FACTOR = 1.015
+"""Without parallel pipelines, a delay reaches all replicas, of which few are left after folding."""
 
 _EXCHANGE_OVERLAP_FRACTION = 0.5
 """The part of a replica's first and last task that a fetch or flush overlaps."""
@@ -69,9 +76,13 @@ class FoldedStep:
         in_flight = InFlightLimits(stages, timings, routes, frame_bytes, len(self._groups))
         arena_bytes = np.array([group.arena_bytes for group in self._groups])
         spare_bytes = arena_bytes - [totals.least_bytes for totals in self._totals]
+        movable_bytes = spare_bytes + [totals.owned_bytes for totals in self._totals]
+        protected_bytes = PROTECTED_FRACTIONS[0] * in_flight.extra_bytes
+        spare_bytes = np.clip(protected_bytes, spare_bytes, movable_bytes)
         fractions = get_frame_fractions(spare_bytes, in_flight.extra_bytes, arena_bytes)
         order = order_tasks(stages, timings, routes, in_flight.get_limits(fractions))
-        return max(
+        is_unequal = len({len(group.replicas) for group in self._groups}) > 1
+        return (_UNEQUAL_GROUP_FACTOR if is_unequal else 1.0) * max(
             max(end, totals.transfer_seconds) + totals.update_seconds
             for end, totals in zip(self._replay_order(routes, order), self._totals, strict=True)
         )
@@ -81,6 +92,7 @@ class FoldedStep:
         clocks = [totals.store_seconds for totals in self._totals]
         fetch_clocks, flush_clocks = [0.0] * len(clocks), [0.0] * len(clocks)
         shares, done = [Counter(route) for route in routes], Counter[tuple[int, int]]()
+        first_stages = {load.group: stage for stage, load in reversed(list(enumerate(self._loads)))}
         ends: dict[tuple[int, int, int], float] = {}
         jitter = [Random(n).lognormvariate(0, rates.TASK_JITTER) for n in range(61)]
         for index, task in enumerate(order):
@@ -92,8 +104,9 @@ class FoldedStep:
             )
             seconds, start = phases[phase] * jitter[index % len(jitter)], clocks[node]
             overlap = _EXCHANGE_OVERLAP_FRACTION * seconds
+            slowdown = _EXCHANGE_SLOWDOWNS[first_stages[load.group] != stage]
             if not done[stage, replica]:
-                fetch_clocks[node] += load.fetch.seconds
+                fetch_clocks[node] += slowdown * load.fetch.seconds
                 start = max(start + load.fetch.executor_seconds, fetch_clocks[node] - overlap)
             source = stage - 1 if phase == Phase.FORWARD else stage + 1
             if phase != Phase.WEIGHT_GRADIENT and (source, batch, phase) in ends:
@@ -103,7 +116,7 @@ class FoldedStep:
             done[stage, replica] += 1
             if done[stage, replica] == len(phases) * shares[stage][replica]:
                 flush_clocks[node] = max(flush_clocks[node], clocks[node] - overlap)
-                flush_clocks[node] += load.flush.seconds
+                flush_clocks[node] += slowdown * load.flush.seconds
                 clocks[node] += load.flush.executor_seconds
         return list(map(max, clocks, flush_clocks))
 

@@ -12,6 +12,10 @@ from soapstone.spec.plan import Stage
 Limits = tuple[tuple[int, ...], ...]
 """The most micro-batches in flight, for each replica of each stage."""
 
+PROTECTED_FRACTIONS = (0.45, 0.2, 0.0)
+"""Owned chunks spill to other nodes to leave memory for the first of these parts of the useful
+in-flight micro-batches that is possible. A third is 1F1B; below that, nodes idle."""
+
 _ESSENTIAL_FRACTION = 0.6
 RESERVED_FRACTIONS = (0.02, 0.07)
 """The parts of a node's memory that in-flight micro-batches leave free, up to and beyond

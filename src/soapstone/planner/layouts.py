@@ -4,6 +4,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from itertools import accumulate, pairwise
+from statistics import fmean
 from typing import NamedTuple
 
 from soapstone.planner.moves import SetExchange
@@ -28,7 +29,6 @@ class Layout(NamedTuple):
     speeds. Cuts balance a blend of time and, with `memory_weight` up to 1, parameters per node.
     Each stage of a group has `lap_growth` times the work of its previous one: short first stages
     fill and drain the pipeline sooner, and expose less of their weights' and gradients' exchange.
-    A group's first `deferring_laps` stages defer their weight gradients.
     """
 
     style: Style
@@ -37,7 +37,7 @@ class Layout(NamedTuple):
     stages_per_group: int = 1
     resident_weights: bool = True
     resident_accumulators: bool = True
-    deferring_laps: int = 0
+    defer_weight_gradients: bool = False
     is_uniform: bool = False
     memory_weight: float = 0.0
     is_looped: bool = False
@@ -89,12 +89,9 @@ class LayoutBuilder:
         """Return the strategy of `layout`, which has at most one stage for each operator."""
         placement, cuts = self._place_stages(layout)
         splits = self.get_splits(layout.style, layout.tokens)
-        deferring_count = layout.deferring_laps * len(layout.group_sizes)
         stages = tuple(
-            Stage(splits[start:stop], replicas, *layout[4:6], index < deferring_count)
-            for index, (replicas, (start, stop)) in enumerate(
-                zip(placement, pairwise(cuts), strict=True)
-            )
+            Stage(splits[start:stop], replicas, *layout[4:7])
+            for replicas, (start, stop) in zip(placement, pairwise(cuts), strict=True)
         )
         return SetExchange(layout.exchange, self._problem.hardware).apply(
             Strategy(stages, layout.tokens)
@@ -211,11 +208,15 @@ def _order_nodes(problem: Problem, by_speed: bool) -> list[int]:
     """
     hardware = problem.hardware
     racks: dict[str | None, int] = {}
-    hosts: dict[str, tuple[float, int]] = {}
+    speeds = [hardware.get_gflops(index) * by_speed for index in range(len(hardware))]
+    host_nodes: dict[str, list[int]] = defaultdict(list)
     for index, node in enumerate(hardware.nodes):
         racks.setdefault(node.rack, index)
-        hosts.setdefault(node.host, (hardware.get_gflops(index) * by_speed, index))
+        host_nodes[node.host].append(index)
+    hosts = {
+        host: (fmean(speeds[i] for i in nodes), nodes[0]) for host, nodes in host_nodes.items()
+    }
     return sorted(
         range(len(hardware)),
-        key=lambda i: (racks[hardware.nodes[i].rack], hosts[hardware.nodes[i].host], i),
+        key=lambda i: (racks[hardware.nodes[i].rack], hosts[hardware.nodes[i].host], speeds[i]),
     )

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from soapstone.graph.graph import Chunk
 from soapstone.planner.in_flight import (
+    PROTECTED_FRACTIONS,
     RESERVED_FRACTIONS,
     InFlightLimits,
     Limits,
@@ -30,10 +31,6 @@ _PEER_BYTES = 32 << 10
 """A bound on the objects of a peer's four connections (journal/scaling.md)."""
 
 _FRAME_POOLS = (Pool.FRAME, Pool.FORWARD_INBOX, Pool.GRADIENT_INBOX)
-
-_PROTECTED_FRACTIONS = (0.45, 0.2, 0.0)
-"""Owned chunks spill to other nodes to leave memory for the first of these parts of the useful
-in-flight micro-batches that is possible. A third is 1F1B; below that, nodes idle."""
 
 _ATTEMPT_FRACTIONS = (1.0, 0.75, 0.45, 0.0)
 """The parts of the spare memory that successive attempts give to in-flight micro-batches."""
@@ -72,7 +69,7 @@ class MemoryBudget:
             self._stages, timings, routes, self._frame_bytes, len(least_bytes)
         )
         extra_bytes = in_flight.extra_bytes
-        for fraction in _PROTECTED_FRACTIONS:
+        for fraction in PROTECTED_FRACTIONS:
             spare_bytes = self._free_bytes - least_bytes
             protected = np.clip(spare_bytes - self._reserves, 0, fraction * extra_bytes)
             owners = self.choose_owners(least_bytes + protected.astype(int), previous_owners)

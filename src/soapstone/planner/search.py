@@ -28,7 +28,7 @@ from soapstone.spec.plan import Strategy
 _CHAIN_COUNT = 3
 _CLOSE_RATIO = 1.15
 _DESCENT_FRACTION = 0.75
-_LARGE_WALK_FRACTION = 0.3
+_LARGE_WALK_FRACTION = 0.2
 """Parts of a tier's effort. On large clusters the walks gain little (journal/search.md)."""
 
 

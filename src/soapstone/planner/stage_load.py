@@ -46,6 +46,7 @@ class StageLoad:
     fetch: Exchange = _NO_EXCHANGE
     flush: Exchange = _NO_EXCHANGE
     owned_elements: float = 0.0
+    owned_bytes: float = 0.0
     state_bytes: float = 0.0
     frame_bytes: float = 0.0
     scratch_bytes: float = 0.0
@@ -141,7 +142,8 @@ class StageLoads:
         elements = cost.weight_elements - tied_elements * is_on_first_group
         load.owned_elements = elements / replica_count
         resident_bytes = 4 * stage.resident_weights + 8 * stage.resident_accumulators
-        load.state_bytes = resident_bytes * elements + (24 - resident_bytes) * load.owned_elements
+        load.owned_bytes = (24 - resident_bytes) * load.owned_elements
+        load.state_bytes = resident_bytes * elements + load.owned_bytes
         load.scratch_bytes += 1.5 * (12 - resident_bytes) * cost.largest_weight_elements
         remote = elements - load.owned_elements
         remote += 0.0 if is_on_first_group else tied_elements / replica_count
