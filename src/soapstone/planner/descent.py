@@ -42,7 +42,7 @@ class Descent:
         if strategy not in self._ranked:
             factor = get_fold_factor(strategy, estimate.task_count)
             step = FoldedStep(self._problem, self._enumerator.estimator, strategy, factor)
-            seconds = step.estimate_seconds()
+            seconds = step.estimate_seconds() + estimate.drift_seconds
             self.effort += 2e-3 + 8e-6 * estimate.task_count / factor
             self._ranked[strategy] = self._enumerator.build_candidate(
                 strategy, estimate._replace(step_seconds=seconds, mean_seconds=seconds)

@@ -16,7 +16,7 @@ from soapstone.planner.stage_load import ExchangeOptions, StageLoad, StageLoads
 from soapstone.planner.workload import get_micro_batch_count
 from soapstone.program.arena_layout import RECEIVE_BUFFER_COUNT, SEND_BUFFER_COUNT
 from soapstone.program.schedule import get_useful_in_flight
-from soapstone.spec.plan import Strategy
+from soapstone.spec.plan import Strategy, can_reassign
 
 # These factors were fitted to the simulator (journal/search.md).
 _QUEUEING_FRACTION = 0.9
@@ -44,7 +44,7 @@ class Estimate(NamedTuple):
 
     `is_memory_bound` says that memory limits the in-flight micro-batches. `mean_seconds` is the
     mean over the node groups, of which `step_seconds` is the maximum. `least_seconds` is the step
-    with a perfect schedule.
+    with a perfect schedule. All three include the `drift_seconds` lost to varying speeds.
     """
 
     step_seconds: float
@@ -53,6 +53,7 @@ class Estimate(NamedTuple):
     is_memory_bound: bool
     task_count: int
     least_seconds: float
+    drift_seconds: float
 
 
 class GroupLoad(NamedTuple):
@@ -144,13 +145,18 @@ class Estimator:
             ),
             strict=True,
         )
+        replica_count = sum(min(count, len(group.replicas)) for group in groups)
+        drift_seconds = busy_seconds * self.loads.groups.get_expected_rise(replica_count)
+        if can_reassign(stages, count):
+            drift_seconds = min(drift_seconds, loads[0].task_seconds)
         return Estimate(
-            max(seconds),
-            sum(seconds) / len(seconds),
+            max(seconds) + drift_seconds,
+            sum(seconds) / len(seconds) + drift_seconds,
             max(ratios),
             any(are_bound),
             count * sum(2 + stage.defer_weight_gradients for stage in stages),
-            max(least_seconds),
+            max(least_seconds) + drift_seconds,
+            drift_seconds,
         )
 
     def _estimate_group(

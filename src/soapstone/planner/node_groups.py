@@ -5,7 +5,10 @@ from collections.abc import Sequence
 from statistics import fmean
 from typing import NamedTuple
 
+import numpy as np
+
 from soapstone.planner import rates
+from soapstone.planner.drift import compute_expected_rise
 from soapstone.planner.hardware import Hardware
 from soapstone.spec.plan import ExchangeName
 
@@ -55,6 +58,14 @@ class NodeGroups:
             for node, nic in zip(hardware.nodes, hardware.nic_byte_seconds, strict=True)
         ]
         self._groups: dict[Replicas, NodeGroup] = {}
+        self._rises = {1: 0.0}
+
+    def get_expected_rise(self, node_count: int) -> float:
+        """Return how much longer than estimated the slowest of `node_count` nodes takes."""
+        if node_count not in self._rises:
+            deviation = self.hardware.speed_deviation
+            self._rises[node_count] = compute_expected_rise(np.ones(node_count), deviation)
+        return self._rises[node_count]
 
     def get_group(self, replicas: Replicas) -> "NodeGroup":
         """Return the group of `replicas`."""
@@ -69,9 +80,9 @@ class NodeGroup:
     def __init__(self, groups: NodeGroups, replicas: Replicas) -> None:
         hardware, self._groups, self.replicas = groups.hardware, groups, replicas
         self.nodes = nodes = [node for replica in replicas for node in replica]
-        self.speeds = [
-            min(map(hardware.get_gflops, replica)) / groups.reference_gflops for replica in replicas
-        ]
+        # The ranks of a replica wait for whichever of them is slowest at the moment.
+        gflops = groups.reference_gflops * (1 + groups.get_expected_rise(len(replicas[0])))
+        self.speeds = [min(map(hardware.get_gflops, replica)) / gflops for replica in replicas]
         self.mean_speed = sum(self.speeds) / len(replicas)
         self.arena_bytes = min(map(hardware.get_arena_limit, nodes))
         specs = [hardware.nodes[node] for node in nodes]
