@@ -5,7 +5,7 @@ Run this on each machine, instead of `soapstone node`. Arguments after `--` go t
     python -m benchmarks.goodput --machine-index I --machine-count 32 --nodes-per-machine 4 \\
         --directory DIR --address ADDRESS -- --cores-per-node 1 --memory-per-node 3GiB
 
-Then submit one job with `benchmarks/cluster_run.py`, which compares its digests. Every machine
+Then submit one job with `benchmarks/measure_job.py`, which compares its digests. Every machine
 draws the same faults, counts their times from the commit of step `--fault-free-steps`, and injects
 those of its own nodes. So the machines' clocks must agree to about a second. The token and the
 secret are read from the environment. At the end, machine 0 prints one JSON object.

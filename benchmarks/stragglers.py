@@ -23,7 +23,7 @@ from statistics import mean, median
 import psutil
 from msgspec.structs import replace
 
-from benchmarks.cluster_run import compare_digests
+from benchmarks.measure_job import compare_digests
 from soapstone.cli.connection import create_client
 from soapstone.client import Client
 from soapstone.jobs.resolve import resolve_job

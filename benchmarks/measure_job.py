@@ -50,7 +50,7 @@ class Observer:
         self.status = client.get_status(job_id)
         self.restarts = [Restart(time.time(), self.status.step)]
         self.latencies = {"running": [], "restarting": []}
-        self.plans = {}
+        self.plans, self.timelines = {}, {}
         self.failed_request_count = 0
 
     def poll_status(self):
@@ -59,7 +59,10 @@ class Observer:
             status = self.status = self.client.get_status(self.job_id)
             latency = time.monotonic() - asked_at
             if status.nodes and status.generation not in self.plans:
-                self.plans[status.generation] = self.client.get_plan(self.job_id)
+                plan = self.plans[status.generation] = self.client.get_plan(self.job_id)
+                print(f"predicted step: {plan.predicted.step_seconds:.1f} s", file=sys.stderr)
+            if status.step != previous.step and (traced := self.client.get_timeline(self.job_id)):
+                self.timelines[traced.step] = traced
         except ClusterUnavailableError:
             self.failed_request_count += 1
             return
@@ -179,6 +182,7 @@ def build_report(observer, rows, reference_path):
 def write_details(directory, observer, rows):
     directory.mkdir(parents=True, exist_ok=True)
     values = {f"plan{generation}": plan for generation, plan in observer.plans.items()}
+    values |= {f"timeline{step}": traced for step, traced in observer.timelines.items()}
     values |= {"history": rows, "cluster": observer.client.get_cluster()}
     for name, value in values.items():
         (directory / f"{name}.json").write_bytes(msgspec.json.encode(value))
@@ -203,7 +207,7 @@ def parse_arguments():
     parser.add_argument("--strategy")
     parser.add_argument("--plan", type=Path)
     parser.add_argument("--seconds", type=float, default=math.inf, help="cancel after this long")
-    parser.add_argument("--output", type=Path, help="a directory for plans, history and cluster")
+    parser.add_argument("--output", type=Path, help="for plans, timelines, history and cluster")
     parser.add_argument("--delete", action="store_true", help="delete the job's state at the end")
     return parser.parse_args()
 
