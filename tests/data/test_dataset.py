@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from soapstone.data import dataset as dataset_module
+from soapstone.data import parallel
 from soapstone.data import reader as reader_module
 from soapstone.data.reader import SampleReader
 from soapstone.spec.errors import InputError
@@ -223,3 +224,14 @@ def test_fuzzed_metadata_is_refused_or_gives_real_tokens(tmp_path, write, name, 
         for sample in read_samples(dataset):
             assert 2 <= len(sample) <= 9 and np.array(sample, np.uint16).tobytes() in stream
     assert refusal_count > 300
+
+
+def test_processes_give_the_same_dataset_and_errors(tmp_path, monkeypatch):
+    for number in range(5):
+        write_megatron(tmp_path / f"{number}.bin", generate_documents(seed=number))
+    expected = freeze_paths(tmp_path / "*.bin", packing="document")
+    monkeypatch.setattr(parallel, "_MIN_PARALLEL_BYTES", 0)
+    assert freeze_paths(tmp_path / "*.bin", packing="document") == expected
+    (tmp_path / "3.bin").write_bytes(b"")
+    with pytest.raises(InputError, match=r"3\.bin is truncated"):
+        freeze_paths(tmp_path / "*.bin")

@@ -108,6 +108,7 @@ def test_files_and_processes(job_path, output):
     assert summary["peak_memory_bytes"] > 2**20
 
     steps = (output / "steps.jsonl").read_bytes()
+    assert run_command("logs", output, "--json").stdout.encode() == steps
     (output / "model").rename(output / ".export-killed")
     run_command(*list_arguments(job_path, output, 2))
     assert (output / "steps.jsonl").read_bytes() == steps

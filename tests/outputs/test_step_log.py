@@ -5,7 +5,7 @@ from tensorboard.backend.event_processing.event_accumulator import EventAccumula
 
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.step_log import StepLog
-from soapstone.outputs.summary import build_summary
+from soapstone.outputs.summary import RunTotals, build_summary
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.metrics import StepMetrics
 from tests.support.commands import read_steps, read_tree
@@ -60,5 +60,5 @@ def test_every_truncation_is_repaired(tmp_path, job, suffix):
 
 
 def test_goodput_includes_recoveries():
-    summary = build_summary(ROWS, peak_memory_bytes=5, recovery_count=1)
+    summary = build_summary(RunTotals(ROWS), peak_memory_bytes=5, recovery_count=1)
     assert (summary.tokens_per_second, summary.step_seconds) == (300 / 6, 1.0)

@@ -74,7 +74,7 @@ def run_submit(
 
 
 def run_logs(
-    job_id: options.JobId,
+    reference: options.JobReference,
     follow: Annotated[bool, typer.Option("--follow", help="Continue until the job ends.")] = False,
     output: options.OptionalOutputPath = None,
     as_json: Annotated[
@@ -84,7 +84,7 @@ def run_logs(
     ca_file: options.CaFile = None,
 ) -> None:
     """Print a job's committed steps. With --output, write its files, and its model once it ends."""
-    with open_job(job_id, address, ca_file) as (client, job_id):
+    with open_job(reference, address, ca_file) as (client, job_id):
         job = client.get_job(job_id)
         with _open_output(output, job) as directory:
             _mirror_job(client, job_id, job, directory, sys.stdout, follow, True, as_json)

@@ -1,17 +1,23 @@
 """Freeze a job's token files at submission: list, validate and fingerprint them."""
 
-from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
-from typing import Literal, TypeVar
+from collections.abc import Sequence
+from functools import partial
+from typing import Literal
 
 import msgspec
 import numpy as np
 
-from soapstone.data.documents import summarize_documents
-from soapstone.data.files import expand_pattern, read_range, read_status, refuse_unreadable_files
+from soapstone.data.documents import DocumentSummary, summarize_documents
+from soapstone.data.files import (
+    BLOCK_BYTES,
+    expand_pattern,
+    read_range,
+    read_status,
+    refuse_unreadable_files,
+)
 from soapstone.data.fingerprints import Check, choose_check
 from soapstone.data.formats import TOKEN_DTYPES, freeze_token_file
-from soapstone.data.roots import is_url
+from soapstone.data.parallel import map_files
 from soapstone.data.token_source import TokenSource
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Dataset, TokenFile
@@ -25,11 +31,7 @@ MAX_EOS_SCAN_BYTES = 1 << 35
 _PROBE_BYTES = 4096
 _MIN_SEGMENT_TOKENS = 1 << 18
 _MAX_SEGMENT_COUNT = 1 << 13
-_THREAD_COUNT = 32
 _METADATA_SUFFIXES = (".idx", ".ds.index", ".ds.metadata")
-
-Item = TypeVar("Item")
-Result = TypeVar("Result")
 
 
 def freeze_dataset(
@@ -53,18 +55,14 @@ def freeze_dataset(
         )
     urls = [url for pattern in patterns for url in _list_token_urls(pattern)]
     with refuse_unreadable_files():
-        total_bytes = sum(status.size_bytes for status in _map_files(read_status, urls, urls))
+        total_bytes = sum(status.size_bytes for status in map_files(read_status, urls, urls, 0))
         is_small = total_bytes <= FULL_SCAN_BYTES
         check = Check.FULL if is_small else choose_check(total_bytes, full_hash)
-        sources = _map_files(
-            lambda url: _open_checked_source(url, dtype, vocabulary_size, check),
-            urls,
-            urls,
-            hashes_content=check is Check.VERSION_OR_HASH,
-        )
-        token_count = sum(source.token_file.token_count for source in sources)
+        freeze = partial(_freeze_checked_file, dtype, vocabulary_size, check)
+        files = map_files(freeze, urls, urls, total_bytes if check is Check.VERSION_OR_HASH else 0)
+        token_count = sum(file.token_count for file in files)
         dataset = Dataset(
-            files=tuple(source.token_file for source in sources),
+            files=tuple(files),
             sequence_length=sequence_length,
             packing=packing,
             eos_token_id=eos_token_id,
@@ -74,7 +72,7 @@ def freeze_dataset(
             mean_sample_tokens=float(sequence_length),
         )
         if packing == "document":
-            dataset = _divide_documents(dataset, sources, token_count)
+            dataset = _divide_documents(dataset, token_count)
     if not dataset.sample_count:
         raise InputError(
             f"the {token_count} tokens of {list(patterns)} give no sample with "
@@ -90,22 +88,9 @@ def _list_token_urls(pattern: str) -> list[str]:
     return urls
 
 
-def _map_files(
-    function: Callable[[Item], Result],
-    items: Sequence[Item],
-    urls: Sequence[str],
-    hashes_content: bool = False,
-) -> list[Result]:
-    """Apply `function` to one item per file, on threads if they would mostly wait for reads."""
-    if not hashes_content and not any(map(is_url, urls)):
-        return list(map(function, items))
-    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-        return list(executor.map(function, items))
-
-
-def _open_checked_source(
-    url: str, dtype: str | None, vocabulary_size: int, check: Check
-) -> TokenSource:
+def _freeze_checked_file(
+    dtype: str | None, vocabulary_size: int, check: Check, url: str
+) -> TokenFile:
     """Freeze one file, and check all its ids (`Check.FULL`) or the first ones."""
     token_file = freeze_token_file(url, dtype, check)
     _check_dtype(token_file, vocabulary_size)
@@ -116,7 +101,7 @@ def _open_checked_source(
     else:
         stop = min(token_file.header_bytes + _PROBE_BYTES, token_file.file.size_bytes)
         source.decode_tokens(read_range(url, token_file.header_bytes, stop), 0)
-    return source
+    return token_file
 
 
 def _check_dtype(token_file: TokenFile, vocabulary_size: int) -> None:
@@ -128,7 +113,7 @@ def _check_dtype(token_file: TokenFile, vocabulary_size: int) -> None:
         )
 
 
-def _divide_documents(dataset: Dataset, sources: list[TokenSource], token_count: int) -> Dataset:
+def _divide_documents(dataset: Dataset, token_count: int) -> Dataset:
     """Return `dataset` with the samples of document packing."""
     unindexed = [file.file for file in dataset.files if file.index is None]
     if unindexed and dataset.eos_token_id is None:
@@ -143,12 +128,14 @@ def _divide_documents(dataset: Dataset, sources: list[TokenSource], token_count:
             f"{unindexed[0].url}; use Megatron or datatrove files"
         )
     segment_tokens = max(_MIN_SEGMENT_TOKENS, token_count // _MAX_SEGMENT_COUNT)
-    summaries = _map_files(
-        lambda source: summarize_documents(
-            source, dataset.sequence_length, dataset.eos_token_id, segment_tokens
-        ),
-        sources,
+    # After freeing a block of this size, glibc keeps smaller ones instead of unmapping them.
+    # Otherwise page faults take three quarters of the scan.
+    np.empty(2 * BLOCK_BYTES, np.uint8)
+    summaries = map_files(
+        partial(_summarize_file, msgspec.structs.replace(dataset, files=()), segment_tokens),
+        dataset.files,
         [file.file.url for file in dataset.files],
+        sum((file.index or file.file).size_bytes for file in dataset.files),
     )
     sample_count = sum(s.sample_count for summary in summaries for s in summary.segments)
     return msgspec.structs.replace(
@@ -160,4 +147,11 @@ def _divide_documents(dataset: Dataset, sources: list[TokenSource], token_count:
         sample_count=sample_count,
         max_sample_tokens=max((summary.max_sample_tokens for summary in summaries), default=0),
         mean_sample_tokens=sum(s.input_count for s in summaries) / max(sample_count, 1),
+    )
+
+
+def _summarize_file(dataset: Dataset, segment_tokens: int, file: TokenFile) -> DocumentSummary:
+    source = TokenSource(file, dataset.vocabulary_size)
+    return summarize_documents(
+        source, dataset.sequence_length, dataset.eos_token_id, segment_tokens
     )

@@ -21,12 +21,16 @@ class DocumentSummary(NamedTuple):
 
 def count_inputs(boundaries: Offsets) -> Offsets:
     """Return the number of inputs of each document: all its tokens but the last."""
-    return np.maximum(np.diff(boundaries) - 1, 0)
+    counts = np.diff(boundaries)
+    counts -= counts > 0
+    return counts
 
 
-def count_samples(boundaries: Offsets, sequence_length: int) -> Offsets:
+def count_samples(input_counts: Offsets, sequence_length: int) -> Offsets:
     """Return the number of samples of each document."""
-    return -(-count_inputs(boundaries) // sequence_length)
+    counts = input_counts + (sequence_length - 1)
+    counts //= sequence_length
+    return counts
 
 
 def summarize_documents(
@@ -40,8 +44,8 @@ def summarize_documents(
     else:
         scan = _scan_index_segments(source, segment_tokens)
     for stop, boundaries in scan:
-        segments.append(Segment(stop, int(count_samples(boundaries, sequence_length).sum())))
         inputs = count_inputs(boundaries)
+        segments.append(Segment(stop, int(count_samples(inputs, sequence_length).sum())))
         input_count += int(inputs.sum())
         max_inputs = max(max_inputs, int(inputs.max()))
     return DocumentSummary(tuple(segments), input_count, min(max_inputs, sequence_length))

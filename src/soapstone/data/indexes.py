@@ -76,10 +76,13 @@ class MegatronIndex:
         offsets = np.append(offsets, end_offset) if last == self._sequence_count else offsets
         _check_ascending(self._file, offsets, end_offset, "byte offsets")
         content = self._file.read(MEGATRON_HEADER.size + 4 * first, MEGATRON_HEADER.size + 4 * last)
-        lengths = np.frombuffer(content, "<i4").astype(np.int64)
-        if (np.diff(offsets) != lengths * self._token_bytes).any():
+        expected = np.multiply(np.frombuffer(content, "<i4"), self._token_bytes, dtype=np.int64)
+        expected += offsets[:-1]
+        if (expected != offsets[1:]).any():
             _refuse_index(self._file, "its sequence lengths do not match its byte offsets")
-        return offsets[sequences - first] // self._token_bytes
+        is_one_to_one = last - first == stop - start and (sequences[1:] > sequences[:-1]).all()
+        boundaries = offsets if is_one_to_one else offsets[sequences - first]
+        return boundaries >> (self._token_bytes.bit_length() - 1)
 
 
 class DatatroveIndex:

@@ -8,7 +8,7 @@ from threading import Lock
 
 import numpy as np
 
-from soapstone.data.documents import count_samples
+from soapstone.data.documents import count_inputs, count_samples
 from soapstone.data.indexes import Offsets
 from soapstone.data.token_source import Tokens, TokenSource
 from soapstone.spec.errors import DataChangedError
@@ -90,7 +90,7 @@ class SampleReader:
         """Return two rows: the first token and the first sample of each document of a segment."""
         source, start, segment = self._segments[number]
         boundaries = source.read_boundaries(start, segment.stop, self._dataset.eos_token_id)
-        sample_counts = count_samples(boundaries, self._dataset.sequence_length)
+        sample_counts = count_samples(count_inputs(boundaries), self._dataset.sequence_length)
         if sample_counts.sum() != segment.sample_count:
             raise DataChangedError(
                 f"the documents of {source.token_file.file.url} have changed since submission"

@@ -12,12 +12,14 @@ from soapstone.spec.job import Job
 # fsspec chains file systems at "::", and servers differ in how they read the others.
 _AMBIGUOUS_PATH = re.compile(r"(^|/)\.\.([/;]|$)|\\|%2[ef5]|%5c|[\x00-\x1f]", re.IGNORECASE)
 
+_PROTOCOL = re.compile(r"[a-z][a-z0-9+]*://")
+
 _process_roots: tuple[str, ...] = ()
 
 
 def is_url(name: str) -> bool:
     """Return whether `name` starts with a protocol, as in `s3://`."""
-    return bool(re.match(r"[a-z][a-z0-9+]*://", name))
+    return _PROTOCOL.match(name) is not None
 
 
 def parse_root(text: str) -> str:

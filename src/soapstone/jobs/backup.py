@@ -46,7 +46,9 @@ class Backup(NamedTuple):
     state: InitialState
 
 
-def write_backup(manifest: Manifest, graph: Graph, read_part: PartReader, directory: Path) -> None:
+def write_backup(
+    manifest: Manifest, graph: Graph, read_part: PartReader, directory: Path, thread_count: int = 1
+) -> None:
     """Write the full state that `manifest` describes. `directory` also loads as a model.
 
     A backup that `directory` already holds stays complete until the whole state has been read.
@@ -58,7 +60,11 @@ def write_backup(manifest: Manifest, graph: Graph, read_part: PartReader, direct
             read_weights = partial(lambda part, chunk: read_part(chunk, part), part)
             part_job = job if part == "weights" else job_without_tokenizer
             part_directory = directory / relative_path
-            staged_parts.enter_context(stage_model(part_job, graph, read_weights, part_directory))
+            staged_parts.enter_context(
+                stage_model(
+                    part_job, graph, read_weights, part_directory, thread_count=thread_count
+                )
+            )
         (directory / MANIFEST_NAME).unlink(missing_ok=True)
         sync_path(directory)
     write_json(directory / MANIFEST_NAME, manifest)

@@ -4,25 +4,20 @@ import json
 import math
 import shutil
 import tempfile
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
-import numpy as np
-from numpy.typing import NDArray
-
 from soapstone.atomic_files import create_directory, sync_path
 from soapstone.data.tokenizer import write_tokenizer
-from soapstone.graph.graph import Chunk, Graph
+from soapstone.graph.graph import Graph
 from soapstone.models.architecture import parse_architecture
 from soapstone.models.config import CONFIG_NAME, WEIGHTS_INDEX_NAME, WEIGHTS_NAME
 from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors
-from soapstone.models.tensor_file import encode_header, get_dtype
+from soapstone.models.tensor_writer import TensorWriter, WeightReader
 from soapstone.spec.errors import InputError, refuse_unwritable
 from soapstone.spec.job import Job
-
-WeightReader = Callable[[Chunk], NDArray[np.float32]]
 
 MAX_SHARD_BYTES = 5 * 10**9
 
@@ -33,7 +28,6 @@ _CLASS_NAMES = {
     "mistral": "MistralForCausalLM",
     "qwen2": "Qwen2ForCausalLM",
 }
-_TRANSPOSE_ROWS = 16
 _STAGING_PREFIX = ".export-"
 
 
@@ -44,13 +38,14 @@ def write_model(
     directory: Path | str,
     dtype: str = "float32",
     max_shard_bytes: int = MAX_SHARD_BYTES,
+    thread_count: int = 1,
 ) -> None:
     """Write the config, tokenizer and weights. `read_weights` is called once for each chunk.
 
-    Memory holds one tensor at most. `directory` is loadable only when it is complete; a model
-    that it already holds is replaced, and its other files stay.
+    `thread_count` threads call it, and memory holds about two tensors. `directory` is loadable only
+    when it is complete; a model that it already holds is replaced, and its other files stay.
     """
-    with stage_model(job, graph, read_weights, directory, dtype, max_shard_bytes):
+    with stage_model(job, graph, read_weights, directory, dtype, max_shard_bytes, thread_count):
         pass
 
 
@@ -62,6 +57,7 @@ def stage_model(
     directory: Path | str,
     dtype: str = "float32",
     max_shard_bytes: int = MAX_SHARD_BYTES,
+    thread_count: int = 1,
 ) -> Iterator[None]:
     """Like `write_model`, but `directory` changes only when the block ends without an error."""
     if dtype not in _DTYPE_CODES:
@@ -79,7 +75,8 @@ def stage_model(
         if job.model.tokenizer is not None:
             write_tokenizer(job.model.tokenizer, staging)
         _write_json(staging / CONFIG_NAME, _build_config(job.model.config, dtype))
-        _write_weights(job, graph, read_weights, staging, _DTYPE_CODES[dtype], max_shard_bytes)
+        writer = TensorWriter(graph, read_weights, _DTYPE_CODES[dtype], thread_count)
+        _write_weights(job, graph, writer, staging, max_shard_bytes)
         for path in (*staging.iterdir(), staging):
             sync_path(path)
         yield
@@ -108,25 +105,14 @@ def _write_json(path: Path, values: dict[str, Any]) -> None:
 
 
 def _write_weights(
-    job: Job,
-    graph: Graph,
-    read_weights: WeightReader,
-    directory: Path,
-    dtype_code: str,
-    max_shard_bytes: int,
+    job: Job, graph: Graph, writer: TensorWriter, directory: Path, max_shard_bytes: int
 ) -> None:
-    dtype = get_dtype(dtype_code)
+    dtype = writer.dtype
     tensors = list_stored_tensors(parse_architecture(job.model.config))
     shards = _group_shards(tensors, max_shard_bytes // dtype.itemsize)
     names = [f"model-{n:05}-of-{len(shards):05}.safetensors" for n in range(1, len(shards) + 1)]
-    chunks = {parameter.name: chunks for parameter, chunks in graph.chunks_by_parameter.items()}
     for name, shard in zip(names if len(shards) > 1 else [WEIGHTS_NAME], shards, strict=True):
-        with (directory / name).open("wb") as file:
-            file.write(encode_header({tensor.name: tensor.shape for tensor in shard}, dtype_code))
-            for tensor in shard:
-                parts = [chunk for parameter in tensor.parameters for chunk in chunks[parameter]]
-                for block in _read_blocks(tensor, parts, read_weights, dtype):
-                    file.write(block.view(np.uint8).data)
+        writer.write_file(directory / name, shard)
     if len(shards) > 1:
         weight_map = {t.name: n for n, shard in zip(names, shards, strict=True) for t in shard}
         metadata = {"total_size": graph.parameter_count * dtype.itemsize}
@@ -145,23 +131,6 @@ def _group_shards(tensors: Sequence[StoredTensor], max_elements: int) -> list[li
         shards[-1].append(tensor)
         element_count += math.prod(tensor.shape)
     return shards
-
-
-def _read_blocks(
-    tensor: StoredTensor, chunks: Sequence[Chunk], read_weights: WeightReader, dtype: np.dtype[Any]
-) -> Iterator[NDArray[Any]]:
-    """Yield the elements of `tensor` in stored order, as contiguous arrays of `dtype`."""
-    if not tensor.is_transposed:
-        yield from (read_weights(chunk).astype(dtype, copy=False) for chunk in chunks)
-        return
-    transposed, column = np.empty(tensor.shape, dtype), 0
-    for chunk in chunks:
-        band = read_weights(chunk).reshape(chunk.region.row_count, -1)
-        for start in range(0, len(band), _TRANSPOSE_ROWS):
-            rows = band[start : start + _TRANSPOSE_ROWS]
-            transposed[:, column : column + len(rows)] = rows.T
-            column += len(rows)
-    yield transposed
 
 
 def _publish_directory(staging: Path, directory: Path) -> None:

@@ -1,8 +1,10 @@
 """Reads one committed step from the nodes' stores, as a model or as a full-state backup."""
 
 import contextlib
+import threading
 import time
 import uuid
+from collections import defaultdict
 from pathlib import Path
 from typing import Self
 
@@ -15,6 +17,7 @@ from soapstone.jobs.backup import Manifest, write_backup
 from soapstone.models.build import build_graph
 from soapstone.models.export import write_model
 from soapstone.optimizer.state import sum_digests
+from soapstone.protocol.api import PinnedState
 from soapstone.spec.errors import SoapstoneError
 from soapstone.storage.client import StateReader
 from soapstone.storage.errors import ChunksUnavailableError
@@ -22,6 +25,22 @@ from soapstone.storage.errors import ChunksUnavailableError
 RENEWAL_SECONDS = 60.0
 UNAVAILABLE_TIMEOUT_SECONDS = 60.0
 RETRY_SECONDS = 0.2
+THREAD_COUNT = 6
+
+
+class _ThreadReader:
+    """One thread's connections to the stores, for the pin that it last read."""
+
+    def __init__(self) -> None:
+        self._pinned: PinnedState | None = None
+        self.scope = contextlib.ExitStack()
+
+    def get_reader(self, pinned: PinnedState) -> StateReader:
+        if pinned is not self._pinned:
+            self.scope.close()
+            self._reader = self.scope.enter_context(StateReader(pinned.location, pinned.credential))
+            self._pinned = pinned
+        return self._reader
 
 
 class PinnedStep:
@@ -36,57 +55,62 @@ class PinnedStep:
         self.job = client.get_job(job_id)
         self._pin_name = f"export-{uuid.uuid4().hex[:12]}"
         self._chunk_digests: dict[int, str] = {}
-        self._reader_scope = contextlib.ExitStack()
+        self._lock = threading.Lock()
+        self._readers: dict[int, _ThreadReader] = defaultdict(_ThreadReader)
+        self._failure: ChunksUnavailableError | None = None
         self._renew_pin(step)
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._reader_scope.close()
+        for reader in self._readers.values():
+            reader.scope.close()
         with contextlib.suppress(ClusterUnavailableError):
             self._client.unpin_step(self.job_id, self._pin_name)
 
     def write_model(self, directory: Path, dtype: str = "float32") -> None:
         """Write the weights as a Hugging Face model."""
-        write_model(self.job, build_graph(self.job), self._read_part, directory, dtype)
+        graph, self._failure = build_graph(self.job), None
+        write_model(self.job, graph, self._read_part, directory, dtype, thread_count=THREAD_COUNT)
 
     def write_backup(self, directory: Path) -> None:
         """Write the weights, the optimizer state and the job."""
-        manifest = Manifest(self.step, self.digest, self.job)
-        write_backup(manifest, build_graph(self.job), self._read_part, directory)
+        manifest, self._failure = Manifest(self.step, self.digest, self.job), None
+        write_backup(manifest, build_graph(self.job), self._read_part, directory, THREAD_COUNT)
 
     def _renew_pin(self, step: int | None) -> None:
-        pinned = self._client.pin_step(self.job_id, self._pin_name, step)
+        pinned = self._pinned = self._client.pin_step(self.job_id, self._pin_name, step)
         self.step = pinned.checkpoint.key.step
         self.digest = pinned.checkpoint.row.digest
         self._chunk_count = pinned.checkpoint.chunk_count
         self._renewed_at = time.monotonic()
-        self._reader_scope.close()
-        reader = StateReader(pinned.location, pinned.credential)
-        self._reader = self._reader_scope.enter_context(reader)
 
     def _read_part(self, chunk: Chunk, part: str = "weights") -> NDArray[np.float32]:
         """Ask for fresh holders after each failure, because a recovery moves chunks."""
-        deadline = time.monotonic() + UNAVAILABLE_TIMEOUT_SECONDS
-        if time.monotonic() - self._renewed_at > RENEWAL_SECONDS:
-            self._renew_pin(self.step)
-        while True:
+        deadline, pinned = time.monotonic() + UNAVAILABLE_TIMEOUT_SECONDS, None
+        while self._failure is None:
+            with self._lock:
+                if self._pinned is pinned or time.monotonic() - self._renewed_at > RENEWAL_SECONDS:
+                    self._renew_pin(self.step)
+                pinned = self._pinned
+                reader = self._readers[threading.get_ident()].get_reader(pinned)
             try:
-                values = self._reader.read_part(chunk, part)
-            except ChunksUnavailableError:
+                values = reader.read_part(chunk, part)
+            except ChunksUnavailableError as error:
                 if time.monotonic() > deadline:
-                    raise
+                    self._failure = error  # The other threads give up too.
                 time.sleep(RETRY_SECONDS)
-                self._renew_pin(self.step)
             else:
-                self._record_digest(chunk)
+                with self._lock:
+                    self._record_digest(chunk, reader.digests[chunk.number])
                 return values
+        raise self._failure
 
-    def _record_digest(self, chunk: Chunk) -> None:
+    def _record_digest(self, chunk: Chunk, chunk_digest: str) -> None:
         """The read of the last chunk fails if the state is not the committed one."""
         is_new = chunk.number not in self._chunk_digests
-        self._chunk_digests[chunk.number] = self._reader.digests[chunk.number]
+        self._chunk_digests[chunk.number] = chunk_digest
         if is_new and len(self._chunk_digests) == self._chunk_count:
             digest = sum_digests(self._chunk_digests.values())
             if digest != self.digest:

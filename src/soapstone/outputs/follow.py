@@ -10,7 +10,7 @@ from soapstone.client import Client, ClusterUnavailableError
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.progress import ProgressDisplay
 from soapstone.outputs.step_log import StepLog
-from soapstone.outputs.summary import build_summary
+from soapstone.outputs.summary import RunTotals, build_summary
 from soapstone.outputs.timeline import write_timelines
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.checkpoint import HistoryRow
@@ -47,7 +47,9 @@ class JobFollower:
         self._first_step = shown_step + 1
         self._job = job
         self._display = display
-        self._rows: list[HistoryRow] = []
+        self._last_row: HistoryRow | None = None
+        # The shown steps, or until there is one, those of the last generation.
+        self._totals = RunTotals()
         self._status: JobStatus | None = None
         self._traced_step: int | None = None
         self._timeline_due_at = time.monotonic() + TIMELINE_INTERVAL_SECONDS
@@ -84,7 +86,7 @@ class JobFollower:
         status, previous = self._client.get_status(self._job_id), self._status
         if status.plan_id is not None and (previous is None or status.plan_id != previous.plan_id):
             self._record_plan()
-        known_step = self._rows[-1].metrics.step if self._rows else self._job.start_step
+        known_step = self._last_row.metrics.step if self._last_row else self._job.start_step
         if status.step > known_step:
             self._record_rows(self._client.get_history(self._job_id, known_step))
         if status.is_final or time.monotonic() >= self._timeline_due_at:
@@ -122,20 +124,25 @@ class JobFollower:
                 self._traced_step = measured.step
 
     def _record_rows(self, rows: list[HistoryRow]) -> None:
-        self._rows += rows
+        for row in rows:
+            step, last = row.metrics.step, self._last_row
+            is_new_generation = last is not None and row.generation != last.generation
+            if step == self._first_step or (step < self._first_step and is_new_generation):
+                self._totals = RunTotals()
+            self._totals.add_row(row)
+            self._last_row = row
         if self._log is not None:
             self._log.append_rows([row for row in rows if row.metrics.step > self._log.last_step])
-        self._display.show_rows(row for row in rows if row.metrics.step >= self._first_step)
+        self._display.show_rows([row for row in rows if row.metrics.step >= self._first_step])
 
     def _write_summary(self) -> None:
-        if self._directory is None or self._status is None or not self._rows:
+        status = self._status
+        if self._directory is None or status is None or self._last_row is None:
             return
-        rows = [row for row in self._rows if row.metrics.step >= self._first_step]
-        if not rows:
-            if self._directory.summary_path.exists() and self._status.is_final:
-                return
-            rows = [row for row in self._rows if row.generation == self._rows[-1].generation]
-        summary = build_summary(rows, self._status.peak_memory_bytes, self._status.recovery_count)
+        has_new_steps = self._last_row.metrics.step >= self._first_step
+        if not has_new_steps and self._directory.summary_path.exists() and status.is_final:
+            return
+        summary = build_summary(self._totals, status.peak_memory_bytes, status.recovery_count)
         write_json(self._directory.summary_path, summary)
 
 

@@ -3,15 +3,15 @@
 import sys
 import time
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Sequence
 from typing import Self, TextIO
 
 import msgspec
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
 
-from soapstone.outputs.step_log import build_step_line
-from soapstone.outputs.summary import compute_goodput
+from soapstone.outputs.step_log import build_step_lines
+from soapstone.outputs.summary import RunTotals
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.job import Job
 from soapstone.spec.units import format_seconds
@@ -52,12 +52,13 @@ class ProgressDisplay:
             self._bar.stop()
 
     def show_message(self, message: str) -> None:
-        """Print one line, above the bar."""
-        self._console.print(message, soft_wrap=True)
+        """Print `message` above the bar."""
+        self._console.out(message)
         self._printed_at = time.monotonic()
 
-    def show_rows(self, rows: Iterable[HistoryRow]) -> None:
+    def show_rows(self, rows: Sequence[HistoryRow]) -> None:
         """Show newly committed steps."""
+        lines = []
         for row in rows:
             if self._recent_rows and self._recent_rows[-1].generation != row.generation:
                 self._recent_rows.clear()
@@ -66,7 +67,9 @@ class ProgressDisplay:
             is_notable = metrics.validation_loss is not None or metrics.step == self._job.last_step
             if self._list_steps or is_notable:
                 step = f"step {metrics.step}/{self._job.last_step}"
-                self.show_message(step + self._format_metrics(metrics.step))
+                lines.append(step + self._format_metrics(metrics.step))
+        if lines:
+            self.show_message("\n".join(lines))
 
     def show_position(self, committed_step: int, step_fraction: float) -> None:
         """Show that `step_fraction` of the step after `committed_step` is computed."""
@@ -87,8 +90,9 @@ class ProgressDisplay:
         text = f"  loss {metrics.loss:.4f}"
         if metrics.validation_loss is not None:
             text += f"  validation loss {metrics.validation_loss:.4f}"
-        text += f"  {compute_goodput(self._recent_rows):,.0f} tokens/s"
-        step_seconds = sum(row.step_seconds for row in self._recent_rows) / len(self._recent_rows)
+        totals = RunTotals(self._recent_rows)
+        text += f"  {totals.compute_goodput():,.0f} tokens/s"
+        step_seconds = sum(totals.step_seconds) / len(self._recent_rows)
         return (
             f"{text}  ETA {format_seconds(round((self._job.last_step - position) * step_seconds))}"
         )
@@ -101,7 +105,8 @@ class JsonDisplay(ProgressDisplay):
         super().__init__(job, sys.stderr)
         self._is_terminal = False
 
-    def show_rows(self, rows: Iterable[HistoryRow]) -> None:
+    def show_rows(self, rows: Sequence[HistoryRow]) -> None:
         """Print one JSON object per row."""
-        for row in rows:
-            print(msgspec.json.encode(build_step_line(self._job, row)).decode(), flush=True)
+        for line in build_step_lines(self._job, rows):
+            print(msgspec.json.encode(line).decode())
+        sys.stdout.flush()

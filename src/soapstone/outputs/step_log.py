@@ -1,6 +1,7 @@
 """`steps.jsonl` and the TensorBoard events: one entry per committed step, without repeats."""
 
-from collections.abc import Iterable
+from collections.abc import Iterator, Sequence
+from itertools import islice
 from typing import Self
 
 import msgspec
@@ -11,6 +12,9 @@ from soapstone.data.order import list_sample_ids
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.job import Job
+
+_GROUP_SAMPLES = 1 << 16
+"""The sample order is computed for this many samples at once, since each call has a fixed cost."""
 
 SCALAR_NAMES = (
     "loss",
@@ -37,16 +41,21 @@ class StepLine(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     committed_at: float
 
 
-def build_step_line(job: Job, row: HistoryRow) -> StepLine:
-    """Return the line of the committed step `row`."""
-    positions = job.get_positions(row.metrics.step)
-    return StepLine(
-        **msgspec.structs.asdict(row.metrics),
-        samples=list_sample_ids(job.seed, job.data.sample_count, positions),
-        digest=row.digest,
-        node_count=row.node_count,
-        committed_at=row.committed_at,
-    )
+def build_step_lines(job: Job, rows: Sequence[HistoryRow]) -> Iterator[StepLine]:
+    """Yield the lines of the consecutive, committed `rows`."""
+    group_size = max(1, _GROUP_SAMPLES // job.global_batch_size)
+    for group in (rows[start : start + group_size] for start in range(0, len(rows), group_size)):
+        first, last = (job.get_positions(group[index].metrics.step) for index in (0, -1))
+        positions = range(first.start, last.stop)
+        sample_ids = iter(list_sample_ids(job.seed, job.data.sample_count, positions))
+        for row in group:
+            yield StepLine(
+                **msgspec.structs.asdict(row.metrics),
+                samples=list(islice(sample_ids, job.global_batch_size)),
+                digest=row.digest,
+                node_count=row.node_count,
+                committed_at=row.committed_at,
+            )
 
 
 class StepLog:
@@ -73,10 +82,9 @@ class StepLog:
         self._lines.close()
         self._events.close()
 
-    def append_rows(self, rows: Iterable[HistoryRow]) -> None:
+    def append_rows(self, rows: Sequence[HistoryRow]) -> None:
         """Append the consecutive `rows` that follow `last_step`."""
-        for row in rows:
-            line = build_step_line(self._job, row)
+        for line in build_step_lines(self._job, rows):
             self._lines.write(msgspec.json.encode(line) + b"\n")
             self._lines.flush()
             self._record_line(line)

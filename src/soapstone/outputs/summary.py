@@ -1,7 +1,8 @@
 """`summary.json`: the measured speed and memory of a run."""
 
 import statistics
-from collections.abc import Sequence
+from array import array
+from collections.abc import Iterable
 
 import msgspec
 
@@ -17,17 +18,31 @@ class Summary(msgspec.Struct, frozen=True):
     recovery_count: int
 
 
-def compute_goodput(rows: Sequence[HistoryRow]) -> float:
-    """Return target tokens per second from the start of the first row to the last commit."""
-    elapsed_seconds = rows[-1].committed_at - rows[0].committed_at + rows[0].step_seconds
-    # The wall clock may have been set back between two commits.
-    seconds = max(elapsed_seconds, sum(row.step_seconds for row in rows))
-    return sum(row.metrics.target_tokens for row in rows) / seconds
+class RunTotals:
+    """What a summary needs of consecutive rows, in 8 bytes a step."""
+
+    def __init__(self, rows: Iterable[HistoryRow] = ()) -> None:
+        self.step_seconds = array("d")
+        self._target_tokens = 0
+        self._start_time = self._stop_time = 0.0
+        for row in rows:
+            self.add_row(row)
+
+    def add_row(self, row: HistoryRow) -> None:
+        """Add the row that follows the last one."""
+        if not self.step_seconds:
+            self._start_time = row.committed_at - row.step_seconds
+        self._stop_time = row.committed_at
+        self._target_tokens += row.metrics.target_tokens
+        self.step_seconds.append(row.step_seconds)
+
+    def compute_goodput(self) -> float:
+        """Return target tokens per second from the start of the first row to the last commit."""
+        # The wall clock may have been set back between two commits.
+        return self._target_tokens / max(self._stop_time - self._start_time, sum(self.step_seconds))
 
 
-def build_summary(
-    rows: Sequence[HistoryRow], peak_memory_bytes: int, recovery_count: int
-) -> Summary:
-    """Return the summary of the consecutive, non-empty `rows`."""
-    step_seconds = statistics.median(row.step_seconds for row in rows)
-    return Summary(compute_goodput(rows), step_seconds, peak_memory_bytes, recovery_count)
+def build_summary(totals: RunTotals, peak_memory_bytes: int, recovery_count: int) -> Summary:
+    """Return the summary of `totals`, which has at least one row."""
+    step_seconds = statistics.median(totals.step_seconds)
+    return Summary(totals.compute_goodput(), step_seconds, peak_memory_bytes, recovery_count)

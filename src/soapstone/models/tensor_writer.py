@@ -1,0 +1,92 @@
+"""Stream chunks into a safetensors file, while threads read and convert the next ones."""
+
+import os
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.graph.graph import Chunk, Graph
+from soapstone.models.stored_tensors import StoredTensor
+from soapstone.models.tensor_file import encode_header, get_dtype
+
+WeightReader = Callable[[Chunk], NDArray[np.float32]]
+
+_Task = Callable[[], NDArray[Any] | None]
+"""Returns the next elements of the file, or None if it only fills part of a later task's array."""
+
+_TRANSPOSE_ROWS = 16
+_WRITEBACK_BYTES = 1 << 26
+
+
+class TensorWriter:
+    """Writes tensors as `dtype_code`. `thread_count` threads call `read_weights`, once a chunk."""
+
+    def __init__(
+        self, graph: Graph, read_weights: WeightReader, dtype_code: str, thread_count: int
+    ) -> None:
+        self.dtype = get_dtype(dtype_code)
+        self._chunks = {p.name: chunks for p, chunks in graph.chunks_by_parameter.items()}
+        self._read_weights = read_weights
+        self._dtype_code, self._thread_count = dtype_code, thread_count
+
+    def write_file(self, path: Path, tensors: Sequence[StoredTensor]) -> None:
+        """Write `tensors` in order. The caller must fsync the file."""
+        tasks = (task for tensor in tensors for task in self._iterate_tasks(tensor))
+        with path.open("wb") as file, ThreadPoolExecutor(self._thread_count) as executor:
+            file.write(encode_header({t.name: t.shape for t in tensors}, self._dtype_code))
+            flushed_bytes = 0
+            for block in _run_in_order(executor, tasks, 2 * self._thread_count):
+                if block is not None:
+                    file.write(block.view(np.uint8).data)
+                if (new_bytes := file.tell() - flushed_bytes) >= _WRITEBACK_BYTES:
+                    # Linux starts writing the range back, so that the fsync has little left to do.
+                    os.posix_fadvise(
+                        file.fileno(), flushed_bytes, new_bytes, os.POSIX_FADV_DONTNEED
+                    )
+                    flushed_bytes += new_bytes
+
+    def _iterate_tasks(self, tensor: StoredTensor) -> Iterator[_Task]:
+        chunks = [chunk for parameter in tensor.parameters for chunk in self._chunks[parameter]]
+        if not tensor.is_transposed:
+            yield from (partial(self._convert_chunk, chunk) for chunk in chunks)
+            return
+        transposed, column = np.empty(tensor.shape, self.dtype), 0
+        for chunk in chunks:
+            columns = transposed[:, column : column + chunk.region.row_count]
+            yield partial(self._transpose_chunk, chunk, columns)
+            column += chunk.region.row_count
+        yield lambda: transposed
+
+    def _convert_chunk(self, chunk: Chunk) -> NDArray[Any]:
+        return self._read_weights(chunk).astype(self.dtype, copy=False)
+
+    def _transpose_chunk(self, chunk: Chunk, columns: NDArray[Any]) -> None:
+        band = self._convert_chunk(chunk).reshape(chunk.region.row_count, -1)
+        # NumPy copies integers faster than bfloat16, and a few rows at a time stay in the cache.
+        integer_type = f"u{self.dtype.itemsize}"
+        source, target = band.view(integer_type), columns.view(integer_type)
+        for start in range(0, len(band), _TRANSPOSE_ROWS):
+            target[:, start : start + _TRANSPOSE_ROWS] = source[start : start + _TRANSPOSE_ROWS].T
+
+
+def _run_in_order(
+    executor: ThreadPoolExecutor, tasks: Iterable[_Task], pending_count: int
+) -> Iterator[NDArray[Any] | None]:
+    """Yield the results of `tasks`, of which at most `pending_count` have started early."""
+    pending: deque[Future[NDArray[Any] | None]] = deque()
+    try:
+        for task in tasks:
+            pending.append(executor.submit(task))
+            if len(pending) > pending_count:
+                yield pending.popleft().result()
+        while pending:
+            yield pending.popleft().result()
+    finally:
+        for future in pending:
+            future.cancel()
