@@ -112,10 +112,20 @@ def count_steps(rows, start_time: float, stop_time: float) -> float:
     )
 
 
+def get_steady_seconds(rows, start_time: float, stop_time: float) -> float:
+    """Return the median of the steps between two times that follow one of their own generation."""
+    return statistics.median(
+        after.step_seconds
+        for before, after in pairwise(rows)
+        if before.generation == after.generation and start_time < after.committed_at <= stop_time
+    )
+
+
 def build_report(options: argparse.Namespace, rows, faults: list[Fault], moved_bytes) -> dict:
     """Compare the intervals of each kind of fault with the fault-free steps.
 
-    `steady_step_seconds` is the median step of the same intervals, outside the recoveries.
+    A change of plan can make later steps faster than the fault-free ones. So `steady_goodput`
+    compares each interval with its own `steady_step_seconds`, the median outside recoveries.
     """
     first, last = rows[WARM_UP_STEP_COUNT - 1], rows[options.fault_free_steps - 1]
     step_count = last.metrics.step - first.metrics.step
@@ -128,16 +138,16 @@ def build_report(options: argparse.Namespace, rows, faults: list[Fault], moved_b
             for index in range(indices[0], indices[-1] + 2)
         ]
         counts = [count_steps(rows, *interval) for interval in pairwise(times)]
-        relative = [count * step_seconds / options.interval_seconds for count in counts]
-        steady_seconds = [
-            after.step_seconds
-            for before, after in pairwise(rows)
-            if before.generation == after.generation and times[0] < after.committed_at <= times[-1]
+        steady_seconds = [get_steady_seconds(rows, *interval) for interval in pairwise(times)]
+        fractions = [
+            count * seconds / options.interval_seconds
+            for count, seconds in zip(counts, steady_seconds, strict=True)
         ]
         report[kind] = {
-            "relative_goodput": round(statistics.mean(relative), 3),
-            "by_interval": [round(value, 2) for value in relative],
-            "steady_step_seconds": round(statistics.median(steady_seconds), 2),
+            "relative_goodput": round(sum(counts) * step_seconds / (times[-1] - times[0]), 3),
+            "steady_goodput": round(statistics.mean(fractions), 3),
+            "steady_goodput_by_interval": [round(value, 2) for value in fractions],
+            "steady_step_seconds": [round(seconds, 2) for seconds in steady_seconds],
             "moved_bytes": [moved_bytes[index + 1] - moved_bytes[index] for index in indices],
         }
     return report
