@@ -19,10 +19,13 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from statistics import median
 
+from tokenizers import Tokenizer
+
 from benchmarks import command_inputs as inputs
+from soapstone.atomic_files import sync_path
 
 LLAMA_135M = json.loads((Path(__file__).parent / "models/llama_135m.json").read_text())
-GPT2_1300M = {"model_type": "gpt2", "n_embd": 1792, "n_layer": 32, "n_head": 28}
+GPT2_1B = {"model_type": "gpt2", "n_embd": 1792, "n_layer": 24, "n_head": 28}
 QWEN2_14B = {
     "model_type": "qwen2",
     "vocab_size": 152064,
@@ -103,6 +106,26 @@ def time_tokenize(workspace: Workspace, tokenizer: str, megabytes: int) -> Timin
     output = workspace.outputs / "tokens.bin"
     yield "", workspace.run_command("tokenize", text, "--tokenizer", name, "--output", output)
     output.unlink()
+    if tokenizer != "bytes":
+        yield "(library)", time_tokenizer_library(Path(name), text)
+
+
+def time_tokenizer_library(directory: Path, text: Path) -> float:
+    """Return the seconds of the tokenizer alone, on documents in memory."""
+    tokenizer = Tokenizer.from_file(str(directory / "tokenizer.json"))
+    documents = [json.loads(line)["text"] for line in text.read_bytes().splitlines()]
+    start_time = time.perf_counter()
+    for start in range(0, len(documents), 10_000):
+        tokenizer.encode_batch_fast(documents[start : start + 10_000])
+    return time.perf_counter() - start_time
+
+
+def time_copy(source: Path, target: Path) -> float:
+    """Return the seconds to copy a cached file and fsync the copy."""
+    shutil.copyfile(source, os.devnull)
+    start_time = time.perf_counter()
+    sync_path(shutil.copyfile(source, target))
+    return time.perf_counter() - start_time
 
 
 def time_weights(workspace: Workspace, name: str, config: dict) -> Timings:
@@ -112,10 +135,14 @@ def time_weights(workspace: Workspace, name: str, config: dict) -> Timings:
     output = workspace.outputs / name
     shutil.rmtree(output, ignore_errors=True)
     overrides = ("--set", "model.config=", "--set", f"model.init_from={checkpoint}")
-    yield "train", workspace.run_command("train", job, "--output", output, *overrides)
+    start_time = time.time()
+    seconds = workspace.run_command("train", job, "--output", output, "--nodes", 2, *overrides)
+    yield "commit", json.loads((output / "steps.jsonl").read_text())["committed_at"] - start_time
+    yield "train", seconds
     shutil.rmtree(output / "model")
     options = ("--output", output / "model", "--dtype", "bfloat16")
     yield "export", workspace.run_command("export", output, *options)
+    yield "(cp, sync)", time_copy(output / "model/model.safetensors", output / "copy")
     shutil.rmtree(output)
 
 
@@ -123,8 +150,8 @@ def time_history(workspace: Workspace, step_count: int) -> Timings:
     """Time the reports on the directory of a finished job."""
     output = workspace.outputs / f"history{step_count}"
     if not (output / "model").exists():
-        options = ("--output", output, "--cores-per-node", 1, "--set", f"steps={step_count}")
-        workspace.run_command("train", workspace.get_tiny_job(), *options)
+        options = ("--nodes", 2, "--cores-per-node", 1, "--set", f"steps={step_count}")
+        workspace.run_command("train", workspace.get_tiny_job(), "--output", output, *options)
     yield "status", workspace.run_command("status", output)
     yield "logs", workspace.run_command("logs", output)
     yield "logs --json", workspace.run_command("logs", output, "--json")
@@ -144,9 +171,9 @@ CASES: dict[str, tuple] = {
     "bpe 1MB": (time_tokenize, "bpe", 1),
     "bpe 200MB": (time_tokenize, "bpe", 200),
     "init_from 135M": (time_weights, "llama", LLAMA_135M),
-    "init_from 1.3B": (time_weights, "gpt2", GPT2_1300M),
+    "init_from 1B": (time_weights, "gpt2", GPT2_1B),
     "history 100": (time_history, 100),
-    "history 20k": (time_history, 20_000),
+    "history 10k": (time_history, 10_000),
 }
 
 

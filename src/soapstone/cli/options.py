@@ -1,6 +1,7 @@
 """Arguments and options that several commands share."""
 
 import ssl
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -139,8 +140,9 @@ def format_json(value: object) -> str:
 
 
 def print_json(value: object) -> None:
-    """Print `value` as indented JSON."""
-    print(format_json(value), end="")
+    """Print `value` as indented JSON, which is UTF-8 in every locale."""
+    sys.stdout.flush()
+    sys.stdout.buffer.write(format_json(value).encode())
 
 
 def write_output(option: str, path: Path, text: str) -> None:
