@@ -17,7 +17,7 @@ import sys
 import tempfile
 import tomllib
 from pathlib import Path
-from statistics import median
+from statistics import mean, median
 
 BENCHMARKS = Path(__file__).resolve().parent
 SETTINGS = tomllib.loads((BENCHMARKS / "torch_setups.toml").read_text())
@@ -33,7 +33,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--precision", choices=SETTINGS["setups"], default="fp32")
     add("--setups", nargs="+", choices=SETTINGS["setups"]["fp32"], default=["tuned", "durable"])
     add("--rounds", type=int, default=3)
-    add("--timed-steps", type=int, default=4, help="steps measured in each run")
+    add("--warm-up-steps", type=int, default=2, help="steps before the measured ones")
+    add("--timed-steps", type=int, default=3, help="steps measured in each run")
     add("--cores", type=int, default=16, help="the first cores of this process's affinity set")
     add("--torch-options", default="", metavar="'--ranks 8 ...'", help="override every set-up")
     add("--soapstone-options", default="", metavar="'--nodes 4 ...'", help="for main_job.py")
@@ -53,18 +54,19 @@ def build_commands(options: argparse.Namespace, directory: Path) -> dict[str, li
     job += ["--precision", options.precision]
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[: options.cores]))
     commands: dict[str, list[object]] = {}
-    # Neither script times its first step; main_job.py also omits its last.
+    step_count = options.warm_up_steps + options.timed_steps
     if not options.torch_only:
         commands[SOAPSTONE] = [
             *(sys.executable, BENCHMARKS / "main_job.py", *job, "--cores", options.cores),
-            *("--steps", options.timed_steps + 2, "--reference-directory", directory / "reference"),
+            *("--steps", step_count + 1, "--warm-up-steps", options.warm_up_steps),
+            *("--reference-directory", directory / "reference"),
             *shlex.split(options.soapstone_options),
         ]
     for name in options.setups:
         setup = SETTINGS["setups"][options.precision][name].format(**model, **SETTINGS["common"])
         commands[name] = [
             *("taskset", "-c", cores, sys.executable, BENCHMARKS / "torch_baseline.py", *job),
-            *("--steps", options.timed_steps + 1, *setup.split()),
+            *("--steps", step_count, *setup.split()),
             *shlex.split(options.torch_options),
         ]
     return commands
@@ -79,6 +81,15 @@ def run_benchmark(command: list[object]) -> dict:
     if process.returncode:
         raise SystemExit(f"exit status {process.returncode} from: {shlex.join(arguments)}")
     return json.loads(process.stdout.splitlines()[-1])
+
+
+def get_token_rate(options: argparse.Namespace, name: str, result: dict) -> float:
+    """Return the tokens/s of the timed steps. PyTorch's own figure omits only its first step."""
+    if name == SOAPSTONE:
+        return result["tokens_per_second"]
+    seconds = result["step_seconds"]
+    speedup = mean(seconds[1:]) / mean(seconds[options.warm_up_steps :])
+    return round(result["tokens_per_second"] * speedup, 1)
 
 
 def summarize_rates(rates: dict[str, list[float]]) -> dict[str, dict]:
@@ -115,7 +126,7 @@ def main() -> None:
         for round_number in range(1, options.rounds + 1):
             for name, command in commands.items():
                 result = run_benchmark(command)
-                rates.setdefault(name, []).append(result["tokens_per_second"])
+                rates.setdefault(name, []).append(get_token_rate(options, name, result))
                 print(f"round {round_number} {name}: {json.dumps(result)}", flush=True)
     summary = summarize_rates(rates)
     print_table(summary)

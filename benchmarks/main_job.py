@@ -2,9 +2,9 @@
 
     python benchmarks/main_job.py --config benchmarks/models/llama_135m.json --cores 16
 
-The run counts only if its digests equal those of `soapstone reference`. The first step is not
-timed. The last line of standard output is one JSON object. Only the command line is used, so the
-script runs against any commit.
+The run counts only if its digests equal those of `soapstone reference`. The warm-up steps are not
+timed, nor is the last one, whose commit competes with no computation. The last line of standard
+output is one JSON object. Only the command line is used, so the script runs against any commit.
 """
 
 import argparse
@@ -27,7 +27,7 @@ def add_job_arguments(parser: argparse.ArgumentParser) -> None:
     add("--config", type=Path, default=MODELS / "llama_135m.json")
     add("--global-batch", type=int, default=32)
     add("--sequence-length", type=int, default=512)
-    add("--steps", type=int, default=5)
+    add("--steps", type=int, default=6)
     add("--precision", choices=["fp32", "bf16"], default="fp32")
 
 
@@ -35,12 +35,16 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add_job_arguments(parser)
     add = parser.add_argument
+    add("--warm-up-steps", type=int, default=2, help="a redo log starts with a full snapshot")
     add("--cores", type=int, default=16, help="the first cores of this process's affinity set")
     add("--nodes", type=int, help="default: that of train, as for the next option")
     add("--memory-per-node")
     add("--strategy", default="search")
     add("--reference-directory", type=Path, help="reuse the reference's output for this job")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if not 1 <= options.warm_up_steps <= options.steps - 2:
+        parser.error(f"--warm-up-steps {options.warm_up_steps} is not in 1..{options.steps - 2}")
+    return options
 
 
 def write_job(options: argparse.Namespace, directory: Path) -> Path:
@@ -86,12 +90,15 @@ def measure_job(options: argparse.Namespace, directory: Path) -> dict:
     if [s["digest"] for s in steps] != [s["digest"] for s in read_steps(reference)]:
         raise SystemExit("the digests differ from the reference's")
     durations = [b["committed_at"] - a["committed_at"] for a, b in pairwise(steps)]
-    # The first and the last step both write the full state, so their commit latencies cancel.
-    token_rate = options.global_batch * options.sequence_length * len(durations) / sum(durations)
+    timed = durations[options.warm_up_steps - 1 : -1]
+    token_rate = options.global_batch * options.sequence_length * len(timed) / sum(timed)
     plan = json.loads((output / "plan.json").read_text())
     summary = json.loads((output / "summary.json").read_text())
     return {
         "step_seconds": [round(duration, 2) for duration in durations],
+        "node_count": plan["node_count"],
+        "stage_count": len(plan["strategy"]["stages"]),
+        "micro_batch_tokens": plan["strategy"]["micro_batch_tokens"],
         "predicted": plan["predicted"],
         "peak_memory_bytes": summary["peak_memory_bytes"],
         "digest": steps[-1]["digest"],

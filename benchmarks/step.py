@@ -31,7 +31,10 @@ from tests.support.mesh import create_mesh_factories
 
 
 class Profile:
-    """The seconds and matrix-product FLOPs of the executor's instructions, by kind."""
+    """The seconds and matrix-product FLOPs of the executor's instructions, by kind.
+
+    Each instruction is timed to its end, so the interpreter does not overlap kernels here.
+    """
 
     def __init__(self, graph: Graph) -> None:
         self.seconds: dict[str, float] = defaultdict(float)
@@ -42,6 +45,7 @@ class Profile:
         def execute_timed(executor: Executor, *arguments: Any) -> None:
             start = time.perf_counter()
             execute(executor, *arguments)
+            executor._stream.finish_launches()
             self._record_instruction(arguments[2], time.perf_counter() - start)
 
         Executor._execute = execute_timed

@@ -27,6 +27,8 @@ class Timers:
         method = getattr(owner, method_name)
 
         def call_timed(*arguments):
+            if threading.current_thread() is not threading.main_thread():
+                return method(*arguments)
             self.names.append(get_name(*arguments))
             start_time = time.perf_counter()
             try:
@@ -40,9 +42,28 @@ class Timers:
         setattr(owner, method_name, call_timed)
 
 
-def get_instruction_kind(_executor, _program, _binding, instruction, *_):
+def name_instruction(_executor, _program, _binding, instruction, *_):
     work = getattr(instruction, "work", None)
     return work.cost.kind if work else type(instruction).__name__
+
+
+def time_kernels(timers):
+    """Name the time in a pool's methods after the instruction that submitted the joined job.
+
+    A started job runs on the other threads while the executor is in Python, until the next call.
+    """
+    from soapstone.kernels.pool import Pool
+
+    started_names = []
+
+    def name_joined_job(_pool, *job):
+        name = "".join(started_names) or timers.names[-1]
+        started_names[:] = timers.names[-1:] * len(job)
+        return f"{name} kernels"
+
+    timers.wrap_method(Pool, "start_job", name_joined_job)
+    timers.wrap_method(Pool, "finish_job", name_joined_job)
+    timers.wrap_method(Pool, "run_job", lambda *_: f"{''.join(timers.names[-1:])} kernels")
 
 
 def measure_cpu_seconds():
@@ -65,7 +86,8 @@ def install_timers(worker_module):
     from soapstone.runtime.monitor import Monitor
 
     timers, engine = Timers(), worker_module.Engine
-    timers.wrap_method(Executor, "_execute", get_instruction_kind)
+    time_kernels(timers)
+    timers.wrap_method(Executor, "_execute", name_instruction)
     timers.wrap_method(Executor, "_run_action", lambda *_: "interpreter")
     timers.wrap_method(Monitor, "wait_until", lambda *_: f"wait in {''.join(timers.names[-1:])}")
     timers.wrap_method(worker_module.AgentLink, "wait_for_commit", lambda *_: "wait for commit")

@@ -14,6 +14,7 @@ from soapstone.program.lowering import lower_strategy
 from soapstone.program.node_program import Program
 from tests.support.engines import build_cluster, run_engines, run_reference
 from tests.support.jobs import build_tiny_job
+from tests.support.sharding import use_threads
 from tests.support.wait_cycles import find_blocked_nodes
 
 CASE_COUNT, GROUP_COUNT = 240, 24
@@ -72,7 +73,9 @@ def test_random_strategies_equal_the_reference(tmp_path, group):
         check_schedule(plan.strategy, plan.schedule)
         program = Program(lower_strategy(job, graph, plan.strategy), plan.schedule)
         assert find_blocked_nodes(program, len(plan.nodes)) == [], f"seed {seed}"
-        assert run_engines(job, plan) == run_reference(job), f"seed {seed}"
+        with use_threads(4 if group % 4 == 0 else 1):  # With threads, launches are asynchronous.
+            results = run_engines(job, plan)
+        assert results == run_reference(job), f"seed {seed}"
 
 
 def list_relay_features(job, plan):

@@ -7,6 +7,8 @@ job cannot end before the ticket is returned. So the caller never waits for a th
 The items are cut into contiguous ranges. A ticket's holder claims the items of its own range, in
 order, and then those left in the others. Consecutive jobs thus give a thread the same rows, which
 are still in its cache.
+
+The caller may leave after publishing a job, and join it later. Only one job is published at a time.
 """
 
 from typing import Any
@@ -19,10 +21,11 @@ from soapstone.kernels.simd import load_scalar, store, system
 
 # Byte offsets in the control block. Words that different threads write have their own cache line.
 _UNCLAIMED = 0
-_ADAPTER, _BODY, _ARGUMENTS, _RANGE_COUNT, _FIRST_SCRATCH = 128, 136, 144, 152, 160
+_ADAPTER, _BODY, _RANGE_COUNT, _FIRST_SCRATCH = 128, 136, 144, 152
 _UNFINISHED, _STATUS, _IS_CALLER_ASLEEP = 256, 264, 272
 _WAKE_COUNT, _SLEEPER_COUNT, _IS_STOPPING = 384, 392, 400
-_RANGES, _RANGE_BYTES = 512, 128
+_ARGUMENTS = 512
+_RANGES, _RANGE_BYTES = _ARGUMENTS + system.MAX_ARGUMENT_BYTES, 128
 _NEXT_ITEM, _STOP_ITEM = 0, 8  # Within a range.
 
 # A waiting thread spins for about 10 us, yields its core for about 200 us and then sleeps.
@@ -57,7 +60,7 @@ def _drain_ranges(control: int, scratch: int) -> int:
                 status |= system.call_adapter(
                     load_scalar(np.int64, control + _ADAPTER),
                     load_scalar(np.int64, control + _BODY),
-                    load_scalar(np.int64, control + _ARGUMENTS),
+                    control + _ARGUMENTS,
                     item,
                     scratch,
                 )
@@ -115,21 +118,18 @@ def request_stop(control: int) -> None:
     _wake_workers(control, 2**31 - 1)
 
 
-def run_job(
+def publish_job(
     control: int,
     scratch: int,
     adapter: int,
     body: int,
-    arguments: int,
     item_count: int,
     ticket_count: int,
     range_count: int,
 ) -> int:
-    """Publish a job, take part in it, wait for its end and return the OR of its items' statuses."""
-    previous_mode = system.exchange_float_mode(system.KERNEL_FLOAT_MODE)
+    """Start the job whose arguments are in the control block. `call_function` needs a result."""
     store(control + _ADAPTER, adapter)
     store(control + _BODY, body)
-    store(control + _ARGUMENTS, arguments)
     store(control + _RANGE_COUNT, range_count)
     store(control + _FIRST_SCRATCH, scratch)
     for index in range(range_count):
@@ -139,6 +139,12 @@ def run_job(
     store(control + _UNFINISHED, ticket_count)
     system.atomic_exchange(control + _UNCLAIMED, ticket_count)
     _wake_workers(control, ticket_count - 1)
+    return 0
+
+
+def join_job(control: int, scratch: int) -> int:
+    """Take part in the published job, if any, and return the OR of its items' statuses."""
+    previous_mode = system.exchange_float_mode(system.KERNEL_FLOAT_MODE)
     _run_claimed_items(control, scratch)
     round_index = 0
     unfinished = system.atomic_load(control + _UNFINISHED)
@@ -156,26 +162,26 @@ def run_job(
 
 
 def launch_job(
-    runner: int,
+    publisher: int,
+    joiner: int,
     body: int,
     control: int,
     scratch: int,
     item_count: int,
     ticket_count: int,
     range_count: int,
+    waits: bool,
     arguments: Any,
 ) -> int:
-    """Call `run_job` at the address `runner`. This is the only code compiled per argument list."""
+    """Join the previous job, publish this one and join it if `waits`; return the joined status.
+
+    `publisher` and `joiner` are the addresses of `publish_job` and `join_job`. This is the only
+    code compiled per argument list.
+    """
+    status = system.call_function(joiner, (control, scratch))
+    system.store_arguments(control + _ARGUMENTS, arguments)
     adapter = system.get_adapter_address(arguments)
-    arguments_address = system.store_on_stack(arguments)
-    job = (
-        control,
-        scratch,
-        adapter,
-        body,
-        arguments_address,
-        item_count,
-        ticket_count,
-        range_count,
+    system.call_function(
+        publisher, (control, scratch, adapter, body, item_count, ticket_count, range_count)
     )
-    return system.call_function(runner, job)
+    return system.call_function(joiner, (control, scratch)) if waits else status

@@ -25,6 +25,7 @@ import mmap
 import os
 import threading
 from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -59,13 +60,18 @@ def _compile_native(function: Callable[..., Any]) -> Any:
 
 @functools.cache
 def _compile_launcher(argument_types: tuple[Any, ...]) -> Any:
-    parameter_types = (*[types.int64] * 7, types.Tuple(argument_types))
+    parameter_types = (*[types.int64] * 8, types.boolean, types.Tuple(argument_types))
     return compile_function(dispatch.launch_job, parameter_types, is_python_callable=True)
 
 
 def load_pool() -> None:
     """Compile the pool's native code, or load it from the disk cache."""
-    for function in (dispatch.serve_jobs, dispatch.request_stop, dispatch.run_job):
+    for function in (
+        dispatch.serve_jobs,
+        dispatch.request_stop,
+        dispatch.publish_job,
+        dispatch.join_job,
+    ):
         _compile_native(function)
 
 
@@ -75,6 +81,8 @@ class Pool:
     def __init__(self, thread_count: int, cores: Sequence[int] | None = None) -> None:
         self.thread_count = thread_count
         self._caller_core = cores[0] if cores else None
+        self._started_job: Job | None = None
+        self._lock = threading.Lock()
         self._scratch_memory = allocate_huge_pages(thread_count * SCRATCH_BYTES_PER_THREAD)
         self._control_memory = np.frombuffer(
             mmap.mmap(-1, dispatch.get_control_bytes(thread_count), flags=mmap.MAP_PRIVATE),
@@ -112,6 +120,32 @@ class Pool:
             os.sched_setaffinity(0, {self._caller_core})
             os.sched_setaffinity(0, allowed_cores)
 
+    def run_job(self, job: "Job") -> None:
+        """Run `job` to its end, after any started job."""
+        with self._lock:
+            self.move_caller()
+            self._join_started_job()
+            job.status = job.launch(True, job.arguments)
+
+    def start_job(self, job: "Job") -> None:
+        """Finish any started job, and return as soon as the other threads can work on `job`."""
+        with self._lock:
+            self.move_caller()
+            status = job.launch(False, job.arguments)
+            previous, self._started_job = self._started_job, job
+            if previous:
+                previous.status = status
+
+    def finish_job(self) -> None:
+        """Take part in any started job until it has ended."""
+        with self._lock:
+            self._join_started_job()
+
+    def _join_started_job(self) -> None:
+        if job := self._started_job:
+            job.status = _compile_native(dispatch.join_job).entry_point(self.control, self.scratch)
+            self._started_job = None
+
     def stop_threads(self) -> None:
         """Make the threads return and wait for them."""
         if self._threads:
@@ -121,11 +155,10 @@ class Pool:
 
 
 class _State:
-    """The process's pool, the lock that admits one job to it, and each thread's serial pool."""
+    """The process's pool and each thread's serial pool."""
 
     def __init__(self) -> None:
         self.pool: Pool | None = None
-        self.lock = threading.Lock()
         self.local = threading.local()
 
     def get_serial_pool(self) -> Pool:
@@ -147,8 +180,7 @@ def start_threads(thread_count: int, cores: Sequence[int] | None = None) -> None
     if thread_count < 1:
         raise ValueError(f"thread_count must be at least 1, got {thread_count}")
     pool = Pool(thread_count, cores) if thread_count > 1 else None
-    with _state.lock:
-        previous, _state.pool = _state.pool, pool
+    previous, _state.pool = _state.pool, pool
     if previous:
         previous.stop_threads()
 
@@ -193,16 +225,25 @@ def submit_launch(launch: Launch) -> bool:
     return False
 
 
-def _run_job(name: str, pool: Pool, start: Callable[[], int]) -> bool:
-    if pool.thread_count == 1:
-        status = start()
-    else:
-        with _state.lock:
-            pool.move_caller()
-            status = start()
-    if status & EXCEPTION_STATUS:
-        raise RuntimeError(f"a work item of {name} raised an exception")
-    return bool(status)
+@dataclass(slots=True)
+class Job:
+    """The launch of the kernel `name` on `pool`, which sets `status` when the job has ended."""
+
+    name: str
+    pool: Pool
+    launch: Callable[[bool, tuple[Any, ...]], int]
+    arguments: tuple[Any, ...]
+    status: int = 0
+
+    def __call__(self) -> bool:
+        self.pool.run_job(self)
+        return self.get_result()
+
+    def get_result(self) -> bool:
+        """Return whether any item of the ended job returned True."""
+        if self.status & EXCEPTION_STATUS:
+            raise RuntimeError(f"a work item of {self.name} raised an exception")
+        return bool(self.status)
 
 
 class Kernel:
@@ -228,7 +269,8 @@ class Kernel:
             self.compile_result = body
             self._launch = functools.partial(
                 _compile_launcher(self.parameter_types[2:]).entry_point,
-                get_function_address(_compile_native(dispatch.run_job)),
+                get_function_address(_compile_native(dispatch.publish_job)),
+                get_function_address(_compile_native(dispatch.join_job)),
                 get_function_address(body),
             )
         return self._launch
@@ -260,8 +302,8 @@ class Kernel:
             return lambda: False
         ticket_count = min(item_count, pool.thread_count)
         counts = item_count, ticket_count, 1 if is_ordered else ticket_count
-        start = functools.partial(self.load(), pool.control, pool.scratch, *counts, arguments)
-        return functools.partial(_run_job, self.name, pool, start)
+        launch = functools.partial(self.load(), pool.control, pool.scratch, *counts)
+        return Job(self.name, pool, launch, arguments)
 
     def _check_arrays(self, arguments: tuple[Any, ...]) -> None:
         for index, dtype, dimension_count in self._array_parameters:

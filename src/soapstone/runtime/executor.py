@@ -5,7 +5,6 @@ import itertools
 import time
 from collections import Counter
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack
 from typing import NamedTuple
 
 import numpy as np
@@ -13,7 +12,8 @@ import numpy as np
 from soapstone.graph.batch import PassContext, get_block_limit
 from soapstone.graph.operator import Matrix
 from soapstone.kernels.combine import combine_tree
-from soapstone.kernels.pool import Launch, record_launches
+from soapstone.kernels.launch_stream import LaunchStream
+from soapstone.kernels.pool import Launch, get_thread_count, record_launches
 from soapstone.program.instructions import (
     Clear,
     Combine,
@@ -39,6 +39,7 @@ from soapstone.runtime.parameters import Parameters
 from soapstone.spec.plan import Task
 
 _RECORDED_INSTRUCTIONS = 256
+_MIN_OVERLAP_THREADS = 4
 
 
 class TaskTiming(NamedTuple):
@@ -79,7 +80,7 @@ class Executor:
     ) -> None:
         self._seed, self._arena, self._parameters = seed, arena, parameters
         self._channels, self._monitor = channels, monitor
-        self._run_count = 0
+        self._stream, self._run_count = LaunchStream(), 0
         self._micro_batch_seconds: float | None = None
         self.completed_fraction = self._increment = 0.0
         self.timings: list[TaskTiming] = []
@@ -138,14 +139,17 @@ class Executor:
     ) -> None:
         start_time, earlier_wait_seconds = time.time(), self._monitor.wait_seconds
         start_cpu_seconds = time.thread_time()
-        for instruction, launches in self._record_kernels(
-            binding, binding.action.list_instructions()
-        ):
-            if before_flush and type(instruction) is Flush and not instruction.use.buffer:
-                before_flush()
-            self._execute(program, binding, instruction, launches)
-            self._monitor.progress_count += 1
-            self.completed_fraction += self._increment
+        instructions = self._record_kernels(binding, binding.action.list_instructions())
+        try:
+            for instruction, launches in instructions:
+                if before_flush and type(instruction) is Flush and not instruction.use.buffer:
+                    before_flush()
+                self._execute(program, binding, instruction, launches)
+                self._monitor.progress_count += 1
+                self.completed_fraction += self._increment
+        finally:
+            # The kernels of passes return True only for a fixed-point overflow.
+            binding.context.overflow |= self._stream.pop_result()
         if binding.action.kind == ActionKind.RUN:
             waited = self._monitor.wait_seconds - earlier_wait_seconds
             task, cpu_seconds = binding.action.task, time.thread_time() - start_cpu_seconds
@@ -183,10 +187,12 @@ class Executor:
     ) -> Iterator[tuple[Instruction, list[Launch]]]:
         """Yield each instruction with its kernel launches, which are recorded many at a time.
 
-        Python is several times slower right after a kernel, which has emptied the caches.
+        Python is several times slower right after a kernel, which has emptied the caches. With
+        several threads it is still better to record each instruction during the previous one.
         """
+        size = _RECORDED_INSTRUCTIONS if get_thread_count() < _MIN_OVERLAP_THREADS else 1
         remaining = iter(instructions)
-        while window := list(itertools.islice(remaining, _RECORDED_INSTRUCTIONS)):
+        while window := list(itertools.islice(remaining, size)):
             yield from [(item, self._record_launches(binding, item)) for item in window]
 
     def _record_launches(self, binding: _Binding, instruction: Instruction) -> list[Launch]:
@@ -214,11 +220,13 @@ class Executor:
         self, program: Program, binding: _Binding, instruction: Instruction, launches: list[Launch]
     ) -> None:
         channels, micro_batch = self._channels, binding.action.task.micro_batch
+        if type(instruction) not in (Compute, Combine, Flush):
+            self._stream.finish_launches()
         match instruction:
             case Compute():
                 self._compute(binding, instruction, launches)
             case Combine():
-                _run_launches(binding.context, launches)
+                self._start_launches(launches)
             case Send() | Receive():
                 post = channels.post_send if type(instruction) is Send else channels.post_receive
                 key = (binding.run, micro_batch, instruction.channel)
@@ -234,23 +242,38 @@ class Executor:
             case Clear(use):
                 self._parameters.get_accumulator(use).fill(0)
             case Flush(use):
-                self._parameters.flush_accumulator(use)
+                self._stream.add_callback(
+                    functools.partial(self._parameters.flush_accumulator, use)
+                )
             case WaitFlush(use):
                 self._parameters.wait_for_flush(use)
 
     def _compute(self, binding: _Binding, compute: Compute, launches: list[Launch]) -> None:
-        parameters = self._parameters
+        """Start the pass. Before the thread blocks, it runs pending unlocks and flushes."""
+        parameters, stream = self._parameters, self._stream
         # Gathered weights must arrive before their memory is reused, even if the pass is skipped.
         for use in compute.weights:
-            parameters.wait_for_weights(use)
-        if not (launches and compute.accumulators):
-            _run_launches(binding.context, launches)
-            return
-        with ExitStack() as locks:
-            for use in compute.accumulators:
-                locks.enter_context(parameters.locks[use.shard])
+            if not parameters.has_weights(use):
+                if stream.has_callbacks:
+                    stream.finish_launches()
+                parameters.wait_for_weights(use)
+        locks = []
+        try:
+            for use in compute.accumulators if launches else ():
+                lock = parameters.locks[use.shard]
+                if not lock.acquire(blocking=False):
+                    stream.finish_launches()
+                    lock.acquire()
+                locks.append(lock)
                 parameters.add_coverage(use, binding.coverage.get_coverage(compute.tokens))
-            _run_launches(binding.context, launches)
+            self._start_launches(launches)
+        finally:
+            for lock in locks:
+                stream.add_callback(lock.release)
+
+    def _start_launches(self, launches: list[Launch]) -> None:
+        for launch in launches:
+            self._stream.start_launch(launch)
 
     def _get_matrix(self, binding: _Binding, view: View) -> Matrix:
         buffer, (row_start, row_stop, column_start, column_stop) = view
@@ -273,9 +296,3 @@ def _count_resident_flushes(actions: list[Action]) -> Counter[ParameterUse]:
 
 def _sum_losses(contexts: list[PassContext]) -> tuple[int, bool]:
     return sum(c.loss_sum for c in contexts), any(c.overflow for c in contexts)
-
-
-def _run_launches(context: PassContext, launches: list[Launch]) -> None:
-    """Run `launches`. The kernels of passes return True only for a fixed-point overflow."""
-    for launch in launches:
-        context.overflow |= launch()

@@ -90,6 +90,10 @@ class Parameters:
         offset = use.buffer.offset if use.buffer else self._layout.weights[use.shard]
         return self._arena.get_matrix(offset, use.shard.region, np.float32)
 
+    def has_weights(self, use: ParameterUse) -> bool:
+        """Return whether `wait_for_weights` has already returned for `use`."""
+        return self._fetches[use].is_complete
+
     def wait_for_weights(self, use: ParameterUse) -> None:
         """Block until the weights of `use` have arrived."""
         self.exchange.finish_fetch(self._fetches[use])

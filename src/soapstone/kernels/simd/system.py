@@ -14,6 +14,8 @@ IS_X86 = platform.machine() == "x86_64"
 EXCEPTION_STATUS = 256
 """The status bit of a work item that raised an exception."""
 
+MAX_ARGUMENT_BYTES = 4096
+
 _FUTEX_SYSCALL = 202 if IS_X86 else 98
 _FUTEX_WAIT_PRIVATE = 128
 _FUTEX_WAKE_PRIVATE = 129
@@ -134,13 +136,16 @@ def prevent_inlining(typing: Any) -> Any:
 
 
 @intrinsic
-def store_on_stack(typing: Any, value: Any) -> Any:
-    """Return the address of a copy of `value` that lives until the calling function returns."""
+def store_arguments(typing: Any, address: Any, arguments: Any) -> Any:
+    """Copy the tuple `arguments` to `address`, which has MAX_ARGUMENT_BYTES."""
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        return builder.ptrtoint(cgutils.alloca_once_value(builder, values[0]), INT64)
+        if (byte_count := context.get_abi_sizeof(values[1].type)) > MAX_ARGUMENT_BYTES:
+            raise TypeError(f"the arguments have {byte_count} bytes, over {MAX_ARGUMENT_BYTES}")
+        builder.store(values[1], builder.inttoptr(values[0], values[1].type.as_pointer()))
+        return context.get_dummy_value()
 
-    return types.int64(value), lower
+    return types.none(types.int64, arguments), lower
 
 
 def _emit_numba_call(context: Any, builder: Any, address: Any, signature: Any, values: Any) -> Any:

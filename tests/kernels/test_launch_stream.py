@@ -1,0 +1,57 @@
+"""Overlapped launches keep their order, results and exceptions."""
+
+import numpy as np
+import pytest
+
+from soapstone.kernels import pool
+from soapstone.kernels.compiler import Int64Array
+from soapstone.kernels.launch_stream import LaunchStream
+
+
+@pool.kernel
+def shift_values(item: int, scratch: int, target: Int64Array, source: Int64Array, limit: int):
+    if limit == 0:
+        raise ValueError("limit is zero")
+    target[item] = source[(item + 1) % len(source)] + 1
+    return target[item] >= limit
+
+
+@pytest.fixture(autouse=True, params=[1, 2, 5])
+def start_threads(request):
+    pool.start_threads(request.param)
+    yield
+    pool.start_threads(1)
+
+
+def start_shift(stream, target, source, limit):
+    with pool.record_launches() as launches:
+        shift_values.run(len(target), target, source, limit)
+    stream.start_launch(*launches)
+
+
+def test_each_launch_and_callback_sees_the_earlier_launches_complete():
+    stream, rows, sums = LaunchStream(), np.zeros((2001, 64), np.int64), []
+    for index in range(1, len(rows)):
+        start_shift(stream, rows[index], rows[index - 1], 10**6)
+        if index % 7:
+            stream.add_callback(lambda row=rows[index]: sums.append(row.sum()))
+        else:
+            stream.start_launch(lambda row=rows[index]: bool(sums.append(row.sum())))
+    assert not stream.pop_result()
+    assert sums == [64 * index for index in range(1, len(rows))]
+
+
+def test_a_result_reaches_its_own_stream_whichever_call_joins_the_job():
+    first, second, rows = LaunchStream(), LaunchStream(), np.zeros((4, 64), np.int64)
+    start_shift(first, rows[1], rows[0], 1)
+    start_shift(second, rows[2], rows[0], 2)
+    start_shift(first, rows[1], rows[0], 2)
+    assert shift_values.run(64, rows[3], rows[0], 1)
+    assert (first.pop_result(), second.pop_result(), first.pop_result()) == (True, False, False)
+
+
+def test_an_exception_in_a_started_job_is_raised():
+    stream, rows = LaunchStream(), np.zeros((2, 64), np.int64)
+    with pytest.raises(RuntimeError, match="shift_values raised an exception"):
+        start_shift(stream, rows[1], rows[0], 0)
+        stream.finish_launches()
