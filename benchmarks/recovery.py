@@ -139,6 +139,7 @@ class RecoveryTimer:
             "overhead_seconds": round(commit_seconds - before.latest.step_seconds, 2),
             "next_commit_seconds": round(commit_seconds, 2),
             "step_seconds": round(before.latest.step_seconds, 2),
+            "computing_node_count": self.client.get_status(self.job_id).latest.node_count,
             "timeline": {text[:60]: round(seconds, 2) for text, seconds in timeline.items()},
         }
 

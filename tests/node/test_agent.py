@@ -8,6 +8,7 @@ from pathlib import Path
 import psutil
 import pytest
 
+from soapstone.models.build import build_graph
 from soapstone.optimizer.state import format_digest
 from soapstone.planner.planning import plan_job
 from soapstone.protocol import messages
@@ -71,9 +72,9 @@ class Generation:
     def run_workers(self, key=None):
         """Start training, and return the digest of the loaded state."""
         self.start_workers(key)
-        digest = sum_digests(self.collect(messages.WorkerLoaded))
+        self.loaded = self.collect(messages.WorkerLoaded)
         self.broadcast(messages.RunSteps)
-        return digest
+        return sum_digests(self.loaded)
 
     def collect_step(self):
         reports = self.collect(messages.StepStored)
@@ -126,6 +127,13 @@ def test_training_resumes_from_stored_chunks_with_the_reference_digests(controll
     second = Generation(sessions, job, 2)
     assert [len(inventory.holdings) for inventory in second.inventories] == [3, 3]
     assert second.run_workers(StateKey(2, 1)) == expected[1][1]
+    # Both workers read from the first holder.
+    chunks = zip(build_graph(job).chunks, second.plan.list_owners(), strict=True)
+    remote_bytes = sum(12 * chunk.region.element_count for chunk, owner in chunks if owner == 1)
+    assert {s.name: r.moved_bytes for s, r in zip(second.sessions, second.loaded, strict=True)} == {
+        "a": 0,
+        "b": remote_bytes,
+    }
     assert second.collect_step() == expected[2]
     second.broadcast(messages.StepCommitted, step=3)
     assert second.collect_step() == expected[3]

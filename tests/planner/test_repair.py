@@ -25,7 +25,9 @@ def test_a_repair_is_not_simulated_and_its_estimate_is_close(monkeypatch, name):
 def test_a_fixed_strategy_does_not_gather_weights_twice_for_one_extra_sample():
     job = describe_job(batch_size=8)
     previous = plan_job(job, describe_cluster(8), "fsdp")
-    plan = plan_job(job, describe_cluster(7), "fsdp", previous=previous)
+    survivors = describe_cluster(7, gflops_per_core=[80.0] * 3 + [100.0] * 4)
+    plan = plan_job(job, survivors, "fsdp", previous=previous)
+    assert plan.strategy.stages[0].replicas == ((3,), (4,), (5,), (6,))
     assert plan.schedule.routes == ((0, 1, 2, 3),)
     assert plan.strategy.micro_batch_tokens == 2 * previous.strategy.micro_batch_tokens
     assert set(plan.list_owners()) == set(range(7))

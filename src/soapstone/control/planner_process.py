@@ -103,7 +103,7 @@ def answer_request(request: Request) -> PlanOutline | Rebalance | Sizing | PlanF
         cluster, planning = scale_cluster(request.cluster, request.speeds), specification.planning
         if isinstance(request, RebalanceRequest):
             return find_rebalance(specification.job, cluster, request)
-        if request.running and planning.strategy == "search" and planning.plan is None:
+        if request.running and planning.is_searching:
             return find_replacement(
                 specification, cluster, decompress_broadcast(request.running, Plan)
             )

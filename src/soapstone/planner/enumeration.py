@@ -107,9 +107,9 @@ class Enumerator:
     def list_baseline(self, name: BaselineName, node_count: int | None = None) -> list[Candidate]:
         """Return the variants of a baseline, best first: token budgets and recomputation.
 
-        Except for "3d", they compute on only `node_count` nodes if that is given.
+        Except for "3d", they compute on only the fastest `node_count` nodes if that is given.
         """
-        node_count = node_count or self._node_count
+        is_uniform, node_count = node_count is None, node_count or self._node_count
         sample_count = self._problem.job.global_batch_size
         if name == "3d":
             shapes = self._list_uniform_shapes()
@@ -120,7 +120,7 @@ class Enumerator:
         else:
             shapes = [(1, 1, min(node_count, sample_count))]
         layouts = (
-            Layout(Style(1, width), tokens, (replica_count,) * depth, is_uniform=True)
+            Layout(Style(1, width), tokens, (replica_count,) * depth, is_uniform=is_uniform)
             for width, depth, replica_count in shapes
             for tokens in self._select_budgets(replica_count)
         )

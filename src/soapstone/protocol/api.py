@@ -29,6 +29,11 @@ class Planning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     search_seed: int = 0
     plan: Plan | None = None
 
+    @property
+    def is_searching(self) -> bool:
+        """Whether the planner is free to choose any strategy."""
+        return self.strategy == "search" and self.plan is None
+
 
 class Specification(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What a user asked for."""

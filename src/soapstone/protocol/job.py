@@ -240,7 +240,9 @@ class JobMachine:
         elif run.is_running:
             self._show_state("running", self.policy.warning)
             if not self._must_release(run):
-                self.plans.search_in_background(self.cluster, self._is_searching())
+                self.plans.search_in_background(
+                    self.cluster, self.specification.planning.is_searching
+                )
 
     def _must_release(self, run: Run) -> bool:
         """Return whether the queue has reassigned, or an operator drained, a node of `run`."""
@@ -258,10 +260,6 @@ class JobMachine:
             self.restart("starting", "its nodes were reassigned")
         else:
             self.restart("queued", self.grant.reason)
-
-    def _is_searching(self) -> bool:
-        planning = self.specification.planning
-        return planning.strategy == "search" and planning.plan is None
 
     def _handle_fault(self, fault: Fault) -> None:
         reaction = self.policy.choose_reaction(fault, self.record.step + 1)
@@ -345,7 +343,10 @@ class JobMachine:
         elif self._must_release(run):
             self._release_nodes()
         elif self.plans.switch_to_candidate(
-            self.cluster, step_count, 2 * run.start_seconds, self._is_searching()
+            self.cluster,
+            step_count,
+            2 * run.start_seconds,
+            self.specification.planning.is_searching,
         ):
             self.restart("starting", "switching to a faster plan")
 

@@ -141,7 +141,7 @@ class PlanSelector:
         if planning.plan is not None:
             return
         self.rebalancer.check_speeds(cluster)
-        may_search = planning.strategy == "search" and True not in self._awaited
+        may_search = planning.is_searching and True not in self._awaited
         if may_search and self._search_trigger.check_departure(
             self._searched_speeds, self._get_speeds(names), names, now, run
         ):

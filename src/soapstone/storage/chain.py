@@ -2,13 +2,12 @@
 
 import itertools
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Annotated, Any
+from typing import Any
 
 import msgspec
 
 from soapstone.optimizer.state import format_digest, hash_chunk
-
-NonNegativeInt = Annotated[int, msgspec.Meta(ge=0)]
+from soapstone.spec.settings import NonNegativeInt
 
 
 class LoggedUpdate(msgspec.Struct, frozen=True, array_like=True):

@@ -16,7 +16,8 @@ from typing import Annotated
 import msgspec
 
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.storage.chain import Link, LoggedUpdate, NonNegativeInt
+from soapstone.spec.settings import NonNegativeInt
+from soapstone.storage.chain import Link, LoggedUpdate
 
 STORE_LABEL = "store"
 DEFAULT_TIMEOUT_SECONDS = 20.0

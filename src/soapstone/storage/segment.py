@@ -16,7 +16,8 @@ import msgspec
 
 from soapstone.atomic_files import sync_path
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.storage.chain import Link, NonNegativeInt
+from soapstone.spec.settings import NonNegativeInt
+from soapstone.storage.chain import Link
 from soapstone.storage.disk import (
     BLOCK_BYTES,
     Disk,
