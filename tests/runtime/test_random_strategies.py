@@ -2,7 +2,7 @@
 
 import random
 from collections import Counter
-from itertools import product
+from itertools import chain, product
 
 import pytest
 
@@ -10,6 +10,7 @@ from soapstone.models.build import build_graph
 from soapstone.planner.planning import plan_job
 from soapstone.program.checker import check_schedule, check_strategy
 from soapstone.program.exchange_routes import ExchangeRoutes
+from soapstone.program.instructions import Gather, Pool, Send
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.node_program import Program
 from tests.support.engines import build_cluster, run_engines, run_reference
@@ -78,8 +79,8 @@ def test_random_strategies_equal_the_reference(tmp_path, group):
         assert results == run_reference(job), f"seed {seed}"
 
 
-def list_relay_features(job, plan):
-    """Yield the topology with each kind of value that really passes through a third node."""
+def list_traffic_features(job, plan):
+    """Yield the topology with each kind of value that passes through a relay or is rounded."""
     graph, owners, strategy = build_graph(job), plan.list_owners(), plan.strategy
     lowering = lower_strategy(job, graph, strategy)
     routes, name = ExchangeRoutes(lowering), strategy.gradient_exchange
@@ -87,11 +88,18 @@ def list_relay_features(job, plan):
     yield name
     for stage, templates in zip(strategy.stages, lowering.templates, strict=True):
         for node, template in zip(stage.replicas[0], templates, strict=True):
+            for item in chain(*template.phases.values()):
+                if isinstance(item, Send) and item.view.buffer.element_bytes == 2:
+                    yield "rounded activation", item.view.buffer.pool != Pool.SCRATCH
+                if isinstance(item, Gather) and item.use.shard.parameter in graph.rounded_values:
+                    yield "rounded gather"
             for shard in template.resident_weights | template.resident_accumulators:
                 chunk = graph.chunks_by_parameter[shard.parameter][0].number
                 arguments = shard, chunk, owners[chunk], node
                 if shard in template.resident_weights:
-                    yield name, "weights", routes.get_weight_source(*arguments) != owners[chunk]
+                    is_relayed = routes.get_weight_source(*arguments) != owners[chunk]
+                    yield name, "weights", is_relayed
+                    yield "rounded relay", is_relayed and shard.parameter in graph.rounded_values
                 if shard in template.resident_accumulators:
                     yield name, "gradients", routes.get_gradient_hop(*arguments).child_count > 0
 
@@ -99,7 +107,7 @@ def list_relay_features(job, plan):
 def list_features(job, plan):
     stages, operators = plan.strategy.stages, iter(build_graph(job).operators)
     yield from (job.data.packing, job.precision, job.model.config["model_type"])
-    yield from list_relay_features(job, plan)
+    yield from list_traffic_features(job, plan)
     yield "pack_gradients", plan.strategy.pack_gradients
     memberships = Counter(node for stage in stages for nodes in stage.replicas for node in nodes)
     yield "several stages", len(stages) > 1
@@ -132,9 +140,10 @@ def test_the_cases_exercise_every_dimension_and_option(tmp_path):
         *("several stages", "several stages on a node", "uneven replica counts", "uneven widths"),
         *("several replicas", "resident_weights", "resident_accumulators", "recompute"),
         *("defer_weight_gradients", "inside a head group", "pack_gradients"),
+        *("rounded activation", "rounded relay"),
     ]
     expected = ["concatenate", "document", "fp32", "bf16", "gpt2", "llama", "mistral", "qwen2"]
-    expected += ["direct", ("ring", "gradients", True)]
+    expected += ["direct", "rounded gather", ("ring", "gradients", True)]
     expected += product(["host", "rack", "rack and host"], ["weights", "gradients"], [True])
     expected += [(switch, value) for switch in switches for value in (False, True)]
     for kind, operator in operators.items():

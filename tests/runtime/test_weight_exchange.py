@@ -31,7 +31,7 @@ def test_an_owner_serves_one_window_at_a_time_from_its_successor_on(
     weights = np.zeros((region.row_count, region.column_count), np.float32)
     monkeypatch.setattr(weight_exchange, "WINDOW_BYTES", window_chunks * weights.nbytes)
     peers, ownership = Peers(OWNER, monitor), Ownership(graph, [OWNER] * len(graph.chunks))
-    exchange = weight_exchange.WeightExchange(peers, monitor, ownership, None, {0: weights})
+    exchange = weight_exchange.WeightExchange(peers, monitor, ownership, None, {0: weights}, [])
     peers.connect(lambda _: mesh)
     expected_order = [*range(OWNER + 1, WORKER_COUNT), *range(OWNER)]
     for peer in sorted(expected_order):

@@ -42,6 +42,20 @@ class Graph:
         return (0,) * (len(consumers) - 1 - index) + ((1,) if index else ())
 
     @cached_property
+    def rounded_values(self) -> set[Tensor | Parameter]:
+        """The tensors and parameters that every reader first rounds to bfloat16."""
+        rounded = {value for operator in self.operators for value in operator.rounded_values}
+        for operator in self.operators if rounded else ():
+            passes = operator.list_passes(operator.get_whole_shard(1))
+            reads = {*operator.parameters, *(read.tensor for work in passes for read in work.reads)}
+            rounded -= reads.difference(operator.rounded_values)
+        return rounded
+
+    def get_sent_bytes(self, value: Tensor | Parameter) -> int:
+        """Return the bytes in which one element of a complete `value` travels between nodes."""
+        return 2 if value in self.rounded_values else 4
+
+    @cached_property
     def chunks(self) -> tuple[Chunk, ...]:
         """All chunks, in parameter order. They depend only on the model and `feature_block`."""
         total = self.parameter_count

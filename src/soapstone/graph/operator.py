@@ -94,6 +94,9 @@ class Operator(ABC):
     write the gradient of each input, as if this operator were the input's only consumer. Passes
     may also exchange tensors that are private to the operator. With `tile_tokens`, a shard runs as
     consecutive shards of about that many tokens, which bounds the size of private tensors.
+
+    The operator reads `rounded_values` only after rounding them to bfloat16. A tensor or parameter
+    that all its readers round travels between nodes in 2 bytes an element.
     """
 
     name: str
@@ -102,6 +105,7 @@ class Operator(ABC):
     parameters: tuple[Parameter, ...] = ()
     dimensions: tuple[Dimension, ...] = ()
     tile_tokens: int | None = None
+    rounded_values: tuple[Tensor | Parameter, ...] = ()
 
     @abstractmethod
     def list_passes(self, shard: Shard) -> list[Pass]:

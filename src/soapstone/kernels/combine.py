@@ -9,6 +9,7 @@ from soapstone.kernels import simd
 from soapstone.kernels.compiler import Float32Matrix, Int64Array, Int64Matrix, inline_function
 from soapstone.kernels.constants import LANE_COUNT
 from soapstone.kernels.elementwise import add_matrices, copy_matrix
+from soapstone.kernels.narrowing import convert_matrix
 from soapstone.kernels.pool import kernel
 from soapstone.kernels.rows import count_row_items, get_item_rows, load_columns, store_columns
 
@@ -88,10 +89,12 @@ def combine_tree(
     """Write the sum or maximum of `sources` to `output`, which may be one of them.
 
     Sources are pushed on a stack in order, and `merge_counts[i]` merges of the two top entries
-    follow source i. A maximum with NaN is NaN.
+    follow source i. A maximum with NaN is NaN. A single source or its output may be bfloat16.
     """
     _check_tree(len(sources), merge_counts.tolist())
-    if len(sources) == 1:
+    if len(sources) == 1 and sources[0].dtype != output.dtype:
+        convert_matrix(output, sources[0])
+    elif len(sources) == 1:
         copy_matrix(sources[0], output)
     elif len(sources) == 2 and reduction == "sum":
         add_matrices(output, sources[0], sources[1])

@@ -13,7 +13,7 @@ from soapstone.program.exchange_routes import ExchangeRoutes, Neighborhood
 from soapstone.program.lowering import Lowering
 
 _Totals = dict[int, list[float]]
-"""The elements, gradient bytes and pieces for each peer."""
+"""The elements, gradient bytes, pieces and weight bytes for each peer."""
 
 
 class ExchangeModel:
@@ -45,7 +45,7 @@ class ExchangeModel:
             nodes = [replica[rank] for replica in replicas]
             for senders, totals in self._route_pieces(kind, shards, nodes, tokens):
                 if kind in (UseKind.FETCH, UseKind.GATHER):
-                    transfers = {peer: (4 * size, n) for peer, (size, _, n) in totals.items()}
+                    transfers = {peer: (size, n) for peer, (_, _, n, size) in totals.items()}
                     hardware.add_collective(usage, senders, transfers, is_outbound=False)
                 else:
                     self._add_flush(usage, senders, totals)
@@ -105,9 +105,10 @@ class ExchangeModel:
         self, shards: Iterable[ParameterShard], tokens: float, relay_source: int | None = None
     ) -> _Totals:
         """Sum the pieces of `shards` by owner, or by the next hop from `relay_source`."""
-        totals: _Totals = defaultdict(lambda: [0.0, 0.0, 0.0])
+        totals: _Totals = defaultdict(lambda: [0.0] * 4)
         for shard in shards:
             element_bytes = self._get_gradient_bytes(shard, tokens)
+            weight_bytes = self._graph.get_sent_bytes(shard.parameter)
             for chunk, peer, element_count in self._list_pieces(shard):
                 if relay_source is not None:
                     peer = self._routes.get_gradient_hop(shard, chunk, peer, relay_source).target
@@ -115,17 +116,18 @@ class ExchangeModel:
                 total[0] += element_count
                 total[1] += element_count * element_bytes
                 total[2] += 1
+                total[3] += element_count * weight_bytes
         return totals
 
     def _add_flush(self, usage: Usage, nodes: Sequence[int], totals: _Totals) -> None:
         """Charge the packing, sending and adding of the same pieces from each of `nodes`."""
         hardware, members = self._hardware, set(nodes)
         # Offer, credit and data are three messages, where a transfer has two.
-        transfers = {peer: (size, 1.5 * count) for peer, (_, size, count) in totals.items()}
+        transfers = {peer: (size, 1.5 * count) for peer, (_, size, count, _) in totals.items()}
         hardware.add_collective(usage, nodes, transfers, is_outbound=True)
         seconds = {
             peer: elements * self._format.element_seconds + count * rates.KERNEL_CALL_SECONDS
-            for peer, (elements, _, count) in totals.items()
+            for peer, (elements, _, count, _) in totals.items()
         }
         total_seconds = sum(seconds.values())
         for node in nodes:
@@ -154,7 +156,7 @@ class ExchangeModel:
 
 def _relay_totals(totals: _Totals, neighborhoods: list[Neighborhood], node: int) -> _Totals:
     """Return `totals` by the next hop from `node`, if all members lead equally many chunks."""
-    relayed: _Totals = defaultdict(lambda: [0.0, 0.0, 0.0])
+    relayed: _Totals = defaultdict(lambda: [0.0] * 4)
 
     def add_total(peer: int, total: Sequence[float], fraction: float) -> None:
         relayed[peer] = [a + fraction * b for a, b in zip(relayed[peer], total, strict=True)]

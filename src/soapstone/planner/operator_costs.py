@@ -111,8 +111,13 @@ class OperatorCosts:
             saved += consumer.get_reads(key, Phase if other.recompute else backward)
             kept += consumer.get_reads(key, Phase if other.recompute else backward[1:])
             gradient_writes += consumer.writes[~key]
-        moves = [_measure_transfers(producer.writes[own], reads)] * (1 + split.recompute)
-        moves.append(_measure_transfers(gradient_writes, producer.get_reads(~own, Phase)))
+        sent_bytes = structure.sent_bytes[index]
+        moves = [_measure_transfers(producer.writes[own], reads, sent_bytes[0])] * (
+            1 + split.recompute
+        )
+        moves.append(
+            _measure_transfers(gradient_writes, producer.get_reads(~own, Phase), sent_bytes[1])
+        )
         fill = get_fill(self._job, tokens)
         byte_count, count, combined_bytes, combine_count = map(sum, zip(*moves, strict=True))
         combine_work = rates.get_memory_work(fill * combined_bytes, combine_count)
@@ -214,16 +219,19 @@ def _get_largest_rank_bytes(pieces: _Pieces) -> int:
     return max(byte_counts.values(), default=0)
 
 
-def _measure_transfers(writes: _Pieces, reads: _Pieces) -> tuple[int, int, int, int]:
+def _measure_transfers(
+    writes: _Pieces, reads: _Pieces, sent_bytes: int
+) -> tuple[int, int, int, int]:
     """Return the bytes and messages of the busiest direction of any rank, and its combines."""
     byte_counts, message_counts = Counter[tuple[int, bool]](), Counter[tuple[int, bool]]()
     combined_bytes, combine_counts = Counter[int](), Counter[int]()
     for reader, region in _list_distinct(reads):
         sources = [(rank, common) for rank, part in writes if (common := part.intersect(region))]
+        is_partial = sum(common.element_count for _, common in sources) > region.element_count
         for writer, common in sources:
             if writer != reader:
                 for end in ((writer, True), (reader, False)):
-                    byte_counts[end] += 4 * common.element_count
+                    byte_counts[end] += (4 if is_partial else sent_bytes) * common.element_count
                     message_counts[end] += 1
         if len(sources) > 1:
             source_elements = sum(common.element_count for _, common in sources)

@@ -65,6 +65,8 @@ class StageLoads:
         reference = self._costs.reference
         self.groups = NodeGroups(problem.hardware, reference.cores * reference.gflops_per_core)
         self.mean_chunk_elements = graph.parameter_count / len(graph.chunks)
+        sent_bytes = sum(graph.get_sent_bytes(p) * p.region.element_count for p in graph.parameters)
+        self._weight_bytes = sent_bytes / graph.parameter_count
         self._tied_elements = sum(
             parameter.region.element_count for parameter, n in graph.use_counts.items() if n > 1
         )
@@ -150,7 +152,7 @@ class StageLoads:
         piece_count = cost.weight_count * remote / max(1.0, elements)
         piece_count = max(piece_count, remote / self.mean_chunk_elements)
         name = options.name if stage.resident_weights else "direct"
-        fetch = _get_exchange(group, 4 * remote, piece_count, 0.0, name)
+        fetch = _get_exchange(group, self._weight_bytes * remote, piece_count, 0.0, name)
         gradient_format = rates.get_gradient_format(options.is_packed)
         flush = _get_exchange(
             group,

@@ -12,7 +12,8 @@ class GraphStructure:
     """Edges, repeated operators and the tensors that the backward pass reads.
 
     Operators of one `kind` have the same costs. Those of one `role` also have the same consumers.
-    `live_features[i]` counts the features that cross a cut before operator i.
+    `live_features[i]` counts the features that cross a cut before operator i. `sent_bytes[i]` has
+    the bytes of a sent element of its output and of that output's gradient.
     """
 
     def __init__(self, graph: Graph, tokens: int) -> None:
@@ -31,6 +32,12 @@ class GraphStructure:
             self.is_rowwise.append(all(work.cost.kind == "rowwise" for work in passes))
             costs = tuple(work.cost for work in passes)
             kinds.append((type(operator), operator.dimensions, costs))
+        self.sent_bytes = [
+            (graph.get_sent_bytes(op.output), graph.get_sent_bytes(op.output.gradient))
+            if op.output
+            else (4, 4)
+            for op in operators
+        ]
         self.kinds = _number_values(kinds)
         self.roles = _number_values([self._describe_role(i) for i in range(len(operators))])
         changes = [0] * (len(operators) + 1)

@@ -14,6 +14,9 @@ SEND_BUFFER_COUNT = 3
 RECEIVE_BUFFER_COUNT = 6
 """The most gradient messages that converge on one owner at a time."""
 
+STAGING_BUFFER_COUNT = 4
+"""The most chunks of weights that a node has rounded to bfloat16 and not yet sent."""
+
 
 class ChunkOffsets(NamedTuple):
     """Where the arrays of an owned chunk start.
@@ -57,6 +60,11 @@ class ArenaLayout:
             )
         self.message_bytes = max(get_max_packed_bytes(*shape) for shape in graph.chunk_shapes)
         self.send_buffers = [self._reserve(self.message_bytes) for _ in range(SEND_BUFFER_COUNT)]
+        self.staging_elements = max(rows * columns for rows, columns in graph.chunk_shapes)
+        self.staging_buffers = [
+            self._reserve(2 * self.staging_elements)
+            for _ in range(STAGING_BUFFER_COUNT if graph.rounded_values else 0)
+        ]
         self.receive_buffers = [
             self._reserve(self.message_bytes) for _ in range(RECEIVE_BUFFER_COUNT)
         ]

@@ -8,6 +8,7 @@ from typing import NamedTuple
 import numpy as np
 
 from soapstone.graph.dimension import TreePath, count_merges
+from soapstone.graph.graph import Graph
 from soapstone.graph.operator import Access
 from soapstone.graph.tensor import Region, Tensor
 from soapstone.program.instructions import (
@@ -49,16 +50,19 @@ class PendingInstructions:
 class Dataflow:
     """Tracks where each tensor's pieces are, and appends the instructions that move them."""
 
-    def __init__(self, templates: list[list[Template]], budget: TokenBudget) -> None:
-        self._templates, self._budget = templates, budget
+    def __init__(self, graph: Graph, templates: list[list[Template]], budget: TokenBudget) -> None:
+        self._graph, self._templates, self._budget = graph, templates, budget
         self._pieces: dict[Tensor, list[_Piece]] = defaultdict(list)
         self._complete: dict[Tensor, dict[Location, list[View]]] = defaultdict(dict)
         self._channels = count()
 
-    def allocate_view(self, region: Region, pool: Pool = Pool.SCRATCH) -> View:
+    def allocate_view(
+        self, region: Region, pool: Pool = Pool.SCRATCH, element_bytes: int = 4
+    ) -> View:
         """Return a new activation buffer for `region`."""
         row_count = self._budget.get_capacity(region.row_start, region.row_stop)
-        return View(Buffer(region, 4 * row_count * region.column_count, pool), region)
+        size_bytes = element_bytes * row_count * region.column_count
+        return View(Buffer(region, size_bytes, pool, element_bytes=element_bytes), region)
 
     def discard_tensor(self, tensor: Tensor) -> None:
         """Forget the pieces of `tensor`, which will be computed again."""
@@ -100,14 +104,14 @@ class Dataflow:
             if (common := piece.view.region.intersect(region))
         ]
         if len(pieces) == 1 and pieces[0].view.region == region and not pieces[0].path:
-            result = self._fetch_piece(pieces[0], None, location, phase, pending)
+            result = self._fetch_piece(tensor, pieces[0], None, location, phase, pending)
         else:
             result, sources = self.allocate_view(region), []
             _check_coverage(access, pieces)
             for piece in pieces:
                 target = View(result.buffer, piece.view.region)
                 direct = target if target.is_contiguous and not piece.path else None
-                source = self._fetch_piece(piece, direct, location, phase, pending)
+                source = self._fetch_piece(tensor, piece, direct, location, phase, pending)
                 if source.buffer is not result.buffer:
                     sources.append((piece.path, source))
             pending[location.rank].before += _build_combines(tensor, result, sources)
@@ -116,6 +120,7 @@ class Dataflow:
 
     def _fetch_piece(
         self,
+        tensor: Tensor,
         piece: _Piece,
         target: View | None,
         location: Location,
@@ -125,21 +130,39 @@ class Dataflow:
         """Return a view of `piece` on `location`, received into `target` where that is possible."""
         if piece.location == location:
             return piece.view
+        element_bytes = 4 if piece.path else self._graph.get_sent_bytes(tensor)
+        if element_bytes == 4:
+            return self._transfer_piece(piece, target, element_bytes, location, phase, pending)
+        received = self._transfer_piece(piece, None, element_bytes, location, phase, pending)
+        target = target or self.allocate_view(received.region)
+        pending[location.rank].before.append(Combine(target, (received,), _COPY_TREE, "sum"))
+        return target
+
+    def _transfer_piece(
+        self,
+        piece: _Piece,
+        target: View | None,
+        element_bytes: int,
+        location: Location,
+        phase: Phase,
+        pending: dict[int, PendingInstructions],
+    ) -> View:
         sender, receiver = self._get_template(piece.location), self._get_template(location)
         channel, source = next(self._channels), piece.view
         if piece.location.stage == location.stage:
-            if not source.is_contiguous:
-                source = self._copy_view(source, Pool.SCRATCH, sender.phases[phase])
+            if not source.is_contiguous or element_bytes != 4:
+                source = self._copy_view(source, Pool.SCRATCH, element_bytes, sender.phases[phase])
             send = Send(channel, source, location)
-            receive = Receive(channel, target or self.allocate_view(source.region), piece.location)
+            target = target or self.allocate_view(source.region, Pool.SCRATCH, element_bytes)
+            receive = Receive(channel, target, piece.location)
             receiver.phases[phase].append(receive)
             pending[piece.location.rank].after.append(Wait(send))
         else:
             is_forward = piece.location.stage < location.stage
             phase = Phase.FORWARD if is_forward else Phase.INPUT_GRADIENT
-            source = self._copy_view(source, OUTBOXES[phase], sender.phases[phase])
+            source = self._copy_view(source, OUTBOXES[phase], element_bytes, sender.phases[phase])
             send = Send(channel, source, location)
-            inbox_view = self.allocate_view(source.region, INBOXES[phase])
+            inbox_view = self.allocate_view(source.region, INBOXES[phase], element_bytes)
             receive = Receive(channel, inbox_view, piece.location)
             receiver.inbox[phase].append(receive)
             sender.outbox[phase].append(send)
@@ -147,8 +170,10 @@ class Dataflow:
         pending[location.rank].before.append(Wait(receive))
         return receive.view
 
-    def _copy_view(self, source: View, pool: Pool, instructions: list[Instruction]) -> View:
-        copy = self.allocate_view(source.region, pool)
+    def _copy_view(
+        self, source: View, pool: Pool, element_bytes: int, instructions: list[Instruction]
+    ) -> View:
+        copy = self.allocate_view(source.region, pool, element_bytes)
         instructions.append(Combine(copy, (source,), _COPY_TREE, "sum"))
         return copy
 

@@ -30,12 +30,16 @@ OUTBOXES = {Phase.FORWARD: Pool.FORWARD_OUTBOX, Phase.INPUT_GRADIENT: Pool.GRADI
 
 @dataclass(eq=False, slots=True)
 class Buffer:
-    """Contiguous memory for `region`, at `offset` bytes in its pool."""
+    """Contiguous memory for `region`, at `offset` bytes in its pool.
+
+    Activations of 2 `element_bytes` are bfloat16, and are only sent, received and converted.
+    """
 
     region: Region
     size_bytes: int
     pool: Pool = Pool.SCRATCH
     offset: int = 0
+    element_bytes: int = 4
 
 
 class View(NamedTuple):
@@ -79,7 +83,10 @@ class Compute:
 
 @dataclass(frozen=True, slots=True)
 class Combine:
-    """Reduce `sources` into `output` over the tree `merge_counts`. One source is a copy."""
+    """Reduce `sources` into `output` over the tree `merge_counts`. One source is a copy.
+
+    A copy converts between float32 and bfloat16 if the buffers differ in that.
+    """
 
     output: View
     sources: tuple[View, ...]
@@ -174,6 +181,7 @@ def list_in_place_pairs(instruction: Instruction) -> list[tuple[Buffer, Buffer]]
         for write in writes
         for read in reads
         if write.buffer.region == write.region == read.region == read.buffer.region
+        and write.buffer.element_bytes == read.buffer.element_bytes
     ]
 
 

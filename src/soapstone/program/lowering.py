@@ -60,7 +60,7 @@ class _Lowerer:
         self, graph: Graph, strategy: Strategy, budget: TokenBudget, templates: list[list[Template]]
     ) -> None:
         self._graph, self._stages, self._templates = graph, strategy.stages, templates
-        self._dataflow = Dataflow(templates, budget)
+        self._dataflow = Dataflow(graph, templates, budget)
         self._splits = [split for stage in strategy.stages for split in stage.splits]
         stops = accumulate(len(stage.splits) for stage in strategy.stages)
         self._operators = [

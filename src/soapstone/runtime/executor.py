@@ -284,9 +284,8 @@ class Executor:
         base, origin = binding.action.offsets[buffer.pool] + buffer.offset, get_row(first_row)
         shape = (get_row(row_stop) - origin, last_column - first_column)
         columns = slice(column_start - first_column, column_stop - first_column)
-        return self._arena.get_array(base, shape, np.float32)[
-            get_row(row_start) - origin :, columns
-        ]
+        dtype = np.float32 if buffer.element_bytes == 4 else np.uint16
+        return self._arena.get_array(base, shape, dtype)[get_row(row_start) - origin :, columns]
 
 
 def _count_resident_flushes(actions: list[Action]) -> Counter[ParameterUse]:

@@ -34,6 +34,10 @@ class Ownership:
             self._pieces[shard] = dict(pieces)
         return self._pieces[shard]
 
+    def is_rounded(self, shard: ParameterShard) -> bool:
+        """Return whether the weights of `shard` travel as bfloat16."""
+        return shard.parameter in self._graph.rounded_values
+
     def get_chunk_index(self, chunk: int, shard_region: tuple[int, ...]) -> tuple[slice, slice]:
         """Return the index, in a chunk's matrix, of the part of it inside `shard_region`."""
         chunk_region = self._graph.chunks[chunk].region

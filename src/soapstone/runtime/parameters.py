@@ -60,7 +60,9 @@ class Parameters:
             for offsets in (layout.send_buffers, layout.receive_buffers)
         )
         ownership = Ownership(graph, owners)
-        self.exchange = WeightExchange(peers, monitor, ownership, routes, weights)
+        shape = (layout.staging_elements,)
+        staging = [arena.get_array(offset, shape, np.uint16) for offset in layout.staging_buffers]
+        self.exchange = WeightExchange(peers, monitor, ownership, routes, weights, staging)
         self.collector = GradientCollector(peers, monitor, ownership, sums, receive_buffers)
         self.sender = GradientSender(
             peers, monitor, ownership, routes, self.collector, send_buffers

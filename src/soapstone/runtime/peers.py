@@ -30,12 +30,16 @@ class ActivationData(_Message):
 
 
 class WeightRequest(_Message):
-    """Asks for the part of `chunks` inside `region`, as of the update of `step`."""
+    """Asks for the part of `chunks` inside `region`, as of the update of `step`.
+
+    With `is_rounded` it asks for one chunk, as bfloat16.
+    """
 
     request: int
     step: int
     chunks: list[int]
     region: tuple[int, int, int, int]
+    is_rounded: bool = False
 
 
 class WeightData(_Message):

@@ -3,10 +3,15 @@
 import heapq
 from collections import defaultdict
 from dataclasses import dataclass
+from functools import partial
 from itertools import count
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
 
 from soapstone.graph.operator import Matrix, ParameterShard
+from soapstone.kernels.narrowing import convert_matrix, get_upper_half
 from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.ownership import Ownership, Piece
@@ -46,6 +51,7 @@ class _Target(NamedTuple):
     step: int
     pieces: list[Matrix]
     keys: list[_PieceKey]
+    is_rounded: bool
 
 
 class WeightExchange:
@@ -58,6 +64,9 @@ class WeightExchange:
     A window bounds what a node has in socket buffers and in the network, for any number of
     replicas. Requests for one chunk are served from the node's successor on, so that owners
     send to different nodes at a time.
+
+    Weights that are only used as bfloat16 are rounded into a `staging` buffer for each message,
+    and widened in their destination.
     """
 
     def __init__(
@@ -67,9 +76,10 @@ class WeightExchange:
         ownership: Ownership,
         routes: ExchangeRoutes,
         owned: dict[int, Matrix],
+        staging: list[NDArray[np.uint16]],
     ) -> None:
         self._peers, self._monitor, self._ownership, self._owned = peers, monitor, ownership, owned
-        self._routes, self._request_ids = routes, count()
+        self._routes, self._free_staging, self._request_ids = routes, staging, count()
         self._sources: dict[tuple[ParameterShard, bool], list[tuple[int, list[Piece]]]] = {}
         self._targets: dict[int, _Target] = {}
         self._published: tuple[int, int] | None = None  # The last (step, chunk) that is ready.
@@ -87,7 +97,7 @@ class WeightExchange:
         self, step: int, shard: ParameterShard, matrix: Matrix, is_resident: bool
     ) -> Fetch:
         """Ask other nodes for the weights of `shard` as of the update of `step`."""
-        fetch = Fetch(shard, matrix, [])
+        fetch, is_rounded = Fetch(shard, matrix, []), self._ownership.is_rounded(shard)
         for source, pieces in self._list_sources(shard, is_resident):
             request, chunks = next(self._request_ids), [piece.chunk for piece in pieces]
             fetch.requests.append(request)
@@ -95,8 +105,9 @@ class WeightExchange:
                 step,
                 [matrix[piece.shard_index] for piece in pieces],
                 [(chunk, shard.region) for chunk in chunks if is_resident],
+                is_rounded,
             )
-            self._peers.send(source, WeightRequest(request, step, chunks, shard.region))
+            self._peers.send(source, WeightRequest(request, step, chunks, shard.region, is_rounded))
         return fetch
 
     def finish_fetch(self, fetch: Fetch) -> Matrix:
@@ -124,14 +135,15 @@ class WeightExchange:
         """
         if (shard, is_resident) not in self._sources:
             node, groups = self._peers.node, defaultdict(list)
+            is_rounded = self._ownership.is_rounded(shard)
             for owner, pieces in self._ownership.get_pieces(shard).items():
                 for piece in pieces if owner != node else ():
                     source = owner
                     if is_resident:
                         source = self._routes.get_weight_source(shard, piece.chunk, owner, node)
-                    groups[source, source == owner].append(piece)
+                    groups[source, source == owner, piece.chunk * is_rounded].append(piece)
             self._sources[shard, is_resident] = [
-                (source, sorted(pieces)) for (source, _), pieces in groups.items()
+                (source, sorted(pieces)) for (source, *_), pieces in groups.items()
             ]
         return self._sources[shard, is_resident]
 
@@ -169,13 +181,29 @@ class WeightExchange:
                 raise RuntimeError(f"worker {peer} asked for the old weights of step {step}")
             heapq.heappush(self._ready, heapq.heappop(unpublished))
         while self._ready and not self._is_window_full():
+            if self._ready[0].request.is_rounded and not self._free_staging:
+                return
             _, _, peer, _, request = heapq.heappop(self._ready)
-            pieces = [self._get_piece(chunk, request.region) for chunk in request.chunks]
-            payload = [view for piece in pieces for view in get_byte_views(piece)]
-            byte_count = sum(piece.nbytes for piece in pieces)
-            self._unacknowledged_bytes[peer, request.request] = byte_count
-            self._window_bytes += byte_count
-            self._peers.send(peer, WeightData(request.request), payload)
+            self._send_pieces(peer, request)
+
+    def _send_pieces(self, peer: int, request: WeightRequest) -> None:
+        pieces: list[NDArray[Any]] = [self._get_piece(c, request.region) for c in request.chunks]
+        on_sent = None
+        if request.is_rounded:
+            (piece,), buffer = pieces, self._free_staging.pop()
+            pieces = [buffer[: piece.size].reshape(piece.shape)]
+            convert_matrix(pieces[0], piece, is_serial=True)
+            on_sent = partial(self._release_staging, buffer)
+        byte_count = sum(piece.nbytes for piece in pieces)
+        self._unacknowledged_bytes[peer, request.request] = byte_count
+        self._window_bytes += byte_count
+        payload = [view for piece in pieces for view in get_byte_views(piece)]
+        self._peers.send(peer, WeightData(request.request), payload, on_sent)
+
+    def _release_staging(self, buffer: NDArray[np.uint16]) -> None:
+        with self._monitor.lock:
+            self._free_staging.append(buffer)
+            self._serve_requests()
 
     def _get_piece(self, chunk: int, shard_region: tuple[int, ...]) -> Matrix:
         if chunk not in self._owned:
@@ -183,12 +211,16 @@ class WeightExchange:
         return self._owned[chunk][self._ownership.get_chunk_index(chunk, shard_region)]
 
     def _get_buffers(self, message: WeightData, _: int) -> list[memoryview]:
-        pieces = self._targets[message.request].pieces
-        return [view for piece in pieces for view in get_byte_views(piece)]
+        target = self._targets[message.request]
+        if target.is_rounded:
+            return get_byte_views(get_upper_half(target.pieces[0]))
+        return [view for piece in target.pieces for view in get_byte_views(piece)]
 
     def _handle_data(self, peer: int, message: WeightData) -> None:
         self._peers.send(peer, WeightAck(message.request))
-        step, pieces, keys = self._targets.pop(message.request)
+        step, pieces, keys, is_rounded = self._targets.pop(message.request)
+        if is_rounded:
+            convert_matrix(pieces[0], get_upper_half(pieces[0]), is_serial=True)
         self._arrived.update((key, (step, piece)) for key, piece in zip(keys, pieces, strict=False))
         for key in keys:
             for pending in self._unarrived.pop(key, ()):

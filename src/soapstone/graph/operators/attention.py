@@ -41,6 +41,8 @@ class Attention(Operator):
     ) -> None:
         self.name, self.inputs, self.dimensions = name, (query, key, value), (query.features,)
         self.output = Tensor(name, query.features)
+        # Keys are scaled before they are rounded.
+        self.rounded_values = (query, value, self.output.gradient) if bfloat16 else ()
         self._head_size, self._sliding_window, self._bfloat16 = head_size, sliding_window, bfloat16
         self._dropout, self._scale, self._mean_sample_tokens = dropout, scale, mean_sample_tokens
         group_count = key.features.size // head_size

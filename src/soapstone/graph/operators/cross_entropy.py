@@ -27,6 +27,7 @@ class LinearCrossEntropy(Operator):
         self.parameters, self.dimensions = (weight,), (weight.rows,)
         self.tile_tokens = -(-_MIN_TILE_TOKENS // token_block) * token_block
         self._projection = Linear(f"{name}.logits", source, weight, bfloat16)
+        self.rounded_values = (source, weight) if bfloat16 else ()
         self._logits = self._projection.output
         self._maxima = Tensor(f"{name}.maximum", build_uncut_dimension("maximum", 1), "max")
         # Column 0 is the sum of exp(logit - maximum), and column 1 is the target's logit.

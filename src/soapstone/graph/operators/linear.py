@@ -34,6 +34,7 @@ class Linear(Operator):
         self.output = Tensor(name, output_features)
         self.dimensions = (output_features, source.features)
         self._bfloat16 = bfloat16
+        self.rounded_values = (source, weight, self.output.gradient) if bfloat16 else ()
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the forward, input-gradient and weight-gradient products."""

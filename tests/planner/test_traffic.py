@@ -1,0 +1,64 @@
+"""The bytes that relays, bfloat16 and packing save, and the search's choice among them."""
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.planner import rates
+from soapstone.planner.moves import SetExchange
+from soapstone.planner.planning import build_plan, find_plan, plan_job, simulate_plan
+from tests.support.planning import FULL_STATE, describe_cluster, describe_job
+
+SLOW_NETWORK = {"network_gbit_s": 1.0, "network_cpu_seconds_per_gb": 4.0}
+HOSTS = [f"host{index // 4}" for index in range(12)]
+
+
+def count_exchanged_bytes(job, cluster, strategy):
+    """Return the bytes that leave all hosts in a step, without the second copy of the state."""
+    _, problem, _, simulation = simulate_plan(job, cluster, build_plan(job, cluster, strategy))
+    busy = zip(problem.hardware.resources, simulation.busy_seconds, strict=True)
+    seconds = sum(value for resource, value in busy if resource.kind == "NIC out")
+    return seconds / problem.hardware.nic_byte_seconds[0] - 12 * problem.graph.parameter_count
+
+
+def test_host_relays_send_each_chunk_once_to_each_other_host():
+    job, cluster = (
+        describe_job(is_tied=True, checkpoint=FULL_STATE),
+        describe_cluster(12, host=HOSTS),
+    )
+    plan, problem, *_ = find_plan(job, cluster, "data")
+    copy_bytes = problem.graph.parameter_count * (4 + rates.PACKED_GRADIENT_BYTES)
+    for name, copy_count in [("direct", 8), ("host", 2)]:
+        strategy = SetExchange(name, problem.hardware).apply(plan.strategy)
+        byte_count = count_exchanged_bytes(job, cluster, strategy)
+        assert byte_count == pytest.approx(copy_count * copy_bytes, rel=0.01)
+
+
+@pytest.mark.parametrize("is_packed", [True, False])
+def test_bfloat16_halves_the_weights_of_products(is_packed):
+    job, cluster = describe_job(checkpoint=FULL_STATE), describe_cluster(2)
+    plan, problem, *_ = find_plan(job, cluster, "data")
+    strategy = replace(plan.strategy, pack_gradients=is_packed)
+    full, halved = (
+        count_exchanged_bytes(replace(job, precision=precision), cluster, strategy)
+        for precision in ("fp32", "bf16")
+    )
+    matrices = [parameter for parameter in problem.graph.parameters[1:] if parameter.columns]
+    assert full - halved == pytest.approx(2 * sum(p.region.element_count for p in matrices))
+    assert is_packed or full == pytest.approx(12 * problem.graph.parameter_count)
+
+
+def test_bfloat16_halves_the_gathered_operands_of_a_tensor_split():
+    job, cluster = describe_job(checkpoint=FULL_STATE), describe_cluster(2)
+    strategy = plan_job(job, cluster, "tensor").strategy
+    full, halved = (
+        count_exchanged_bytes(replace(job, precision=precision), cluster, strategy)
+        for precision in ("fp32", "bf16")
+    )
+    # Partial sums are half of the traffic and stay float32, as does the embedding's gradient.
+    assert 0.75 < halved / full < 0.85
+
+
+def test_the_search_relays_and_packs_on_a_slow_network():
+    cluster = describe_cluster(12, host=HOSTS, **SLOW_NETWORK)
+    strategy = plan_job(describe_job(batch_size=480), cluster).strategy
+    assert (strategy.gradient_exchange, strategy.pack_gradients) == ("host", True)
