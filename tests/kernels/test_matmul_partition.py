@@ -1,4 +1,7 @@
-"""Partitions of a product's output, and threads that help with each other's queues."""
+"""Partitions of a product's output, and threads that steal from each other's queues."""
+
+import ctypes
+import mmap
 
 import numpy as np
 import pytest
@@ -54,3 +57,31 @@ def test_more_threads_than_cores_give_the_same_bits_every_time(bfloat16):
             assert all(compute_products() == expected for _ in range(15))
     finally:
         pool.start_threads(1)
+
+
+def create_guarded_ones(shape):
+    """Return a matrix of ones that ends where an inaccessible page starts."""
+    byte_count = 4 * shape[0] * shape[1]
+    end = -(-byte_count // mmap.PAGESIZE) * mmap.PAGESIZE
+    memory = np.frombuffer(mmap.mmap(-1, end + mmap.PAGESIZE), np.uint8)
+    guard = ctypes.c_void_p(memory.ctypes.data + end)
+    assert ctypes.CDLL(None).mprotect(guard, ctypes.c_size_t(mmap.PAGESIZE), 0) == 0
+    matrix = memory[end - byte_count : end].view(np.float32).reshape(shape)
+    matrix[:] = 1
+    return matrix
+
+
+@pytest.mark.parametrize("bfloat16", [False, True])
+@pytest.mark.parametrize("shape", [(1, 1, 1), (50, 33, 70), (97, 48, 15), (64, 71, 129)])
+def test_packing_reads_nothing_beyond_the_operands(shape, bfloat16):
+    row_count, length, column_count = shape
+    tree = np.array([0, length]), np.array([0])
+    left, right = create_guarded_ones(shape[:2]), create_guarded_ones(shape[1:])
+    transposed_left = create_guarded_ones((length, row_count))
+    transposed_right = create_guarded_ones((column_count, length))
+    outputs = np.zeros((2, row_count, column_count), np.float32)
+    sums = np.zeros((row_count, column_count), np.int64)
+    multiply(outputs[0], left, right, *tree, transpose_right=False, bfloat16=bfloat16)
+    multiply(outputs[1], left, transposed_right, *tree, transpose_right=True, bfloat16=bfloat16)
+    accumulate_product(sums, transposed_left, right, tree[0], 2.0**60, bfloat16=bfloat16)
+    assert (outputs == length).all() and (sums == length * 2**30).all()

@@ -10,7 +10,7 @@ import numpy as np
 from soapstone.kernels import pool
 from soapstone.kernels.compiler import Float32Matrix, Int64Array, Int64Matrix
 from soapstone.kernels.matmul_kernel import multiply_queues
-from soapstone.kernels.matmul_partition import build_partition
+from soapstone.kernels.matmul_partition import FIRST_UNIT, build_partition
 from soapstone.kernels.matmul_schedule import Schedule, build_schedule
 
 _NO_OUTPUT = np.empty((0, 0), np.float32)
@@ -117,6 +117,7 @@ def _run_schedule(
         *schedule,
         partition.segments,
         partition.queues.copy(),
+        np.zeros(partition.segments[-1, FIRST_UNIT], np.int64),
         threads.scratch,
     )
     return multiply_queues.run_on(threads, len(partition.queues), arguments)

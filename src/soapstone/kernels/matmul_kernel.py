@@ -1,8 +1,8 @@
 """The one kernel behind all matrix products: its queues and its software pipeline.
 
-A thread claims the units of its own queue and then helps with the fullest other queues. While a
-row of tiles multiplies, it prefetches a share of the operands of the next unit and the next phase;
-after the row, that share is packed into the spare buffers.
+A thread claims the units of its own queue and then steals from the fullest other queues. While it
+multiplies a unit, it packs the next unit's left operand, and a share of the next phase's right
+operand, into the spare buffers.
 """
 
 from typing import Any, NamedTuple
@@ -12,25 +12,29 @@ import numpy as np
 from soapstone.kernels import matmul_partition as partition
 from soapstone.kernels import matmul_schedule as schedule
 from soapstone.kernels import simd
-from soapstone.kernels.compiler import Float32Matrix, Int64Matrix, inline_function, native_function
+from soapstone.kernels.compiler import (
+    Float32Matrix,
+    Int64Array,
+    Int64Matrix,
+    inline_function,
+    native_function,
+)
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
 from soapstone.kernels.matmul_packing import (
     PANEL_ROW_BYTES,
     Block,
     Operand,
     Region,
-    get_region,
-    list_cache_lines,
-    pack_rows,
+    count_source_rows,
+    list_patches,
+    run_patches,
+    start_patch_list,
 )
 from soapstone.kernels.matmul_partition import STRIP_ROWS
-from soapstone.kernels.matmul_tile import multiply_tile_row
+from soapstone.kernels.matmul_tile import Stacks, multiply_strip
 from soapstone.kernels.pool import kernel
 from soapstone.kernels.simd import system
 from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
-
-_MIN_UNITS_PER_HELPER = 2
-"""A helper first packs the right operand, which takes one or two units' time."""
 
 
 class _Product(NamedTuple):
@@ -46,18 +50,15 @@ class _Product(NamedTuple):
     groups: Any
     segments: Any
     stack_depth: int
+    finished_flags: int
 
 
 class _Unit(NamedTuple):
-    """A strip of the output, the units of its phase, and the operands that it multiplies."""
+    """One of the `strip_count` strips of a phase, and the operands that it multiplies."""
 
-    row: int
-    row_count: int
-    column: int
-    column_count: int
     group: int
-    phase_start: int
-    phase_stop: int
+    strip: int
+    strip_count: int
     left: Block
     right: Block
 
@@ -88,36 +89,28 @@ def _locate_unit(product: _Product, index: int) -> _Unit:
     group, strip = divmod(index - segments[low, partition.FIRST_UNIT], strip_count)
     row = first_row + strip * STRIP_ROWS
     row_count = min(STRIP_ROWS, stop_row - row)
-    start, stop = groups[group, schedule.START], groups[group, schedule.STOP]
     first_step, stop_step = groups[group, schedule.FIRST_STEP], groups[group, schedule.STOP_STEP]
-    left = Block(get_region(product.left, row, row_count, start, stop), first_step, stop_step)
-    right = Block(
-        get_region(product.right, column, column_count, start, stop), first_step, stop_step
-    )
-    phase_start = index - strip
-    phase_stop = phase_start + strip_count
-    return _Unit(row, row_count, column, column_count, group, phase_start, phase_stop, left, right)
+    left = Block(row, row_count, first_step, stop_step)
+    right = Block(column, column_count, first_step, stop_step)
+    return _Unit(group, strip, strip_count, left, right)
 
 
 @inline_function
-def _is_packed(operand: Operand, block: Block) -> bool:
-    """Return False for a left operand that the tile can read where it is."""
-    is_readable = operand.is_sum_contiguous and block.region.row_count % TILE_ROWS == 0
-    return operand.is_right or operand.bfloat16 or not is_readable
-
-
-@inline_function
-def _pack_upcoming(pipeline: _Pipeline, operand: Operand, steps: Any, stop_row: int) -> _Pipeline:
-    """Pack the upcoming block up to the source row `stop_row`."""
-    buffer, current, spare_buffer, upcoming, finished_rows = pipeline
-    if finished_rows < upcoming.region.row_count and _is_packed(operand, upcoming):
-        pack_rows(spare_buffer, operand, upcoming, steps, finished_rows, stop_row)
-    return _Pipeline(buffer, current, spare_buffer, upcoming, stop_row)
+def _list_share(
+    end: int, pipeline: _Pipeline, operand: Operand, steps: Any, part_count: int
+) -> tuple[int, _Pipeline]:
+    """List one of `part_count` shares of what is missing of the upcoming block."""
+    buffer, current, spare_buffer, upcoming, first_row = pipeline
+    missing_rows = count_source_rows(operand, upcoming, steps) - first_row
+    stop_row = first_row + -(-missing_rows // part_count)
+    if missing_rows:
+        end = list_patches(end, spare_buffer, operand, upcoming, steps, (first_row, stop_row))
+    return end, _Pipeline(buffer, current, spare_buffer, upcoming, stop_row)
 
 
 @native_function
 def _advance_pipeline(
-    pipeline: _Pipeline, operand: Operand, steps: Any, block: Block, upcoming: Block
+    scratch: int, pipeline: _Pipeline, operand: Operand, steps: Any, block: Block, upcoming: Block
 ) -> _Pipeline:
     """Make `block` the current one, packing what is missing, and start on `upcoming`."""
     buffer, current, spare_buffer, expected, finished_rows = pipeline
@@ -125,7 +118,9 @@ def _advance_pipeline(
         pipeline = _Pipeline(
             buffer, current, spare_buffer, block, finished_rows * (block == expected)
         )
-        _pack_upcoming(pipeline, operand, steps, block.region.row_count)
+        start = scratch + partition.PATCH_LIST
+        end = _list_share(start_patch_list(start), pipeline, operand, steps, 1)[0]
+        run_patches(start, end, operand.bfloat16)
         buffer, spare_buffer, expected, finished_rows = spare_buffer, buffer, current, 0
     if upcoming == block:
         upcoming = _get_empty_block()
@@ -134,108 +129,90 @@ def _advance_pipeline(
 
 @inline_function
 def _get_empty_block() -> Block:
-    return Block(Region(0, 0, 0, 0), 0, 0)
-
-
-@inline_function
-def _get_share(pipeline: _Pipeline, part_count: int) -> int:
-    """Return the source rows per part that finish the upcoming block in `part_count` parts."""
-    return -(-max(pipeline.upcoming.region.row_count - pipeline.finished_rows, 0) // part_count)
-
-
-@inline_function
-def _list_prefetches(
-    scratch: int, sums: Region, left: _Pipeline, left_rows: int, right: _Pipeline, right_rows: int
-) -> int:
-    """Write the addresses that the next row of tiles prefetches; return the end of that list."""
-    start = scratch + partition.PREFETCH_LIST
-    limit = start + partition.PREFETCH_LIST_BYTES
-    row = left.finished_rows
-    end = list_cache_lines(start, limit, left.upcoming.region, row, row + left_rows)
-    row = right.finished_rows
-    end = list_cache_lines(end, limit, right.upcoming.region, row, row + right_rows)
-    end = list_cache_lines(end, limit, sums, 0, sums.row_count)
-    simd.store(end, simd.broadcast(np.int64, start))  # The tile stays on these cached entries.
-    return end
+    return Block(0, 0, 0, 0)
 
 
 @inline_function
 def _run_unit(
-    product: _Product, unit: _Unit, index: int, scratch: int, stack: int, pipelines: Any
+    product: _Product, unit: _Unit, share_count: int, scratch: int, stack: int, pipelines: Any
 ) -> tuple[bool, Any]:
-    """Multiply the tiles of a unit; return the overflow flag and the advanced pipelines."""
-    left, right = pipelines
+    """Multiply the tiles of a unit; return the overflow flag and the advanced pipelines.
+
+    This thread expects to run `share_count` more units of the phase, this one included.
+    """
     group, steps = product.groups[unit.group], product.steps
-    panel_count = (unit.column_count + TILE_COLUMNS - 1) // TILE_COLUMNS
-    panels = Region(right.buffer, product.right.panel_bytes, panel_count, 0)
-    tile_rows, strip_tile_rows = -(-unit.row_count // TILE_ROWS), STRIP_ROWS // TILE_ROWS
-    left_share = _get_share(left, tile_rows)
-    later_strips = max(unit.phase_stop - index - 2, 0)
-    right_share = _get_share(right, tile_rows + strip_tile_rows * later_strips)
+    start = scratch + partition.PATCH_LIST
+    end, left = _list_share(start_patch_list(start), pipelines[0], product.left, steps, 1)
+    share_count = max(share_count - 1, 1)  # The last strip may be short.
+    end, right = _list_share(end, pipelines[1], product.right, steps, share_count)
+    panel_count = (unit.right.index_count + TILE_COLUMNS - 1) // TILE_COLUMNS
     stack_stride = product.stack_depth * TILE_BYTES
-    stack += (index - unit.phase_start) * strip_tile_rows * panel_count * stack_stride
-    stack_offset = group[schedule.FIRST_LEVEL] * TILE_BYTES
-    stack_bytes = group[schedule.STOP_LEVEL] * TILE_BYTES - stack_offset
-    is_left_packed = _is_packed(product.left, unit.left)
-    left_address, left_stride = left.buffer, partition.PACKED_LEFT_STRIDE
-    if not is_left_packed:
-        left_stride = product.left.stride
-        left_address = product.left.address + unit.row * left_stride
+    stack += unit.strip * (STRIP_ROWS // TILE_ROWS) * panel_count * stack_stride
+    first_level, stop_level = group[schedule.FIRST_LEVEL], group[schedule.STOP_LEVEL]
     element_bytes = 8 if product.accumulate else 4
-    is_flagged = False
-    for row in range(0, unit.row_count, TILE_ROWS):
-        output = Region(
-            product.output_address
-            + (unit.row + row) * product.output_stride
-            + unit.column * element_bytes,
-            product.output_stride,
-            min(TILE_ROWS, unit.row_count - row),
-            unit.column_count * element_bytes,
-        )
-        stacks = Region(stack, stack_stride, panel_count, stack_stride)
-        stack += panel_count * stack_stride
-        next_sums = Region(stack + stack_offset, stack_stride, panel_count, stack_bytes)
-        is_flagged |= multiply_tile_row(
-            scratch,
-            steps[unit.left.first_step : unit.left.stop_step],
-            (left_address + row * left_stride, left_stride, is_left_packed),
-            panels,
-            stacks,
-            output,
-            group[schedule.HAS_OUTPUT] != 0,
-            _list_prefetches(scratch, next_sums, left, left_share, right, right_share),
-            (product.accumulate, product.limit, product.left.bfloat16),
-        )
-        left = _pack_upcoming(left, product.left, steps, left.finished_rows + left_share)
-        right = _pack_upcoming(right, product.right, steps, right.finished_rows + right_share)
+    output = Region(
+        product.output_address
+        + unit.left.first_index * product.output_stride
+        + unit.right.first_index * element_bytes,
+        product.output_stride,
+        unit.left.index_count,
+        unit.right.index_count * element_bytes,
+    )
+    is_flagged = multiply_strip(
+        scratch,
+        steps[unit.left.first_step : unit.left.stop_step],
+        left.buffer,
+        Region(right.buffer, product.right.panel_bytes, panel_count, 0),
+        Stacks(stack, stack_stride, first_level * TILE_BYTES, stop_level * TILE_BYTES),
+        output,
+        group[schedule.HAS_OUTPUT] != 0,
+        (start, end),
+        (product.accumulate, product.limit, product.left.bfloat16),
+    )
     return is_flagged, (left, right)
+
+
+@inline_function
+def _wait_for_inputs(product: _Product, unit: _Unit, index: int, queue: int) -> None:
+    """Wait for the strip's previous group, or for the earlier segments that use the block stack."""
+    if unit.group:
+        address, minimum = product.finished_flags + 8 * (index - unit.strip_count), 1
+    else:
+        address = queue + 8 * partition.FINISHED_UNIT
+        minimum = (index - unit.strip) * (product.stack_depth > 0)
+    while system.atomic_load(address) < minimum:
+        system.yield_cpu()
 
 
 @inline_function
 def _drain_queue(product: _Product, queue: int, scratch: int, stack: int) -> bool:
     """Claim and run units of the queue table's row at the address `queue` until none is left."""
-    empty = _get_empty_block()
+    empty, steps = _get_empty_block(), product.steps
     buffer = scratch + partition.PACKED_LEFT
     left = _Pipeline(buffer, empty, buffer + partition.PACKED_LEFT_BYTES, empty, 0)
     buffer = scratch + partition.PACKED_RIGHT
     right = _Pipeline(buffer, empty, buffer + partition.PACKED_RIGHT_BYTES, empty, 0)
     stop = simd.load_scalar(np.int64, queue + 8 * partition.STOP_UNIT)
-    finished = queue + 8 * partition.FINISHED_UNIT
     is_flagged = False
     index = system.atomic_add(queue + 8 * partition.NEXT_UNIT, 1)
     while index < stop:
+        # The next unit is claimed now, because its left operand is packed during this one.
+        next_index = system.atomic_add(queue + 8 * partition.NEXT_UNIT, 1)
         unit = _locate_unit(product, index)
-        next_left = _locate_unit(product, min(index + 1, stop - 1)).left
-        next_right = _locate_unit(product, min(unit.phase_stop, stop - 1)).right
-        right = _advance_pipeline(right, product.right, product.steps, unit.right, next_right)
-        left = _advance_pipeline(left, product.left, product.steps, unit.left, next_left)
-        # Phases share the block stack or the accumulator, so a phase waits for the earlier ones.
-        while len(product.groups) > 1 and system.atomic_load(finished) < unit.phase_start:
-            system.yield_cpu()
-        flag, (left, right) = _run_unit(product, unit, index, scratch, stack, (left, right))
+        phase_stop = index - unit.strip + unit.strip_count
+        next_left = next_right = empty
+        if next_index < stop:
+            next_left = _locate_unit(product, next_index).left
+            next_right = _locate_unit(product, min(max(phase_stop, next_index), stop - 1)).right
+        right = _advance_pipeline(scratch, right, product.right, steps, unit.right, next_right)
+        left = _advance_pipeline(scratch, left, product.left, steps, unit.left, next_left)
+        _wait_for_inputs(product, unit, index, queue)
+        share_count = -(-(phase_stop - index) // (next_index - index))
+        flag, (left, right) = _run_unit(product, unit, share_count, scratch, stack, (left, right))
         is_flagged |= flag
-        system.atomic_add(finished, 1)
-        index = system.atomic_add(queue + 8 * partition.NEXT_UNIT, 1)
+        system.atomic_exchange(product.finished_flags + 8 * index, 1)
+        system.atomic_add(queue + 8 * partition.FINISHED_UNIT, 1)
+        index = next_index
     return is_flagged
 
 
@@ -250,16 +227,16 @@ def _claim_queue(queues: Any, thread: int) -> int:
 
 @inline_function
 def _find_fullest_queue(queues: Any) -> tuple[int, bool]:
-    """Return the queue with the most units for one more helper, and whether they are enough."""
+    """Return the queue with the most units for one more thief, and whether there are any."""
     best_queue, best_units = 0, 0
     for index in range(len(queues)):
         queue = simd.get_row_address(queues, index)
         next_unit = system.atomic_load(queue + 8 * partition.NEXT_UNIT)
-        helper_count = system.atomic_load(queue + 8 * partition.HELPER_COUNT)
-        units = (queues[index, partition.STOP_UNIT] - next_unit) // (helper_count + 1)
+        thief_count = system.atomic_load(queue + 8 * partition.THIEF_COUNT)
+        units = (queues[index, partition.STOP_UNIT] - next_unit) // (thief_count + 1)
         if units > best_units:
             best_queue, best_units = index, units
-    return best_queue, best_units >= _MIN_UNITS_PER_HELPER
+    return best_queue, best_units > 0
 
 
 @kernel
@@ -279,22 +256,34 @@ def multiply_queues(
     stack_depth: int,
     segments: Int64Matrix,
     queues: Int64Matrix,
+    finished_flags: Int64Array,
     pool_scratch: int,
 ) -> bool:
-    """Drain one queue, then help with others.
+    """Drain one queue, then steal units from others.
 
     Queue i's block stack is in the scratch memory of thread i, whichever threads drain it.
     If `accumulator` is not empty, it takes the place of `output` and `left` is transposed.
     """
     accumulate = len(accumulator) > 0
+    row_count, column_count = accumulator.shape if accumulate else output.shape
     panel_bytes, edge = group_words * PANEL_ROW_BYTES, scratch + partition.EDGE_BUFFER
     product = _Product(
         simd.get_address(accumulator) if accumulate else simd.get_address(output),
         accumulator.strides[0] if accumulate else output.strides[0],
-        Operand(simd.get_address(left), left.strides[0], not accumulate, False, bfloat16, 0, edge),
+        Operand(
+            simd.get_address(left),
+            left.strides[0],
+            row_count,
+            not accumulate,
+            False,
+            bfloat16,
+            0,
+            edge,
+        ),
         Operand(
             simd.get_address(right),
             right.strides[0],
+            column_count,
             transpose_right,
             True,
             bfloat16,
@@ -307,12 +296,13 @@ def multiply_queues(
         groups,
         segments,
         stack_depth,
+        simd.get_address(finished_flags),
     )
     own_index = _claim_queue(queues, (scratch - pool_scratch) // SCRATCH_BYTES_PER_THREAD)
     is_flagged, index, has_work = False, own_index, True
     while has_work:
         queue = simd.get_row_address(queues, index)
-        system.atomic_add(queue + 8 * partition.HELPER_COUNT, index != own_index)
+        system.atomic_add(queue + 8 * partition.THIEF_COUNT, index != own_index)
         stack = pool_scratch + index * SCRATCH_BYTES_PER_THREAD + partition.BLOCK_STACK
         is_flagged |= _drain_queue(product, queue, scratch, stack)
         index, has_work = _find_fullest_queue(queues)

@@ -1,4 +1,8 @@
-"""Prefetching and packing of the operands of a matrix product, a few source rows at a time."""
+"""Packing of the operands of a matrix product, in patches of 4 x 16 words.
+
+The driver lists patches, and the tile's inner loop packs one every few iterations, on execution
+ports that its FMAs leave idle. Packing a patch also prefetches the source of a later one.
+"""
 
 from typing import Any, NamedTuple
 
@@ -10,9 +14,16 @@ from soapstone.kernels.matmul_partition import PACKED_LEFT_STRIDE
 from soapstone.kernels.matmul_schedule import START, STOP, WORD_START
 from soapstone.kernels.simd import system
 from soapstone.kernels.simd.bfloat16 import HAS_BFLOAT16_PAIRS
-from soapstone.kernels.simd.tile import TILE_COLUMNS, pack_block
+from soapstone.kernels.simd.tile import PATCH_ROWS, TILE_COLUMNS, pack_patch
 
 PANEL_ROW_BYTES = 4 * TILE_COLUMNS
+
+PATCH_BYTES = 32
+"""An entry of the patch list: the source, its stride, the target and the kind, as int64."""
+
+_PREFETCH_DISTANCE = 8
+# A kind is 2 * is_right + is_sum_contiguous, or _NO_PATCH for an entry that only prefetches.
+_TRANSPOSED_LEFT, _PLAIN_LEFT, _PLAIN_RIGHT, _TRANSPOSED_RIGHT, _NO_PATCH = range(5)
 
 
 class Region(NamedTuple):
@@ -33,6 +44,7 @@ class Operand(NamedTuple):
 
     address: int
     stride: int
+    free_count: int
     is_sum_contiguous: bool
     is_right: bool
     bfloat16: bool
@@ -41,130 +53,176 @@ class Operand(NamedTuple):
 
 
 class Block(NamedTuple):
-    """The part of an operand that the steps `first_step`..`stop_step` multiply."""
+    """The free indices of an operand that the steps `first_step`..`stop_step` multiply."""
 
-    region: Region
+    first_index: int
+    index_count: int
     first_step: int
     stop_step: int
 
 
 @inline_function
-def get_region(operand: Operand, index: int, count: int, start: int, stop: int) -> Region:
-    """Return the memory of `count` free indices from `index` and the summed indices start..stop."""
-    address, stride = operand.address, operand.stride
-    if operand.is_sum_contiguous:
-        return Region(address + index * stride + 4 * start, stride, count, 4 * (stop - start))
-    return Region(address + start * stride + 4 * index, stride, stop - start, 4 * count)
+def _write_patch(entry: int, source: int, stride: int, target: int, kind: int) -> int:
+    simd.store(entry, source)
+    simd.store(entry + 8, stride)
+    simd.store(entry + 16, target)
+    simd.store(entry + 24, kind)
+    return entry + PATCH_BYTES
 
 
 @inline_function
-def _pad_block(buffer: int, source: int, stride: int, row_count: int, column_count: int) -> None:
-    """Copy an incomplete block to 32 x 32 values at `buffer`, padded with zeros."""
-    for offset in range(0, 32 * 128, 64):
+def _read_patch(entry: int) -> tuple[int, int, int, int]:
+    return (
+        simd.load_scalar(np.int64, entry),
+        simd.load_scalar(np.int64, entry + 8),
+        simd.load_scalar(np.int64, entry + 16),
+        simd.load_scalar(np.int64, entry + 24),
+    )
+
+
+@inline_function
+def start_patch_list(start: int) -> int:
+    """Write the entries that prefetch a list's first patches; return the list's end."""
+    for index in range(_PREFETCH_DISTANCE):
+        _write_patch(start + index * PATCH_BYTES, start, 0, 0, _NO_PATCH)
+    return start + _PREFETCH_DISTANCE * PATCH_BYTES
+
+
+@inline_function
+def run_patch(entry: int, bfloat16: bool) -> None:
+    """Pack the patch at `entry`. `bfloat16` is a literal."""
+    # Beyond the list's end this reads arbitrary addresses, which a prefetch tolerates.
+    source, stride, _, kind = _read_patch(entry + _PREFETCH_DISTANCE * PATCH_BYTES)
+    for row in range(PATCH_ROWS):
+        simd.prefetch(source + row * stride)
+        if bfloat16 and HAS_BFLOAT16_PAIRS:
+            simd.prefetch(source + row * stride + (64 if kind & 1 else PATCH_ROWS * stride))
+    source, stride, target, kind = _read_patch(entry)
+    if kind == _TRANSPOSED_LEFT:
+        pack_patch((target, PACKED_LEFT_STRIDE, source, stride), False, True, bfloat16)
+    elif kind == _PLAIN_LEFT:
+        pack_patch((target, PACKED_LEFT_STRIDE, source, stride), True, False, bfloat16)
+    elif kind == _PLAIN_RIGHT:
+        pack_patch((target, PANEL_ROW_BYTES, source, stride), False, False, bfloat16)
+    elif kind == _TRANSPOSED_RIGHT:
+        pack_patch((target, PANEL_ROW_BYTES, source, stride), True, True, bfloat16)
+
+
+@native_function
+def run_patches(start: int, stop: int, bfloat16: bool) -> None:
+    """Pack the listed patches from the entry `start` to the entry `stop`."""
+    system.prevent_inlining()
+    for entry in range(start, stop, PATCH_BYTES):
+        if bfloat16:
+            run_patch(entry, True)
+        else:
+            run_patch(entry, False)
+
+
+@native_function
+def _pack_edge(entry: int, operand: Operand, row_count: int, column_count: int) -> None:
+    """Pack the incomplete patch at `entry` from a copy that is padded with zeros."""
+    system.prevent_inlining()
+    buffer, (source, stride, _, _) = operand.edge_buffer, _read_patch(entry)
+    for offset in range(0, 2 * PATCH_ROWS * 128, 64):
         simd.store(buffer + offset, simd.broadcast(np.float32, 0))
     # A load with no active lane is slow on an unmapped page, so the loops skip such loads.
-    for row in range(min(row_count, 32)):
+    for row in range(min(row_count, 2 * PATCH_ROWS)):
         for column in range(0, min(column_count, 32), 16):
             address = source + row * stride + 4 * column
             values = simd.load_masked(np.float32, address, column_count - column)
             simd.store(buffer + 128 * row + 4 * column, values)
+    simd.store(entry, buffer)
+    simd.store(entry + 8, 128)
+    run_patches(entry, entry + PATCH_BYTES, operand.bfloat16)
 
 
 @inline_function
-def _pack_band(target: int, band: Region, operand: Operand, is_cold: bool) -> None:
-    """Pack the first 16 rows of `band`, or 32 if they form bfloat16 pairs."""
-    is_contiguous, is_right, bfloat16 = (
-        operand.is_sum_contiguous,
-        operand.is_right,
-        operand.bfloat16,
-    )
-    pitch = PANEL_ROW_BYTES if is_right else PACKED_LEFT_STRIDE
-    has_pairs = bfloat16 and HAS_BFLOAT16_PAIRS
-    height = 32 if has_pairs and not is_contiguous else 16
-    width = 32 if has_pairs and is_contiguous else 16
-    transpose = is_contiguous == is_right
-    column_count = band.row_bytes >> 2
-    for column in range(0, column_count, width):
-        if is_contiguous:
-            block = target + (column >> has_pairs) * (pitch if is_right else 4)
-        elif is_right:
-            block = target + column // TILE_COLUMNS * operand.panel_bytes
-            block += 4 * (column % TILE_COLUMNS)
-        else:
-            block = target + column * pitch
-        source, stride = band.address + 4 * column, band.stride
-        if is_cold:
-            for row in range(height, min(2 * height, band.row_count)):
-                simd.prefetch(source + row * stride + 60)
-                simd.prefetch(source + row * stride + 4 * width - 4)
-        if band.row_count < height or column_count - column < width:
-            _pad_block(operand.edge_buffer, source, stride, band.row_count, column_count - column)
-            source, stride = operand.edge_buffer, 128
-        addresses = block, pitch, source, stride
-        if not bfloat16 and transpose:
-            pack_block(addresses, True, True, False)
-        elif not bfloat16:
-            pack_block(addresses, True, False, False)
-        elif is_contiguous and transpose:
-            pack_block(addresses, True, True, True)
-        elif is_contiguous:
-            pack_block(addresses, True, False, True)
-        elif transpose:
-            pack_block(addresses, False, True, True)
-        else:
-            pack_block(addresses, False, False, True)
-
-
-@native_function
-def pack_rows(
-    target: int, operand: Operand, block: Block, steps: Any, first_row: int, stop_row: int
-) -> None:
-    """Pack the bands of `block` whose last source row is in `first_row`..`stop_row`."""
-    system.prevent_inlining()
-    address, stride, row_count, row_bytes = block.region
-    is_cold = stop_row - first_row > row_count // 2  # Too many rows to have been prefetched.
-    word_bytes = PANEL_ROW_BYTES if operand.is_right else 4
-    is_contiguous = operand.is_sum_contiguous
-    shift = 1 if operand.bfloat16 and HAS_BFLOAT16_PAIRS and not is_contiguous else 0
-    band_rows, origin = 16 << shift, steps[block.first_step, START]
-    for step in range(block.first_step, block.stop_step):
-        start, stop = steps[step, START] - origin, steps[step, STOP] - origin
-        top, bottom = (0, row_count) if is_contiguous else (start, stop)
-        if first_row >= bottom:
-            continue
-        row = top + (max(first_row - top, 0) & -band_rows)
-        while row < bottom and min(row + band_rows, bottom) <= stop_row:
-            band = Region(address + row * stride, stride, bottom - row, row_bytes)
-            offset = steps[step, WORD_START] * word_bytes
-            if not is_contiguous:
-                offset += ((row - top) >> shift) * word_bytes
-            else:
-                band = Region(band.address + 4 * start, stride, band.row_count, 4 * (stop - start))
-                if operand.is_right:
-                    offset += row // TILE_COLUMNS * operand.panel_bytes + 4 * (row % TILE_COLUMNS)
-                else:
-                    offset += row * PACKED_LEFT_STRIDE
-            _pack_band(target + offset, band, operand, is_cold)
-            row += band_rows
+def count_source_rows(operand: Operand, block: Block, steps: Any) -> int:
+    """Return the number of rows of the operand's matrix that `block` covers."""
+    if operand.is_sum_contiguous or not block.index_count:
+        return block.index_count
+    return steps[block.stop_step - 1, STOP] - steps[block.first_step, START]
 
 
 @inline_function
-def list_cache_lines(end: int, limit: int, region: Region, first_row: int, stop_row: int) -> int:
-    """Append the lines of some rows of `region` to the list at `end`; return the list's new end."""
-    offsets = simd.get_lane_indices(np.int64) * 64
-    for row in range(first_row, min(stop_row, region.row_count)):
-        address = region.address + row * region.stride
-        line, stop = address & -64, address + region.row_bytes
-        while line < stop and end < limit:
-            simd.store(end, offsets + line)
-            end += 8 * min(16, (stop - line + 63) >> 6)
-            line += 1024
+def _get_target_offset(operand: Operand, index: int, word: int) -> int:
+    if not operand.is_right:
+        return index * PACKED_LEFT_STRIDE + 4 * word
+    panel, column = divmod(index, TILE_COLUMNS)
+    return panel * operand.panel_bytes + word * PANEL_ROW_BYTES + 4 * column
+
+
+@inline_function
+def _merge_fields(source: Any, stride: int, target: Any, kind: int) -> Any:
+    fields = simd.get_lane_indices(np.int64) & 3
+    entries = simd.select(fields == 1, stride, simd.broadcast(np.int64, kind))
+    return simd.select(fields == 0, source, simd.select(fields == 2, target, entries))
+
+
+@inline_function
+def _list_rectangle(
+    end: int, target: int, operand: Operand, source: Region, shape: tuple[int, int]
+) -> int:
+    """Append the patches that cover the first `shape` values of `source`, in the order of memory.
+
+    Patches may extend beyond `shape`. Those that extend beyond `source` are packed at once instead.
+    """
+    is_contiguous, shift = operand.is_sum_contiguous, operand.bfloat16 * HAS_BFLOAT16_PAIRS
+    height, width = (PATCH_ROWS, 16 << shift) if is_contiguous else (PATCH_ROWS << shift, 16)
+    index_step, word_step = (0, 16) if is_contiguous else (16, 0)
+    row_offset = _get_target_offset(operand, word_step >> 2, index_step >> 2)
+    quad_offset = _get_target_offset(operand, 4 * index_step, 4 * word_step)
+    # A vector holds the 4 fields of 4 patches that are adjacent in the source's rows.
+    patches = simd.get_lane_indices(np.int64) >> 2
+    targets = patches * _get_target_offset(operand, index_step, word_step) + target
+    kind = 2 * operand.is_right + is_contiguous
+    first = _merge_fields(patches * (4 * width) + source.address, source.stride, targets, kind)
+    row_step = _merge_fields(height * source.stride, 0, row_offset, 0)
+    quad_step = _merge_fields(16 * width, 0, quad_offset, 0)
+    patch_count, column_count = -(-shape[1] // width), source.row_bytes >> 2
+    whole_count = min(patch_count, column_count // width)
+    for row in range(0, shape[0], height):
+        entries = first
+        for patch in range(0, patch_count, 4):
+            simd.store(end + patch * PATCH_BYTES, entries)
+            entries += quad_step
+        listed_count = whole_count if row + height <= source.row_count else 0
+        for patch in range(listed_count, patch_count):
+            entry = end + patch * PATCH_BYTES
+            _pack_edge(entry, operand, source.row_count - row, column_count - patch * width)
+        end, first = end + listed_count * PATCH_BYTES, first + row_step
     return end
 
 
-@inline_function
-def prefetch_output(region: Region) -> None:
-    """Start to load all lines of `region` for writing."""
-    for row in range(region.row_count):
-        for offset in range(0, region.row_bytes, 64):
-            simd.prefetch_for_write(region.address + row * region.stride + offset)
+@native_function
+def list_patches(
+    end: int, target: int, operand: Operand, block: Block, steps: Any, rows: tuple[int, int]
+) -> int:
+    """Append the patches of the bands of `block` that start in the range of source rows `rows`.
+
+    Return the list's new end.
+    """
+    system.prevent_inlining()
+    is_contiguous, stride = operand.is_sum_contiguous, operand.stride
+    shift = 0 if is_contiguous else operand.bfloat16 * HAS_BFLOAT16_PAIRS
+    band_rows = 16 if is_contiguous else PATCH_ROWS << shift
+    free_count, origin = operand.free_count - block.first_index, steps[block.first_step, START]
+    for step in range(block.first_step, block.stop_step):
+        start, length = steps[step, START], steps[step, STOP] - steps[step, START]
+        if is_contiguous:
+            source = operand.address + block.first_index * stride + 4 * start
+            top, shape, limits = 0, (block.index_count, length), (free_count, length)
+        else:
+            source = operand.address + start * stride + 4 * block.first_index
+            top, shape, limits = start - origin, (length, block.index_count), (length, free_count)
+        row = (max(rows[0] - top, 0) + band_rows - 1) & -band_rows
+        stop = min((max(rows[1] - top, 0) + band_rows - 1) & -band_rows, shape[0])
+        while row < stop:
+            count = min(stop - row, band_rows) if is_contiguous else stop - row
+            index, word = (row, 0) if is_contiguous else (0, row >> shift)
+            offset = _get_target_offset(operand, index, steps[step, WORD_START] + word)
+            region = Region(source + row * stride, stride, limits[0] - row, 4 * limits[1])
+            end = _list_rectangle(end, target + offset, operand, region, (count, shape[1]))
+            row += count
+    return end

@@ -19,7 +19,7 @@ from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
 # Columns of the segment table, whose last row holds only the unit count.
 FIRST_UNIT, FIRST_ROW, STOP_ROW, FIRST_COLUMN, STOP_COLUMN = range(5)
 # Columns of the queue table. Threads update the last four; padding keeps queues' lines apart.
-STOP_UNIT, NEXT_UNIT, FINISHED_UNIT, HELPER_COUNT, IS_OWNED = range(5)
+STOP_UNIT, NEXT_UNIT, FINISHED_UNIT, THIEF_COUNT, IS_OWNED = range(5)
 _QUEUE_PADDING = 11
 
 STRIP_ROWS = 48
@@ -29,19 +29,21 @@ STRIP_ROWS = 48
 PACKED_RIGHT_BYTES = 512 * 1024
 PACKED_LEFT_STRIDE = 4 * (MAX_GROUP_WORDS + LANE_COUNT)
 PACKED_LEFT_BYTES = STRIP_ROWS * PACKED_LEFT_STRIDE
-PREFETCH_LIST_BYTES = 16384
 PACKED_RIGHT = 0
 PACKED_LEFT = PACKED_RIGHT + 2 * PACKED_RIGHT_BYTES
 LOCAL_STACK = PACKED_LEFT + 2 * PACKED_LEFT_BYTES
-PREFETCH_LIST = LOCAL_STACK + MAX_STACK_DEPTH * TILE_BYTES
-EDGE_BUFFER = PREFETCH_LIST + 2 * PREFETCH_LIST_BYTES
-BLOCK_STACK = EDGE_BUFFER + 4 * 32 * 32
+EDGE_BUFFER = LOCAL_STACK + MAX_STACK_DEPTH * TILE_BYTES
+PATCH_LIST = EDGE_BUFFER + 1024
+# A patch of 256 bytes takes 32 bytes in the list, which has a few more entries at both ends.
+BLOCK_STACK = PATCH_LIST + (PACKED_RIGHT_BYTES + PACKED_LEFT_BYTES) // 8 + 4096
 
 # The cost of fetching an operand, as the rows or columns of a product that take as long.
 _FIRST_RIGHT_COST_ROWS = 64
 _RIGHT_COST_ROWS = 16
 _LEFT_COST_COLUMNS = 16
-_MAX_SEGMENT_ROWS = 1056
+_MAX_SEGMENT_ROWS = 2112
+_ALIGNMENT_TILES = 3
+"""The most rows of tiles that `_align_cut` adds to a segment."""
 _MIN_QUEUE_PRODUCTS = 2**19
 
 
@@ -100,6 +102,12 @@ def _get_middle_row(rectangles: list[tuple[int, int, int, int]]) -> float:
     return (first + stop) / 2
 
 
+def _align_cut(tile: int, row_count: int) -> int:
+    """Return the row nearest to row `tile` of tiles that starts a line of a transposed operand."""
+    row = tile * TILE_ROWS
+    return row_count if row >= row_count else min(round(row / LANE_COUNT) * LANE_COUNT, row_count)
+
+
 @functools.lru_cache(maxsize=1024)
 def build_partition(
     shape: tuple[int, int, int], sum_layout: tuple[int, int, int], thread_count: int
@@ -116,7 +124,10 @@ def build_partition(
         thread_count, 1 + row_count * column_count * sum_length // _MIN_QUEUE_PRODUCTS
     )
     stack_tiles = (SCRATCH_BYTES_PER_THREAD - BLOCK_STACK) // TILE_BYTES // max(stack_depth, 1)
-    max_panels = min(PACKED_RIGHT_BYTES // (4 * TILE_COLUMNS * group_words), stack_tiles)
+    max_panels = min(
+        PACKED_RIGHT_BYTES // (4 * TILE_COLUMNS * group_words),
+        stack_tiles // (2 * _ALIGNMENT_TILES),
+    )
     block_count = _choose_block_count(row_count, panel_count, max_panels, group_count, queue_count)
     blocks = _split_evenly(0, panel_count, block_count)
     segments, queues, unit = [], [], 0
@@ -127,12 +138,15 @@ def build_partition(
         first_unit = unit
         for first_tile, stop_tile, first_panel, stop_panel in rectangles:
             max_tiles = min(
-                stack_tiles // (stop_panel - first_panel), _MAX_SEGMENT_ROWS // TILE_ROWS
+                stack_tiles // (stop_panel - first_panel) - _ALIGNMENT_TILES,
+                _MAX_SEGMENT_ROWS // TILE_ROWS,
             )
             columns = first_panel * TILE_COLUMNS, min(stop_panel * TILE_COLUMNS, column_count)
             part_count = -(-(stop_tile - first_tile) // max_tiles)
             for first, stop in _split_evenly(first_tile, stop_tile, part_count):
-                rows = first * TILE_ROWS, min(stop * TILE_ROWS, row_count)
+                rows = _align_cut(first, row_count), _align_cut(stop, row_count)
+                if rows[0] == rows[1]:
+                    continue
                 segments.append((unit, *rows, *columns))
                 unit += group_count * -(-(rows[1] - rows[0]) // STRIP_ROWS)
         queues.append((unit, first_unit, first_unit, 0, False, *[0] * _QUEUE_PADDING))

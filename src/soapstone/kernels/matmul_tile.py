@@ -1,20 +1,26 @@
-"""A row of register tiles of a matrix product: FMA chains, stacks, prefetches and epilogues."""
+"""The register tiles of a strip of a matrix product: FMA chains, stacks and epilogues."""
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from soapstone.kernels import simd
 from soapstone.kernels.compiler import inline_function, native_function
-from soapstone.kernels.matmul_packing import PANEL_ROW_BYTES, Region, prefetch_output
-from soapstone.kernels.matmul_partition import LOCAL_STACK, PREFETCH_LIST
+from soapstone.kernels.constants import FIXED_POINT_BITS
+from soapstone.kernels.matmul_packing import (
+    PANEL_ROW_BYTES,
+    PATCH_BYTES,
+    Region,
+    run_patch,
+    run_patches,
+)
+from soapstone.kernels.matmul_partition import LOCAL_STACK, PACKED_LEFT_STRIDE
 from soapstone.kernels.matmul_schedule import (
     DESTINATION,
     IS_RESUMED,
     LEVEL,
     LOCAL_LEVEL,
     MERGE_COUNT,
-    START,
     TO_BLOCK_STACK,
     TO_OUTPUT,
     WORD_COUNT,
@@ -28,29 +34,41 @@ from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
 _ITERATION_WORDS = 4 if tiles.HAS_WIDE_VECTORS else 8
 """The words of one iteration of the inner loop, which takes 48 cycles either way."""
 
-_FRACTION_BITS = 8
-"""A cursor is an address in the prefetch list, in fixed point. It advances every iteration."""
+
+class _Patches(NamedTuple):
+    """The patches left to pack: one after `countdown` iterations, then one each `interval`."""
+
+    entry: int
+    end: int
+    countdown: int
+    interval: int
 
 
 @inline_function
 def _run_chain(
-    tile: Any, operands: Any, word_count: int, prefetch_list: Any, bfloat16: bool
-) -> tuple[Any, int]:
-    """Add `word_count` outer products to `tile`; return it and the prefetch list's new cursor."""
-    left, left_stride, right = operands
-    cursor, increment, last_cursor = prefetch_list
+    tile: Any, left: int, right: int, word_count: int, patches: _Patches, bfloat16: bool
+) -> tuple[Any, _Patches]:
+    """Add `word_count` outer products to `tile`; return it and the advanced `patches`."""
+    entry, end, countdown, interval = patches
     stop = left + 4 * word_count
     for _ in range(word_count // _ITERATION_WORDS):
-        entry = (cursor >> _FRACTION_BITS) & -8
-        simd.prefetch(simd.load_scalar(np.int64, entry))
-        simd.prefetch(simd.load_scalar(np.int64, entry + 8))
-        cursor = min(cursor + increment, last_cursor)
-        tile = tiles.update_tile(tile, left, left_stride, right, _ITERATION_WORDS, bfloat16)
+        countdown -= 1
+        if countdown == 0 and entry < end:
+            run_patch(entry, bfloat16)
+            entry, countdown = entry + PATCH_BYTES, interval
+        tile = tiles.update_tile(tile, left, PACKED_LEFT_STRIDE, right, _ITERATION_WORDS, bfloat16)
         left, right = left + 4 * _ITERATION_WORDS, right + _ITERATION_WORDS * PANEL_ROW_BYTES
     while left < stop:
-        tile = tiles.update_tile(tile, left, left_stride, right, 1, bfloat16)
+        tile = tiles.update_tile(tile, left, PACKED_LEFT_STRIDE, right, 1, bfloat16)
         left, right = left + 4, right + PANEL_ROW_BYTES
-    return tile, cursor
+    return tile, _Patches(entry, end, countdown, interval)
+
+
+@inline_function
+def _prefetch_output(output: Region) -> None:
+    for row in range(output.row_count):
+        for offset in range(0, output.row_bytes, 64):
+            simd.prefetch_for_write(output.address + row * output.stride + offset)
 
 
 @inline_function
@@ -76,18 +94,18 @@ def _write_output(output: Region, source: int, accumulate: bool, limit: float) -
 def _multiply_tile(
     local_stack: int,
     steps: Any,
-    left: Any,
+    left: int,
     panel: int,
     block_stack: int,
     output: Region,
-    prefetch_list: Any,
+    patches: _Patches,
     options: Any,
-) -> tuple[bool, int]:
-    """Run one group's steps for one tile; return the overflow flag and the new cursor."""
-    left_address, left_stride, is_left_packed = left
+) -> tuple[bool, _Patches]:
+    """Run one group's steps for one tile; return the overflow flag and the advanced `patches`."""
     accumulate, limit, bfloat16 = options
-    cursor, increment, last_cursor = prefetch_list
     is_whole = output.row_count == TILE_ROWS and output.row_bytes == PANEL_ROW_BYTES << accumulate
+    # A tile whose norm is below half the limit needs no check of each value.
+    square_bound = np.float32((min(limit, 2.0**63) * 0.5 ** (FIXED_POINT_BITS + 1)) ** 2)
     is_flagged = False
     for index in range(len(steps)):
         level, local_level = steps[index, LEVEL], steps[index, LOCAL_LEVEL]
@@ -97,70 +115,91 @@ def _multiply_tile(
             tile = tiles.load_tile(stack + top * TILE_BYTES)
         else:
             tile = tiles.get_zero_tile()
-        words = left_address + 4 * steps[index, WORD_START if is_left_packed else START]
-        operands = words, left_stride, panel + steps[index, WORD_START] * PANEL_ROW_BYTES
-        word_count = steps[index, WORD_COUNT]
-        prefetch_list = cursor, increment, last_cursor
+        word, word_count = steps[index, WORD_START], steps[index, WORD_COUNT]
+        words, right = left + 4 * word, panel + word * PANEL_ROW_BYTES
         if bfloat16 and HAS_BFLOAT16_PAIRS:
-            tile, cursor = _run_chain(tile, operands, word_count, prefetch_list, True)
+            tile, patches = _run_chain(tile, words, right, word_count, patches, True)
         else:
-            tile, cursor = _run_chain(tile, operands, word_count, prefetch_list, False)
+            tile, patches = _run_chain(tile, words, right, word_count, patches, False)
         while top > level:
             top -= 1
             stack = block_stack if top < local_level else local_stack
             tile = tiles.add_tile(stack + top * TILE_BYTES, tile)
         destination = steps[index, DESTINATION]
         stack = block_stack if destination == TO_BLOCK_STACK else local_stack
-        if destination == TO_OUTPUT and is_whole and accumulate:
-            is_flagged |= tiles.accumulate_tile(output.address, output.stride, tile, limit)
-        elif destination == TO_OUTPUT and is_whole:
+        is_direct = destination == TO_OUTPUT and is_whole
+        if is_direct and not accumulate:
             tiles.store_tile(output.address, output.stride, tile)
+        elif is_direct and tiles.is_tile_below(tile, square_bound):
+            tiles.accumulate_tile(output.address, output.stride, tile)
         else:
             tiles.store_tile(stack + level * TILE_BYTES, PANEL_ROW_BYTES, tile)
             if destination == TO_OUTPUT:
                 is_flagged |= _write_output(output, stack + level * TILE_BYTES, accumulate, limit)
-    return is_flagged, cursor
+    return is_flagged, patches
+
+
+class Stacks(NamedTuple):
+    """The tiles' block stacks, `stride` bytes apart, and the bytes that a group accesses."""
+
+    address: int
+    stride: int
+    first_byte: int
+    stop_byte: int
 
 
 @native_function
-def multiply_tile_row(
+def multiply_strip(
     scratch: int,
     steps: Any,
-    left: Any,
+    left: int,
     panels: Region,
-    stacks: Region,
+    stacks: Stacks,
     output: Region,
     has_output: bool,
-    list_end: int,
+    patch_list: tuple[int, int],
     options: Any,
 ) -> bool:
-    """Run one group's steps for adjacent tiles, each with one row of `panels` and of `stacks`.
+    """Run one group's steps for the tiles of `output`, and pack the patches of `patch_list`.
 
-    The prefetch list is spread over the first 3/4 of the time, at up to 2 lines per iteration.
+    The rows of `panels` are the right operand's panels. The patches are spread over the whole time.
     """
     system.prevent_inlining()
-    list_start, last_step = scratch + PREFETCH_LIST, len(steps) - 1
-    word_count = panels.row_count * (steps[last_step, WORD_START] + steps[last_step, WORD_COUNT])
-    iteration_count = 3 * word_count // (4 * _ITERATION_WORDS) + 1
-    increment = ((list_end - list_start) << _FRACTION_BITS) // iteration_count
-    increment = min(increment, 16 << _FRACTION_BITS)
-    cursor, row_bytes = list_start << _FRACTION_BITS, PANEL_ROW_BYTES << options[0]
-    is_flagged = False
-    for index in range(panels.row_count):
-        offset = index * row_bytes
-        tile_bytes = min(row_bytes, output.row_bytes - offset)
-        tile_output = Region(output.address + offset, output.stride, output.row_count, tile_bytes)
-        if has_output:
-            prefetch_output(tile_output)
-        flag, cursor = _multiply_tile(
-            scratch + LOCAL_STACK,
-            steps,
-            left,
-            panels.address + index * panels.stride,
-            stacks.address + index * stacks.stride,
-            tile_output,
-            (cursor, increment, list_end << _FRACTION_BITS),
-            options,
-        )
-        is_flagged |= flag
+    (entry, end), (accumulate, _, bfloat16), last_step = patch_list, options, len(steps) - 1
+    tile_count = panels.row_count * -(-output.row_count // TILE_ROWS)
+    word_count = tile_count * (steps[last_step, WORD_START] + steps[last_step, WORD_COUNT])
+    patch_count = (end - entry) // PATCH_BYTES
+    # Emulated rounding needs too many registers for the inner loop, so it runs between tiles.
+    is_emulated = bfloat16 and not HAS_BFLOAT16_PAIRS
+    interval = max(1, word_count // (_ITERATION_WORDS * (patch_count + 1)))
+    patches = _Patches(entry, entry if is_emulated else end, interval, interval)
+    is_flagged, stack, row_bytes = False, stacks.address, PANEL_ROW_BYTES << accumulate
+    for row in range(0, output.row_count, TILE_ROWS):
+        for index in range(panels.row_count):
+            tile_output = Region(
+                output.address + row * output.stride + index * row_bytes,
+                output.stride,
+                min(TILE_ROWS, output.row_count - row),
+                min(row_bytes, output.row_bytes - index * row_bytes),
+            )
+            if has_output:
+                _prefetch_output(tile_output)
+            for offset in range(stacks.first_byte, stacks.stop_byte, 64):
+                simd.prefetch_for_write(stack + stacks.stride + offset)
+            flag, patches = _multiply_tile(
+                scratch + LOCAL_STACK,
+                steps,
+                left + row * PACKED_LEFT_STRIDE,
+                panels.address + index * panels.stride,
+                stack,
+                tile_output,
+                patches,
+                options,
+            )
+            is_flagged, stack = is_flagged | flag, stack + stacks.stride
+            if is_emulated:
+                stop = min(patches.entry + (patch_count // tile_count + 1) * PATCH_BYTES, end)
+                run_patches(patches.entry, stop, bfloat16)
+                patches = _Patches(stop, stop, interval, interval)
+    run_patches(patches.entry, end, bfloat16)
     return is_flagged

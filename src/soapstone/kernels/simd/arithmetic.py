@@ -126,7 +126,7 @@ def bitcast(typing: Any, dtype: Any, value: Any) -> Any:
     return replace_element(value, dtype.instance_type)(dtype, value), lower
 
 
-def _emit_int64_rounding(builder: Any, vector: Any) -> Any:
+def emit_int64_rounding(builder: Any, vector: Any) -> Any:
     """Emit the nearest int64, ties to even, of float32 lanes whose magnitude is below 2 ** 63."""
     integers = ir.VectorType(INT64, LANE_COUNT)
     if has_cpu_feature("avx512dq"):
@@ -144,7 +144,12 @@ def _emit_int64_rounding(builder: Any, vector: Any) -> Any:
     )
 
 
-def emit_fixed_point(builder: Any, vector: Any, limit: Any) -> tuple[Any, Any]:
+def emit_fixed_point_scaling(builder: Any, vector: Any) -> Any:
+    """Emit a float32 vector times 2 ** FIXED_POINT_BITS."""
+    return builder.fmul(vector, vector.type([2.0**FIXED_POINT_BITS] * LANE_COUNT))
+
+
+def _emit_fixed_point(builder: Any, vector: Any, limit: Any) -> tuple[Any, Any]:
     """Emit the int64 fixed-point value of a float32 vector and the mask of its flagged lanes."""
     limit = builder.select(
         builder.fcmp_ordered("<", limit, limit.type(2.0**63)), limit, limit.type(2.0**63)
@@ -154,10 +159,10 @@ def emit_fixed_point(builder: Any, vector: Any, limit: Any) -> tuple[Any, Any]:
     is_below = builder.fcmp_ordered("<", builder.fpext(nearest, limit.type), limit)
     bits = builder.add(builder.bitcast(nearest, INT32), builder.zext(is_below, INT32))
     bound = emit_broadcast(builder, builder.bitcast(bits, ir.FloatType()))
-    scaled = builder.fmul(vector, vector.type([2.0**FIXED_POINT_BITS] * LANE_COUNT))
+    scaled = emit_fixed_point_scaling(builder, vector)
     is_flagged = builder.fcmp_unordered(">=", emit_math(builder, "fabs", scaled), bound)
     scaled = builder.select(is_flagged, vector.type(None), scaled)
-    return _emit_int64_rounding(builder, scaled), is_flagged
+    return emit_int64_rounding(builder, scaled), is_flagged
 
 
 @intrinsic
@@ -171,7 +176,7 @@ def accumulate_fixed_point(typing: Any, address: Any, vector: Any, limit: Any, c
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         address, vector, limit, count = values
         mask = emit_lane_mask(builder, count)
-        integers, is_flagged = emit_fixed_point(builder, vector, limit)
+        integers, is_flagged = _emit_fixed_point(builder, vector, limit)
         total = builder.add(emit_load(builder, integers.type, address, mask), integers)
         emit_store(builder, address, total, mask)
         return emit_any(builder, builder.and_(is_flagged, mask))

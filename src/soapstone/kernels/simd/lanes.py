@@ -73,7 +73,7 @@ def unpack_mask(typing: Any, bits: Any) -> Any:
     return MASK(types.uint16), lower
 
 
-def emit_transpose(builder: Any, rows: Sequence[Any]) -> list[Any]:
+def _emit_transpose(builder: Any, rows: Sequence[Any]) -> list[Any]:
     """Emit the transpose of 16 vectors of 32-bit lanes; only two stages cross 128-bit groups."""
     rows = list(rows)
     for distance in (1, 2, 4, 8):
@@ -85,31 +85,6 @@ def emit_transpose(builder: Any, rows: Sequence[Any]) -> list[Any]:
             rows[row] = emit_shuffle(builder, *pair, low)
             rows[row + distance] = emit_shuffle(builder, *pair, high)
     return rows
-
-
-def emit_four_columns(builder: Any, addresses: Sequence[Any]) -> list[Any]:
-    """Emit the 4 columns of the 16 rows of 4 float32 values at `addresses`.
-
-    Unlike `emit_transpose`, this fits the 16 registers of AVX2.
-    """
-
-    def concatenate(parts: list[Any]) -> Any:
-        if len(parts) == 1:
-            return parts[0]
-        low, high = concatenate(parts[: len(parts) // 2]), concatenate(parts[len(parts) // 2 :])
-        return emit_shuffle(builder, low, high, range(2 * low.type.count))
-
-    def interleave(first: Any, second: Any, pattern: tuple[int, ...]) -> list[Any]:
-        lanes = [group + lane for group in range(0, LANE_COUNT, 4) for lane in pattern]
-        return [emit_shuffle(builder, first, second, [i + half for i in lanes]) for half in (0, 2)]
-
-    row_type = ir.VectorType(ir.FloatType(), 4)
-    rows = [emit_load(builder, row_type, address) for address in addresses]
-    vectors = [concatenate(rows[first::4]) for first in range(4)]
-    upper = interleave(vectors[0], vectors[1], (0, LANE_COUNT, 1, LANE_COUNT + 1))
-    lower = interleave(vectors[2], vectors[3], (0, LANE_COUNT, 1, LANE_COUNT + 1))
-    pattern = (0, 1, LANE_COUNT, LANE_COUNT + 1)
-    return [*interleave(upper[0], lower[0], pattern), *interleave(upper[1], lower[1], pattern)]
 
 
 @intrinsic
@@ -137,7 +112,7 @@ def transpose_tile(
             mask = builder.select(is_valid, columns, columns.type(None))
             address = builder.add(source, builder.mul(source_stride, row))
             rows.append(emit_load(builder, context.get_value_type(FLOAT32_VECTOR), address, mask))
-        for row, vector in enumerate(emit_transpose(builder, rows)):
+        for row, vector in enumerate(_emit_transpose(builder, rows)):
             emit_store(builder, builder.add(target, builder.mul(target_stride, INT64(row))), vector)
 
     return types.none(*[types.int64] * 6), lower

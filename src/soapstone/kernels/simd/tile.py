@@ -14,7 +14,7 @@ from numba.extending import intrinsic
 
 from soapstone.kernels.cache import has_cpu_feature
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.simd.arithmetic import emit_fixed_point
+from soapstone.kernels.simd.arithmetic import emit_fixed_point_scaling, emit_int64_rounding
 from soapstone.kernels.simd.bfloat16 import (
     HAS_BFLOAT16_PAIRS,
     emit_pairs,
@@ -27,10 +27,10 @@ from soapstone.kernels.simd.codegen import (
     emit_any,
     emit_broadcast,
     emit_load,
+    emit_math,
     emit_shuffle,
     emit_store,
 )
-from soapstone.kernels.simd.lanes import emit_four_columns, emit_transpose
 
 HAS_WIDE_VECTORS = has_cpu_feature("avx512f")
 TILE_ROWS = 6
@@ -38,6 +38,8 @@ TILE_ROWS = 6
 TILE_VECTORS = 4 if HAS_WIDE_VECTORS else 1
 TILE_COLUMNS = TILE_VECTORS * LANE_COUNT
 TILE_BYTES = 4 * TILE_ROWS * TILE_COLUMNS
+PATCH_ROWS = 4
+"""Rows of 16 words that are packed at once. They fit the registers that the tile leaves free."""
 
 _TILE = types.UniTuple(FLOAT32_VECTOR, TILE_ROWS * TILE_VECTORS)
 _FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
@@ -94,22 +96,34 @@ def store_tile(typing: Any, address: Any, row_stride: Any, tile: Any) -> Any:
 
 
 @intrinsic
-def accumulate_tile(typing: Any, address: Any, row_stride: Any, tile: Any, limit: Any) -> Any:
-    """Like `accumulate_fixed_point`, for a tile of int64 rows that are `row_stride` bytes apart."""
+def is_tile_below(typing: Any, tile: Any, bound: Any) -> Any:
+    """Return whether the squares of `tile` sum to less than `bound` in each lane; not for NaN."""
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        masks = []
+        sums = [_FLOATS(None)] * TILE_VECTORS
+        for index, vector in enumerate(cgutils.unpack_tuple(builder, values[0])):
+            column = index % TILE_VECTORS
+            sums[column] = emit_math(builder, "fma", vector, vector, sums[column])
+        total, bounds = functools.reduce(builder.fadd, sums), emit_broadcast(builder, values[1])
+        return builder.not_(emit_any(builder, builder.fcmp_unordered(">=", total, bounds)))
+
+    return types.boolean(_TILE, types.float32), lower
+
+
+@intrinsic
+def accumulate_tile(typing: Any, address: Any, row_stride: Any, tile: Any) -> Any:
+    """Add a tile in fixed point, without a range check, to int64 rows `row_stride` bytes apart."""
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> None:
         for index, vector in enumerate(cgutils.unpack_tuple(builder, values[2])):
             row, column = divmod(index, TILE_VECTORS)
             address = _emit_offset(builder, values[0], row, values[1])
             address = builder.add(address, INT64(128 * column))
-            integers, is_flagged = emit_fixed_point(builder, vector, values[3])
+            integers = emit_int64_rounding(builder, emit_fixed_point_scaling(builder, vector))
             total = builder.add(emit_load(builder, integers.type, address), integers)
             emit_store(builder, address, total)
-            masks.append(is_flagged)
-        return emit_any(builder, functools.reduce(builder.or_, masks))
 
-    return types.boolean(types.int64, types.int64, _TILE, types.float64), lower
+    return types.none(types.int64, types.int64, _TILE), lower
 
 
 @intrinsic(prefer_literal=True)
@@ -170,47 +184,49 @@ def _emit_words(builder: Any, load: Any, row: int, is_sum_contiguous: bool, bflo
     return emit_shuffle(builder, rounded, rounded, [lane ^ 1 for lane in range(LANE_COUNT)])
 
 
-def _emit_narrow_transpose(
-    builder: Any, addresses: list[Any], is_sum_contiguous: bool, bfloat16: bool
-) -> None:
-    """Emit a transposing `pack_block` for a CPU without AVX-512, 4 source columns at a time."""
-    target, target_stride, source, source_stride = addresses
-    row_swap, column_swap = bfloat16 and not is_sum_contiguous, bfloat16 and is_sum_contiguous
-    rows = [_emit_offset(builder, source, i ^ row_swap, source_stride) for i in range(LANE_COUNT)]
-    for first in range(0, LANE_COUNT, 4):
-        columns = emit_four_columns(builder, [builder.add(row, INT64(4 * first)) for row in rows])
-        for column, values in enumerate(columns, start=first):
-            words = emit_rounding(builder, values) if bfloat16 else values
-            address = _emit_offset(builder, target, column ^ column_swap, target_stride)
-            emit_store(builder, address, words)
+def _emit_transposed_stores(builder: Any, target: Any, stride: Any, rows: list[Any]) -> None:
+    """Emit stores of the 16 columns of 4 vectors, `stride` bytes apart."""
+
+    def interleave(first: Any, second: Any, pattern: tuple[int, ...]) -> list[Any]:
+        lanes = [group + lane for group in range(0, LANE_COUNT, 4) for lane in pattern]
+        return [emit_shuffle(builder, first, second, [i + half for i in lanes]) for half in (0, 2)]
+
+    upper = interleave(rows[0], rows[1], (0, LANE_COUNT, 1, LANE_COUNT + 1))
+    lower = interleave(rows[2], rows[3], (0, LANE_COUNT, 1, LANE_COUNT + 1))
+    pattern = (0, 1, LANE_COUNT, LANE_COUNT + 1)
+    vectors = [*interleave(upper[0], lower[0], pattern), *interleave(upper[1], lower[1], pattern)]
+    if HAS_WIDE_VECTORS:  # Without this barrier, LLVM repeats each shuffle for all 128-bit groups.
+        barrier_type = ir.FunctionType(_FLOATS, [_FLOATS])
+        vectors = [builder.asm(barrier_type, "", "=v,0", [vector], False) for vector in vectors]
+    for column in range(LANE_COUNT):
+        vector, first = vectors[column % 4], column & -4
+        words = emit_shuffle(builder, vector, vector, range(first, first + 4))
+        emit_store(builder, _emit_offset(builder, target, column, stride), words)
 
 
 @intrinsic(prefer_literal=True)
-def pack_block(
+def pack_patch(
     typing: Any, addresses: Any, is_sum_contiguous: Any, transpose: Any, bfloat16: Any
 ) -> Any:
-    """Write 16 x 16 words, transposed or not, from float32 values. The three flags are literals.
+    """Write 4 x 16 words, transposed or not, from float32 values. The three flags are literals.
 
     `addresses` holds the target, its stride, the source and its stride, in bytes.
     `is_sum_contiguous` says that the summed index runs along the rows of the source.
     """
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> None:
-        operands = cgutils.unpack_tuple(builder, values[0])
-        target, target_stride, source, source_stride = operands
+        target, target_stride, source, source_stride = cgutils.unpack_tuple(builder, values[0])
         layout = is_sum_contiguous.literal_value, bfloat16.literal_value
-        if transpose.literal_value and not HAS_WIDE_VECTORS:
-            _emit_narrow_transpose(builder, operands, *layout)
-            return
 
         def load(row: int, vector: int) -> Any:
             address = _emit_offset(builder, source, row, source_stride)
             return emit_load(builder, _FLOATS, builder.add(address, INT64(64 * vector)))
 
-        rows: Any = (_emit_words(builder, load, row, *layout) for row in range(LANE_COUNT))
+        rows = (_emit_words(builder, load, row, *layout) for row in range(PATCH_ROWS))
         if transpose.literal_value:
-            rows = emit_transpose(builder, rows)
-        for row, words in enumerate(rows):
-            emit_store(builder, _emit_offset(builder, target, row, target_stride), words)
+            _emit_transposed_stores(builder, target, target_stride, list(rows))
+        else:
+            for row, words in enumerate(rows):
+                emit_store(builder, _emit_offset(builder, target, row, target_stride), words)
 
     return types.none(types.UniTuple(types.int64, 4), is_sum_contiguous, transpose, bfloat16), lower
