@@ -66,6 +66,7 @@ class Supervisor:
         """Replace the current worker, unless it is the one that `start` asks for."""
         if self._zygote is not None and self._get_worker(start) is None:
             self.stop_worker()
+            self._meter.reset_peak()  # Heartbeats name the new worker before it is forked.
             self._worker = _Worker(start, report)
             self._task_group.create_task(self._run_worker(self._worker, start, settings))
 
@@ -130,7 +131,6 @@ class Supervisor:
             with closing(channel):
                 with worker_socket:
                     worker.process_id = await self._zygote.fork_worker(worker_socket)
-                self._meter.reset_peak()
                 channel.send(settings)
                 channel.send(start)
                 worker.channel = channel
