@@ -96,6 +96,16 @@ def test_a_batch_smaller_than_the_cluster_uses_all_nodes():
     assert plan.predicted.step_seconds < 0.4 * get_step_seconds(job, cluster, "data")
 
 
+def test_a_fast_rank_gets_more_shards_of_a_single_sample():
+    job = describe_job(2048, 2, sequence_length=512, batch_size=1)
+    cluster = describe_cluster(3, gflops_per_core=[120.0, 60.0, 60.0])
+    plan = plan_job(job, cluster)
+    (stage,) = plan.strategy.stages
+    nodes = [stage.replicas[0][rank] for rank in stage.splits[-1].ranks]
+    assert sorted(nodes) == [0, 0, 1, 2]
+    assert plan.predicted.step_seconds < 0.85 * get_step_seconds(job, cluster, "tensor")
+
+
 def test_the_same_seed_gives_the_same_plan():
     job, cluster = describe_job(layer_count=3), CLUSTERS["mixed speeds"]
     first, second = (plan_job(job, cluster, search_seed=3) for _ in range(2))

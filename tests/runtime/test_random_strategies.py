@@ -122,6 +122,7 @@ def list_features(job, plan):
         for split, operator in zip(stage.splits, operators, strict=False):
             kind, is_spread = type(operator).__name__, len(set(split.ranks)) > 1
             yield "recompute", split.recompute
+            yield "unequal shards", len(set(Counter(split.ranks).values())) > 1
             yield kind, "inside a sample", is_spread and split.token_degree > sample_count
             for index, degree in enumerate(split.feature_degrees):
                 yield kind, index, is_spread and degree > 1
@@ -140,7 +141,7 @@ def test_the_cases_exercise_every_dimension_and_option(tmp_path):
         *("several stages", "several stages on a node", "uneven replica counts", "uneven widths"),
         *("several replicas", "resident_weights", "resident_accumulators", "recompute"),
         *("defer_weight_gradients", "inside a head group", "pack_gradients"),
-        *("rounded activation", "rounded relay"),
+        *("rounded activation", "rounded relay", "unequal shards"),
     ]
     expected = ["concatenate", "document", "fp32", "bf16", "gpt2", "llama", "mistral", "qwen2"]
     expected += ["direct", "rounded gather", ("ring", "gradients", True)]

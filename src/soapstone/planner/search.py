@@ -23,6 +23,7 @@ from soapstone.planner.finalists import (
 from soapstone.planner.mcmc import search_mcmc
 from soapstone.planner.problem import Problem
 from soapstone.planner.proposer import Proposer
+from soapstone.planner.unequal_shards import list_unequal_variants
 from soapstone.spec.plan import Strategy
 
 _CHAIN_COUNT = 3
@@ -55,6 +56,10 @@ def search_strategy(problem: Problem, random: Random) -> Finalist:
     finalists: dict[Strategy, Candidate] = {}
     for candidate in filter(None, chain(*zip_longest(*rounds), regular)):
         finalists.setdefault(candidate.strategy, candidate)
+    if is_small:
+        baselines += list_unequal_variants(
+            problem, enumerator, enumerator.list_baseline("tensor")[0]
+        )
     return select_finalist(problem, list(finalists.values()), effort, {}, required=baselines)
 
 
