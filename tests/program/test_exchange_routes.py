@@ -11,19 +11,19 @@ from soapstone.program.lowering import lower_strategy
 from soapstone.spec.plan import Split, Stage, Strategy
 from tests.support.planning import describe_job
 
-NODE_COUNT = 24
-HOSTS = tuple(node // 3 for node in range(NODE_COUNT))
-RACKS = tuple(node // 9 for node in range(NODE_COUNT))
+WORKER_COUNT = 24
+HOSTS = tuple(node // 3 for node in range(WORKER_COUNT))
+RACKS = tuple(node // 9 for node in range(WORKER_COUNT))
 
 
 @pytest.mark.parametrize(("name", "levels"), [("host", [HOSTS]), ("rack", [HOSTS, RACKS])])
 def test_a_chunk_leaves_each_domain_once_and_relays_know_their_children(name, levels):
     job, generator = describe_job(64, 1), random.Random(0)
-    graph, members = build_graph(job), generator.sample(range(NODE_COUNT), 17)
+    graph, members = build_graph(job), generator.sample(range(WORKER_COUNT), 17)
     stage = Stage((Split(),) * len(graph.operators), tuple((node,) for node in members))
     lowering = lower_strategy(job, graph, Strategy((stage,), 256, name, RACKS, HOSTS))
     routes, shard = ExchangeRoutes(lowering), next(iter(lowering.templates[0][0].resident_weights))
-    for chunk, owner in enumerate(range(NODE_COUNT)):
+    for chunk, owner in enumerate(range(WORKER_COUNT)):
         senders = [node for node in members if node != owner]
         hops = {node: routes.get_gradient_hop(shard, chunk, owner, node) for node in senders}
         child_counts = Counter(hop.target for hop in hops.values())
