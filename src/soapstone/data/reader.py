@@ -17,6 +17,19 @@ from soapstone.spec.job import Dataset, Segment
 MAX_CACHE_BYTES = 1 << 24
 """The memory that a reader keeps for the document boundaries of recently used segments."""
 
+_FILE_BYTES, _SEGMENT_BYTES, _CACHED_DOCUMENT_BYTES = 1200, 400, 16
+
+
+def estimate_reader_bytes(dataset: Dataset) -> int:
+    """Return the memory that `dataset` and a reader of it can come to use."""
+    segment_count = sum(len(file.segments) for file in dataset.files)
+    cache_bytes = min(MAX_CACHE_BYTES, dataset.sample_count * _CACHED_DOCUMENT_BYTES)
+    return (
+        len(dataset.files) * _FILE_BYTES
+        + segment_count * _SEGMENT_BYTES
+        + (cache_bytes if segment_count else 0)
+    )
+
 
 class SampleReader:
     """Maps sample indices to tokens. Files are opened and verified when first needed.

@@ -6,6 +6,7 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from soapstone.data.reader import estimate_reader_bytes
 from soapstone.graph.graph import Chunk
 from soapstone.planner.in_flight import (
     PROTECTED_FRACTIONS,
@@ -49,6 +50,8 @@ class MemoryBudget:
                 for node, template in zip(replica, lowerings[0].templates[index], strict=True):
                     self._templates[node][index] = template
         program_bytes = _estimate_program_bytes(problem, lowerings) + len(nodes) * _PEER_BYTES
+        datasets = (problem.job.data, problem.job.validation)
+        program_bytes += sum(estimate_reader_bytes(dataset) for dataset in datasets if dataset)
         self._fixed_bytes = [hardware.get_fixed_bytes(node) + program_bytes for node in nodes]
         keys = [tuple(templates.values()) for templates in self._templates]
         sizes = {key: ArenaLayout(problem.graph, key, 0, []).size_bytes for key in set(keys)}
