@@ -1,9 +1,10 @@
 """Time the planner, and report the simulated quality of its plans.
 
-    python benchmarks/planner.py [large] [mixed] [repair]
+    python benchmarks/planner.py [large] [mixed] [hosts] [repair]
 
-`large` plans the 30B example, `mixed` compares strategies on machines of mixed speed, and `repair`
-times re-plans after lost nodes. Planning times are measured; step times are simulated.
+`large` plans the 30B example, `mixed` compares strategies on machines of mixed speed, `hosts` scales
+the 1.1B model over machines of four nodes, and `repair` times re-plans after lost nodes. Planning
+times are measured; step times are simulated.
 """
 
 import argparse
@@ -83,6 +84,19 @@ def run_mixed() -> None:
             )
 
 
+def run_hosts() -> None:
+    for node_count, batch_size in [(32, 64), (32, 128), (480, 256), (480, 2048), (1000, 2048)]:
+        cluster = build_small_machines([130.0] * node_count, 1)
+        nodes = tuple(
+            replace(node, host=f"host{index // 4}", memory_bytes=3277 << 20, network_gbit_s=2.3)
+            for index, node in enumerate(cluster.nodes)
+        )
+        simulated = find_plan(
+            read_job(batch_size, 512, "llama_1b.json"), replace(cluster, nodes=nodes)
+        )
+        report_plan(f"1.1B, {node_count} nodes, {batch_size} x 512", simulated)
+
+
 def run_repair() -> None:
     for label, job, cluster, lost_count in [
         ("135M", read_job(32, 512, "llama_135m.json"), build_small_machines([130.0] * 8, 4), 1),
@@ -103,7 +117,7 @@ def run_repair() -> None:
 
 
 def main() -> None:
-    suites = {"large": run_large, "mixed": run_mixed, "repair": run_repair}
+    suites = {"large": run_large, "mixed": run_mixed, "hosts": run_hosts, "repair": run_repair}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("suites", nargs="*", default=list(suites), help=", ".join(suites))
     for name in parser.parse_args().suites:

@@ -252,6 +252,14 @@ class Enumerator:
                 degrees = {1, width, *([2] if width % 2 == 0 else [])}
                 yield from (Style(width // degree, degree) for degree in sorted(degrees))
 
+    def get_ideal_seconds(self) -> float:
+        """Return the step time of all nodes without idle time or traffic, at the largest budget."""
+        tokens = self._budgets[-1]
+        seconds = self.builder.get_prefix_seconds(Style(), tokens)[-1]
+        return (
+            seconds * get_micro_batch_count(self._problem.job, tokens) / self._cumulative_speeds[-1]
+        )
+
     def _get_lower_bound(self, layout: Layout) -> float:
         """Return the step time with perfect balance, and no traffic between the replicas."""
         count = get_micro_batch_count(self._problem.job, layout.tokens)

@@ -48,9 +48,13 @@ def get_effort(problem: Problem, candidate: Candidate) -> float:
     )
 
 
-def get_effort_budget(best: Candidate) -> float:
-    """Return the effort for each tier: half a step, so that short jobs start at once."""
-    return min(_MAX_EFFORT, max(_MIN_EFFORT, best.estimate.step_seconds / 2))
+def get_effort_budget(best: Candidate, ideal_seconds: float = 0.0) -> float:
+    """Return the effort for each tier: half a step, so that short jobs start at once.
+
+    It is less if `best` is so close to `ideal_seconds` that three steps could not repay it.
+    """
+    seconds = best.estimate.step_seconds
+    return min(_MAX_EFFORT, max(_MIN_EFFORT, min(seconds / 2, 3 * (seconds - ideal_seconds))))
 
 
 def list_baseline_finalists(problem: Problem, candidates: Sequence[Candidate]) -> list[Candidate]:

@@ -44,7 +44,8 @@ def search_strategy(problem: Problem, random: Random) -> Finalist:
         for candidate in list_baseline_finalists(problem, enumerator.list_baseline(name))
     )
     regular = sort_candidates([*enumerator.list_regular(), *baselines])
-    effort, descent = get_effort_budget(regular[0]), Descent(problem, enumerator)
+    effort = get_effort_budget(regular[0], enumerator.get_ideal_seconds())
+    descent = Descent(problem, enumerator)
     descent.descend(regular, _DESCENT_FRACTION * effort)
     starts = select_distinct_shapes(descent.list_ranked())[:_CHAIN_COUNT]
     refined = _refine_candidates(problem, enumerator, starts, effort, random)
