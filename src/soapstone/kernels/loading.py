@@ -14,39 +14,47 @@ import sys
 from collections.abc import Callable
 from pathlib import Path
 
-from soapstone.kernels import pool
+from soapstone.kernels import elementary, pool
 from soapstone.kernels.cache import PACKAGE_DIRECTORY, get_cache_directory
 
 _MAX_COMPILER_PROCESSES = 8
 
+_Loaders = dict[str, list[Callable[[], object]]]
+"""The functions that compile a module's code, or load it from the disk cache, by module name."""
 
-def _import_kernels() -> dict[str, list[pool.Kernel]]:
-    """Import every module of this package; return the kernels by module, largest source first."""
+
+def _import_kernels() -> _Loaders:
+    """Import every module of this package; return their loaders, largest source first."""
     for module in pkgutil.iter_modules([str(PACKAGE_DIRECTORY)]):
         importlib.import_module(f"{__package__}.{module.name}")
-    kernels_by_module: dict[str, list[pool.Kernel]] = {}
+    loaders_by_module: _Loaders = {}
     for kernel in sorted(
         pool.registered_kernels.values(),
         key=lambda kernel: -Path(kernel.function.__code__.co_filename).stat().st_size,
     ):
-        kernels_by_module.setdefault(kernel.function.__module__, []).append(kernel)
-    return kernels_by_module
+        loaders_by_module.setdefault(kernel.function.__module__, []).append(kernel.load)
+    loaders_by_module[pool.__name__] = [pool.load_pool]
+    loaders_by_module[elementary.__name__] = [
+        lambda: elementary.compute_power(2.0, 0.5),
+        lambda: elementary.compute_cos(0.5),
+    ]
+    return loaders_by_module
 
 
 def _get_marker_path(module_name: str) -> Path:
     return get_cache_directory() / f"{module_name}.compiled"
 
 
-def _compile_modules(kernels_by_module: dict[str, list[pool.Kernel]], *, wait: bool) -> None:
+def _compile_modules(loaders_by_module: _Loaders, *, wait: bool) -> None:
     """Compile the uncached modules. Without `wait`, skip those that another process has locked."""
-    for module_name, kernels in kernels_by_module.items():
+    for module_name, loaders in loaders_by_module.items():
         marker_path = _get_marker_path(module_name)
         # An OSError means that the lock is held or that the cache directory is not writable.
         with contextlib.suppress(OSError), marker_path.with_suffix(".lock").open("w") as lock:
             fcntl.flock(lock, fcntl.LOCK_EX | (0 if wait else fcntl.LOCK_NB))
             if not marker_path.exists():
-                for kernel in kernels:
-                    kernel.load()
+                for load in loaders:
+                    load()
                 marker_path.touch()
 
 
@@ -55,8 +63,8 @@ def load_kernels(on_compile: Callable[[], object] | None = None) -> None:
 
     `on_compile` is called first if the disk cache is cold, which takes tens of CPU seconds.
     """
-    kernels_by_module = _import_kernels()
-    if not all(_get_marker_path(name).exists() for name in kernels_by_module):
+    loaders_by_module = _import_kernels()
+    if not all(_get_marker_path(name).exists() for name in loaders_by_module):
         if on_compile:
             on_compile()
         with contextlib.suppress(OSError):
@@ -66,9 +74,9 @@ def load_kernels(on_compile: Callable[[], object] | None = None) -> None:
             for _ in range(process_count):
                 command = [sys.executable, "-P", "-m", __name__]
                 processes.enter_context(subprocess.Popen(command, stdin=subprocess.DEVNULL))
-    pool.load_pool()
-    for kernel in pool.registered_kernels.values():
-        kernel.load()
+    for loaders in loaders_by_module.values():
+        for load in loaders:
+            load()
 
 
 if __name__ == "__main__":
