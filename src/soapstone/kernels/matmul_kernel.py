@@ -59,6 +59,7 @@ class _Unit(NamedTuple):
     group: int
     strip: int
     strip_count: int
+    stop_row: int
     left: Block
     right: Block
 
@@ -92,17 +93,17 @@ def _locate_unit(product: _Product, index: int) -> _Unit:
     first_step, stop_step = groups[group, schedule.FIRST_STEP], groups[group, schedule.STOP_STEP]
     left = Block(row, row_count, first_step, stop_step)
     right = Block(column, column_count, first_step, stop_step)
-    return _Unit(group, strip, strip_count, left, right)
+    return _Unit(group, strip, strip_count, stop_row, left, right)
 
 
 @inline_function
 def _list_share(
-    end: int, pipeline: _Pipeline, operand: Operand, steps: Any, part_count: int
+    end: int, pipeline: _Pipeline, operand: Operand, steps: Any, share: float
 ) -> tuple[int, _Pipeline]:
-    """List one of `part_count` shares of what is missing of the upcoming block."""
+    """List the fraction `share` of what is missing of the upcoming block."""
     buffer, current, spare_buffer, upcoming, first_row = pipeline
     missing_rows = count_source_rows(operand, upcoming, steps) - first_row
-    stop_row = first_row + -(-missing_rows // part_count)
+    stop_row = first_row + int(missing_rows * min(share, 1.0))
     if missing_rows:
         end = list_patches(end, spare_buffer, operand, upcoming, steps, (first_row, stop_row))
     return end, _Pipeline(buffer, current, spare_buffer, upcoming, stop_row)
@@ -119,7 +120,7 @@ def _advance_pipeline(
             buffer, current, spare_buffer, block, finished_rows * (block == expected)
         )
         start = scratch + partition.PATCH_LIST
-        end = _list_share(start_patch_list(start), pipeline, operand, steps, 1)[0]
+        end = _list_share(start_patch_list(start), pipeline, operand, steps, 1.0)[0]
         run_patches(start, end, operand.bfloat16)
         buffer, spare_buffer, expected, finished_rows = spare_buffer, buffer, current, 0
     if upcoming == block:
@@ -134,17 +135,16 @@ def _get_empty_block() -> Block:
 
 @inline_function
 def _run_unit(
-    product: _Product, unit: _Unit, share_count: int, scratch: int, stack: int, pipelines: Any
+    product: _Product, unit: _Unit, share: float, scratch: int, stack: int, pipelines: Any
 ) -> tuple[bool, Any]:
     """Multiply the tiles of a unit; return the overflow flag and the advanced pipelines.
 
-    This thread expects to run `share_count` more units of the phase, this one included.
+    It packs the fraction `share` of what is missing of the next right operand.
     """
     group, steps = product.groups[unit.group], product.steps
     start = scratch + partition.PATCH_LIST
-    end, left = _list_share(start_patch_list(start), pipelines[0], product.left, steps, 1)
-    share_count = max(share_count - 1, 1)  # The last strip may be short.
-    end, right = _list_share(end, pipelines[1], product.right, steps, share_count)
+    end, left = _list_share(start_patch_list(start), pipelines[0], product.left, steps, 1.0)
+    end, right = _list_share(end, pipelines[1], product.right, steps, share)
     panel_count = (unit.right.index_count + TILE_COLUMNS - 1) // TILE_COLUMNS
     stack_stride = product.stack_depth * TILE_BYTES
     stack += unit.strip * (STRIP_ROWS // TILE_ROWS) * panel_count * stack_stride
@@ -207,8 +207,9 @@ def _drain_queue(product: _Product, queue: int, scratch: int, stack: int) -> boo
         right = _advance_pipeline(scratch, right, product.right, steps, unit.right, next_right)
         left = _advance_pipeline(scratch, left, product.left, steps, unit.left, next_left)
         _wait_for_inputs(product, unit, index, queue)
-        share_count = -(-(phase_stop - index) // (next_index - index))
-        flag, (left, right) = _run_unit(product, unit, share_count, scratch, stack, (left, right))
+        # Other threads have claimed the units in between, and will presumably keep doing so.
+        share = (next_index - index) * STRIP_ROWS / (unit.stop_row - unit.left.first_index)
+        flag, (left, right) = _run_unit(product, unit, share, scratch, stack, (left, right))
         is_flagged |= flag
         system.atomic_exchange(product.finished_flags + 8 * index, 1)
         system.atomic_add(queue + 8 * partition.FINISHED_UNIT, 1)

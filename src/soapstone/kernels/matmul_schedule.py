@@ -29,7 +29,6 @@ FIRST_STEP, STOP_STEP, FIRST_LEVEL, STOP_LEVEL, HAS_OUTPUT = range(2, 7)
 MAX_STACK_DEPTH = 64
 MAX_STEP_LENGTH = 512
 MAX_GROUP_WORDS = 640
-"""Of float32. A group of bfloat16 pairs has as many terms, so half as many words."""
 
 
 class Schedule(NamedTuple):
@@ -115,7 +114,7 @@ def build_schedule(boundaries: bytes, merge_counts: bytes | None, bfloat16: bool
     _assign_levels(steps, merges)
     for step in steps:
         step[WORD_COUNT] = _count_words(step[STOP] - step[START], bfloat16)
-    group_bounds = _cut_groups(steps, _count_words(MAX_GROUP_WORDS, bfloat16))
+    group_bounds = _cut_groups(steps, MAX_GROUP_WORDS)
     stack: list[list[int]] = []
     group_words = block_stack_depth = 0
     for first, stop in group_bounds:
