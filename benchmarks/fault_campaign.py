@@ -1,8 +1,9 @@
 """Injects random, overlapping faults into local clusters, and checks P1 to P5 on each record.
 
 Run from the repository root: python -m benchmarks.fault_campaign --directory DIR
-Each seed is one cluster of 3 etcd members, 3 controllers and 3 to 6 nodes. The files of a seed
-that fails stay in DIR. The last line of standard output is one JSON object.
+Each seed is one cluster of 3 etcd members, 3 controllers and 3 to 6 nodes, with one job at a time.
+With --shared it has 8 to 12 nodes on 3 to 6 hosts, and two or three jobs at a time. The files of
+a seed that fails stay in DIR. The last line of standard output is one JSON object.
 """
 
 import argparse
@@ -20,6 +21,7 @@ from tests.faults import checker
 from tests.faults.campaign import run_campaign
 from tests.faults.history import read_events
 from tests.faults.launcher import Launcher
+from tests.faults.shared_campaign import run_shared_campaign
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -30,20 +32,41 @@ def parse_arguments() -> argparse.Namespace:
     add("--clusters", type=int, default=12)
     add("--faults-per-cluster", type=int, default=45)
     add("--snapshot-every", type=int, nargs="+", default=[1, 1, 3, 8], help="each seed draws one")
+    add("--shared", action="store_true", help="concurrent jobs, in both precisions and formats")
     add("--parallel", type=int, default=6, help="clusters that run at the same time")
     return parser.parse_args()
 
 
+def add_summaries(summaries: list[dict]) -> dict:
+    """Return the totals of `summaries`, and their longest stall."""
+    return {
+        **{
+            key: sum(summary[key] for summary in summaries)
+            for key in ("job_count", "step_count", "recovery_count")
+        },
+        **{
+            key: sum((Counter(summary[key]) for summary in summaries), Counter())
+            for key in ("faults", "plans", "requests", "failed_requests")
+        },
+        "longest_stall_seconds": max(summary["longest_stall_seconds"] for summary in summaries),
+    }
+
+
 def run_seed(options: argparse.Namespace, seed: int) -> dict:
-    """Run one cluster's campaign, and return the summary of its record."""
+    """Run one cluster's campaign, and return the summary of its records."""
     directory, error = options.directory.absolute() / f"seed{seed}", None
     try:
         with Launcher() as launcher:
-            interval = random.Random(f"interval {seed}").choice(options.snapshot_every)
-            run_campaign(launcher, directory, seed, options.faults_per_cluster, interval)
+            if options.shared:
+                run_shared_campaign(launcher, directory, seed, options.faults_per_cluster)
+            else:
+                interval = random.Random(f"interval {seed}").choice(options.snapshot_every)
+                run_campaign(launcher, directory, seed, options.faults_per_cluster, interval)
     except Exception:
         error = traceback.format_exc()
-    summary = checker.summarize_record(checker.Record(read_events(directory / "record.jsonl")))
+    records = [checker.Record(read_events(path)) for path in directory.rglob("record.jsonl")]
+    summaries = [checker.summarize_record(record) for record in records]
+    summary = add_summaries(summaries) | {"faults": summaries[0]["faults"]}  # Each has all faults.
     print(f"seed {seed}: {error or 'passed'} {json.dumps(summary)}", file=sys.stderr, flush=True)
     if error is None:
         shutil.rmtree(directory)
@@ -55,18 +78,9 @@ def main() -> None:
     seeds = range(options.first_seed, options.first_seed + options.clusters)
     with ProcessPoolExecutor(options.parallel) as executor:
         summaries = list(executor.map(partial(run_seed, options), seeds))
-    faults = sum((Counter(summary["faults"]) for summary in summaries), Counter())
-    report = {
-        "faults": dict(faults.most_common()),
-        "fault_count": faults.total(),
-        **{
-            key: sum(summary[key] for summary in summaries)
-            for key in ("job_count", "step_count", "recovery_count")
-        },
-        "requests": sum((Counter(summary["requests"]) for summary in summaries), Counter()),
-        "longest_stall_seconds": max(summary["longest_stall_seconds"] for summary in summaries),
-        "failed_seeds": [summary["seed"] for summary in summaries if summary["has_failed"]],
-    }
+    report = add_summaries(summaries)
+    report["fault_count"] = report["faults"].total()
+    report["failed_seeds"] = [summary["seed"] for summary in summaries if summary["has_failed"]]
     print(json.dumps(report))
     sys.exit(bool(report["failed_seeds"]))
 

@@ -7,11 +7,13 @@ import threading
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
 from soapstone.cli import options
 from soapstone.cli.connection import TOKEN_VARIABLE, create_client
 from soapstone.jobs.resolve import resolve_job
+from soapstone.spec.plan import Plan
 from tests.faults import checker
 from tests.faults.history import read_events
 from tests.faults.recorder import Recorder
@@ -28,6 +30,7 @@ def record_history(
     output: Annotated[Path, typer.Option(help="The JSON Lines file to write.")],
     seconds: Annotated[float | None, typer.Option(help="Default: until SIGTERM or SIGINT.")] = None,
     strategy: str = "search",
+    plan_path: Annotated[Path | None, typer.Option("--plan", help="A plan to submit with.")] = None,
     export_seconds: Annotated[float, typer.Option(help="The pause between exports.")] = 5.0,
     recovery_limit_seconds: RecoveryLimit = checker.RECOVERY_LIMIT_SECONDS,
     address: options.Address = None,
@@ -36,15 +39,16 @@ def record_history(
     """Submit the job, again whenever it finishes, and record what several clients see.
 
     At the end, which must follow the last fault, wait for new steps, cancel the job, and read
-    every job's history and full state.
+    every job's history and stored steps.
     """
     create_client(address, ca_file)
     stopping = threading.Event()
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, lambda *_: stopping.set())
     arguments = (output, address, os.environ[TOKEN_VARIABLE].strip(), resolve_job(job_path))
+    plan = plan_path and msgspec.json.decode(plan_path.read_bytes(), type=Plan)
     with Recorder(
-        *arguments, ca_file=ca_file, strategy=strategy, export_seconds=export_seconds
+        *arguments, ca_file=ca_file, strategy=strategy, plan=plan, export_seconds=export_seconds
     ) as recorder:
         stopping.wait(seconds)
         recorder.finish(recovery_limit_seconds)

@@ -5,7 +5,6 @@ import random
 import shutil
 import time
 
-from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
 from tests.faults import disks
 from tests.faults.scenario import start_scenario
@@ -55,7 +54,8 @@ def run_campaign(launcher, directory, seed, fault_count, snapshot_interval):
 class Campaign:
     """An episode has up to three overlapping faults, and ends when the job has recovered.
 
-    At most one fault of an episode destroys data, and only while every chunk has two copies.
+    At most one fault of an episode destroys data, on one host, and only while every chunk has two
+    copies.
     """
 
     def __init__(self, scenario, generator):
@@ -64,18 +64,23 @@ class Campaign:
         self._busy_members, self._leaders = set(), {}
 
     def run_episode(self):
-        draws = [self._draw_process_fault] * 6 + [self._draw_disk_fault, self._draw_power_loss]
-        chosen = self._random.choices(draws, k=self._random.randint(1, MAX_OVERLAP_COUNT))
+        chosen = self._random.choices(
+            self._list_draws(), k=self._random.randint(1, MAX_OVERLAP_COUNT)
+        )
         if self._random.random() < DATA_LOSS_PROBABILITY:
             chosen[self._random.randrange(len(chosen))] = self._draw_data_loss
             self._wait_for_replication()
         client, job_id = self._scenario.client, self._scenario.recorder.status.job_id
-        if self._random.random() < PAUSE_PROBABILITY:
-            with contextlib.suppress(InputError):  # The job has just finished.
-                client.pause_job(job_id)
+        paused = client.pause_job(job_id) if self._random.random() < PAUSE_PROBABILITY else None
         self._inject_faults(chosen)
+        if paused is not None:
+            status = client.get_status(job_id)
+            assert (status.state, status.step) == (paused.state, paused.step), (status, paused)
         client.resume_job(job_id)
         self._scenario.wait_for_progress()
+
+    def _list_draws(self):
+        return [self._draw_process_fault] * 6 + [self._draw_disk_fault, self._draw_power_loss]
 
     def _inject_faults(self, draws):
         self._leaders = {
@@ -99,6 +104,7 @@ class Campaign:
         for status in self._scenario.client.list_jobs():
             if status.state == "finished":
                 self._scenario.wait_for_two_copies(status)
+            self._scenario.wait_for_pinned_copies(status.job_id)
 
     def _claim_members(self, candidates, count=1):
         """Return up to `count` random members that have no fault in this episode yet."""
@@ -146,19 +152,31 @@ class Campaign:
         kind = self._random.choice(("empty disk", "old disk", "flipped bytes"))
         for node in self._claim_members(self._cluster.nodes):
             has_snapshot = disks.get_snapshot_path(node).exists()
+            nodes = [
+                node,
+                *self._claim_members(self._list_host_nodes(node), len(self._cluster.nodes)),
+            ]
             return self._lose_data(
-                kind if has_snapshot or kind != "old disk" else "empty disk", node
+                kind if has_snapshot or kind != "old disk" else "empty disk", nodes
             )
 
+    def _list_host_nodes(self, node):
+        return [other for other in self._cluster.nodes if other.host == node.host]
+
     @contextlib.contextmanager
-    def _lose_data(self, kind, node):
-        with self._scenario.kill_members(kind, [node]):
-            if kind == "old disk":
-                disks.restore_snapshot(node)
-            elif kind == "empty disk":
-                shutil.rmtree(node.directory)
-            else:
-                for path in sorted(node.directory.glob("jobs/*/*")):
-                    if size := path.stat().st_size:
-                        disks.flip_byte(path, int(random.Random(path.name).random() * size))
+    def _lose_data(self, kind, nodes):
+        with self._scenario.kill_members(kind, nodes):
+            for node in nodes:
+                _damage_disk(kind, node)
             yield
+
+
+def _damage_disk(kind, node):
+    if kind == "flipped bytes":
+        for path in sorted(node.directory.glob("jobs/*/*")):
+            if size := path.stat().st_size:
+                disks.flip_byte(path, int(random.Random(path.name).random() * size))
+    elif kind == "old disk" and disks.get_snapshot_path(node).exists():
+        disks.restore_snapshot(node)
+    else:
+        shutil.rmtree(node.directory)

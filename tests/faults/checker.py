@@ -19,7 +19,7 @@ USER_PAUSE_REASON = "paused by a user"
 
 
 class Violation(NamedTuple):
-    """A broken `promise`: "P1" to "P5", "hang", "submit", "error" or "record"."""
+    """A broken `promise`: "P1" to "P5", "hang", "submit", "queue", "error" or "record"."""
 
     promise: str
     message: str
@@ -72,6 +72,15 @@ def read_reference(directory: Path) -> dict[int, ReferenceStep]:
     }
 
 
+def list_kept_steps(job, committed_step) -> list[int]:
+    """Return the steps that `job` has asked to keep, with both `keep_every` and `keep_latest`."""
+    interval, count = job.checkpoint.keep_every, job.checkpoint.keep_latest
+    if not (interval and count):
+        return []
+    steps = range(job.start_step + 1, min(committed_step + 1, job.last_step))
+    return [step for step in steps if step % interval == 0][-count:]
+
+
 class Record:
     """The events of one run, indexed. Jobs that the record did not submit are ignored."""
 
@@ -95,7 +104,8 @@ class Record:
             step = reply.rows[-1].metrics.step if reply.rows else reply.after_step
             observations.append(Observation(request, reply.job_id, step))
         for request, reply in self.list_replies(history.Exported):
-            observations.append(Observation(request, reply.job_id, reply.step))
+            if not reply.is_kept:
+                observations.append(Observation(request, reply.job_id, reply.step))
         self.observations = sorted(observations, key=lambda item: item.request.received_at)
         self.highest_step = max((item.step for item in observations), default=0)
 
@@ -138,6 +148,8 @@ def check_record(record, reference, recovery_limit_seconds=RECOVERY_LIMIT_SECOND
         *_check_samples(record, reference),
         *_check_results(record, reference),
         *_check_states(record),
+        *_check_cancellations(record),
+        *_check_nodes_serve_one_job(record),
         *_check_outages(record),
         *_check_progress(record, recovery_limit_seconds),
         *_check_errors(record),
@@ -147,12 +159,20 @@ def check_record(record, reference, recovery_limit_seconds=RECOVERY_LIMIT_SECOND
 def summarize_record(record) -> dict:
     """Return counts that show how much the check has covered."""
     failures = record.list_replies(history.Failure)
+    plans = [reply for _, reply in record.list_replies(history.Planned)]
     return {
         "job_count": len(record.job_ids),
         "step_count": sum({item.job_id: item.step for item in record.list_advances()}.values()),
         "recovery_count": sum({s.job_id: s.recovery_count for _, s in record.statuses}.values()),
         "requests": dict(Counter(request.operation for request in record.requests)),
         "failed_requests": dict(Counter(request.operation for request, _ in failures)),
+        "plans": dict(
+            Counter(
+                f"{record.job.precision}, {plan.exchange}, "
+                + ("redo log" if plan.snapshot_interval > 1 else "full state")
+                for plan in plans
+            )
+        ),
         "faults": dict(Counter(fault.kind for fault in record.faults)),
         "longest_stall_seconds": max((b - a for a, b in record.list_stalls()), default=0.0),
     }
@@ -185,7 +205,7 @@ def _check_exports(record, reference):
 
 
 def _check_final_reads(record):
-    """Once the faults have ended, every job's last step and whole history are readable."""
+    """Once the faults have ended, every job's last and kept steps and history are readable."""
     if record.ended_at is None or not record.list_advances():
         yield Violation("record", "the record has no end or no committed step")
     histories = {
@@ -195,8 +215,9 @@ def _check_final_reads(record):
     }
     exports = {(reply.job_id, reply.step) for _, reply in record.list_replies(history.Exported)}
     for job_id, step in {item.job_id: item.step for item in record.list_advances()}.items():
-        if (job_id, step) not in exports:
-            yield Violation("P1", f"the last step {step} of {job_id} could not be exported")
+        for stored_step in (*list_kept_steps(record.job, step), step):
+            if (job_id, stored_step) not in exports:
+                yield Violation("P1", f"step {stored_step} of {job_id} could not be exported")
         if (job_id, step) not in histories:
             yield Violation("P3", f"the history of {job_id} up to step {step} could not be read")
 
@@ -272,6 +293,26 @@ def _check_states(record):
             yield Violation("P5", f"{job_id} paused after step {step} without a reason")
         elif state == "finished" and step != record.job.last_step:
             yield Violation("P3", f"{job_id} finished after step {step} of {record.job.last_step}")
+
+
+def _check_cancellations(record):
+    """A change is durable before it is answered, so a job stays as its cancellation showed it."""
+    answers = {s.job_id: (item, s) for item, s in record.statuses if item.operation == "cancel"}
+    for request, status in record.statuses:
+        cancel, ended = answers.get(status.job_id, (request, status))
+        is_later = request.sent_at > cancel.received_at
+        if is_later and (status.state, status.step) != (ended.state, ended.step):
+            message = (
+                f"shows {status.state} at step {status.step}, after {ended.state} at {ended.step}"
+            )
+            yield Violation("queue", f"{_describe_request(request)} {message}")
+
+
+def _check_nodes_serve_one_job(record):
+    for request, reply in record.list_replies(history.Statuses):
+        counts = Counter(name for status in reply.statuses for name in status.nodes)
+        if shared := sorted(name for name, count in counts.items() if count > 1):
+            yield Violation("queue", f"{_describe_request(request)} has {shared} in two jobs")
 
 
 def _check_outages(record):

@@ -59,7 +59,7 @@ class Member:
     def __init__(self, launcher, directory, function):
         self.name, self.directory, self.function = directory.name, directory, function
         self.log_path = directory.with_suffix(".log")
-        self.process = None
+        self.host, self.process = self.name, None
         self._launcher = launcher
 
     @property
@@ -91,10 +91,20 @@ class Member:
 class Cluster:
     """A context manager. Several controllers share three etcd members, and one uses SQLite.
 
-    Each of `mutations` is called in every node and controller before it starts.
+    Each of `mutations` is called in every node and controller before it starts. Consecutive
+    nodes share a host, and hosts alternate between the racks.
     """
 
-    def __init__(self, launcher, directory, node_count=4, controller_count=1, mutations=()):
+    def __init__(
+        self,
+        launcher,
+        directory,
+        node_count=4,
+        controller_count=1,
+        mutations=(),
+        nodes_per_host=1,
+        rack_count=1,
+    ):
         directory.mkdir(parents=True)
         self.directory, self._launcher, self._mutations = directory, launcher, mutations
         self._cleanup = contextlib.ExitStack()
@@ -111,7 +121,9 @@ class Cluster:
             for name in self._etcd_urls
         ]
         self.controllers = [self._build_controller(i, p, node_count) for i, p in enumerate(ports)]
-        self.nodes = [self._build_node(f"node{index}") for index in range(node_count)]
+        self.nodes = [
+            self._build_node(i, i // nodes_per_host, rack_count) for i in range(node_count)
+        ]
         self.members = [*self.etcd_members, *self.controllers, *self.nodes]
 
     def __enter__(self):
@@ -189,18 +201,22 @@ class Cluster:
         )
         return self._build_member(options.directory, run_patched_controller, options)
 
-    def _build_node(self, name):
+    def _build_node(self, index, host_index, rack_count):
+        name = f"node{index}"
         options = NodeOptions(
             directory=str(self.directory / name),
             controllers=tuple(self.address.split(",")),
             secret=SECRET,
             name=name,
-            host=name,
+            host=f"host{host_index}",
+            rack=f"rack{host_index % rack_count}" if rack_count > 1 else None,
             cores=1,
             memory_bytes=NODE_MEMORY_BYTES,
             scrub_interval_seconds=SCRUB_INTERVAL_SECONDS,
         )
-        return self._build_member(self.directory / name, run_patched_node, options)
+        node = self._build_member(self.directory / name, run_patched_node, options)
+        node.host = options.host
+        return node
 
     def _build_member(self, directory, run_member, options):
         function = functools.partial(run_member, options, self.directory, self._mutations)

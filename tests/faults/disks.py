@@ -70,10 +70,12 @@ def find_valid_copies(nodes, job_id, row) -> dict[int, list[Copy]]:
 
 
 def has_two_copies(nodes, job_id, row) -> bool:
-    """Return whether two of `nodes` have each chunk, and the chunks add up to the row's digest."""
+    """Return whether two hosts have each chunk, and the chunks add up to the digest of `row`."""
     copies = find_valid_copies(nodes, job_id, row).values()
     digest = format_digest(sum(int(first.entry.links[-1].digest, 16) for first, *_ in copies))
-    return digest == row.digest and all(len(holders) >= 2 for holders in copies)
+    hosts = {node.name: node.host for node in nodes}
+    host_counts = (len({hosts[copy.node_name] for copy in holders}) for holders in copies)
+    return digest == row.digest and all(count >= 2 for count in host_counts)
 
 
 def flip_byte(path: Path, offset: int):

@@ -71,11 +71,24 @@ class Rows(msgspec.Struct, tag=True):
 
 
 class Exported(msgspec.Struct, tag=True):
-    """A full-state export of the latest step. `digest` was computed from the exported files."""
+    """A full-state export of the latest step, or with `is_kept` of an earlier one.
+
+    `digest` was computed from the exported files.
+    """
 
     job_id: str
     step: int
     digest: str
+    is_kept: bool = False
+
+
+class Planned(msgspec.Struct, tag=True):
+    """A plan that a job has had. `exchange` is "direct" if no shard is resident."""
+
+    job_id: str
+    node_count: int
+    exchange: str
+    snapshot_interval: int
 
 
 class Failure(msgspec.Struct, tag=True):
@@ -85,7 +98,7 @@ class Failure(msgspec.Struct, tag=True):
     message: str
 
 
-Reply = Submitted | Statuses | Rows | Exported | Failure
+Reply = Submitted | Statuses | Rows | Exported | Planned | Failure
 
 
 class Request(msgspec.Struct, tag=True):

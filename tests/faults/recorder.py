@@ -18,6 +18,7 @@ from soapstone.models.weights import load_initial_state
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.outputs.export import PinnedStep
 from tests.faults import history
+from tests.faults.checker import list_kept_steps
 
 POLL_SECONDS = 0.1
 HISTORY_SECONDS = 0.5
@@ -45,20 +46,32 @@ class Recorder:
 
     Two clients race to make each submission. Each controller has a client that asks only it for
     the status, so a deposed controller is asked too. Other clients list the jobs, read the
-    history, and export every `export_seconds`. `status` is the newest status of the current job,
-    and `commit_count` the number of steps seen over all jobs.
+    history and each new plan, and export every `export_seconds`. `status` is the newest status of
+    the current job, and `commit_count` the number of steps seen over all of `job_ids`. The search
+    seed is the number of earlier submissions. Several recorders may share a cluster.
     """
 
     def __init__(
-        self, path, address, token, job, *, ca_file=None, strategy="search", export_seconds=2.0
+        self,
+        path,
+        address,
+        token,
+        job,
+        *,
+        ca_file=None,
+        strategy="search",
+        plan=None,
+        export_seconds=2.0,
     ):
-        self.path, self.job, self.strategy = Path(path), job, strategy
+        self.path, self.job = Path(path), job
+        self._planning = {"strategy": strategy, "plan": plan}
+        self._plan_ids = {None}
         self.status = None
         self.commit_count = 0
         self._address, self._export_seconds = address, export_seconds
         self._create_client = functools.partial(Client, token=token, ca_file=ca_file)
         self._key_prefix = uuid.uuid4().hex[:8]
-        self._job_ids = []
+        self.job_ids = []
         self._steps = {}
         self._history_steps = {}
         self._lock = threading.Lock()
@@ -74,6 +87,7 @@ class Recorder:
             self._start_client(f"watcher{index}", self._read_status, POLL_SECONDS, address)
         self._start_client("lister", self._list_jobs, HISTORY_SECONDS)
         self._start_client("historian", self._read_recent_history, HISTORY_SECONDS)
+        self._start_client("planner", self._read_new_plan, POLL_SECONDS)
         self._start_client(
             "exporter", self._export_job, self._export_seconds, None, EXPORT_TIMEOUT_SECONDS
         )
@@ -110,7 +124,7 @@ class Recorder:
         return self.commit_count >= expected_count
 
     def finish(self, timeout_seconds):
-        """Wait for progress, cancel the job, and read every job's history and state.
+        """Wait for progress, cancel the job, and read every job's history and stored steps.
 
         Call this after the last fault has ended. The first listing keeps steps that were committed
         before the call, but not polled yet, from counting as progress.
@@ -119,11 +133,14 @@ class Recorder:
         self._list_jobs("final", client)
         has_progressed = self.wait_for_commits(FINAL_STEP_COUNT, timeout_seconds)
         self._stop_clients()
-        for job_id in self._job_ids if has_progressed else ():
+        for job_id in self.job_ids if has_progressed else ():
             cancel_job = functools.partial(self._cancel_job, client, job_id)
             self._record_request("final", "cancel", cancel_job)
             self._read_history("final", client, job_id, 0)
             self._export_job("final", client, job_id)
+            for step in list_kept_steps(self.job, self._steps[job_id]):
+                export_step = functools.partial(_export_state, client, job_id, step)
+                self._record_request("final", "export", export_step)
         self._list_jobs("final", client)
         self._writer.write_event(history.End(history.get_time()))
 
@@ -160,30 +177,32 @@ class Recorder:
         with self._lock:
             for status in statuses:
                 if status.job_id in self._steps and status.step >= self._steps[status.job_id]:
-                    if status.job_id == self._job_ids[-1]:
+                    if status.job_id == self.job_ids[-1]:
                         self.status = status
                     self.commit_count += status.step - self._steps[status.job_id]
                     self._steps[status.job_id] = status.step
 
     def _submit_next_job(self, name, client):
         with self._lock:
-            index = len(self._job_ids)
-            if index and self._steps[self._job_ids[-1]] < self.job.last_step:
+            index = len(self.job_ids)
+            if index and self._steps[self.job_ids[-1]] < self.job.last_step:
                 return
         key = f"{self._key_prefix}-{index}"
 
         def submit_job():
-            job_id = client.submit_job(self.job, idempotency_key=key, strategy=self.strategy)
+            job_id = client.submit_job(
+                self.job, idempotency_key=key, search_seed=index, **self._planning
+            )
             return history.Submitted(key, job_id)
 
         reply = self._record_request(name, "submit", submit_job)
         with self._lock:
-            if isinstance(reply, history.Submitted) and len(self._job_ids) == index:
+            if isinstance(reply, history.Submitted) and len(self.job_ids) == index:
                 self._steps[reply.job_id] = self.job.start_step
-                self._job_ids.append(reply.job_id)
+                self.job_ids.append(reply.job_id)
 
     def _read_status(self, name, client):
-        for job_id in self._job_ids[-1:]:
+        for job_id in self.job_ids[-1:]:
             self._record_request(name, "status", functools.partial(_get_status, client, job_id))
 
     def _list_jobs(self, name, client):
@@ -191,7 +210,7 @@ class Recorder:
 
     def _read_recent_history(self, name, client):
         """Every row is read while it is new, so that a later change to it is noticed."""
-        for job_id in self._job_ids[-1:]:
+        for job_id in self.job_ids[-1:]:
             after_step = max(0, self._history_steps.get(job_id, 0) - HISTORY_OVERLAP_STEPS)
             reply = self._read_history(name, client, job_id, after_step)
             if isinstance(reply, history.Rows) and reply.rows:
@@ -202,6 +221,12 @@ class Recorder:
             return history.Rows(job_id, after_step, client.get_history(job_id, after_step))
 
         return self._record_request(name, "history", get_rows)
+
+    def _read_new_plan(self, name, client):
+        if (status := self.status) and status.plan_id not in self._plan_ids:
+            get_plan = functools.partial(_describe_plan, client, status.job_id)
+            if isinstance(self._record_request(name, "plan", get_plan), history.Planned):
+                self._plan_ids.add(status.plan_id)
 
     def _export_job(self, name, client, job_id=None):
         job_id = job_id or (self.status and self.status.job_id)
@@ -218,8 +243,16 @@ def _get_status(client, job_id):
     return history.Statuses([client.get_status(job_id)])
 
 
-def _export_state(client, job_id):
+def _describe_plan(client, job_id):
+    plan = client.get_plan(job_id)
+    is_resident = any(s.resident_weights or s.resident_accumulators for s in plan.strategy.stages)
+    exchange = plan.strategy.gradient_exchange if is_resident else "direct"
+    return history.Planned(job_id, plan.node_count, exchange, plan.snapshot_interval)
+
+
+def _export_state(client, job_id, kept_step=None):
     with tempfile.TemporaryDirectory() as directory:
-        with PinnedStep(client, job_id) as pinned:
+        with PinnedStep(client, job_id, kept_step) as pinned:
             pinned.write_backup(Path(directory))
-        return history.Exported(job_id, pinned.step, compute_backup_digest(Path(directory)))
+        digest = compute_backup_digest(Path(directory))
+        return history.Exported(job_id, pinned.step, digest, is_kept=kept_step is not None)

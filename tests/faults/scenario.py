@@ -27,6 +27,10 @@ in_both_formats = pytest.mark.parametrize(
 def check_recorded_run(recorder, limit_seconds=RECOVERY_LIMIT_SECONDS) -> list[checker.Violation]:
     """End the record, and return its violations."""
     recorder.finish(limit_seconds)
+    return _find_violations(recorder, limit_seconds)
+
+
+def _find_violations(recorder, limit_seconds):
     record = checker.Record(read_events(recorder.path))
     reference = checker.Reference(record.job).get_steps(record.highest_step)
     return checker.check_record(record, reference, limit_seconds)
@@ -50,10 +54,14 @@ def start_scenario(
 
 
 class Scenario:
-    """Each fault is a context manager that records it, and ends it with the `with` block."""
+    """Each fault is a context manager that records it, and ends it with the `with` block.
 
-    def __init__(self, cluster, recorder):
-        self.cluster, self.recorder, self.client = cluster, recorder, cluster.client
+    "The job" is the current one of `recorder`, the first of `recorders`.
+    """
+
+    def __init__(self, cluster, *recorders):
+        self.cluster, self.client = cluster, cluster.client
+        self.recorders, self.recorder = recorders, recorders[0]
 
     def get_status(self):
         """Return the current job's status from a new request.
@@ -67,13 +75,15 @@ class Scenario:
         try:
             return wait_until(condition, RECOVERY_LIMIT_SECONDS)
         except AssertionError as error:
-            error.add_note(f"logs: {self.cluster.directory}; status: {self.recorder.status}")
+            statuses = [recorder.status for recorder in self.recorders]
+            error.add_note(f"logs: {self.cluster.directory}; statuses: {statuses}")
             raise
 
     def wait_for_progress(self):
-        """Return once a step has been computed and committed entirely after this call."""
-        steps = [status.step for status in self.client.list_jobs()]
-        self.wait_until(lambda: self.recorder.commit_count >= sum(steps) + 3)
+        """Return once each recorder has seen a step that was computed entirely after this call."""
+        steps = {status.job_id: status.step for status in self.client.list_jobs()}
+        counts = {r: sum(steps.get(job_id, 0) for job_id in r.job_ids) for r in self.recorders}
+        self.wait_until(lambda: all(r.commit_count >= count + 3 for r, count in counts.items()))
 
     def wait_for_status(self, condition):
         """Return the first status from now on that satisfies `condition`."""
@@ -90,6 +100,15 @@ class Scenario:
         """Return once the nodes' files hold two valid copies of the step in `status`."""
         nodes = self.cluster.nodes
         self.wait_until(lambda: disks.has_two_copies(nodes, status.job_id, status.latest))
+
+    def wait_for_pinned_copies(self, job_id):
+        """Return once the nodes' files hold two valid copies of each pinned step of `job_id`."""
+
+        def has_copies():
+            rows = (item.row for item in self.client.list_checkpoints(job_id) if item.pins)
+            return all(disks.has_two_copies(self.cluster.nodes, job_id, row) for row in rows)
+
+        self.wait_until(has_copies)
 
     def pause_job(self):
         """Hold the job at a step that has two copies, and return its status."""
@@ -113,21 +132,33 @@ class Scenario:
         return self.wait_until(find_node)
 
     def check_promises(self):
-        """Check the record, the last step's copies, and that no member has crashed."""
-        violations = check_recorded_run(self.recorder)
-        assert not violations, violations[:10]
+        """Check the records, the stored steps' copies, and that no member has crashed."""
+        for recorder in self.recorders:
+            recorder.finish(RECOVERY_LIMIT_SECONDS)
+        for recorder in self.recorders:
+            violations = _find_violations(recorder, RECOVERY_LIMIT_SECONDS)
+            assert not violations, violations[:10]
         for status in self.client.list_jobs():
             if status.latest is not None:
                 self.wait_for_two_copies(status)
+                self.wait_for_pinned_copies(status.job_id)
         for member in self.cluster.members:
             log = member.log_path.read_text()
             assert member.is_running, f"{member.name} has ended: {log[-2000:]}"
             assert "Traceback" not in log, f"{member.name}: {log[log.index('Traceback') :][:4000]}"
 
     @contextlib.contextmanager
+    def record_fault(self, kind, target, is_outage=False):
+        """Record, in every record, that a fault lasts while the `with` block runs."""
+        with contextlib.ExitStack() as stack:
+            for recorder in self.recorders:
+                stack.enter_context(recorder.record_fault(kind, target, is_outage))
+            yield
+
+    @contextlib.contextmanager
     def kill_members(self, kind, members, is_outage=False):
         """Kill all processes of `members` at once, and start them again at the end."""
-        with self.recorder.record_fault(kind, _join_names(members), is_outage):
+        with self.record_fault(kind, _join_names(members), is_outage):
             kill_processes([process for member in members for process in member.list_processes()])
             yield
             for member in members:
@@ -144,14 +175,14 @@ class Scenario:
     @contextlib.contextmanager
     def kill_processes(self, kind, member, processes):
         """Kill `processes`, which `member` has to replace by itself."""
-        with self.recorder.record_fault(kind, member.name):
+        with self.record_fault(kind, member.name):
             kill_processes(processes)
             yield
 
     @contextlib.contextmanager
     def freeze_processes(self, kind, member, processes):
         """Stop `processes` of `member`, whose connections stay open, and wake them at the end."""
-        with self.recorder.record_fault(kind, member.name):
+        with self.record_fault(kind, member.name):
             stop_processes(processes)
             try:
                 yield
@@ -162,7 +193,7 @@ class Scenario:
     def break_disks(self, kind, nodes):
         """Make the disks of `nodes` "full", "failing" or "stuck"."""
         paths = [get_disk_fault_path(node.directory, kind) for node in nodes]
-        with self.recorder.record_fault(f"{kind} disk", _join_names(nodes)):
+        with self.record_fault(f"{kind} disk", _join_names(nodes)):
             for path in paths:
                 path.touch()
             yield

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.spec.job import Checkpoint
 from soapstone.spec.metrics import StepMetrics
 from tests.faults import checker
 from tests.faults.history import (
@@ -124,6 +125,12 @@ BAD_REPLIES = {
     "key with two jobs": (4, Submitted("key", "b"), "submit"),
     "job with two keys": (4, Submitted("other", "a"), "submit"),
     "lost submission": (4, Statuses([], is_listing=True), "submit"),
+    "export of a wrong kept step": (4, Exported("a", 1, "digest2", is_kept=True), "P1"),
+    "node in two jobs": (
+        4,
+        Statuses([build_status(2, job_id=key, nodes=("node1",)).statuses[0] for key in "ab"]),
+        "queue",
+    ),
     "unknown job": (4, Failure("InputError", "no job a"), "error"),
 }
 
@@ -142,6 +149,19 @@ def test_bad_reply_is_rejected(events, name):
 def test_missing_event_is_rejected(events, name, promise):
     del events[name]
     assert list_broken_promises(events.values()) == {promise}
+
+
+def test_kept_step_must_be_exported(events):
+    job = replace(events["start"].job, checkpoint=Checkpoint(keep_every=1, keep_latest=1))
+    start, *others, end = (events | {"start": Start(0, job)}).values()
+    assert list_broken_promises([start, *others, end]) == {"P1"}
+    export = build_request(57, Exported("a", 3, "digest3", is_kept=True))
+    assert list_broken_promises([start, *others, export, end]) == set()
+
+
+def test_job_that_continues_after_its_cancellation_is_rejected(events):
+    events["status"] = replace(build_request(2, build_status(2, "cancelled")), operation="cancel")
+    assert list_broken_promises(events.values()) == {"queue"}
 
 
 def test_pause_by_a_user_is_no_reaction_to_an_outage(events):
