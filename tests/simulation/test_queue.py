@@ -181,3 +181,15 @@ def test_drained_nodes_can_be_destroyed_together(max_nodes):
         key = world.checker.records[job_id].latest.checkpoint.key
         assert world.checker.count_copies(job_id, key) == 2
     assert world.wait_for_status(running, "finished", seconds=300).recovery_count == 0
+
+
+@pytest.mark.parametrize("jump_seconds", [86400, -86400])
+def test_a_jump_of_the_controllers_clock_is_not_charged_as_usage(jump_seconds):
+    world = World(seed=1, node_count=4)
+    jobs = [submit_job(world, user, last_step=10_000, resources=Resources(4)) for user in "ab"]
+    world.wait_for_status(jobs[0], "running", 3)
+    world.coordinator.environment.get_unix_time = lambda: world.queue.now + jump_seconds
+    for job_id in jobs * 2:
+        world.wait_for_status(job_id, "running", world.get_status(job_id).step + 1, seconds=120)
+    usages = world.coordinator.queue.scheduler.usages.values()
+    assert sum(usage.total for usage in usages) <= 4 * world.queue.now

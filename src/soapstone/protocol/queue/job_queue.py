@@ -36,6 +36,7 @@ class JobQueue:
         self._network = network
         self._inputs: tuple[object, ...] = ()
         self._decided_at = 0.0
+        self._clock_offset_seconds: float | None = None
         membership.set_drained(registry.drained_nodes)
 
     def update_registry(self, **changes: object) -> None:
@@ -65,8 +66,10 @@ class JobQueue:
             return
         self._inputs, self._decided_at, self.demands = inputs, now, demands
         stopping = {name for m in active if m.record.job_id in obstacles for name in m.held_nodes}
-        names = [node.name for node in usable if node.name not in stopping]
-        unix_time = self._environment.get_unix_time()
+        # A job's sizing assumes that it gets the largest nodes.
+        largest_first = sorted(usable, key=lambda node: -node.memory_bytes)
+        names = [node.name for node in largest_first if node.name not in stopping]
+        unix_time = self._read_unix_time()
         self.grants = self.scheduler.schedule_jobs(demands, names, self.registry, unix_time)
         nodes = {node.name: node for node in usable}
         for machine in machines:
@@ -74,6 +77,15 @@ class JobQueue:
             grant = self.grants.get(job_id) or Grant(reason=obstacles.get(job_id, Grant().reason))
             cluster = self._network.select_nodes([nodes[name] for name in sorted(grant.available)])
             machine.accept_grant(grant, cluster)
+
+    def _read_unix_time(self) -> float:
+        """Keep a change of the system clock from counting as time in which jobs held nodes."""
+        unix_time = self._environment.get_unix_time()
+        offset_seconds = unix_time - self._environment.get_time()
+        if self._clock_offset_seconds is not None:
+            self.scheduler.shift_clock(offset_seconds - self._clock_offset_seconds)
+        self._clock_offset_seconds = offset_seconds
+        return unix_time
 
     def _find_obstacles(
         self, machines: Collection[JobMachine], active: list[JobMachine]

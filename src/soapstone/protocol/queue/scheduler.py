@@ -66,6 +66,12 @@ class Scheduler:
         selected = select_nodes(demands, names, division.counts)
         return self._build_grants(demands, selected, rules, division.reserved_counts)
 
+    def shift_clock(self, seconds: float) -> None:
+        """Move the recorded times by `seconds`, by which the system clock has been changed."""
+        if self.charged_at is not None:
+            self.charged_at += seconds
+        self._blocked_at = {key: time + seconds for key, time in self._blocked_at.items()}
+
     def _build_rules(
         self, demands: Sequence[Demand], node_count: int, registry: Registry, quanta: list[float]
     ) -> Rules:
