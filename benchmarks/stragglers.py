@@ -119,7 +119,7 @@ def main() -> None:
     parser.add_argument("--reference", type=Path, help="the reference's steps.jsonl")
     parser.add_argument("--modes", nargs="+", default=["static", "reassign", "data", "search"])
     parser.add_argument("--phase-steps", type=int, nargs=3, default=[6, 8, 2])
-    parser.add_argument("--loops", type=int, default=2, help="for each CPU")
+    parser.add_argument("--loops", type=int, default=2, help="for each CPU; see cores_of_the_loops")
     parser.add_argument("--micro-batch-tokens", type=int, default=512)
     parser.add_argument("--repeats", type=int, default=3)
     options = parser.parse_args()

@@ -21,6 +21,9 @@ ROUND_TRIP_COUNT = 3
 MARGIN_FRACTION = 0.2
 """The first and the last part of the load are not measured: peers start at different times."""
 
+JOB_COST_RATIO = 1.25
+"""The CPU time of a job's bytes over that of this measurement's (journal/link-measurement.md)."""
+
 SATURATED_FRACTION = 0.8
 UPLINK_LIMIT_FRACTION = 0.65
 """A rate from other racks below this part of the rate within the rack is charged to the uplink."""
@@ -58,6 +61,7 @@ def measure_links(request: MeasureLinks, secret: str) -> LinksMeasured | None:
         remote_round_trip_ms = _measure_round_trip_ms(remote) if remote else None
         load = _measure_load(local, start_time + request.seconds, request.seconds)
         cpu_seconds_per_gb = load.busy_seconds * 1e9 / (load.sent_bytes + load.received_bytes)
+        cpu_seconds_per_gb *= JOB_COST_RATIO
         local_gbit_s = 8e-9 * load.received_bytes / load.seconds
         links = LinksMeasured(
             network_gbit_s=_get_interface_gbit_s(load),

@@ -11,6 +11,9 @@ from soapstone.node.processes import fork_child
 
 QUICK_SECONDS = 0.04
 WINDOW_SECONDS, WINDOW_COUNT = 0.1, 20
+LATER_DEVIATION_RATIO = 1.4
+"""The error of this measurement minutes later, over the deviation of its windows."""
+
 _MAX_REPLY_BYTES = 1 << 10
 
 
@@ -61,4 +64,5 @@ def _measure_windows(thread_count: int) -> ComputeSpeed:
         if window % 4 == 0:
             gflops = peak.measure_matmul_gflops(WINDOW_SECONDS / 2, bfloat16=True)
             speedups.append(gflops / thread_count / rates[-1])
-    return ComputeSpeed(fmean(rates), fmean(speedups), pstdev(rates) / fmean(rates))
+    deviation = LATER_DEVIATION_RATIO * pstdev(rates) / fmean(rates)
+    return ComputeSpeed(fmean(rates), fmean(speedups), deviation)
