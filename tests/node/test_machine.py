@@ -22,7 +22,7 @@ def test_only_many_nodes_on_a_cpu_change_priority_and_timeouts(
 
 @pytest.mark.parametrize(
     ("cpu_count", "gibibytes", "expected"),
-    [(1, 1, 2), (16, 64, 2), (24, 64, 4), (32, 128, 4), (64, 256, 8), (192, 768, 32), (192, 16, 4)],
+    [(1, 1, 2), (16, 64, 2), (32, 64, 2), (48, 128, 4), (64, 256, 4), (192, 768, 16), (192, 16, 4)],
 )
 def test_default_node_count_follows_cores_and_memory(cpu_count, gibibytes, expected):
     assert choose_node_count(cpu_count, gibibytes << 30) == expected

@@ -17,8 +17,8 @@ from soapstone.spec.units import format_bytes
 
 USABLE_FRACTION = 0.9
 
-# Kernels scale to about 8 threads, and each further node adds traffic (journal/step-time.md).
-MIN_CHOSEN_NODE_CORES = 6
+# Kernels were measured to scale to 16 threads, and each node adds traffic (journal/step-time.md).
+MIN_CHOSEN_NODE_CORES = 10
 MIN_CHOSEN_NODE_BYTES = 4 << 30
 
 # With more threads on each CPU than these, workers lower their priority so that agents and
