@@ -11,7 +11,6 @@ from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.progress import ProgressDisplay
 from soapstone.outputs.step_log import StepLog
 from soapstone.outputs.summary import RunTotals, build_summary
-from soapstone.outputs.timeline import write_timelines
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.errors import InputError, SoapstoneError
@@ -118,6 +117,8 @@ class JobFollower:
     def _record_timeline(self) -> None:
         self._timeline_due_at = time.monotonic() + TIMELINE_INTERVAL_SECONDS
         if self._directory is not None:
+            from soapstone.outputs.timeline import write_timelines  # It imports the planner.
+
             measured = self._client.get_timeline(self._job_id)
             if measured is not None and measured.step != self._traced_step:
                 write_timelines(self._directory, self._job, measured)

@@ -5,8 +5,6 @@ from itertools import islice
 from typing import Self
 
 import msgspec
-from tensorboard.compat.proto.event_pb2 import Event
-from tensorboard.summary.writer.record_writer import RecordWriter
 
 from soapstone.data.order import list_sample_ids
 from soapstone.outputs.directory import OutputDirectory
@@ -67,7 +65,11 @@ class StepLog:
     """
 
     def __init__(self, directory: OutputDirectory, job: Job) -> None:
-        self._job = job
+        # TensorBoard takes 0.1 s to import, which would delay the start of a cluster.
+        from tensorboard.compat.proto.event_pb2 import Event
+        from tensorboard.summary.writer.record_writer import RecordWriter
+
+        self._job, self._event_type = job, Event
         self.last_step = job.start_step
         directory.events_path.mkdir(exist_ok=True)
         self._lines = directory.steps_path.open("a+b")
@@ -106,7 +108,7 @@ class StepLog:
         return byte_count
 
     def _record_line(self, line: StepLine) -> None:
-        event = Event(wall_time=line.committed_at, step=line.step)
+        event = self._event_type(wall_time=line.committed_at, step=line.step)
         for name in SCALAR_NAMES:
             if (value := getattr(line, name)) is not None:
                 event.summary.value.add(tag=name, simple_value=value)
