@@ -2,9 +2,9 @@
 
     python benchmarks/planner.py [large] [mixed] [hosts] [repair]
 
-`large` plans the 30B example, `mixed` compares strategies on machines of mixed speed, `hosts` scales
-the 1.1B model over machines of four nodes, and `repair` times re-plans after lost nodes. Planning
-times are measured; step times are simulated.
+`large` plans the 30B example, `mixed` compares strategies on machines of mixed speed, `hosts`
+scales the 1.1B model over machines of four nodes, and `repair` times re-plans after lost nodes.
+Planning times are measured; step times are simulated.
 """
 
 import argparse

@@ -20,6 +20,8 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 |---|---|
 | [strategy-representation](strategy-representation.md) | One representation and one lowering for all kinds of parallelism |
 | [search](search.md) | The tiers of the search, and the repair of a plan after a loss |
+| [folded-schedules](folded-schedules.md) | Ranking layouts by scheduling a few replicas; short first stages |
+| [relays](relays.md) | Weights and gradients through hosts and racks, packed or as bfloat16 |
 | [simulator](simulator.md) | The contention model and its calibration |
 | [scheduler](scheduler.md) | The task order, micro-batches in flight and the assignment of owners |
 | [link-measurement](link-measurement.md) | Measuring link rates and their CPU cost when nodes join |

@@ -54,6 +54,42 @@ each layout cuts by a blend of time and parameters.
 back keeps a tied embedding on one group, but the first group waits two passes for its second stage.
 A loop waits one. Both are enumerated. The loop's own gain was not measured.
 
+## Deadlines
+
+The 1.1B model on 480 one-core nodes idled for 24% of a step of 51 micro-batches a pipeline, and the
+30B model for 14% at 4,096 tokens. Policies were compared on the [folded schedules](folded-schedules.md)
+of 29 layouts, as the mean step over the best policy's for each layout.
+
+| Policy | Mean | Worst |
+|---|---|---|
+| Input gradients first in a replica, forward tasks first among a node's stages (the old one) | 1.029 | 1.087 |
+| Deadlines that follow a micro-batch's path, at its unloaded speed | 1.021 | 1.065 |
+| The same, stretched 2.5 times, with urgent weight gradients | 1.025 | 1.121 |
+| Stretched until the in-flight limits are full, with urgent weight gradients | 1.018 | 1.075 |
+| **The same, and memory goes to the steady state before the drain** | 1.011 | 1.068 |
+
+A weight gradient is urgent when a forward task waits for its frame. The others ran in micro-batch
+order, so the largest stage's accumulators left last: 24 s of flushes after the last forward task. Running
+later stages' first took the 30B step on 1,000 servers from 255 s to 243 s.
+
+| The final plan, with one change undone | Final | Old order | Memory by the drain's needs |
+|---|---|---|---|
+| 1.1B, 480 nodes, batch 256 | 30.0 s | 30.7 s | 30.0 s |
+| 1.1B, 480 nodes, batch 2,048 | 155.4 s | 155.5 s | 155.4 s |
+| 1.1B, 1,000 nodes, batch 2,048 | 84.2 s | 86.6 s | 84.4 s |
+| 30B, 1,000 servers | 242.0 s | 252.9 s | 242.0 s |
+| 30B, 480 servers, 1,024 x 4,096 | 523.3 s | 564.1 s | 531.1 s |
+
+The plans were searched with the new order, which favors it. What failed:
+
+- **Forward tasks first** won by up to 11% in a standalone model with balanced groups, so I built it. On
+  real cuts, which are never balanced, a step went from 185 s to 224 s: micro-batches moved in convoys.
+- **Routing inside the scheduler**, to whichever replica is idle, was up to 10% worse under jitter than
+  fixed routes. It couples all pipelines. Letting replicas take micro-batches out of order changed nothing.
+- **One pool of bytes for a node's stages** instead of a limit for each gained nothing (1.021 against 1.019).
+- **Routing the longest stage first** lowered the busiest node's work from 234 s to 230 s, but raised the
+  step from 243 s to 255 s: micro-batches no longer stayed in parallel pipelines.
+
 ## Owners
 
 With runs of 1/512 of the model, each of 480 owners had one run. Shards are fetched and flushed in

@@ -52,8 +52,42 @@ stay, so only the lost nodes' chunks change owner. When the output head's stage 
 replicas, the step went from 7.9 s to 10.9 s; also trying one replica from another group gave 9.6 s.
 A full search gives 8.6 s.
 
-## Not reached
+## Moves that were missing
 
-On 1,000 servers, 2,048 samples are two for each node, and the plan has 83% useful time. The best
-layout found by hand (13 groups, 52 stages) had 86%, but 320,000 tasks and 30 s of simulation. The
-losses are the pipeline's fill and the weight exchange across racks, which has no relay.
+The problem is the 1.1B model on 29 machines of 1 or 2 cores at 90 to 180 GFLOP/s, unless stated.
+
+- **One node in two groups.** Adding one of the four least busy nodes to the group of one of the two
+  busiest took a 73 s step to 93 to 441 s, or did not fit. The node needs both stages' weights, and the
+  router gives it a full share in each. Not added.
+- **The ring** never gained more than 0.3% over the better of the other topologies ([relays.md](relays.md)).
+- **Unequal shards** pay only when there are too few samples for routes or cuts to follow the speeds. For
+  one sample on nodes of 60, 60 and 120 GFLOP/s, four shards took 5.3 s against 6.7 s for the searched
+  plan. With 4 to 16 samples they were 1 to 5% slower. The search now simulates such variants of `tensor`.
+- **Width, division and an option in one proposal.** A new random sequence showed that the walk left a
+  tensor split for the better two-stage pipeline only by luck.
+
+| Batch | `search` | `pipeline` | `3d` |
+|---|---|---|---|
+| 16 | 31 s | 51 s (1.6x) | 47 s (1.5x) |
+| 32 | 44 s | 79 s (1.8x) | 67 s (1.5x) |
+| 64 | 73 s | 138 s (1.9x) | 109 s (1.5x) |
+| 256 | 233 s | 480 s (2.1x) | 328 s (1.4x) |
+
+At batch 64, twice `pipeline` would be 69 s. The searched step is 60% useful work, 15% CPU time of the
+network and of storing, and 24% idle. Halving the walks' effort made it 76 s, so they keep theirs.
+
+## Near-ties
+
+Measured on one machine of 16 cores, the search's picks were slower than plain data parallelism, which
+the simulator had called equal: gathered weights by 3% (7.20 s against 7.00 s), and micro-batches of
+2,048 tokens against 8,192 by 7%. A two-stage pipeline waited for 11% of its step, because a core's
+speed varies by 15% from second to second. Costs now have 1.5% for any plan whose nodes wait for each other
+within a step, 0.5% more for gathers or flushes, and 0.2% for recomputation and for each factor of e in the
+task count. The search then picked plain data parallelism there. One known miss remains: the 1.1B
+width at batch 16 on 8 nodes got a pipeline, 3% slower than 4 nodes on the same cores.
+
+## Scale
+
+The 30B model on 1,000 servers had 83% useful time, and 86% on 480 at 4,096 tokens a sample. Relays, the
+[deadline order](scheduler.md), [folded schedules and short first stages](folded-schedules.md) took both
+to about 92%. Each entry has its own gain.
