@@ -23,7 +23,7 @@ from soapstone.kernels.pool import get_thread_count, kernel
 from soapstone.kernels.rows import count_row_items, get_item_rows, load_columns
 from soapstone.kernels.simd.bfloat16 import round_to_bfloat16
 
-_MAX_BLOCK_BYTES = 600 * 2**10
+_MAX_BLOCK_BYTES = 850 * 2**10
 _MIN_ITEMS_PER_THREAD = 4
 
 
