@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from soapstone.jobs.resolve import resolve_job
 from soapstone.planner.explain import measure_time_fractions
-from soapstone.planner.planning import SimulatedPlan, find_plan
+from soapstone.planner.planning import SimulatedPlan, find_plan, plan_job, simulate_plan
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.cluster_file import read_cluster
 from soapstone.spec.job import Job
@@ -107,7 +107,7 @@ def run_repair() -> None:
         plan, lost = previous.plan, Random(0).sample(cluster.nodes, lost_count)
         del previous
         survivors = replace(cluster, nodes=tuple(n for n in cluster.nodes if n not in lost))
-        repaired = find_plan(job, survivors, previous=plan)
+        repaired = simulate_plan(job, survivors, plan_job(job, survivors, previous=plan))
         report_plan(f"{label}, repaired after losing {lost_count}", repaired)
         sizes, lost_names = repaired.problem.chunk_sizes, {node.name for node in lost}
         old, new = ([p.nodes[owner] for owner in p.list_owners()] for p in (plan, repaired.plan))

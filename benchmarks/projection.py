@@ -16,7 +16,7 @@ from pathlib import Path
 
 from soapstone.jobs.resolve import resolve_job
 from soapstone.planner.durability import get_written_bytes_per_element
-from soapstone.planner.planning import find_plan
+from soapstone.planner.planning import plan_job, simulate_plan
 from soapstone.planner.rates import STATE_BYTES_PER_ELEMENT
 from soapstone.planner.workload import get_step_tokens
 from soapstone.protocol.encoding import compress_broadcast
@@ -29,8 +29,10 @@ DAY_SECONDS = 86400
 def time_planner(job, cluster, previous=None):
     """Return a simulated plan, and its figures."""
     started_at = time.process_time()
-    result = find_plan(job, cluster, previous=previous)
-    cpu_seconds, plan = time.process_time() - started_at, result.plan
+    planned = plan_job(job, cluster, previous=previous)
+    cpu_seconds = time.process_time() - started_at
+    result = simulate_plan(job, cluster, planned)
+    plan = result.plan
     tokens_per_second = get_step_tokens(job) / plan.predicted.step_seconds
     return result, {
         "planner_cpu_seconds": cpu_seconds,

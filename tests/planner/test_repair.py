@@ -3,7 +3,7 @@ from msgspec.structs import replace
 
 from soapstone.planner import finalists, planning, repair
 from soapstone.planner.enumeration import Enumerator
-from soapstone.planner.planning import build_plan, find_plan, plan_job
+from soapstone.planner.planning import build_plan, plan_job, simulate_plan
 from soapstone.planner.problem import Problem
 from soapstone.planner.regrouping import Regrouper
 from tests.support.planning import describe_cluster, describe_job
@@ -13,11 +13,11 @@ from tests.support.planning import describe_cluster, describe_job
 def test_a_repair_is_not_simulated_and_its_estimate_is_close(monkeypatch, name):
     job, survivors = describe_job(batch_size=56), describe_cluster(7)
     previous = plan_job(job, describe_cluster(8), name)
-    simulated = find_plan(job, survivors, name, previous=previous).plan
-    for module in (finalists, planning):
-        monkeypatch.delattr(module, "simulate_step")
-    plan = plan_job(job, survivors, name, previous=previous)
-    assert (plan.strategy, plan.owners) == (simulated.strategy, simulated.owners)
+    with monkeypatch.context() as patch:
+        for module in (finalists, planning):
+            patch.delattr(module, "simulate_step")
+        plan = plan_job(job, survivors, name, previous=previous)
+    simulated = simulate_plan(job, survivors, plan).plan
     assert plan.predicted.peak_memory_bytes == simulated.predicted.peak_memory_bytes
     assert plan.predicted.step_seconds == pytest.approx(simulated.predicted.step_seconds, rel=0.2)
 
@@ -25,7 +25,7 @@ def test_a_repair_is_not_simulated_and_its_estimate_is_close(monkeypatch, name):
 def test_a_fixed_strategy_does_not_gather_weights_twice_for_one_extra_sample():
     job = describe_job(batch_size=8)
     previous = plan_job(job, describe_cluster(8), "fsdp")
-    survivors = describe_cluster(7, gflops_per_core=[80.0] * 3 + [100.0] * 4)
+    survivors = describe_cluster(7, gflops_per_core=[80.0] * 3 + [100.0] * 4, disk_write_mb_s=20.0)
     plan = plan_job(job, survivors, "fsdp", previous=previous)
     assert plan.strategy.stages[0].replicas == ((3,), (4,), (5,), (6,))
     assert plan.schedule.routes == ((0, 1, 2, 3),)

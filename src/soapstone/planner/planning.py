@@ -67,31 +67,27 @@ def plan_job(
     With `previous`, chunks stay with the owners that remain, and `search` only repairs that plan.
     The predicted step time is then the estimator's, because a job is waiting for the plan.
     """
-    if previous is None or strategy_name == "random":
-        return find_plan(job, cluster, strategy_name, search_seed, previous).plan
+    if previous is None:
+        return find_plan(job, cluster, strategy_name, search_seed).plan
     start_time, problem = time.perf_counter(), Problem(job, cluster)
     check_totals(problem)
+    if strategy_name == "random":
+        owners = list_remaining_owners(problem, previous)
+        finalist = _draw_finalist(problem, Random(search_seed), owners)
+        return _build_result(problem, finalist, time.perf_counter() - start_time).plan
     repair = repair_plan(problem, previous, strategy_name)
     return _build_plan(problem, *repair, time.perf_counter() - start_time)
 
 
 @pause_collector()
 def find_plan(
-    job: Job,
-    cluster: Cluster,
-    strategy_name: StrategyName = "search",
-    search_seed: int = 0,
-    previous: Plan | None = None,
+    job: Job, cluster: Cluster, strategy_name: StrategyName = "search", search_seed: int = 0
 ) -> SimulatedPlan:
-    """Return the plan of `plan_job` with its simulation."""
+    """Return a job's first plan with its simulation."""
     start_time, problem = time.perf_counter(), Problem(job, cluster)
     check_totals(problem)
-    owners = list_remaining_owners(problem, previous) if previous else {}
     if strategy_name == "random":
-        finalist = _draw_finalist(problem, Random(search_seed), owners)
-    elif previous:
-        assembly = repair_plan(problem, previous, strategy_name).assembly
-        finalist = Finalist(assembly, simulate_step(problem, assembly))
+        finalist = _draw_finalist(problem, Random(search_seed), {})
     elif strategy_name != "search":
         finalist = select_baseline(problem, Enumerator(problem).list_baseline(strategy_name))
     else:

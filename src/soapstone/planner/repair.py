@@ -78,13 +78,15 @@ def repair_plan(
 def _list_baselines(
     problem: Problem, enumerator: Enumerator, name: BaselineName
 ) -> list[Candidate]:
-    """Add variants without the replicas that would not lower the busiest one's sample count."""
-    candidates = enumerator.list_baseline(name)
-    sample_count, node_count = problem.job.global_batch_size, len(problem.hardware)
-    replica_count = ceil(sample_count / ceil(sample_count / node_count))
-    if name in ("data", "fsdp") and replica_count < min(node_count, sample_count):
-        candidates += enumerator.list_baseline(name, replica_count)
-    return candidates
+    """Leave out fully sharded replicas that would not lower the busiest one's sample count.
+
+    The estimator cannot decide this, because it assumes that only replicas own chunks.
+    """
+    job = problem.job
+    if name != "fsdp" or job.data.packing != "concatenate":
+        return enumerator.list_baseline(name)
+    max_sample_count = ceil(job.global_batch_size / len(problem.hardware))
+    return enumerator.list_baseline(name, ceil(job.global_batch_size / max_sample_count))
 
 
 def _list_candidates(
