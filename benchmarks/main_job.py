@@ -10,6 +10,7 @@ output is one JSON object. Only the command line is used, so the script runs aga
 import argparse
 import json
 import os
+import shutil
 import subprocess
 import sys
 import tempfile
@@ -80,6 +81,7 @@ def measure_job(options: argparse.Namespace, directory: Path) -> dict:
     reference = options.reference_directory or directory / "reference"
     if not (reference / "steps.jsonl").exists():
         run_soapstone("reference", job, "--output", reference)
+        shutil.rmtree(reference / "model")  # Leave its disk space to the timed runs.
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: options.cores])
     run_soapstone(
         *("train", job, "--output", output, "--strategy", options.strategy),

@@ -117,7 +117,7 @@ class Engine:
 
         Until `before_overwrite` returns, `gradients` stay as the last update used them.
         """
-        start_time = self._step_end_time or time.time()
+        start_time = self._step_end_time or time.monotonic()
         batch = self._batches.pop(step).result()
         self._prefetch_batch(step + 1)
         loss_sum, overflow = self._run_batch(batch, training=True)
@@ -134,7 +134,7 @@ class Engine:
         loss_sum, square_sum, *votes = self._sum_over_nodes(
             step, overflow, loss_sum, square_sum, offered.number, offered.number**2
         )
-        self._step_end_time = time.time()
+        self._step_end_time = time.monotonic()
         timings = self._executor.timings
         self.work = self._meter.measure_step(step, timings, start_time, self._step_end_time)
         # The nodes' numbers are all equal exactly if their variance is zero.

@@ -43,7 +43,7 @@ _MIN_OVERLAP_THREADS = 4
 
 
 class TaskTiming(NamedTuple):
-    """When a task ran, in Unix seconds, and how much of that time it waited for other nodes.
+    """When a task ran, in monotonic seconds, and how much of that time it waited for other nodes.
 
     `fill` is the work of its micro-batch relative to a full one of samples of mean length.
     `cpu_seconds` is the CPU time of the executor thread.
@@ -137,7 +137,7 @@ class Executor:
     def _run_action(
         self, program: Program, binding: _Binding, before_flush: Callable[[], object] | None = None
     ) -> None:
-        start_time, earlier_wait_seconds = time.time(), self._monitor.wait_seconds
+        start_time, earlier_wait_seconds = time.monotonic(), self._monitor.wait_seconds
         start_cpu_seconds = time.thread_time()
         instructions = self._record_kernels(binding, binding.action.list_instructions())
         try:
@@ -154,7 +154,7 @@ class Executor:
             waited = self._monitor.wait_seconds - earlier_wait_seconds
             task, cpu_seconds = binding.action.task, time.thread_time() - start_cpu_seconds
             self.timings.append(
-                TaskTiming(task, start_time, time.time(), waited, binding.fill, cpu_seconds)
+                TaskTiming(task, start_time, time.monotonic(), waited, binding.fill, cpu_seconds)
             )
 
     def _bind_micro_batch(
