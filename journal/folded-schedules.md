@@ -51,6 +51,8 @@ changed by under 1%.
 - **A walk on the folded cost** (700 proposals, 5 s) lowered that cost by up to 9% on 29 mixed machines,
   but the simulated step changed by -2% to +17%. Not kept.
 - **Deferring only the first stages' weight gradients** saves tasks, but took 30B from 246 s to 267 s. Not kept.
+- **Background work that shares a core** with the tasks, instead of preceding them, changed the plans of seven
+  small cases by -1% to +3%. Not kept.
 - **Fast nodes first** changed four mixed cases by 0 to +3%. Not kept.
 
 The fold is still 5 to 20% too high where memory binds or speeds are mixed, and within 3% on the 30B

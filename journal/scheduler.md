@@ -69,7 +69,7 @@ of 29 layouts, as the mean step over the best policy's for each layout.
 | **The same, and memory goes to the steady state before the drain** | 1.011 | 1.068 |
 
 A weight gradient is urgent when a forward task waits for its frame. The others ran in micro-batch
-order, so the largest stage's accumulators left last: 24 s of flushes after the last forward task. Running
+order, so the largest stage's accumulators left last, from 231 s to 255 s of the step. Running
 later stages' first took the 30B step on 1,000 servers from 255 s to 243 s.
 
 | The final plan, with one change undone | Final | Old order | Memory by the drain's needs |
