@@ -30,7 +30,9 @@ MAX_EOS_SCAN_BYTES = 1 << 35
 
 _PROBE_BYTES = 4096
 _MIN_SEGMENT_TOKENS = 1 << 18
-_MAX_SEGMENT_COUNT = 1 << 13
+_LARGE_SEGMENT_TOKENS = 1 << 24
+_USUAL_SEGMENT_COUNT = 1 << 13
+_MAX_SEGMENT_COUNT = 1 << 16
 _METADATA_SUFFIXES = (".idx", ".ds.index", ".ds.metadata")
 
 
@@ -127,7 +129,7 @@ def _divide_documents(dataset: Dataset, token_count: int) -> Dataset:
             f"{MAX_EOS_SCAN_BYTES} bytes, but {scan_bytes} bytes have no index, as "
             f"{unindexed[0].url}; use Megatron or datatrove files"
         )
-    segment_tokens = max(_MIN_SEGMENT_TOKENS, token_count // _MAX_SEGMENT_COUNT)
+    segment_tokens = _choose_segment_tokens(token_count)
     # After freeing a block of this size, glibc keeps smaller ones instead of unmapping them.
     # Otherwise page faults take three quarters of the scan.
     np.empty(2 * BLOCK_BYTES, np.uint8)
@@ -148,6 +150,12 @@ def _divide_documents(dataset: Dataset, token_count: int) -> Dataset:
         max_sample_tokens=max((summary.max_sample_tokens for summary in summaries), default=0),
         mean_sample_tokens=sum(s.input_count for s in summaries) / max(sample_count, 1),
     )
+
+
+def _choose_segment_tokens(token_count: int) -> int:
+    """A reader reads a segment's boundaries to find one sample, and holds a list of segments."""
+    usual_tokens = min(token_count // _USUAL_SEGMENT_COUNT, _LARGE_SEGMENT_TOKENS)
+    return max(_MIN_SEGMENT_TOKENS, usual_tokens, token_count // _MAX_SEGMENT_COUNT)
 
 
 def _summarize_file(dataset: Dataset, segment_tokens: int, file: TokenFile) -> DocumentSummary:
