@@ -289,6 +289,25 @@ def test_a_job_that_never_fits_fails_and_one_that_lost_nodes_pauses(world):
     finish_job(world, job_id)
 
 
+def test_a_job_that_does_not_fit_during_a_drain_pauses(world):
+    job_id = start_job(world, model=Model({"min_plan_nodes": 4}))
+    world.coordinator.queue.update_registry(drained_nodes=("node0",))
+    reason = world.wait_for_status(job_id, "paused").reason
+    assert reason == "the model does not fit on 3 nodes; unavailable: node0 (drained)"
+    world.coordinator.queue.update_registry(drained_nodes=())
+    finish_job(world, job_id)
+
+
+def test_a_job_at_max_nodes_waits_if_only_a_smaller_node_can_replace_a_lost_one(world):
+    world.add_node(replace(build_node("a-small-node"), memory_bytes=2**29))
+    job_id = start_job(world, model=Model({"min_plan_nodes": 4}), resources=Resources(max_nodes=4))
+    world.agents["node0"].kill()
+    reason = world.wait_for_status(job_id, "paused").reason
+    assert reason == "the model does not fit on 4 nodes; unavailable: node0 (disconnected)"
+    world.restart_node("node0")
+    finish_job(world, job_id)
+
+
 def test_jobs_run_on_disjoint_nodes_and_the_third_waits(world):
     job = build_job(20, resources=Resources(min_nodes=2, max_nodes=2))
     job_ids = [world.submit_job(job, key) for key in "abc"]

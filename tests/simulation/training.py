@@ -59,7 +59,8 @@ def plan_job(request, generator):
     """Give the chunks to random owners among all offered nodes, or all but the stragglers."""
     job = decompress_value(request.specification, Specification).job
     names = tuple(node.name for node in request.cluster.nodes)
-    if len(names) < job.model.config["min_plan_nodes"]:
+    memory_gib = sum(node.memory_bytes for node in request.cluster.nodes) / 2**30
+    if memory_gib < job.model.config["min_plan_nodes"]:
         return PlanFailure(f"the model does not fit on {len(names)} nodes", is_input_error=True)
     fast = tuple(name for name in names if request.speeds.get(name, Speed()).cpu > 0.5)
     is_eviction = request.running and job.model.config["min_plan_nodes"] <= len(fast) < len(names)

@@ -211,13 +211,18 @@ class Membership:
         return {name: self.members[name].join.store_address for name in names}
 
     def describe_unavailable(self) -> str:
-        """Return a suffix for a message that names the disconnected and the suspected nodes."""
+        """Return a message suffix that names the disconnected, suspected and drained nodes."""
         problems = [
             f"{name} ({problem})"
             for name in sorted(self.known)
-            if (problem := self.get_problem(name) if name in self.members else "disconnected")
+            if (problem := self._explain_unavailability(name))
         ]
         return f"; unavailable: {abbreviate_list(problems)}" if problems else ""
+
+    def _explain_unavailability(self, name: str) -> str | None:
+        if name not in self.members:
+            return "disconnected"
+        return self.get_problem(name) or ("drained" if name in self.drained else None)
 
     def is_complete(self) -> bool:
         """Return whether no further node is expected to join or to become usable."""

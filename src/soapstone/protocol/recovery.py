@@ -92,13 +92,21 @@ class Recovery:
     def _explain_plan_failure(self, failure: PlanFailure) -> Obstacle:
         membership = self.context.membership
         node_count = len(self.cluster.nodes)
-        if not failure.is_input_error or node_count == self.job.resources.max_nodes:
+        if not failure.is_input_error or self._has_best_nodes():
             return Obstacle("failed", failure.reason, failure.is_input_error)
         if node_count < len(membership.list_usable()):
             return Obstacle("queued", f"no plan fits the {node_count} free nodes")
-        if membership.is_complete():
+        if membership.is_complete() and not membership.describe_unavailable():
             return Obstacle("failed", failure.reason, is_input_error=True)
         return self._wait_for_nodes(failure.reason)
+
+    def _has_best_nodes(self) -> bool:
+        """Return whether the job has its `max_nodes`, and no other node has more memory."""
+        offered = {node.name: node.memory_bytes for node in self.cluster.nodes}
+        others = (n for name, n in self.context.membership.known.items() if name not in offered)
+        return len(offered) == self.job.resources.max_nodes and all(
+            node.memory_bytes <= min(offered.values()) for node in others
+        )
 
     def _wait_for_nodes(self, reason: str) -> Obstacle:
         """Pause for `reason`. A suspected node is better than none, so exclusions end early."""
