@@ -64,9 +64,9 @@ TASK_JITTER = 0.02
 
 _KIND_RATES = {
     "matmul": (0.9, 0.2, 1.0),
-    "accumulate": (0.85, 0.2, 0.9),
-    "attention": (0.75, 1.0, 0.7),
-    "rowwise": (2.0, 0.9, 0.0),
+    "accumulate": (0.89, 0.2, 0.9),
+    "attention": (0.82, 0.9, 0.7),
+    "rowwise": (2.4, 0.75, 0.0),
 }
 """For each kind: its multiple of the matmul rate, the unhidden part of its memory time, and the
 part of its arithmetic time that bfloat16 shortens.
