@@ -7,6 +7,7 @@ from statistics import median_low
 import msgspec
 
 from soapstone.protocol.adaptation import (
+    MIN_RELATIVE_GAIN,
     Rebalancer,
     SearchTrigger,
     compute_min_gain,
@@ -214,11 +215,14 @@ class PlanSelector:
         self._failure, self._planner_failure_count = None, 0
 
     def _get_min_gain(self, candidate: StoredPlan, current: StoredPlan) -> float:
+        """The part of a gain that added nodes explain needs no margin for prediction errors."""
         outline, tracker = candidate.outline, self._context.membership.speeds
         predicted = [outline.running_step_seconds or current.outline.step_seconds]
         predicted.append(outline.unbalanced_step_seconds or predicted[0])
         jitter = median_low(map(tracker.get_jitter, current.outline.nodes))
-        return compute_min_gain(predicted, median_low(self._step_seconds or predicted), jitter)
+        min_gain = compute_min_gain(predicted, median_low(self._step_seconds or predicted), jitter)
+        added_fraction = max(0.0, 1 - current.outline.node_count / outline.node_count)
+        return max(MIN_RELATIVE_GAIN, min_gain - added_fraction)
 
     def _get_speeds(self, names: Sequence[str]) -> Speeds:
         """Waiting for lasting speeds is not worth it if one step costs more than a restart."""
