@@ -32,3 +32,10 @@ def test_a_given_share_is_not_multiplied_on_a_large_machine(monkeypatch):
     monkeypatch.setattr("os.sched_getaffinity", lambda _: set(range(64)))
     assert divide_machine(None, None, core_count=4).node_count == 2
     assert divide_machine(None, None, memory_bytes=1 << 30).node_count == 2
+
+
+def test_default_shares_fit_the_limit_of_a_container(tmp_path, monkeypatch):
+    (tmp_path / "memory.max").write_text(f"{1000 << 20}\n")
+    monkeypatch.setattr("soapstone.node.memory._CONTAINER_LIMIT_PATHS", [tmp_path / "memory.max"])
+    shares = divide_machine(None, None)
+    assert (shares.node_count, shares.memory_bytes) == (2, 450 << 20)

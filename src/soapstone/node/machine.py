@@ -6,9 +6,9 @@ import shutil
 from dataclasses import dataclass
 from pathlib import Path
 
-import psutil
 from msgspec.structs import replace
 
+from soapstone.node.memory import read_available_bytes, read_total_bytes
 from soapstone.node.options import NodeOptions
 from soapstone.node.profiler import LOOPBACK_GBIT_S
 from soapstone.node.roles import LocalNode
@@ -116,7 +116,7 @@ def divide_machine(
     """
     if node_count is None:
         has_given_share = core_count or memory_bytes
-        totals = len(os.sched_getaffinity(0)), psutil.virtual_memory().total
+        totals = len(os.sched_getaffinity(0)), read_total_bytes()
         node_count = 2 if has_given_share else choose_node_count(*totals)
     directory = (state_directory or Path()).absolute()
     existing_parent = next(path for path in (directory, *directory.parents) if path.exists())
@@ -126,6 +126,6 @@ def divide_machine(
     return MachineShares(
         node_count,
         core_count or max(1, len(os.sched_getaffinity(0)) // node_count),
-        memory_bytes or int(psutil.virtual_memory().available * USABLE_FRACTION / node_count),
+        memory_bytes or int(read_available_bytes() * USABLE_FRACTION / node_count),
         int(disk_bytes * USABLE_FRACTION / node_count),
     )

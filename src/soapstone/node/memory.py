@@ -19,8 +19,17 @@ _CONTAINER_LIMIT_PATHS = (
 
 def read_available_bytes() -> int:
     """Return the machine's available memory, or the container's limit if that is lower."""
+    return _apply_container_limit(psutil.virtual_memory().available)
+
+
+def read_total_bytes() -> int:
+    """Return the machine's memory, or the container's limit if that is lower."""
+    return _apply_container_limit(psutil.virtual_memory().total)
+
+
+def _apply_container_limit(byte_count: int) -> int:
     limits = [path.read_text().strip() for path in _CONTAINER_LIMIT_PATHS if path.exists()]
-    return min([psutil.virtual_memory().available, *(int(n) for n in limits if n.isdigit())])
+    return min([byte_count, *(int(n) for n in limits if n.isdigit())])
 
 
 class MemoryMeter:

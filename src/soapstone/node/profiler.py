@@ -12,6 +12,7 @@ import psutil
 from msgspec.structs import asdict
 
 from soapstone.node.link_meter import find_interface
+from soapstone.node.memory import read_total_bytes
 from soapstone.node.options import NodeOptions
 from soapstone.node.speed_probe import ComputeSpeed
 from soapstone.spec.cluster import Node
@@ -61,7 +62,7 @@ def profile_node(
     is_loopback = ipaddress.ip_address(local_host).is_loopback
     link_gbit_s = LOOPBACK_GBIT_S if is_loopback else _read_link_speed(local_host)
     stored_bytes = sum(chunk.entry.byte_count for chunk in store.list_chunks())
-    default_memory_bytes = int(DEFAULT_MEMORY_FRACTION * psutil.virtual_memory().total)
+    default_memory_bytes = int(DEFAULT_MEMORY_FRACTION * read_total_bytes())
     return Node(
         name=store.identity.name,
         host=options.host or _read_machine_id(),
