@@ -35,6 +35,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [commit-protocol](commit-protocol.md) | Making each step durable on two hosts, and then visible |
 | [chunk-store](chunk-store.md) | How segments are written and verified, and what a byte costs |
 | [redo-log](redo-log.md) | Storing gradients between snapshots, against the full state |
+| [recovery](recovery.md) | Where a recovery's time goes, quick repairs, and goodput with a fault every minute |
 | [transport](transport.md) | The TCP transport, congestion control and zero-copy sends |
 | [history-blocks](history-blocks.md) | Keeping job history within etcd's quota; the planner's timeout |
 | [fault-simulator](fault-simulator.md) | Seeded fault schedules on the real state machines |

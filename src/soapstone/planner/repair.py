@@ -53,7 +53,7 @@ def repair_plan(
 ) -> Repair:
     """Return the best estimated candidate that fits, or raise InputError.
 
-    Nothing is simulated: that would take three quarters of the time (journal/recovery.md).
+    Nothing is simulated: that would take two thirds of the time (journal/recovery.md).
     """
     enumerator, owners = Enumerator(problem), list_remaining_owners(problem, previous)
     reshapes: list[Candidate] = []
