@@ -6,6 +6,7 @@ It prints each process's median RSS in every tenth of the run, and compares with
 
 import argparse
 import contextlib
+import subprocess
 import sys
 import tempfile
 import time
@@ -16,6 +17,7 @@ from statistics import median
 import psutil
 
 from tests.support.commands import (
+    COMMAND,
     BackgroundCommand,
     check_equals_reference,
     read_json,
@@ -99,10 +101,8 @@ def main() -> None:
         print("NODE is an agent, NODE/0 its zygote and NODE/0/0 its worker")
         results = [report_growth(name, intervals) for name, intervals in samples.items()]
         print(read_json(output / "summary.json"), flush=True)
-        with BackgroundCommand(
-            directory / "reference.log", "reference", job_path, "--output", expected, "--threads", 1
-        ) as command:
-            command.wait_for_exit()
+        reference = (*COMMAND, "reference", job_path, "--output", expected, "--threads", "1")
+        subprocess.run(reference, check=True, stdout=subprocess.DEVNULL)
         check_equals_reference(output, expected)
     print("every step equals the reference")
     sys.exit(0 if all(results) else 1)

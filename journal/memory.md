@@ -1,0 +1,51 @@
+# Memory: the prediction, long runs and the reference
+
+All figures are from a shared Zen 5 machine with a load of 35 to 300. Load changes times, not sizes.
+
+## The prediction was exceeded only on fresh machines
+
+Sixteen random local cases were all 69 to 84 MB under the prediction, with 2 nodes or 32. Separate
+machines were 20 to 25 MB *over* it in several runs. I suspected terms that grow with the cluster:
+peers, relay buffers, the link measurement's threads, chunk objects. None was it: 32 local nodes had
+the same margin as 2, and a 30B graph with its chunks is 3.9 MB.
+
+What separate machines have in common is a cold kernel cache. The same 2-node job, with 727 MB
+predicted:
+
+| Cache | Zygote, anonymous | Worker, mapped files | Node's peak |
+|---|---|---|---|
+| Warm | 71 MB | 22 MB | 655 MB |
+| Cold | 93 MB | 67 MB | 732 MB |
+| Cold, after the fix | 71 MB | 12 MB | 646 MB |
+
+Kernels were compiled in subprocesses, but the pool's own functions were not, and each worker
+compiled `compute_power` in its first step, which maps most of LLVM. The timestamps of the cache's
+files showed which. Both are now loaded like kernels.
+
+Two more errors:
+
+- A job that followed a larger one on the same nodes reported the larger one's peak. The meter was
+  reset at the fork, but heartbeats name the new worker from the request on.
+- The sample reader was not counted: 11 MB for 10,000 files, and up to 16 MiB of document boundaries.
+
+The remaining margin is a constant of about 80 MB, so it is below 10% from 1 GiB on. I kept it: a
+store can borrow about ten buffers of 4 MiB during a recovery, and a normal step uses two.
+
+## Long runs
+
+GROWTH
+
+## The reference
+
+A 1.1B model has 24.6 GiB of state, and 4,096 tokens of activations made it 35.3 GiB, so Linux killed
+it on a 32 GiB machine. The micro-batch changes no bit, so it is now halved until the estimate fits:
+27.7 GiB with 1,024 tokens and 26.4 GiB with 512 (estimates; I ran only the 135M model).
+
+The estimate walks the graph without running kernels, so it needs no second model of buffer lifetimes.
+My first version was 0.56 GB too low at 135M. Each of about a thousand parameter arrays was rounded up
+to a 2 MiB huge page. One allocation for each field removed that waste, instead of modelling it:
+
+| 135M, tokens | Before | After | Estimate |
+|---|---|---|---|
+| 512 | 4.62 GiB | 4.03 GiB | 4.26 GiB |
+| 2,048 | 6.15 GiB | 5.57 GiB | 5.80 GiB |
