@@ -82,6 +82,40 @@ Per-head items are a trade-off. On 4 threads they lose 1 to 7% where there were 
 1 or 2 groups. They were chosen for nodes with many cores, on the simulation above. The per-group version is in the
 commit "Add the attention, rotary and cross-entropy kernels".
 
+## bfloat16
+
+With float32 products, attention took 12% of a bfloat16 step of the 135M model at 512 tokens a sample.
+
+`vdpbf16ps` takes terms in pairs, which seemed to tie the bits to where a tile or a token cut starts. But it
+equals two FMAs, high halves first. With the earlier term in the high half, and zero for a missing one, a chain
+is the float32 chain over rounded operands, wherever pairs start. So the kernels gained only conversion passes
+on tiles that are in the cache, and a CPU without the instruction only rounds.
+
+The score gradient is `weight * (weight gradient - delta)`, which nearly cancels. So the backward pass rounds
+the values as the forward pass does, before it applies the scale, and the delta uses the rounded output
+gradient. The variant without that was not measured.
+
+GFLOP/s on 4 threads, forward / backward, one run each:
+
+| Shape | float32 | bfloat16 |
+|---|---|---|
+| 4 x 512; 3 x 3 x 64 | 316 / 327 | 466 / 494 |
+| 2,048; 3 x 3 x 64 | 424 / 454 | 663 / 715 |
+| 2,048; 8 x 4 x 128 | 472 / 471 | 763 / 720 |
+
+## Cold operands
+
+In a step, `copy_rows` took 1.6% of all samples, a third as much as the products: an item's first loads and its
+stores miss the caches. Speed ratios on 6 threads with 6,144 rows that are cold in DRAM, forward / backward, as
+medians of at least 7 alternating runs in one process:
+
+| Change | 512; 3 x 3 x 64 | 512; 4 x 8 x 64 | 2,048; 2 x 5 x 128 |
+|---|---|---|---|
+| Copies and transposes prefetch 16 rows ahead, float32 | 1.10 / 1.05 | 1.05 / 1.01 | 1.02 / 1.02 |
+| The same, bfloat16 | 1.10 / 1.04 | 1.04 / 1.02 | 1.02 / 1.03 |
+| Then blocks of 850 KiB rather than 600, bfloat16 (kept) | 1.00 / 0.99 | 1.00 / 1.02 | 1.00 / 1.04 |
+| Blocks of 420 KiB instead | 1.00 / 0.98 | 1.00 / 0.98 | 0.96 / 0.96 |
+
 ## Wrong guesses and mistakes
 
 - 12% of a profile was in the backward kernel's own body, and looked like waiting for the previous block. The
@@ -94,6 +128,7 @@ commit "Add the attention, rotary and cross-entropy kernels".
 
 ## What remains
 
-Samples of 512 tokens reach only 52 to 55% of the peak. Diagonal tiles are computed whole, which is 12% extra
-work there, and each item has few tiles to amortize its first loads and its transposes. A narrower register tile
-for the diagonal would change no bit. The products are float32 even when the job's precision is bfloat16.
+Samples of 512 tokens reach only 55 to 61% of the peak. In bfloat16 on cold operands, the products take 60% of
+the time there, copies and transposes 20%, the softmax 12% and the conversions 4%. Diagonal tiles are computed
+whole, which is 12% extra work. A narrower register tile for the diagonal would change no bit; by its cycle
+counts it would save about 5% of attention and 0.4% of a step, so it was not built.

@@ -36,7 +36,8 @@ operand is packed and which epilogue runs; bfloat16 only changes packing and one
   partial sums of 64-long leaves stay in L1, and only sums that cross groups use a larger stack.
 - Without `vdpbf16ps`, packing rounds to bfloat16 and swaps each pair, and the float32 tile gives the
   same bits. Tests confirm this for denormals, signed zeros and odd lengths.
-- A row of tiles prefetches a list of addresses, spread evenly over its chains.
+- The inner loop packs the next operands, a few words at a time ([third pass](#a-third-pass-packing-inside-the-inner-loop)).
+  The first two passes prefetched a list of addresses there, and packed between rows of tiles.
 
 ## What each change gained
 
@@ -109,19 +110,108 @@ In a sampling profile of a step on 16 Zen 3 threads, the rows of tiles run at ab
 Packing takes 8% as long as they do, the driver 2.5%, and threads that wait for work 18%. The waiting
 is the largest loss; [the thread pool's entry](thread-pool.md) covers the part that Python causes.
 
+## A third pass: packing inside the inner loop
+
+In a step on 4 threads, packing took 6.5% of the products' samples in float32 and 11.5% in bfloat16.
+Removing parts of the kernel, without regard to the results, bounded the gain. Means over the 135M
+model's layers, 2,048 rows, 4 threads:
+
+| Version | float32 | bfloat16 |
+|---|---|---|
+| Complete | 77.8 | 70.9 |
+| No packing | 83.1 | 81.1 |
+| No packing and no prefetch list | 81.8, since the left operand is read in place | 84.4 |
+
+A bare tile loop in C reached 92 to 97% with its right operand in L2, and 87 to 88% from L3.
+
+The tile leaves 8 registers free between iterations, and uses no store port. So the driver now lists
+*patches* of 4 x 16 words, and the inner loop packs one every few iterations and prefetches the source
+of the eighth after it. The left operand is always packed.
+
+Each row compares variants that alternated call by call in one process. Figures are float32 / bfloat16,
+over all three products of the 135M model's layers unless noted.
+
+| Change | Before | After | Measured on |
+|---|---|---|---|
+| Patches in the inner loop, first version | 78.0 / 73.3 | 74.3 / 71.6 | 4 threads, 2,048 rows |
+| That, with segments cut at multiples of 16 rows, and a barrier that keeps LLVM from repeating the shuffles for each 128 bits | 77.5 / 67.2, the old kernel | 76.7 / 69.1 | the same |
+| Four list entries per vector store, and one norm check per tile instead of a check per value | 76.4 / 71.4 | 78.4 / 72.8 | the same |
+| Patches in the order of memory, not in bands of 16 rows | 84.0 / 70.4 | 82.2 / 74.4 | 6 threads, 6,144 rows, 1.1B |
+| A thread claims its next unit ahead, and waits only for its strip's previous group | 83.4 / 76.0 | 84.1 / 76.5 | 6 threads, 6,144 rows |
+| Then stealing from a queue with one unit per thief, not two | 84.1 / 76.5 | 84.2 / 77.0 | the same |
+| bfloat16 groups of 640 words, not 320 | 78.6 | 80.2 | the same, 350M; 76.5 and 76.8 for 135M |
+| The right operand's share follows the rows left | 83.1 / 77.9 | 83.0 / 78.3 | the same, 135M |
+| Emulated bfloat16 packs between tiles | 74.0 | 79.3 | compiled for AVX2; the old kernel gave 77.0 |
+| Everything, 135M | 81.6 / 70.3 | 84.7 / 74.6 | 6 threads, 6,144 rows |
+| Everything, 1.1B | 80.6 / 72.4 | 82.3 / 74.5 | the same |
+
+The float32 gain is all in the weight gradient: 74 to 81 for 135M, and 75 to 81 for 1.1B. Its other
+products moved by less than a point, either way.
+
+| Tried | Result |
+|---|---|
+| The same patches between tiles, not inside the loop | 75.1 / 67.6 against 83.5 / 73.9, so the overlap is real |
+| Tiles of 12 x 32 and of 8 x 48, which load less from L2 | 78.6 and 80.7 against 79.4 for 135M; 78.8 and 78.5 against 80.5 for 1.1B |
+| Panels in the outer loop, with a right operand of 768 or 1,280 KiB | 81.6 and 81.4 against 82.7; 1.1B in bfloat16: 66.1 and 54.2 against 69.7 |
+| A right operand of 320, 384 or 400 KiB; of 640 KiB | Within 3 points, either way; 1 to 2 points slower |
+| Groups of 768 or 1,024 words | The bfloat16 weight gradient falls from 76 to 72 and 70 |
+| Prefetching 4, 16 or 32 patches ahead; strips of 96 rows; 8 words per iteration | No gain |
+| Prefetching into L2 only; non-temporal prefetches | 72.4 against 78.4; no gain |
+| Prefetching the accumulator again 32 words before the chain ends; unrolled output prefetches | No change |
+| No prefetch of the block stack | 76.6 against 78.6, 350M in bfloat16 |
+| Non-temporal stores of the output | +0.2 / +1.8 alone, and nothing measurable in a step, whose next kernel reads it |
+| One to four more column blocks than the partition chooses | No better overall, and up to 10 points worse |
+| Marking the patch branch as unlikely | LLVM then keeps its addresses on the stack: 68.3 against 69.1 in bfloat16 |
+
+I expected packing inside the loop to be free, and about twice this gain. But these vCPUs appear to be
+hardware threads of shared cores: one ran 7.9 no-ops per cycle in some seconds and 4 to 5 in others.
+With a busy sibling every instruction costs a dispatch slot, and the L2 cache is shared. That would also
+explain why every larger working set lost.
+
+Tokens/s of whole steps of 4,096 tokens on 6 threads, without commits, alternating in one process. "Before"
+has the second pass's products and the previous, float32 attention:
+
+| Model, sequence length | Precision | Before | After | Ratio of medians |
+|---|---|---|---|---|
+| 135M, 512 | float32 | 853, 794, 707, 743 | 824, 786, 754, 766 | 1.01 |
+| 350M with 5 layers, 2,048 | float32 | 623, 648, 680, 609 | 668, 655, 695, 742 | 1.07 |
+| 1.1B with 3 layers, 512 | float32 | 560, 619, 567, 570 | 688, 602, 610, 541 | 1.07 |
+| 135M, 512 | bfloat16 | 1,273, 1,278, 1,330, 1,281 | 1,358, 1,418, 1,430, 1,412 | 1.11 |
+| 350M with 5 layers, 2,048 | bfloat16 | 1,049, 1,107, 1,056, 1,121 | 1,175, 1,246, 1,226, 1,410 | 1.14 |
+| 1.1B with 3 layers, 512 | bfloat16 | 1,195, 1,158, 1,068, 1,101 | 1,345, 1,224, 1,217, 1,249 | 1.09 |
+
+The float32 ranges overlap; the products' own figures predict 2 to 3%. On Zen 3, a step on 16 threads gave
+957, 983 and 969 tokens/s against 970, 945 and 886. The medians of its products were 0.6 and 2.3 points
+lower on 1 and 8 threads, and 2 to 2.6 points higher on 16, all within the spread of the runs.
+
 ## What remains
 
-The target of 88% is met only by forward and input-gradient products, on one thread. For
-2048 x 576 x 1536 on eight Zen 5 threads, a sampling profile before the second pass gave:
+Samples of a bfloat16 step of the 135M model with 20 layers, 6,144 rows on 6 Zen 5 threads, before the
+longer bfloat16 groups and attention's prefetches:
 
-| Share of the time | Input gradient | Weight gradient |
-|---|---|---|
-| Inner loop, with its stalls | 84% | 71% |
-| Packing | 5.5% | 11.6% |
-| Fixed-point epilogue | | 5.3% |
-| Driver, prefetch lists and waiting | 9% | 12% |
+| Part | Share |
+|---|---|
+| The products' inner loop, at about 92% of the peak | 59.4% |
+| Patches inside it | 6.7% |
+| Merges, epilogues, output prefetches and the tiles' set-up | 7.2% |
+| Cold packing, patch lists and queues | 2.1% |
+| Attention | 8.5% |
+| Row-wise kernels and the loss's row passes | 5.1% |
+| Gradient conversion and AdamW | 0.9% |
+| Python and libc | 1.7% |
+| Waiting: 2.5 points for a product's last units, 3.3 for Python, which this profile does not overlap | 7.6% |
+| Other | 0.8% |
 
-At 512 rows a small layer takes 0.3 to 1 ms on eight threads, of which the first cold packing
-(25 to 65 us), the last thread's tail (30 to 110 us) and Python (25 to 50 us) are exposed. Larger
-micro-batches, or one call for the query, key and value products, would amortize them. Not tried: an
-8 x 48 tile, whose strips would be 16 rows, and splitting a small weight gradient by token block.
+If the inner loop and attention's FMAs (about 4%) were all that was left, this step would be 1.6 times as
+fast. No single other item is worth more than 8%. In float32 the products run at 82 to 88% on 6 threads, so
+a perfect kernel would make them 14 to 22% faster.
+
+Not built:
+
+- Activations that their producers store as bfloat16 would remove the left operand's conversion and half
+  of its traffic, an estimated 3 to 4% of a bfloat16 step. Every operator and transfer would have to
+  know two element types.
+- Weights that stay packed would save 3 points at most: that is the gain when the right operand is always
+  in the cache, at 2,048 rows, and it falls with more rows.
+- Splitting a small weight gradient by token block. For 192 x 576 on 8 threads, the accumulator would
+  move between cores, and the computed traffic falls only from 4.7 to 4.2 MB a block.

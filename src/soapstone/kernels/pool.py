@@ -266,7 +266,7 @@ class Kernel:
             body = compile_function(self.function, self.parameter_types, is_python_callable=False)
             if body.signature.return_type not in (types.none, types.boolean):
                 raise TypeError(f"{self.name} returns {body.signature.return_type}, not a bool")
-            self.compile_result = body
+            self._body = body  # Owns the machine code, which the launcher calls by address.
             self._launch = functools.partial(
                 _compile_launcher(self.parameter_types[2:]).entry_point,
                 get_function_address(_compile_native(dispatch.publish_job)),
