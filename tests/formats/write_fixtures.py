@@ -1,0 +1,120 @@
+"""Writes a new set of fixtures with the present code: `python -m tests.formats.write_fixtures`."""
+
+import contextlib
+import shutil
+import tarfile
+import tempfile
+from pathlib import Path
+
+import psutil
+
+from soapstone.atomic_files import write_json
+from soapstone.client import Client
+from soapstone.control.history import BLOCK_SUFFIX
+from soapstone.control.sqlite_store import SqliteStore
+from soapstone.protocol.queue.registry import Limits
+from tests.formats import fixture_job
+from tests.support import commands
+from tests.support.commit_gate import block_commit, get_metadata_path
+
+# The history has a packed block and single rows, and redo chains of two lengths end in the stores.
+KEPT_STEP, STORED_STEP, LAST_STEP = 100, 103, 108
+CONFIG = {
+    "vocab_size": 32,
+    "hidden_size": 8,
+    "intermediate_size": 16,
+    "num_hidden_layers": 2,
+    "num_attention_heads": 2,
+    "num_key_value_heads": 1,
+}
+INPUT_NAMES = ("job.toml", "config.json", "tokens.bin")
+
+
+def write_inputs():
+    commands.write_job_file(
+        Path.cwd(),
+        config=CONFIG,
+        token_count=2000,
+        steps=LAST_STEP,
+        data={"paths": ["/proc/self/cwd/tokens.bin"], "sequence_length": 16},
+        training={"global_batch_size": 4, "feature_block": 4},
+        checkpoint={"keep_every": KEPT_STEP, "keep_latest": 1},
+    )
+
+
+def has_packed_block(directory):
+    with contextlib.closing(SqliteStore(get_metadata_path(directory))) as store:
+        return any(key.endswith(BLOCK_SUFFIX) for key, _ in store.read_range("history/", "", 10))
+
+
+def write_killed_cluster(name):
+    """Leave what a kill of every process leaves, with one step stored but not committed."""
+    directory = Path(name)
+    with block_commit(directory, STORED_STEP + 1):
+        get_metadata_path(directory).with_name("name").write_text("controller")
+        with commands.BackgroundCommand("log", *fixture_job.list_train_arguments(name)) as train:
+            train.wait_for_step(directory, STORED_STEP)
+            cluster = commands.read_json(directory / "cluster.json")
+            client = Client(cluster["address"], cluster["token"])
+            client.add_user(fixture_job.USER_NAME, Limits(node_quota=3))
+            train.wait_until(lambda: has_packed_block(directory))
+            train.wait_until(lambda: "blocks this commit" in read_controller_log(directory))
+            processes = [psutil.Process(train.process.pid), *train.list_descendants()]
+        commands.wait_until_ended(processes)
+    for secret_name in ("secret", "token"):
+        (directory / "state" / secret_name).unlink()
+
+
+def read_controller_log(directory):
+    return (directory / "logs/controller0.log").read_text()
+
+
+def write_archive(path, *names):
+    def remove_owner(member):
+        return member.replace(uid=0, gid=0, uname="", gname="", mtime=0, deep=False)
+
+    with tarfile.open(path, "w:xz") as archive:
+        for name in names:
+            archive.add(name, filter=remove_owner)
+
+
+def write_fixtures(destination: Path):
+    """Write the archives and `expected.json` to `destination`, using the working directory."""
+    write_inputs()
+    write_archive(destination / "job.tar.xz", *INPUT_NAMES)
+    digests = [
+        row["digest"] for row in commands.read_steps(commands.run_reference(Path("job.toml")))
+    ]
+    commit_times = {}
+    for name in fixture_job.SNAPSHOT_INTERVALS:
+        write_killed_cluster(name)
+        write_archive(destination / f"{name}.tar.xz", f"{name}/state", f"{name}/job.json")
+        commit_times[name] = commands.read_steps(name)[STORED_STEP - 1]["committed_at"]
+    commands.run_command(*fixture_job.list_train_arguments("full_state"))
+    options = ("--step", KEPT_STEP, "--full-state", "--output", "export")
+    commands.run_command("export", "full_state", *options)
+    write_archive(destination / "export.tar.xz", "export")
+    options = (*fixture_job.NODE_OPTIONS, "--strategy", "pipeline", "--output", "plan.json")
+    commands.run_command("plan", "job.toml", *options)
+    write_archive(destination / "plan.tar.xz", "plan.json")
+    expected = {
+        "versions": fixture_job.get_current_versions(),
+        "kept_step": KEPT_STEP,
+        "stored_step": STORED_STEP,
+        "stored_step_committed_at": commit_times,
+        "digests": {step: digests[step - 1] for step in (1, *range(KEPT_STEP, LAST_STEP + 1))},
+    }
+    write_json(destination / "expected.json", expected)
+
+
+def main():
+    """Add the next numbered directory to `FIXTURES_PATH`. Earlier ones never change."""
+    number = 1 + max((int(path.name) for path in fixture_job.FIXTURES_PATH.glob("*")), default=0)
+    with tempfile.TemporaryDirectory() as directory, contextlib.chdir(directory):
+        Path("fixtures").mkdir()
+        write_fixtures(Path("fixtures"))
+        print(shutil.copytree("fixtures", fixture_job.FIXTURES_PATH / str(number)))
+
+
+if __name__ == "__main__":
+    main()
