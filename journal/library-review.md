@@ -18,6 +18,7 @@ was shared (load 15 to 85 on 32 cores), so times are rough.
 | `write_atomically` and `mkdir` are durable | A name needs an fsync of its directory | A power loss could drop the manifest of a backup whose pin was already released, or the state's directory | By reading; `test_atomic_files.py` checks the calls |
 | Any Transformers reads an export alike | Version 4 ignores `rope_parameters` | It silently used `rope_theta` = 10000: loss 7.72557 for 7.33176 on a random model | Run on 4.57.6, whose loss is now 7.33176 |
 | Text without spaces may be cut anywhere | A Metaspace tokenizer marks each piece's start | 1.5M Chinese characters gave 7 extra ids and another decoded text with XLM-RoBERTa's tokenizer | `test_tokenize.py`; the ids are now equal |
+| psutil reports the memory that a process may use | It reports the machine's | In a container, default node limits exceeded the container's | `test_machine.py`, with a simulated limit file |
 | Plan files and exports need no version | | A later release could misread them | `tests/formats/test_fixtures.py` |
 
 The same-size edit of a large corpus was on my list too; [token files](token-files.md) has its fix.
@@ -80,6 +81,15 @@ No key was missing or unexpected, and the tokenizers' ids and chat templates wer
 | `generation_config.json` is not exported | Transformers derives it from `config.json`. For the three models above it had the same token ids |
 | 230,000 characters without a space or a clause's end are cut anywhere | The alternative is unbounded memory, for input that is not prose |
 | Replacing a backup in place has a short window without a manifest | It covers only renames. Closing it needs an exchange of directories, which would drop the user's other files |
+
+## Fixtures
+
+The fixtures are the directories of real commands, 170 kB in all ([formats](../docs/formats.md)). Paths in
+a job are absolute and sit in compressed, hashed blobs, so I could not rewrite them afterwards; the job names
+its tokens under `/proc/self/cwd` instead. Reaching the last digest is too weak a test by itself, because
+a store takes what it cannot decode for lost, and the other copy hides that. So the tests also read each
+store alone, and compare a stored commit time. They failed for each of four deliberate changes: the store's
+magic number, the history's keys, the export's directories and a plan's phase numbers.
 
 ## Tests that depended on timing
 
