@@ -76,6 +76,15 @@ The problem is the 1.1B model on 29 machines of 1 or 2 cores at 90 to 180 GFLOP/
 At batch 64, twice `pipeline` would be 69 s. The searched step is 60% useful work, 15% CPU time of the
 network and of storing, and 24% idle. Halving the walks' effort made it 76 s, so they keep theirs.
 
+## Where a real step goes
+
+Measured on 32 two-core machines, for the 1.1B model at batch 64 in 24 stages: a step took 58 s, as predicted.
+The mean node computed for 35.8 s, and waited 4.4 s for its first task, 14.5 s between tasks and 3.6 s at the
+end. Compute times ranged from 27 to 46 s, where the plan had at most 36 s. Cuts follow the speeds at join,
+and only 0.57 of a difference in those was there during the step (the slope of a regression on logarithms).
+Sorting nodes by speed makes that error systematic: the "fast" groups get too much. Shrinking the speeds
+towards their median was not tried.
+
 ## Near-ties
 
 Measured on one machine of 16 cores, the search's picks were slower than plain data parallelism, which
