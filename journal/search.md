@@ -98,5 +98,5 @@ width at batch 16 on 8 nodes got a pipeline, 3% slower than 4 nodes on the same 
 ## Scale
 
 The 30B model on 1,000 servers had 83% useful time, and 86% on 480 at 4,096 tokens a sample. Relays, the
-[deadline order](scheduler.md), [folded schedules and short first stages](folded-schedules.md) took both
-to about 92%. Each entry has its own gain.
+[deadline order](scheduler.md), [folded schedules and short first stages](folded-schedules.md) took them
+to 91% and 92%. Each entry has its own gain.
