@@ -63,6 +63,21 @@ def test_a_process_that_ends_gives_a_failure(job):
     assert not result.is_input_error
 
 
+def test_processes_that_ended_while_idle_fail_no_request(job):
+    async def request_plan():
+        pool = PlannerPool(COMMAND, 3)
+        for _ in range(3):
+            await pool.start_process()
+        for process in pool._idle:
+            process.kill()
+            await process.wait()
+        result = await pool.plan(build_request(job, "ab", Planning("data")))
+        await pool.close()
+        return result
+
+    assert asyncio.run(request_plan()).nodes == ("a", "b")
+
+
 def test_a_cancelled_request_kills_its_process(job):
     async def cancel_request():
         pool = PlannerPool((sys.executable, "-c", "import time; time.sleep(1000)"), 1)

@@ -106,10 +106,15 @@ def _check_backups(scenario, recorder, backup_directory):
 
 
 class SharedCampaign(Campaign):
-    """Adds the loss of a whole host, and what users and operators do during faults."""
+    """Adds the loss of a whole host or of all planners, and users' and operators' requests."""
 
     def _list_draws(self):
-        return [*super()._list_draws(), self._draw_host_loss, self._draw_drain, self._draw_update]
+        draws = self._draw_host_loss, self._draw_planner_loss, self._draw_drain, self._draw_update
+        return [*super()._list_draws(), *draws]
+
+    def _draw_planner_loss(self):
+        for member in self._claim_members([self._leaders["controller"]]):
+            return self._scenario.kill_processes("kill planners", member, member.list_children())
 
     def _draw_host_loss(self):
         nodes = self._list_host_nodes(self._random.choice(self._cluster.nodes))
