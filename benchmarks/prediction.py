@@ -8,7 +8,8 @@
 `run` appends one record for each case: a random model, batch and strategy. `report` predicts the
 recorded plans again with the present simulator: from the nodes' profiles at join, from the
 speeds that earlier jobs had measured, and from those after the case's second step. Steps 3 to 5 are
-the measurement. `verify` compares digests with the reference.
+the measurement, and their distance from step 2 shows the noise. `verify` compares digests with the
+reference.
 """
 
 import argparse
@@ -22,7 +23,7 @@ from statistics import mean, median
 
 import msgspec
 
-from benchmarks.prediction_cases import draw_case, write_tokens
+from benchmarks.prediction_cases import STEP_COUNT, draw_case, write_tokens
 from soapstone.cli.connection import create_client
 from soapstone.client import Client
 from soapstone.planner.planning import simulate_plan
@@ -109,6 +110,7 @@ def compute_errors(record: Record) -> dict[str, float]:
         for suffix, contention in (("", True), (", no contention", False)):
             simulated = simulate_plan(record.job, cluster, plan, contention)
             errors[label + suffix] = simulated.simulation.step_seconds / record.step_seconds - 1
+    errors["step 2 repeated"] = record.rows[1].step_seconds / record.step_seconds - 1
     return errors | {"memory": plan.predicted.peak_memory_bytes / record.peak_memory_bytes - 1}
 
 
@@ -127,9 +129,9 @@ def report_errors(options: argparse.Namespace) -> None:
         )
 
 
-def list_reference_digests(job: Job) -> list[str]:
+def list_reference_digests(job: Job, step_count: int) -> list[str]:
     trainer = ReferenceTrainer(job, len(os.sched_getaffinity(0)))
-    return [trainer.run_step(step)[1] for step in range(1, job.last_step + 1)]
+    return [trainer.run_step(step)[1] for step in range(1, step_count + 1)]
 
 
 def verify_digests(options: argparse.Namespace) -> None:
@@ -137,9 +139,9 @@ def verify_digests(options: argparse.Namespace) -> None:
     for record in read_records(options.records):
         records[msgspec.json.encode(record.job)].append(record)
     for group in records.values():
-        expected = list_reference_digests(group[0].job)
+        expected = list_reference_digests(group[0].job, options.steps)
         for record in group:
-            if (digests := [row.digest for row in record.rows]) != expected:
+            if (digests := [row.digest for row in record.rows[: options.steps]]) != expected:
                 raise SystemExit(f"case {record.seed} has digests {digests}, expected {expected}")
             print(f"{record.seed} {record.strategy}: {len(digests)} digests equal", flush=True)
 
@@ -157,6 +159,7 @@ def main() -> None:
     parser.add_argument("--cases", type=int, default=32)
     parser.add_argument("--first-seed", type=int, default=100, help="rates were fitted below 100")
     parser.add_argument("--step-seconds", type=float, default=4.0, help="the longest to aim for")
+    parser.add_argument("--steps", type=int, default=STEP_COUNT, help="how many to verify")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     options = parser.parse_args()
     commands[options.command](options)

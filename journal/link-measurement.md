@@ -36,3 +36,21 @@ idle node used 470 MiB there, against about 45 MB on the development machine. Th
   memory. Compiling only in subprocesses brought it to 235 MiB.
 - A lone node shares no library pages with other nodes. Each node now reports its idle memory, and
   the planner adds the worker's to that.
+
+## Uplinks, and what one measurement is worth
+
+After the downloads within their racks, all new nodes download from other racks at once. A node that gets
+under 65% of its first rate reports its rate times its rack's hosts, and the median counts if half of the
+nodes report one. Two racks of 16 machines with a cap of 1.5 Gb/s and 10 ms between them measured 1.46 Gb/s
+and 9.8 ms; single nodes gave 0.55 to 2.6. With no cap and a first threshold of 75%, 10 of 32 nodes
+reported a limit, so the threshold was lowered. Racks that join in several batches are not measured correctly.
+
+Like machines measured 0.4 to 1.4 Gb/s, depending on their three peers, and the slowest figure set the
+predicted time of a whole collective: one data-parallel plan was 33% too slow. Like nodes now share their
+medians. On one core the limit is the CPU, which both directions share, so the rate is their sum.
+
+Counting stolen time raised the cost from 3.4 to 5.5 s per GB (on different minutes of the same machines).
+Jobs still cost 6.5 to 7 s per GB. We guessed that a saturated stream is batched better, and measured
+bursts of 1 MiB with pauses instead: 5.43 s per GB against 5.46. The guess was wrong, and the change was
+dropped. The ratio of 1.25 is now a constant without a known cause, which the running job corrects. Later
+jobs found 1.24 to 1.46 without shaping, and 1.5 to 1.8 with it.

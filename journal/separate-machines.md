@@ -64,3 +64,23 @@ without a quorum, and say little. A second campaign of 203 faults, after the fix
 `soapstone reference` for this model at 4,096-token micro-batches needs about 40 GB, and was killed
 on a 32 GiB machine without a message. The digests here come from runs with 1,024-token micro-batches
 or with swap; neither changes a bit.
+
+## The searched plan against the baselines, again
+
+29 machines, 14 of one core and 15 of two, with the 1.1B model at batch 64. Each row is one run. The first six
+digits of every step's digest were compared with the reference's, and were equal.
+
+| Code | Plan | Predicted at join | Steps after the first |
+|---|---|---|---|
+| Before the folded schedules | `search`, 12 stages | 75 s | 95, 101 s |
+| The same | `pipeline`, 29 stages | 233 s, from speeds that earlier jobs had distorted | 169, 147 s |
+| With them, and with the drift term | `search`, 12 stages | 77 s | 83, 88, 88 s |
+| The same | `3d`, 14 stages x 2 | 118 s, calibrated by the run above | 124 s (first step 137 s) |
+
+That is 1.4 times `3d`. It is 1.6 times `pipeline` with equal code, and 1.8 times with the newer search; 2 was
+not reached, and `fsdp` was not run again. The machines' total speed allows 39 s, so they are not the limit.
+In the searched plan, weighted by speed, a node computed for 39 s, lost 7 s of its tasks to traffic, and
+waited 40 s. In the simulation the last stage starts after 14 s and ends 11 s before the first, because 64
+micro-batches must pass 12 stages whose weights arrive at about 1 Gb/s. With each node's measured speed and
+1.4 times the cost of traffic at join, it gives 83 s for the measured 86 s. The causes of the prediction
+errors above are in [simulator.md](simulator.md).

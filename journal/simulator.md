@@ -59,3 +59,84 @@ The 30 runs that followed (seeds 100 to 129) had a median error of 14.9%, from -
 cores, and the join-time probe that scales every prediction had ranged from 104 to 175 GFLOP/s in the
 first set. So these runs cannot show whether the model reaches 5%; they must be repeated on an idle
 machine, and on separate machines. No run exceeded its predicted memory.
+
+## Why every prediction on separate machines was too fast
+
+Workers were instrumented to record, for each step, the CPU time of each thread and kind of kernel, the
+host's busy and stolen time, and its bytes. 18 plans on 29 and 32 virtual machines (seeds 0 to 12 and 16
+to 20) and 12 local ones were the calibration set. Each was then predicted again offline with one
+input at a time replaced by its measured value.
+
+| Hypothesis | Measurement | Verdict |
+|---|---|---|
+| The model miscounts bytes | Interface counters were within 5% of it in each of 9 plans | No |
+| The probe's working set is too small | The median node ran at 0.87 to 0.94 of its probe, and 7% of compute time was stolen | Little |
+| The kinds of kernels are misjudged | Their ratios to the model were within 11% of each other | No |
+| Too little jitter | A node's speed was 17 to 22% (standard deviation) off its 40 ms probe, and changed 6 to 10% between steps | The main cause, but as lasting drift, not as jitter of tasks |
+| The probe runs on an idle host | Locally it gave 178 GFLOP/s, and steps ran at 0.72 to 0.88 of that. One core gave 81 to 156 within a minute | Yes, on loopback |
+| Traffic costs more than measured at join | A regression over 198 nodes gave 5.6 s per GB, 0.27 ms a message and 3% of the wall time, against 3.4 s per GB. Stolen time, which the link meter left out, was 1.0 to 1.9 s per GB | Yes |
+| Kernels lose more than their share to a tunnel | In plans that mostly communicate they took 1.2 to 1.6 times their modelled time, but are a tenth of those steps | True, and small |
+| Link figures describe their node | A node's cost at join correlated 0.2 with its cost in jobs; rates ranged from 0.4 to 1.4 Gb/s | No: they are noise, and are now pooled |
+| Posting a transfer is free | 60 to 170 us of executor time, against 15 in the model | No: now 130 us |
+
+With each step's true speeds, the 12 local plans were predicted with a median error of 4%, against 26%
+at join. The same substitution left 10 to 42% on the virtual machines, which was the cost of traffic.
+
+### Calibration by the running job
+
+The old speeds divided work by wall time, so a node that communicated much looked slow, and the simulator
+then charged its communication again. After a data-parallel job, the next plans were predicted at 14.5,
+17.0 and 26.1 s and took 7.3, 8.3 and 7.2 s. Replays of the 18 plans in their order, after step 2:
+
+| Version (each adds to the one above) | Median error | Worst |
+|---|---|---|
+| Profiles at join, pooled, with an assumed 25% of stolen time | 34% | 45% |
+| Rates from CPU time, a common factor, a factor on the cost of traffic, and the drift term | 26% | 83% |
+| Nodes that mostly communicate keep their speed | 22% | 120% |
+| They count as stragglers only if all their traffic could not explain it | 10.5% | 62% |
+| A node's traffic is no longer scaled by its arithmetic speed, unless it is a straggler | 6.4% | 16% |
+| The last, without the drift term | 7.5% | 17% |
+
+The contaminated samples came from pipeline stages with only an embedding or a norm, which measured far
+below their speed, and the rule that follows jumps believed them.
+
+The drift term is an integral for the expected maximum of the nodes' busy times. Random speeds in the event
+simulation were not built: a search would learn to avoid the nodes with bad draws. At join the term alone
+took the median from 34% to 21.5%. It has no separate part for ranks in lockstep, because local tensor
+plans of width 4 were within 3% without one. That was not measured on virtual machines.
+
+### Plans that were not used for calibration
+
+[docs/simulator.md](../docs/simulator.md) has the table. The aim was a median of 5% and a worst case of
+15%. On virtual machines we reached 9.4% and 31% after two steps, with 26 of 32 plans within 15%; the 18
+with a capped uplink had 11.0%, and the others 7.8%. Locally it was 4.9% and 34%, with 24 of 31 within
+15%. The measured time of step 2 itself misses the mean of steps 3 to 5 by 5.6% (worst 24%) and by 9.7%
+(33%), so a worst case of 15% is below the noise of three steps on either. The gap from 5.6% to 9.4% is
+the model's.
+
+- Of the local plans, 24 (seeds 300 to 323, 4 nodes) ran with the final rates, at a load average near 190
+  on the machine's other cores. The run of 8 more failed to start. We added the 7 earlier runs that no fit
+  had used (2 nodes of 2 cores, and bfloat16); the 24 alone have a median of 5.7%. The three bfloat16 plans
+  were within 1, 2 and 11%.
+- At join, all 32 plans on virtual machines were too fast, by a median of 24%. The calibrated speeds alone
+  brought the median signed error to -14%, the calibrated cost of traffic alone to -13%, and both to -3%.
+  So the join measurements got two factors, 1.4 on the deviation and 1.25 on the cost of a byte. Their
+  values are ratios from the calibration set, but we added them after seeing this result, so we do not
+  predict these plans again with them.
+- Data parallelism through the capped uplink took 16.8 s against 12.4 s, with steps from 12.7 to 18.0 s,
+  while the uplink needed 9 s. Credits may wait behind bulk data in the shaper's queue; not tested.
+- In the two worst random plans (-30%), one task had most of the error: a first fetch that ended at 2.8 s
+  instead of 0.9 s, and a stage of 11 replicas of width 2 whose tasks took 0.7 s instead of 0.3 s.
+  Both have one or two micro-batches, so the step is one chain of latencies. The cause was not found.
+
+After the kernels changed, attention, weight gradients and rowwise kernels took 0.91, 0.95 and 0.83 of their
+modelled time, relative to matrix products (8 local plans). Their rates were refitted.
+
+### Open
+
+- On 32 two-core machines, the logarithm of the real speed regressed on that at join with a slope of 0.57.
+  Shrinking the speeds at join towards their median should give better cuts; not tried.
+- A collective flow is slowed to its momentarily busiest node. One fetch of 3.7 s was simulated as 11 s
+  beside other stages' activations, which is probably pessimistic.
+- The calibrated cost of a byte includes that of messages, which the simulator adds again. That may be why
+  a tensor plan and a ring with many small transfers were 16 and 24% too slow.

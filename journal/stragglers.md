@@ -123,8 +123,41 @@ schedule ran.
 
 ## Open
 
-- The planner does not know of reassignment or drift, so it prefers few large micro-batches, and returns
-  to them when speeds are equal again.
+- Until a deviation of the speeds has been measured, the planner prefers few large micro-batches, which
+  cannot be reassigned.
 - Reassignment in pipelines would need routes that the neighbouring stages learn during the step.
 - A new schedule lowers and simulates the plan from scratch: 25 s at 480 nodes. Steps much shorter than
   that see more than two slow steps.
+
+## On 32 separate machines
+
+One-core virtual machines, a 16M model, 256 samples of 512 tokens, `benchmarks/stragglers.py`. Loops ran on
+one machine in steps 6 to 12. The last digest of every run equalled the reference's. Each row is one run.
+
+| Plan | Loops, and their share of the core | Steps 2 to 5 | Steps 6, 7, 8 | Steps 9 to 12 | Those over what the capacity allows |
+|---|---|---|---|---|---|
+| `search`, 3 stages | 4, 0.71 | 8.9 s | 22.4, 22.3, 9.8 | 8.7 | 0.96 |
+| `search`, 3 stages | 2, 0.61 | 8.4 | 10.9, 11.3, 7.7 | 8.2 | 0.95 |
+| `search`, 1 stage with reassignment | 2, 0.53 | 7.3 | 7.6, 7.9, 7.1 | 7.7 | 1.04 |
+| Given, 1 stage, never adapted | 2, 0.54 | 10.9 | 10.7, 13.9, 12.1 | 11.9 | 1.07 |
+
+Two loops were meant to leave a third, and left about half, because the worker's threads and the tunnel each
+get a share. Only the first row has a node at a third: its slow steps took 2.5 times as long, and the third
+step was 1.09 of what the capacity allows. No run restarted. The last row shows that half of a core is
+hardly worse than what the slowest of these machines does by itself.
+
+Without loops, the same given plan with 8 micro-batches a node took 9.2 s without reassignment, then 7.8 s
+with it, then 9.9 s without (means of 5 steps). The third pair did not run for lack of time. The first
+phases above agree: 10.9 s for the given plan, and 7.3 s for the same shape with reassignment and new
+schedules. Reassignment stays on.
+
+In two of three runs the search chose 3 stages, which ran 8.4 and 8.9 s against 7.3 s for the one stage
+that it chose in the other. It still underrates reassignment.
+
+## The gain that justifies a restart
+
+A search is free to exploit errors in the speeds and in the model, and at 480 nodes three switches of 8 to
+12 s gained nothing. A new plan must now save 5%, plus the median jitter of the speeds, plus the error of
+the running plan's own prediction, at most 30% in all. That first kept a job from taking back one node of
+four, so the part of a gain that added nodes explain needs no margin. The rule is tested in the closed-loop
+model; we have not repeated the small-batch run at 480 nodes with it.
