@@ -1,4 +1,4 @@
-# First runs on separate machines
+# Runs on separate machines
 
 Virtual machines with Zen 5 cores of 90 to 235 GFLOP/s and 4 GiB a core. Their traffic goes through
 tunnels that use their own cores ([link-measurement.md](link-measurement.md)). Every figure is one
@@ -84,3 +84,59 @@ waited 40 s. In the simulation the last stage starts after 14 s and ends 11 s be
 micro-batches must pass 12 stages whose weights arrive at about 1 Gb/s. With each node's measured speed and
 1.4 times the cost of traffic at join, it gives 83 s for the measured 86 s. The causes of the prediction
 errors above are in [simulator.md](simulator.md).
+
+## PyTorch on 32 machines, again
+
+The 146 tokens/s above would have given a ratio of 3.5. I suspected the layout, and tried five on 32 two-core
+machines: the 1.1B model at batch 64, micro-batches of one sample, compiled and fused, oneDNN, and two local
+copies of each step. The gradient norms of all layouts agree to four decimals.
+
+| Layout | First step | Later steps | Tokens/s |
+|---|---|---|---|
+| 4 stages x 8 ZeRO replicas | 334 s | 234 s | 140 |
+| 8 stages x 4 DDP replicas | 547 s | Over 120 s, when my timeout ended it | Under 273 |
+| 16 stages x 2 DDP replicas | 283 s | 138, 137 s | 238 |
+| 23 stages, and 9 machines idle | 442 s | 104 s | 314 |
+| DeepSpeed ZeRO-3, micro-batches of two | None in 6 minutes | | |
+| Soapstone at 49bb7e5, before the 23 stages | 70 s | 60, 55 s | 575 |
+| The same, after them | 65 s | 55, 57 s | 586 |
+| Soapstone at d822145 | 68 s | 59, 60 s | 553 |
+
+I had expected replicas to help, since they use every machine. Each replica made PyTorch slower: Gloo's
+all-reduce follows the last backward pass, and no computation hides it. The plain pipeline has none. So the
+ratio is 1.8 to 1.9, not 3.5 and not the 2.4 that I had before trying the last layout. That layout was timed
+for one step only, because the stages compile one after the other for seven minutes. Under DeepSpeed the first
+machine stopped answering, probably out of its 8 GiB; smaller micro-batches or recomputation were not tried.
+
+Of our 58 s, a node spends 36 s in kernels and waits 22 s. Nodes compute for 27 to 46 s, because stage cuts follow
+the speeds at join, of whose differences only 0.57 is real. A ratio of 2 needs 52 s.
+
+## 1,000 nodes
+
+Four nodes on each of 8, 120 and 250 machines. The 32-node runs are at 49bb7e5, and the others at d822145. The
+table of results is in [docs/scaling.md](../docs/scaling.md); its power loss is from the earlier run above.
+
+| Run | Every step, in seconds | Plan | Peak memory: measured, predicted |
+|---|---|---|---|
+| 32 nodes, batch 64 | 120, 104, 96 | 8 stages, width 2 | 3,482, 3,457 MB |
+| 32 nodes, batch 128 | 186, 177 | 6 stages, width 2 | 3,573, 3,590 MB |
+| 32 nodes, batch 256 | 356 | 4 stages, width 2 | 3,587, 3,608 MB |
+| 480 nodes, `fsdp`, capped uplinks | 80, 72 | 1 stage | 607, 682 MB |
+| 480 nodes, batch 256; a straggler from step 3 | 46, 38, 106, 71 | 12 stages, width 2 | 2,786, 2,870 MB |
+| 480 nodes, 3.0B; ten lost in step 3 | 59, 38, 61, 45 | 24 stages, width 4 | 2,059, 2,137 MB |
+| 470 nodes, batch 2,048 | 219 | 12 stages, width 1 | 3,427, 3,558 MB |
+| 1,000 nodes, batch 2,048 | 136 | 8 stages, width 2 | 3,018, 3,131 MB |
+| 1,000 nodes, batch 16; ten lost in step 11 | 21, 17, 16, 17, 17, 24, 30, 15, 14, 15, 19 | 16 stages, width 4 | 634, 727 MB |
+| 480 nodes, batch 16; a pause in step 3 | 31, 18, 23 | 15 stages, width 4 | 1,160, 1,240 MB |
+
+- At batch 256, 480 nodes went from 56 to 68 s a step to 38 s, and at batch 16 from 29 to 35 s to 18 s. The runs
+  cannot separate the gains of [relays](relays.md) and [folded schedules](folded-schedules.md).
+- The first row exceeded its predicted memory by 25 MB. With a cold kernel cache, workers still compiled a few
+  functions. The runs at d822145 have the fix, and none exceeded its prediction.
+- Steps 6 and 7 on 1,000 nodes were slow for no reason that I found. No fault was injected then.
+- The straggler run was sized for 38 s steps, and reached its time limit before adaptation could show. Four busy
+  loops take 0.84 of a core from a node that waits half the time, not the two thirds that I intended. The useful
+  finding is the delay: a schedule that takes 8 s to compute misses the step that has just begun.
+- The reference's single step at batch 2,048 took two hours on 12 shared cores. Start it first.
+- Every large run is as short as it could be, since 1,000 cores cost 17 core-hours a minute. A third of that went
+  to starting machines, copying files and planning.
