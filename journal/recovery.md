@@ -41,6 +41,7 @@ Two findings concerned the test machine, not the code:
 | Repairs are ranked by folded schedules | Costs 0.3 to 0.8 s. For a plan whose memory binds, the prediction went from 17.2 s to 15.7 s, against 15.6 s simulated; two other predictions became worse, at 6 and 11% too high |
 | Rebalancing has its own processes | Not measured. A repair no longer starts a cold process because the warm one is rebalancing |
 | A fully sharded repair leaves out replicas that do not lower the busiest one's samples | Kill overhead 3.5, 5.1, 3.9 and 3.8 s to 2.6, 3.6 and 2.6 s |
+| The margin for prediction errors shrinks by the fraction of added nodes | A simulated job on three nodes takes a fourth again |
 | A repair regroups before it considers a new shape | On 128 nodes, the slowest repair went from 6.0 s to 0.7 s, and goodput from 76% to 88% (below) |
 
 Leaving out replicas took three attempts. At first both variants competed, and four replicas lost whenever
@@ -57,6 +58,18 @@ took 0.9 to 1.6 s and storing 1.1 to 2.6 s.
 | Old code, bytecode cached | 6.5, 6.6, 6.1 s | 12.1, 13.2 s | | |
 | Both variants compete | 2.8, 6.1, 3.8, 7.3 s | 10.8, 12.2, 12.4 s | 7.5, 9.9, 10.3 s | 9.5, 10.3, 7.8 s |
 | Final | 4.7, 4.8, 5.6 s | 9.8, 11.7, 13.0 s | | |
+
+## Old and new code on a quiet machine
+
+Eight cores of another EPYC machine, alternating runs, bytecode cached. The new code includes other changes
+of the same hours.
+
+| | Kill, overhead | Return, next commit | Freeze | Failover |
+|---|---|---|---|---|
+| Old | 5.8, 5.8, 4.3 s | 8.4, 7.2, 6.9 s | 8.6, 10.3, 9.3 s | 8.0, 7.3, 7.8 s |
+| New | 3.5, 3.3, 3.4 s | 8.2, 7.0, 9.1 s | 8.1, 8.0, 8.1 s | 7.8, 7.1, 8.2 s |
+
+A kill still misses its 3 s. The return meets its target with either code, so that miss was the machine's.
 
 ## Goodput on 128 nodes
 

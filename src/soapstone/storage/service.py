@@ -130,5 +130,6 @@ class StoreService:
                     if self._is_closed.wait(chunk.entry.byte_count / SCRUB_BYTES_PER_SECOND):
                         return
                     self.store.verify_chunk(chunk)
+            self.store.disk.release_buffers()  # Else the rare peak of concurrent use would stay.
             if self._is_closed.wait(self._scrub_interval_seconds):
                 return
