@@ -13,7 +13,7 @@ for 135M on 16 Zen 5 cores). Much of a lead over it would have been the cost of 
 | Name | Options | Saves |
 |---|---|---|
 | `stock` | 4 ranks, DDP (FSDP2 for 1B), eager, unmodified MKL and allocator | nothing |
-| `tuned` | 4 ranks, ZeroRedundancyOptimizer, MKL shim, oneDNN, tcmalloc, huge pages, compiled blocks and loss, fused projections | nothing |
+| `tuned` | 4 ranks with ZeroRedundancyOptimizer (1 rank for the larger models), MKL shim, tcmalloc, huge pages, compiled blocks and loss, fused projections | nothing |
 | `durable` | `tuned` with `--checkpoint direct` | two synced copies of every step |
 | `dcp` | `tuned` with FSDP2 and `dcp.async_save` | two synced copies of every step |
 
@@ -28,16 +28,46 @@ rank, ZeRO, HSDP, 3 stages, 2 stages x 2 replicas (DDP and FSDP2), fused project
 recomputation, compilation and two launchers on loopback. They also agree after a resume from `direct`
 (DDP pipeline, ZeRO, FSDP2) and `async` checkpoints. Separate machines have not been tried.
 
-## Limits of these measurements
+## Choosing again on Zen 5
+
+The first options came from Zen 3 (the sections below). On Zen 5 they were tried again, with the MKL shim,
+tcmalloc, huge pages, compilation and fused projections in every run. Tokens/s in each run, without its first
+step; the machine's other cores were busy, and one set-up varies by up to 20%.
+
+| 6 cores, 135M with 6 layers and a fifth of the vocabulary, batch 12 | float32, oneDNN | float32, MKL | bfloat16 autocast | bfloat16 FSDP2 |
+|---|---|---|---|---|
+| 1 rank, micro-batch 6 | 2,477, 2,441 | | | |
+| 2 ranks, 2 | 2,370, 2,242 | 2,262, 2,493 | 3,460, 3,459 | 3,274, 3,003 |
+| 2 ranks, 6 | 2,521, 2,253, 2,685, 2,174 | 2,553, 3,007 | | 3,407, 3,562 |
+| 6 ranks, 1 | 2,327, 2,372 | | | |
+| 6 ranks, 2 | 2,465, 2,231 | | 3,492, 3,433 | 3,412, 3,487 |
+
+| 6 cores, 3 layers of a larger model | float32, oneDNN | float32, MKL | bfloat16 autocast | bfloat16 FSDP2 |
+|---|---|---|---|---|
+| 1.1B, batch 6: 1 rank | 523, 638, 632 | 611, 651, 698 | 1,139 | 1,094 |
+| 2 ranks | 472 | | 992 | 744 |
+| qwen2_350m, batch 2 x 2,048: 1 rank | 865 | 894 | | |
+| 2 ranks | | 919 | | |
+
+| 16 cores, 135M, batch 32, MKL | 6 layers, float32 | 6 layers, bfloat16 autocast | All layers, float32 |
+|---|---|---|---|
+| 4 ranks, micro-batch 2 | 3,185 | 4,854 | 1,140 |
+| 4 ranks, 8 | 2,951 | 5,242 | |
+| 1 rank, 8 | 3,729 | 5,238 | 1,080 |
+
+MKL won 7 of 9 pairs against oneDNN, so it is now pinned. FSDP2 does not beat autocast. One rank is pinned
+for the larger models, whose gradient exchange costs more than wide products lose on many threads; that was
+measured on 6 cores only. For 135M, the 6-layer proxy pointed to one rank and was wrong: its head is 57% of
+the work. The second step is often 5 to 15% slower than later ones, so `compare.py` now omits two steps.
+
+## Limits of the Zen 3 measurements
 
 - The 16-core figures are from **Zen 3** (AVX2, no bfloat16 instructions). I assumed that the benchmark
   machine was Zen 5, like the development machine, and lost most of the first sweep to timeouts.
 - Two runs shared the 32-core machine, 16 cores each. Each figure is one run of one or two timed steps.
   One set-up read 776, 748 and 619 on three machines, so **differences under 25% rank nothing**.
-- The bfloat16 set-ups copy the float32 layout and were not timed on 16 cores. Before quoting a ratio on
-  AVX-512, try `--torch-options` with `--layout fsdp2`, `--matmul mkl`, `--ranks 1` and `--ranks 8`.
 
-## Pinned set-ups: 16 Zen 3 cores, float32, tokens/s
+## The first pinned set-ups: 16 Zen 3 cores, float32, tokens/s
 
 `python benchmarks/compare.py --torch-only --rounds 1 --timed-steps 1 --model M --setups S`
 
@@ -48,7 +78,7 @@ recomputation, compilation and two launchers on loopback. They also agree after 
 | qwen2_350m, 8 x 2048 | not measured | 301 (sweep) | 285 | not measured |
 
 The timed step of `durable` overlaps the first save, which also allocates the files. Steady state
-starts at step 4, so keep the default `--timed-steps 4`, or more, for a ratio.
+starts at step 4, so a ratio needs at least four steps.
 
 ## Sweeps: 16 Zen 3 cores, float32, tokens/s
 
