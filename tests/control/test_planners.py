@@ -78,6 +78,16 @@ def test_processes_that_ended_while_idle_fail_no_request(job):
     assert asyncio.run(request_plan()).nodes == ("a", "b")
 
 
+def test_concurrent_requests_each_start_a_process(job):
+    async def request_plans():
+        pool, request = PlannerPool(COMMAND, 2), build_request(job, "ab", Planning("data"))
+        results = await asyncio.gather(pool.plan(request), pool.plan(request))
+        await pool.close()
+        return results
+
+    assert [result.nodes for result in asyncio.run(request_plans())] == [("a", "b")] * 2
+
+
 def test_a_cancelled_request_kills_its_process(job):
     async def cancel_request():
         pool = PlannerPool((sys.executable, "-c", "import time; time.sleep(1000)"), 1)

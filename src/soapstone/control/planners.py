@@ -61,7 +61,7 @@ class PlannerPool:
     async def plan(self, request: Request) -> Any:
         """Return the answer to `request`. Cancelling the call kills the process."""
         async with self._slots:
-            self._idle = [process for process in self._idle if process.returncode is None]
+            self._idle[:] = [process for process in self._idle if process.returncode is None]
             if not self._idle:
                 await self.start_process()
             process = self._idle.pop()
