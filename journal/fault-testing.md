@@ -19,7 +19,7 @@ store or routes. These tests were written separately from the system, against it
 | A submission is idempotent; export works during training and faults | API | Racing submitters; an exporter that never stops |
 
 Not checked here: partitions, packet loss and clock skew (they need separate machines), unsynced writes of
-etcd and SQLite, and pinned steps other than a job's last.
+etcd and SQLite.
 
 ## Decisions
 
@@ -83,8 +83,6 @@ The simulator catches its own versions of all four.
 
 ## Weaknesses that remain
 
-- A same-size edit of a corpus over 256 MiB is usually accepted, even when a running worker sees the file's
-  modification time change.
 - A node that restarts twice within 30 s is avoided for 30 s, which is most of the time of
   `test_node_returns_with_another_disk`.
 
@@ -138,3 +136,67 @@ kill with 1.4 s. The target is defined up to the next commit, minus one normal s
 The benchmark now prints that. What is left to gain is the first step after a recovery: it could extend
 the surviving redo chains instead of writing a full snapshot, and delay the copying of lost chunks, which
 that snapshot makes redundant anyway.
+
+## The second check: concurrent jobs
+
+After the changes to recovery, plan repair, relays and etcd reads, the check was repeated separately from
+that work. The earlier campaigns (1,465 local faults, and 203 on 23 machines) had these gaps:
+
+| Gap | Now |
+|---|---|
+| One job at a time, in float32, with one node to a host | `--shared`: two or three recorders, both precisions and formats, hosts and racks |
+| Nothing showed which plans had run | The record has each plan's exchange and format |
+| Copies were counted by node, and data was lost on one node | Both by host |
+| No kept step or backup was ever read | Each is exported or read, and its digest recomputed |
+| Nothing checked that an answered pause or cancellation holds, or that a node serves one job | The campaign and the label `queue` do |
+| No drain, update or killed planner during other faults | Drawn like faults |
+
+### Bugs found
+
+I found 1 to 4 by reading, and confirmed each with a test that failed first. None gave a wrong digest or
+lost a step.
+
+1. **A job failed where P5 promises a pause.** "No plan fits" was final if all nodes were connected, which
+   includes drained ones, or if the job had its `max_nodes`, even with a smaller replacement node. By the
+   code, it was also final after losses in a cluster that had grown beyond `--expected-nodes`. Tests:
+   `test_a_job_that_does_not_fit_during_a_drain_pauses` and the next one in `test_scenarios.py`.
+2. **An admitted job could fail on mixed hardware.** Sizing assumes the largest nodes, but the queue granted
+   them by name. It now grants the largest first.
+3. **A forward jump of the controller's clock starved a user.** The jump was charged as use of nodes. In the
+   simulator, after a jump of a day, one job reached step 272 while the other stayed at step 4.
+4. **Planners that died while idle each failed a later request**, and the third failure fails a job.
+5. **My fix of 4 crashed controllers.** It rebound the list of idle processes while a concurrent request
+   was awaiting a new process for the old list. My test had only one request. Seed 312 found it, and it
+   crashed two controllers on the separate machines, where standbys took over. It was on main for 18 minutes.
+
+Tasks were also timed by the system clock, which a jump would have turned into wrong speeds; they now use
+the monotonic one.
+
+I expected bugs in the relays and in regrouping, and found none. A script repaired 78 random jobs' plans
+four times each for changing node sets, and validated and rebalanced each plan. For 35 tiny jobs it also
+ran the plans against the reference; for the other 43, memory was tight, and no repair failed where a new
+search fitted.
+
+### Campaigns
+
+Locally, 16 shared cores had load averages of 50 to 330, so a cluster managed only 1 to 10 faults a minute.
+
+| Campaign | Commit | Faults | Steps | Longest stall | Result |
+|---|---|---|---|---|---|
+| Seeds 200-202, one job | 0319e96 or just after | 121 | 321 | 14 s | Passed |
+| 300-303, shared | The same | 60 | 1,971 | 111 s | Passed |
+| 311, shared, twice | Before and after fix 4 | 3 and 12 | 85 and 448 | 84 s | Exceeded 180 s, see below |
+| 310, 312, shared | With bug 5 | 60 | 1,175 | 92 s | 310 passed; 312 found bug 5 |
+| 312, 313, shared | 8d3487b | 61 | 1,408 | 63 s | Passed |
+| 35 separate machines, four jobs | 9181a0b; controllers on 8d3487b from their restarts, all after 6 minutes | 99 | 6,913 | 44 s | No violation; bug 5 |
+
+Several more runs were stopped unchecked, to move to newer code or other cores.
+
+**Seed 311** twice missed three steps in 180 s. Its job was running, with steps of 62 and 81 s. I took the
+second plan from etcd and ran it alone: a random plan with 15,076 messages and 3.9 s of CPU time a step,
+against 1,412 messages for the other job's plan. On the same overloaded cores it took 24 s. So I attribute
+both failures to overload, and changed neither the limit nor the seed.
+
+On the separate machines, a controller that is cut off from etcd keeps its nodes for up to 10 s. Its
+successor then shows every job as paused for lack of copies until they have joined it, once for 4 s. That
+costs time, and its reason can alarm a user.
