@@ -168,6 +168,8 @@ lost a step.
 5. **My fix of 4 crashed controllers.** It rebound the list of idle processes while a concurrent request
    was awaiting a new process for the old list. My test had only one request. Seed 312 found it, and it
    crashed two controllers on the separate machines, where standbys took over. It was on main for 18 minutes.
+6. **A planner that was killed while it sized a job failed the submission** with status 500, and the error
+   was cached for 5 s. Sizing now gets three attempts, like a plan. Seed 311 found it.
 
 Tasks were also timed by the system clock, which a jump would have turned into wrong speeds; they now use
 the monotonic one.
@@ -188,6 +190,7 @@ Locally, 16 shared cores had load averages of 50 to 330, so a cluster managed on
 | 311, shared, twice | Before and after fix 4 | 3 and 12 | 85 and 448 | 84 s | Exceeded 180 s, see below |
 | 310, 312, shared | With bug 5 | 60 | 1,175 | 92 s | 310 passed; 312 found bug 5 |
 | 312, 313, shared | 8d3487b | 61 | 1,408 | 63 s | Passed |
+| 311, shared, at a lower load | 8d3487b | 31 | 822 | | No hang; found bug 6 |
 | 35 separate machines, four jobs | 9181a0b; controllers on 8d3487b from their restarts, all after 6 minutes | 99 | 6,913 | 44 s | No violation; bug 5 |
 
 Several more runs were stopped unchecked, to move to newer code or other cores.
@@ -195,7 +198,8 @@ Several more runs were stopped unchecked, to move to newer code or other cores.
 **Seed 311** twice missed three steps in 180 s. Its job was running, with steps of 62 and 81 s. I took the
 second plan from etcd and ran it alone: a random plan with 15,076 messages and 3.9 s of CPU time a step,
 against 1,412 messages for the other job's plan. On the same overloaded cores it took 24 s. So I attribute
-both failures to overload, and changed neither the limit nor the seed.
+both failures to overload, and changed neither the limit nor the seed. At a load average near 60, the seed had
+no hang.
 
 On the separate machines, a controller that is cut off from etcd keeps its nodes for up to 10 s. Its
 successor then shows every job as paused for lack of copies until they have joined it, once for 4 s. That

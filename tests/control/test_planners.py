@@ -7,7 +7,7 @@ import sys
 import psutil
 import pytest
 
-from soapstone.control.planners import COMMAND, PlannerPool
+from soapstone.control.planners import COMMAND, PlannerPool, Planners
 from soapstone.models.build import build_graph
 from soapstone.protocol.api import Planning, Specification
 from soapstone.protocol.encoding import (
@@ -86,6 +86,19 @@ def test_concurrent_requests_each_start_a_process(job):
         return results
 
     assert [result.nodes for result in asyncio.run(request_plans())] == [("a", "b")] * 2
+
+
+@pytest.mark.parametrize(("crash_count", "is_answered"), [(2, True), (3, False)])
+def test_sizing_is_repeated_after_a_planner_crash(monkeypatch, crash_count, is_answered):
+    crash = PlanFailure("the planner ended with status -9", is_input_error=False)
+    refusal = PlanFailure("the model does not fit", is_input_error=True)
+    results = iter([crash] * crash_count + [refusal])
+
+    async def answer_request(pool, request):
+        return next(results)
+
+    monkeypatch.setattr(PlannerPool, "plan", answer_request)
+    assert asyncio.run(Planners().size_job(None)) == (refusal if is_answered else crash)
 
 
 def test_a_cancelled_request_kills_its_process(job):

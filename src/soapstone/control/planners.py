@@ -19,6 +19,7 @@ from soapstone.protocol.environment import (
     Request,
     SizingRequest,
 )
+from soapstone.protocol.plans import MAX_PLANNER_FAILURES
 from soapstone.protocol.record import Sizing
 from soapstone.transport.frames import LENGTH_BYTES, decode_length, encode_frame
 
@@ -127,9 +128,13 @@ class Planners:
         return await self._rebalancing.plan(request)
 
     async def size_job(self, request: SizingRequest) -> Sizing | PlanFailure:
-        """Return the answer to `request`."""
+        """Return the answer to `request`. A planner that fails is replaced, as for a plan."""
         async with self._sizing_slots:
-            return await self._foreground.plan(request)
+            for _ in range(MAX_PLANNER_FAILURES):
+                result: Sizing | PlanFailure = await self._foreground.plan(request)
+                if isinstance(result, Sizing) or result.is_input_error:
+                    break
+            return result
 
     async def close(self) -> None:
         """Kill the idle processes."""
