@@ -47,6 +47,9 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | Entry | Topic |
 |---|---|
 | [token-files](token-files.md) | Reading token files in place: fingerprints, documents and sample order |
+| [memory](memory.md) | Why the memory prediction was exceeded, RSS over long runs, and the reference's memory |
+| [precision](precision.md) | The validation loss in bfloat16 against float32 |
+| [command-timings](command-timings.md) | The slowest commands on large inputs, and files as users save them |
 | [embedded-cluster](embedded-cluster.md) | Start-up, shutdown and output files of `train` |
 | [queue](queue.md) | The fair-share policy against its alternatives; access control |
 | [installation](installation.md) | `init`, `doctor`, and how the operator's guide was checked |

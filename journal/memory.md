@@ -33,7 +33,24 @@ store can borrow about ten buffers of 4 MiB during a recovery, and a normal step
 
 ## Long runs
 
-GROWTH
+RSS in MiB, as medians of the second and the last tenth of a run of a tiny job with document packing:
+
+| Process | 20,000 steps, before | 40,000 steps | 20,000 steps, last run |
+|---|---|---|---|
+| `train` | 77.2 to 84.2 | 76.2 to 76.6 | 76.5 to 76.9 |
+| Worker | 97.2 to 100.2 | 98.1 to 98.4 | 91.3 to 91.6 |
+| Agent | 77.3 to 79.2 | 78.2 to 84.0 | 81.6 to 85.6 |
+| Controller | 64.5 to 66.5 | 65.1 to 67.6 | 65.1 to 68.7 |
+
+- `train` kept every history row for the summary, 400 bytes a step. It now keeps 8.
+- Workers fill bounded caches of kernel schedules, one entry for each shape.
+- Agents rise in steps of 2 MiB. I feared a leak in the scrubber, but a run with a scrub every second
+  stayed flat. A scrub that overlaps two writes adds a buffer to the store's pool. The pool is now
+  released after each scrub; the three runs above precede that change.
+- The controller's rise stopped after 24,000 steps in the long run. `tracemalloc` found no Python
+  object that keeps growing; SQLite's page cache is a guess that I did not check.
+
+The agents and the controller exceed the script's limit of 2 MiB, so it exited with status 1.
 
 ## The reference
 
