@@ -191,6 +191,7 @@ Locally, 16 shared cores had load averages of 50 to 330, so a cluster managed on
 | 310, 312, shared | With bug 5 | 60 | 1,175 | 92 s | 310 passed; 312 found bug 5 |
 | 312, 313, shared | 8d3487b | 61 | 1,408 | 63 s | Passed |
 | 311, shared, at a lower load | 8d3487b | 31 | 822 | | No hang; found bug 6 |
+| 311, 312, shared, after all fixes | 186c06b | 62 | 2,836 | 18 s | Passed |
 | 35 separate machines, four jobs | 9181a0b; controllers on 8d3487b from their restarts, all after 6 minutes | 99 | 6,913 | 44 s | No violation; bug 5 |
 
 Several more runs were stopped unchecked, to move to newer code or other cores.
