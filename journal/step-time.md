@@ -70,10 +70,11 @@ nodes of 10 to 19 cores, and at least two. Machines with more than 32 cores were
 I first chose nodes of 8 cores, because one run of 2 x 16 took 4.54 s against 3.77 s. That run's virtual
 CPUs had waited 94 s for the host, against 1 to 35 s in the others, and the result did not repeat.
 
-## The 1.1B model is bound by its commit
+## The 1.1B model is probably bound by its commit
 
 On 16 Zen 5 cores in bfloat16, it ran at 0.76 times the rate of durable PyTorch. The disk was too small for a
-redo log, so each step stored 26 GB. In a second run, steps 2 and 3 computed for 18 to 20 s and then waited 0.5
+redo log, so each step stored 26 GB. In a second run, which shared cores and disk with the test suite and
+is therefore only an indication, steps 2 and 3 computed for 18 to 20 s and then waited 0.5
 and 13.2 s for the previous commit. Writers and stores used 25 CPU seconds a step. PyTorch wrote as much within
 its 25 s step, but overwrites two sets of files, while the stores create and delete theirs; whether that
 explains the 31 s was not tested. My proxies had too few parameters to reach the disk's limit, so I found this
