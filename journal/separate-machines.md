@@ -107,6 +107,8 @@ all-reduce follows the last backward pass, and no computation hides it. The plai
 ratio is 1.8 to 1.9, not 3.5 and not the 2.4 that I had before trying the last layout. That layout was timed
 for one step only, because the stages compile one after the other for seven minutes. Under DeepSpeed the first
 machine stopped answering, probably out of its 8 GiB; smaller micro-batches or recomputation were not tried.
+MKL later proved at least as fast as oneDNN on these CPUs ([pytorch-baseline.md](pytorch-baseline.md)), so the
+ratio may be lower still.
 
 Of our 58 s, a node spends 36 s in kernels and waits 22 s. Nodes compute for 27 to 46 s, because stage cuts follow
 the speeds at join, of whose differences only 0.57 is real. A ratio of 2 needs 52 s.
