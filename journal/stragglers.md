@@ -161,3 +161,12 @@ A search is free to exploit errors in the speeds and in the model, and at 480 no
 the running plan's own prediction, at most 30% in all. That first kept a job from taking back one node of
 four, so the part of a gain that added nodes explain needs no margin. The rule is tested in the closed-loop
 model; we have not repeated the small-batch run at 480 nodes with it.
+
+## Unexplained: a schedule that stays for four minutes
+
+`test_a_slow_node_gets_fewer_micro_batches_without_a_restart` takes 11 s alone, but took 295 and 333 s in two
+parallel runs of the suite. In the second, the first new schedule came at once (predicted gain 0.71), and another
+6 s later (0.24). After one more request, none was made for four minutes, while steps took about 1.2 s. The test
+ended at step 256, after a new round of requests. Either the second schedule gave the slow node too large a share and
+nothing compares measured with predicted gains, or counting merged spans is a poor measure of a share. Neither
+has been tested.
