@@ -7,6 +7,7 @@ are the control plane's own: CPU use, the latency of `status`, and the time of a
 import argparse
 import asyncio
 import json
+import logging
 import multiprocessing
 import resource
 import statistics
@@ -87,6 +88,10 @@ class EmulatedAgent:
             heartbeats.cancel()
             self.channel.close()
 
+    def report_lost_peer(self, peer):
+        reason = f"the connection to {peer} failed"
+        self._reply(self.start, messages.WorkerFailed, kind="peer", reason=reason, peer=peer)
+
     async def _send_heartbeats(self, seconds):
         while True:
             worker = self.start and messages.WorkerProgress(
@@ -146,12 +151,20 @@ def run_nodes(address, node_count, step_seconds, lost_count, is_fault_due):
         tasks = [asyncio.create_task(agent.run(address)) for agent in agents]
         await asyncio.to_thread(is_fault_due.wait)
         print(f"compressed plan: {cluster.plan_bytes} bytes", flush=True)
-        for task in [t for t, agent in zip(tasks, agents, strict=True) if agent.start][:lost_count]:
+        workers = [(task, agent) for task, agent in zip(tasks, agents, strict=True) if agent.start]
+        for task, _ in workers[:lost_count]:
             task.cancel()
+        for _, agent in workers[lost_count:]:
+            agent.report_lost_peer(workers[0][1].node.name)
         await asyncio.wait(tasks)
 
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     asyncio.run(run_agents())
+
+
+def run_logging_controller(options):
+    logging.basicConfig(filename=options.directory / "log", level=logging.INFO)
+    run_controller(options)
 
 
 def build_job(config_path):
@@ -203,7 +216,7 @@ def measure_controller(arguments, directory, processes):
     options = ControllerOptions(
         directory=directory, secret=SECRET, token=SECRET, expected_node_count=arguments.nodes
     )
-    processes.append(multiprocessing.Process(target=run_controller, args=[options]))
+    processes.append(multiprocessing.Process(target=run_logging_controller, args=[options]))
     processes[0].start()
     while not (directory / "address").exists():
         time.sleep(0.05)
@@ -218,9 +231,11 @@ def measure_controller(arguments, directory, processes):
     processes[1].start()
     print("start", json.dumps(observe_job(client, job_id, process, lambda s: s.step >= 1)))
     print("steady", json.dumps(observe_job(client, job_id, process, lambda s: s.step >= 16)))
-    is_fault_due.set()
-    figures = observe_job(client, job_id, process, lambda s: s.recovery_count and not s.reason)
-    print("recovery", json.dumps(figures))
+    with (directory / "log").open() as log:
+        log.read()
+        is_fault_due.set()
+        figures = observe_job(client, job_id, process, lambda s: s.recovery_count and not s.reason)
+        print("recovery", json.dumps(figures | {"log_line_count": len(log.readlines())}))
 
 
 def main():

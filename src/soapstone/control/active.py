@@ -23,7 +23,7 @@ from soapstone.protocol.record import JobRecord
 from soapstone.protocol.writer import RecordWriter
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.transport.channel import Channel
-from soapstone.transport.frames import encode_frame
+from soapstone.transport.outbox import Outbox
 
 logger = logging.getLogger(__name__)
 
@@ -61,6 +61,8 @@ class ActiveController:
         self._term = term
         self._stored_nodes = {node.name: node for node in nodes}
         self._channels: dict[str, Channel] = {}
+        self._outbox = Outbox()
+        self._logged_generations: dict[tuple[str, messages.FailureKind], int] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._plan_tasks: dict[tuple[str, bool], asyncio.Task[None]] = {}
         self._ended: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
@@ -87,6 +89,7 @@ class ActiveController:
         """Drive `jobs` until the term ends with `DeposedError` or an unexpected exception."""
         for record, blobs in jobs:
             self.coordinator.add_job(record, blobs, is_new=False)
+        self._start_task(self._outbox.send_forever())
         self._start_task(self._advance_forever())
         self._start_task(self._store_nodes_forever())
         self._start_task(self._store_registry_forever())
@@ -157,10 +160,8 @@ class ActiveController:
         return time.time()
 
     def send(self, names: Iterable[str], message: messages.ToAgent) -> None:
-        frame = encode_frame(message)
-        for name in names:
-            if (channel := self._channels.get(name)) is not None:
-                channel.send_frame(frame)
+        channels = [self._channels[name] for name in names if name in self._channels]
+        self._outbox.add_message(channels, message)
 
     def disconnect(self, name: str) -> None:
         logger.warning("node %s disconnected", name)
@@ -186,9 +187,16 @@ class ActiveController:
             with self._guard_coordinator():
                 self.coordinator.handle_message(name, message)
             if isinstance(message, messages.WorkerFailed):
-                logger.warning("job %s, node %s: %s", message.job_id, name, message.reason)
+                self._log_failure(name, message)
             if not isinstance(message, messages.Heartbeat | messages.StepStored):
                 self._has_event.set()
+
+    def _log_failure(self, name: str, failure: messages.WorkerFailed) -> None:
+        """Log a generation's first failure of each kind. Every peer reports a lost worker."""
+        key = failure.job_id, failure.kind
+        if self._logged_generations.get(key, 0) < failure.generation:
+            self._logged_generations[key] = failure.generation
+            logger.warning("job %s, node %s: %s", failure.job_id, name, failure.reason)
 
     def _end_session(self, name: str) -> None:
         if name in self._channels:

@@ -2,6 +2,7 @@
 
 import asyncio
 import fcntl
+import gc
 import ipaddress
 import resource
 import signal
@@ -32,6 +33,7 @@ def run_controller(options: ControllerOptions) -> None:
     """Run a controller until SIGTERM or SIGINT."""
     _, max_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_files, max_files))
+    gc.freeze()  # A full collection blocks the event loop, and would traverse every module.
     asyncio.run(_serve_until_signal(options))
 
 

@@ -83,12 +83,12 @@ class Coordinator:
         if differences := join.versions.describe_differences(VERSIONS):
             reason = f"node {name} is incompatible: {'; '.join(differences)}"
             return messages.Refusal(reason=reason, is_permanent=True)
-        for other_name, member in self.membership.members.items():
-            if (other_name == name) != (member.join.disk_id == join.disk_id):
-                shared = "name" if other_name == name else f"disk id {join.disk_id}"
-                reason = f"node {name} has the same {shared} as the connected node {other_name}"
-                return messages.Refusal(reason=reason, is_permanent=False)
-        return None
+        disk_user = self.membership.find_disk_user(join.disk_id)
+        if disk_user == (name if name in self.membership.members else None):
+            return None
+        shared = f"disk id {join.disk_id}" if disk_user else "name"
+        reason = f"node {name} has the same {shared} as the connected node {disk_user or name}"
+        return messages.Refusal(reason=reason, is_permanent=False)
 
     def handle_join(self, join: messages.Join) -> None:
         """Begin a session. `check_join` has passed, and any earlier session has ended."""

@@ -100,6 +100,8 @@ class Membership:
         self._previous_node_count = len(self.known)
         self._exclusions: dict[str, Exclusion] = {}
         self._excluded: set[str] = set()
+        self._names_by_disk_id: dict[str, str] = {}
+        self._writable: tuple[int, list[Member]] = (self.version, [])
         self._has_started = False
         now = environment.get_time()
         self.started_at = self._departed_at = self._checked_at = now
@@ -114,8 +116,13 @@ class Membership:
         self.members[join.node.name] = Member(join, now, now, set(join.job_ids))
         self.members[join.node.name].is_drained = join.node.name in self.drained
         self.known[join.node.name] = join.node
+        self._names_by_disk_id[join.disk_id] = join.node.name
         self.speeds.forget_node(join.node.name)
         self.version += 1
+
+    def find_disk_user(self, disk_id: str) -> str | None:
+        """Return the name of the member that joined with `disk_id`, if any."""
+        return self._names_by_disk_id.get(disk_id)
 
     def set_drained(self, names: Iterable[str]) -> None:
         """Make `names` the nodes that an operator has drained."""
@@ -126,7 +133,7 @@ class Membership:
 
     def remove_member(self, name: str) -> None:
         """End the session of node `name`."""
-        del self.members[name]
+        self._names_by_disk_id.pop(self.members.pop(name).join.disk_id, None)
         now = self._environment.get_time()
         if now - self._departed_at >= 2 * self._timeouts.repair_seconds:
             self._departed_at = now
@@ -199,8 +206,10 @@ class Membership:
 
     def list_writable(self) -> list[Member]:
         """Return the members that can store chunks, draining ones included, by name."""
-        names = sorted(name for name in self.members if self.get_problem(name) is None)
-        return [self.members[name] for name in names]
+        if self._writable[0] != self.version:
+            names = sorted(name for name in self.members if self.get_problem(name) is None)
+            self._writable = self.version, [self.members[name] for name in names]
+        return list(self._writable[1])
 
     def list_usable(self) -> list[Node]:
         """Return the nodes that can run a worker, by name."""
