@@ -3,10 +3,11 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from soapstone.planner.planning import plan_job, simulate_plan
+from soapstone.planner.planning import build_plan, plan_job, simulate_plan
 from soapstone.planner.rebalance import rebalance_plan, search_with_eviction
 from soapstone.protocol.speeds import Speed, scale_cluster
 from soapstone.spec.job import Resources
+from soapstone.spec.plan import Strategy
 from tests.support.planning import GIB, describe_cluster, describe_job
 
 
@@ -66,3 +67,16 @@ def test_a_pipeline_is_rebalanced_within_the_predicted_peak_memory(slow_node):
     assert result.step_seconds < 0.7 * result.running_step_seconds
     predicted = simulate_plan(job, slowed, replace(plan, schedule=result.schedule)).plan.predicted
     assert predicted.peak_memory_bytes <= plan.predicted.peak_memory_bytes
+
+
+def test_replicas_of_a_short_pipeline_hold_the_micro_batches_of_a_straggler():
+    job, cluster = describe_job(512, 12, batch_size=52), describe_cluster(96)
+    strategy = plan_job(job, describe_cluster(6), "pipeline").strategy
+    stages = tuple(
+        replace(stage, replicas=tuple((16 * index + offset,) for offset in range(16)))
+        for index, stage in enumerate(strategy.stages)
+    )
+    plan = build_plan(job, cluster, Strategy(stages, job.data.max_sample_tokens))
+    slowed = scale_cluster(cluster, {"node2": Speed(1 / 3)})
+    result = rebalance_plan(job, slowed, plan, plan.schedule)
+    assert result.step_seconds < 1.05 * plan.predicted.step_seconds

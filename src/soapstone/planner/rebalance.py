@@ -3,10 +3,12 @@
 from collections import Counter, defaultdict
 from contextlib import suppress
 from dataclasses import replace
+from math import inf
 from statistics import median_high
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from soapstone.planner.assembly import Assembler
 from soapstone.planner.planning import pause_collector, plan_job
@@ -25,7 +27,10 @@ _MAX_SUBDIVISION, _MAX_SUBDIVIDED_TASK_COUNT = 16, 100_000
 _SUBDIVISION_GAIN = 1.02
 """Smaller micro-batches are tried only if they divide the busiest node's time by more than this."""
 
-_SELECTIVE_ATTEMPTS, _MAX_FIT_ATTEMPTS = 2, 8
+_MAX_BYPASS_LOSS = 1.1
+"""Routes that bypass the stragglers are tried if the busiest node's time grows by at most this."""
+
+_SELECTIVE_ATTEMPTS, _MAX_FIT_ATTEMPTS = 3, 9
 _USABLE_MEMORY_FRACTION = 0.99
 _STRAGGLER_RATIO = 0.7
 """A node with a CPU, link or disk below this part of the median node's is tried for eviction."""
@@ -79,6 +84,13 @@ def _list_fast_nodes(cluster: Cluster) -> list[Node]:
     ]
 
 
+def _block_stragglers(timing: StageTiming) -> StageTiming:
+    """Return `timing` with infinite task times for the replicas far slower than the median one."""
+    limit = median_high(map(sum, timing.task_seconds)) / _STRAGGLER_RATIO
+    seconds = [phases if sum(phases) <= limit else [inf] for phases in timing.task_seconds]
+    return timing._replace(task_seconds=seconds)
+
+
 class _Rescheduler(Assembler):
     """Builds and simulates other schedules for the strategy and owners of a plan."""
 
@@ -94,15 +106,23 @@ class _Rescheduler(Assembler):
         self._profiles_by_count: dict[int, list[list[PhaseProfile]]] = {}
 
     def list_schedules(self) -> list[Schedule]:
-        """Return the planned schedule, and new ones with its and with a finer micro-batch size."""
+        """Return the planned schedule, and new ones with its and with a finer micro-batch size.
+
+        One bypasses the stragglers, whose long tasks delay a pipeline even if they are few.
+        """
         options: list[tuple[list[StageTiming], Routes]] = []
-        hardware, best_seconds = self._problem.hardware, float("inf")
+        hardware, best_seconds = self._problem.hardware, inf
         for count in self._list_counts():
             timings = list_stage_timings(hardware, self._stages, self._get_profiles(count))
             routes = assign_routes(self._stages, timings, count)
             seconds = self._get_busiest_seconds(timings, routes)
             if seconds * _SUBDIVISION_GAIN < best_seconds:
                 options[1:], best_seconds = [(timings, routes)], seconds
+        timings, routes = options[-1]
+        bypass = assign_routes(self._stages, list(map(_block_stragglers, timings)), len(routes[0]))
+        bypass_seconds = self._get_busiest_seconds(timings, bypass)
+        if bypass != routes and bypass_seconds <= _MAX_BYPASS_LOSS * best_seconds:
+            options.append((timings, bypass))
         return [self._planned, *filter(None, (self._fit_schedule(*option) for option in options))]
 
     def simulate_schedule(self, schedule: Schedule) -> float:
@@ -142,38 +162,41 @@ class _Rescheduler(Assembler):
     def _fit_schedule(self, timings: list[StageTiming], routes: Routes) -> Schedule | None:
         """Lower the in-flight limits of replicas that exceed their memory, until none does.
 
-        A new order also changes how long other nodes hold their outboxes, so later attempts lower
-        all replicas of those stages, which ends the search.
+        A replica starts with the highest planned limit of its stage, because its share may have
+        grown. Only a node's last stage is lowered at first, as its frames are freed soonest. A new
+        order also changes how long other nodes hold their outboxes, so later attempts lower all
+        replicas of those stages, which ends the search.
         """
         useful = list_useful_in_flight(self._stages, timings, routes)
         planned = self._count_planned_in_flight()
-        limits = [
-            [max(1, min(limit, planned[stage, replica])) for replica, limit in enumerate(row)]
-            for stage, row in enumerate(useful)
-        ]
-        first_limits = [list(row) for row in limits]
+        limits = [np.minimum(row, peaks.max()) for row, peaks in zip(useful, planned, strict=True)]
+        first_limits = [np.minimum(*pair) for pair in zip(limits, planned, strict=True)]
         for attempt in range(_MAX_FIT_ATTEMPTS):
-            schedule = Schedule(routes, order_tasks(self._stages, timings, routes, limits))
+            order = order_tasks(self._stages, timings, routes, [row.tolist() for row in limits])
+            schedule = Schedule(routes, order)
             program, node_programs, task_bytes = self._expand_nodes(schedule)
             is_over = task_bytes > self._max_task_bytes
             if not is_over.any():
                 self._expanded[schedule] = (program, node_programs)
                 return schedule
-            for row, first_row, stage in zip(limits, first_limits, self._stages, strict=True):
-                exceeding = is_over[np.array(stage.replicas)].any(axis=1).tolist()
-                is_whole_stage = attempt >= _SELECTIVE_ATTEMPTS and any(exceeding)
-                for replica, (limit, first) in enumerate(zip(row, first_row, strict=True)):
-                    is_lowered = exceeding[replica] or (is_whole_stage and limit == first)
-                    row[replica] = max(1, limit - is_lowered)
+            for stage, row in reversed(list(enumerate(limits))):
+                nodes = np.array(self._stages[stage].replicas)
+                is_lowered = is_over[nodes].any(axis=1)
+                if attempt >= _SELECTIVE_ATTEMPTS and is_lowered.any():
+                    is_lowered |= row >= first_limits[stage]
+                lowered = np.minimum(row - 1, planned[stage]) if attempt else row - 1
+                limits[stage] = np.where(is_lowered, np.maximum(1, lowered), row)
+                if not attempt:
+                    is_over[nodes] = False
         return None
 
-    def _count_planned_in_flight(self) -> Counter[tuple[int, int]]:
-        """Return the most micro-batches that each (stage, replica) holds in the planned order."""
+    def _count_planned_in_flight(self) -> list[NDArray[np.int64]]:
+        """Return the most micro-batches that each replica of each stage holds in the plan."""
         current: Counter[tuple[int, int]] = Counter()
-        peaks: Counter[tuple[int, int]] = Counter()
+        peaks = [np.zeros(len(stage.replicas), np.int64) for stage in self._stages]
         for task in self._planned.order:
-            key = (task.stage, self._planned.routes[task.stage][task.micro_batch])
-            last_phase = Phase.INPUT_GRADIENT + self._stages[task.stage].defer_weight_gradients
-            current[key] += (task.phase == Phase.FORWARD) - (task.phase == last_phase)
-            peaks[key] = max(peaks[key], current[key])
+            stage, replica = task.stage, self._planned.routes[task.stage][task.micro_batch]
+            last_phase = Phase.INPUT_GRADIENT + self._stages[stage].defer_weight_gradients
+            current[stage, replica] += (task.phase == Phase.FORWARD) - (task.phase == last_phase)
+            peaks[stage][replica] = max(peaks[stage][replica], current[stage, replica])
         return peaks
