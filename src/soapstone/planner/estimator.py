@@ -10,6 +10,7 @@ from math import ceil, log2
 from typing import NamedTuple
 
 from soapstone.planner import rates
+from soapstone.planner.drift import get_reassignment_loss
 from soapstone.planner.node_groups import NodeGroup
 from soapstone.planner.problem import Problem
 from soapstone.planner.stage_load import ExchangeOptions, StageLoad, StageLoads
@@ -148,7 +149,10 @@ class Estimator:
         replica_count = sum(min(count, len(group.replicas)) for group in groups)
         drift_seconds = busy_seconds * self.loads.groups.get_expected_rise(replica_count)
         if can_reassign(stages, count):
-            drift_seconds = min(drift_seconds, loads[0].task_seconds)
+            group = loads[0].group
+            task_seconds = [loads[0].task_seconds * group.mean_speed / s for s in group.speeds]
+            loss_seconds = get_reassignment_loss(task_seconds, count, busy_seconds)
+            drift_seconds = min(drift_seconds, loss_seconds)
         return Estimate(
             max(seconds) + drift_seconds,
             sum(seconds) / len(seconds) + drift_seconds,
