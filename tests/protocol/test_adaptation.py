@@ -130,3 +130,37 @@ def test_a_fixed_strategy_is_not_searched_and_a_given_plan_is_not_rebalanced():
 )
 def test_a_new_plan_must_gain_more_than_the_errors(measured_seconds, jitter, expected):
     assert compute_min_gain([8.0, 10.0], measured_seconds, jitter) == pytest.approx(expected)
+
+
+@pytest.mark.parametrize("normal_count", [0, 10])
+def test_heartbeats_leave_only_one_slow_step(normal_count):
+    loop = ClosedLoop(32, 32 * 24)
+    for _ in range(normal_count):
+        assert loop.run_step({}, has_heartbeats=True) == 24
+    slowed = [loop.run_step({"node7": 1 / 3}, has_heartbeats=True) for _ in range(5)]
+    assert slowed == pytest.approx([72, 25, 25, 25, 25])
+    assert loop.reschedule_count == 1
+
+
+def test_a_node_without_a_share_is_retried_only_when_its_probe_allows():
+    loop = ClosedLoop(4, 8, planning=Planning("data"))
+    seconds = [loop.run_step({"node0": 0.05}, has_probes=True) for _ in range(50)]
+    assert set(seconds[2:]) == {3}
+    assert [loop.run_step({}, has_probes=True) for _ in range(12)][-1] == 2
+
+
+def test_a_failed_request_is_repeated_without_a_further_change_of_speed():
+    loop = ClosedLoop(4, 32, planning=Planning("data"))
+    loop.run_step({"node0": 0.2})
+    loop.fail_rebalance()
+    assert [loop.run_step({"node0": 0.2}) for _ in range(3)][-1] == 10
+
+
+def test_small_differences_change_the_shares_only_once_they_have_lasted():
+    loop = ClosedLoop(2, 64)
+    for _ in range(2):
+        loop.run_step({"node0": 0.88})
+    assert loop.counts["node0"] == 32
+    for _ in range(10):
+        loop.run_step({"node0": 0.88})
+    assert loop.counts["node0"] == 30

@@ -1,5 +1,6 @@
 from collections import Counter
 
+import pytest
 from msgspec.structs import replace
 
 from soapstone.protocol.links import MEASUREMENT_SECONDS, PEER_COUNT, request_link_measurements
@@ -93,3 +94,19 @@ def test_like_nodes_share_their_median_figures_and_an_outlier_keeps_its_own():
         membership.record_links(name, replace(LINKS, network_gbit_s=rate))
     request_link_measurements(environment, membership)
     assert [node.network_gbit_s for node in membership.list_usable()] == [0.8] * 4 + [0.1]
+
+
+@pytest.mark.parametrize(
+    ("deviation", "expected"), [(0.0, [40, 92, 100, 130, 200]), (0.1, [40, 100, 100, 100, 148])]
+)
+def test_differences_in_speed_count_only_beyond_the_probes_noise(deviation, expected):
+    environment, membership = join_nodes(
+        [
+            replace(node, cores=1, gflops_per_core=gflops, speed_deviation=deviation)
+            for node, gflops in zip(build_cluster(5).nodes, [40, 92, 100, 130, 200], strict=True)
+        ]
+    )
+    for name in list(membership.members):
+        membership.record_links(name, LINKS)
+    request_link_measurements(environment, membership)
+    assert [round(node.gflops_per_core) for node in membership.list_usable()] == expected

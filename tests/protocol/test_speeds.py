@@ -106,3 +106,20 @@ def test_the_deviation_is_that_of_each_sample_from_the_estimate_before_it():
     sample_work(tracker, {})
     nodes = sample_work(tracker, dict.fromkeys(["node0", "node1"], StepWork(6.0, 500.0)))
     assert nodes["node2"].speed_deviation == pytest.approx(log(1.2) * (2 / 6) ** 0.5)
+
+
+def test_a_straggler_and_its_recovery_show_when_traffic_hides_the_other_nodes_rates():
+    tracker = SpeedTracker()
+    communicating = dict.fromkeys(NODES, StepWork(1.0, 100.0, background_seconds=1.0))
+    paused = StepWork(10.0, 100.0, preempted_seconds=9.0, background_seconds=1.0)
+    nodes = sample_work(tracker, communicating | {"node1": paused})
+    assert [nodes[n].gflops_per_core for n in ("node0", "node1")] == pytest.approx([100, 20])
+    assert sample_work(tracker, communicating)["node1"].gflops_per_core == pytest.approx(100)
+
+
+def test_plans_rely_on_a_speed_above_one_only_while_it_lasts():
+    tracker, speeds = SpeedTracker(), []
+    for cpu in [1.3, 1.3, 1.3, 1.0, 1.3]:
+        tracker.add_sample({"a": Speed(cpu)}, ["a"], 0.0)
+        speeds.append(tracker.discount_speeds(tracker.get_recent(["a"]))["a"].cpu)
+    assert speeds == pytest.approx([1, 1, 1.3, 1, 1])

@@ -8,7 +8,7 @@ from soapstone.protocol import messages
 from soapstone.protocol.api import Planning
 from soapstone.protocol.context import JobContext
 from soapstone.protocol.encoding import compress_value, decompress_value
-from soapstone.protocol.environment import PlanOutline, Rebalance, RebalanceRequest
+from soapstone.protocol.environment import PlanFailure, PlanOutline, Rebalance, RebalanceRequest
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.membership import Membership
 from soapstone.protocol.plans import PlanSelector
@@ -84,8 +84,11 @@ class ClosedLoop:
         self.reschedule_count += 1
         self.counts = decompress_value(message.schedule, dict)
 
-    def run_step(self, speeds, model_error=1.0):
-        """Return the time of one step, in which each node has `speeds.get(name, 1)`."""
+    def run_step(self, speeds, model_error=1.0, has_heartbeats=False, has_probes=False):
+        """Return the time of one step, in which each node has `speeds.get(name, 1)`.
+
+        With `has_probes`, the probe of a worker without tasks finds its speed.
+        """
         speeds = {name: speeds.get(name, 1.0) for name in self.counts}
         reports = {
             name: messages.StepStored(
@@ -94,7 +97,11 @@ class ClosedLoop:
                 metrics=None,
                 partial_digest="",
                 holders=(),
-                work=messages.StepWork(count / speeds[name], 100 * count * model_error),
+                work=messages.StepWork(
+                    count / speeds[name],
+                    100 * count * model_error,
+                    idle_cpu_share=speeds[name] if has_probes and not count else None,
+                ),
             )
             for name, count in self.counts.items()
         }
@@ -102,12 +109,28 @@ class ClosedLoop:
         self.now += 0.1
         self._answer_requests()
         self.now += seconds - 0.1
+        if has_heartbeats:
+            self._report_progress(reports, seconds)
         step = StoredStep(None, "", seconds, reports)
         self.plans.observe_step(self._run, step, self.cluster, self._planning)
         if self.plans.switch_to_candidate(self.cluster, 1000, 2 * self._start_seconds, True):
             self.switches.append((self.now, len(self.plans.current.outline.nodes)))
             self._start_run()
         return seconds
+
+    def fail_rebalance(self):
+        self.plans.rebalancer.handle_rebalance(self._requests.pop(), PlanFailure("killed", False))
+
+    def _report_progress(self, reports, seconds):
+        for name, report in reports.items():
+            work = messages.StepWork(report.work.busy_seconds / 2, report.work.gflop_per_core / 2)
+            progress = messages.WorkerProgress(
+                job_id="job", generation=1, work=work, work_seconds=seconds / 2
+            )
+            heartbeat = messages.Heartbeat(worker=progress)
+            self.membership.members[name] = SimpleNamespace(heartbeat=heartbeat)
+        self.plans.observe_progress(self._run, self.cluster, self._planning)
+        self._answer_requests()
 
     def _start_run(self):
         outline = self.plans.current.outline

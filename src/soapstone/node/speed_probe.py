@@ -2,14 +2,13 @@
 
 import os
 import socket
-import time
 from statistics import fmean, pstdev
 
 import msgspec
 
 from soapstone.node.processes import fork_child
 
-QUICK_SECONDS = 0.04
+QUICK_WINDOW_SECONDS, QUICK_WINDOW_COUNT = 0.002, 8
 WINDOW_SECONDS, WINDOW_COUNT = 0.1, 20
 LATER_DEVIATION_RATIO = 1.4
 """The error of this measurement minutes later, over the deviation of its windows."""
@@ -26,15 +25,15 @@ class ComputeSpeed(msgspec.Struct, frozen=True):
 
 
 def measure_quickly() -> ComputeSpeed:
-    """Measure one thread per CPU second, which other starting processes do not lower."""
+    """Measure one thread in short windows, of which other programs disturb the best one least."""
     from soapstone.kernels import peak
 
-    rates = []
-    for is_bfloat16, seconds in ((False, QUICK_SECONDS), (True, QUICK_SECONDS / 4)):
-        wall_start, cpu_start = time.perf_counter(), time.thread_time()
-        gflops = peak.measure_matmul_gflops(seconds, bfloat16=is_bfloat16)
-        rates.append(gflops * (time.perf_counter() - wall_start) / (time.thread_time() - cpu_start))
-    return ComputeSpeed(rates[0], rates[1] / rates[0])
+    windows = [
+        [peak.measure_matmul_gflops(QUICK_WINDOW_SECONDS, bfloat16=flag) for flag in (False, True)]
+        for _ in range(QUICK_WINDOW_COUNT)
+    ]
+    gflops, bfloat16_gflops = map(max, zip(*windows, strict=True))
+    return ComputeSpeed(gflops, bfloat16_gflops / gflops)
 
 
 def measure_sustained(thread_count: int) -> ComputeSpeed:

@@ -22,6 +22,24 @@ small kernels with cold caches. It is measured only if other programs leave it a
 MAX_SPEED_ERROR = log(1.4)
 """A larger error is a straggler, for which the job adapts, and not part of the usual deviation."""
 
+FAST_JOIN_DEVIATIONS = 3.0
+"""A speed above the median loses this many deviations: it often lasts only while a core's other
+hardware thread is idle, and a step waits for its most overrated node (journal/join-speeds.md).
+"""
+
+
+def shrink_join_speed(gflops: float, median_gflops: float, deviation: float) -> float:
+    """Return the part of a node's `gflops` at join that noise of `deviation` cannot explain."""
+    difference = log(gflops / median_gflops)
+    if difference < 0:
+        return median_gflops * exp(discount_slowdown(difference, deviation))
+    return median_gflops * exp(max(0.0, difference - FAST_JOIN_DEVIATIONS * deviation))
+
+
+def discount_slowdown(log_speed: float, deviation: float) -> float:
+    """Return 0 for a negative `log_speed` within `deviation`, and nearly all of a far lower one."""
+    return min(0.0, log_speed - deviation**2 / log_speed)
+
 
 class Calibration(msgspec.Struct, frozen=True):
     """Factors on each node's compute rate and its CPU time per byte, and its `speed_deviation`."""
@@ -68,18 +86,20 @@ class NodeWork(NamedTuple):
         """The time that the profile gives the node's traffic."""
         return self.network_gb * self.node.network_cpu_seconds_per_gb
 
-    def compute_rate(self, network_cpu: float) -> float | None:
-        """Return the compute rate as a multiple of the profile's, or None if traffic hides it.
+    def is_rate_hidden(self, network_cpu: float) -> bool:
+        """Return whether traffic makes `compute_rate` only a lower bound."""
+        other_seconds = self._get_other_seconds(network_cpu)
+        is_straggler = self.cpu_seconds + other_seconds < MAX_STRAGGLER_SHARE * self.busy_seconds
+        return self.cpu_seconds < MIN_COMPUTE_RATIO * other_seconds and not is_straggler
+
+    def compute_rate(self, network_cpu: float) -> float:
+        """Return the compute rate as a multiple of the profile's.
 
         The simulator charges communication to the cores, so only preemption that communication
         cannot explain lowers the rate. Communication is taken to be spread evenly over the step.
         """
-        cpu_seconds = self.cpu_seconds
-        other_seconds = max(self.background_seconds, network_cpu * self.network_seconds)
+        cpu_seconds, other_seconds = self.cpu_seconds, self._get_other_seconds(network_cpu)
         share = cpu_seconds / self.busy_seconds + other_seconds / self.seconds
-        is_straggler = cpu_seconds + other_seconds < MAX_STRAGGLER_SHARE * self.busy_seconds
-        if cpu_seconds < MIN_COMPUTE_RATIO * other_seconds and not is_straggler:
-            return None
         saved = self.bfloat16_gflop_per_core * (1 - 1 / self.node.bfloat16_speedup)
         return (
             (self.gflop_per_core - saved)
@@ -87,6 +107,9 @@ class NodeWork(NamedTuple):
             * min(1.0, share)
             / self.node.gflops_per_core
         )
+
+    def _get_other_seconds(self, network_cpu: float) -> float:
+        return max(self.background_seconds, network_cpu * self.network_seconds)
 
 
 class Calibrator:

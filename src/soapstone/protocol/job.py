@@ -240,6 +240,7 @@ class JobMachine:
         elif run.is_running:
             self._show_state("running", self.policy.warning)
             if not self._must_release(run):
+                self.plans.observe_progress(run, self.cluster, self.specification.planning)
                 self.plans.search_in_background(
                     self.cluster, self.specification.planning.is_searching
                 )

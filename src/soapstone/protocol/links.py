@@ -7,6 +7,7 @@ from statistics import median
 
 from msgspec.structs import replace
 
+from soapstone.protocol.calibration import shrink_join_speed
 from soapstone.protocol.environment import Environment
 from soapstone.protocol.membership import Member, Membership
 from soapstone.protocol.messages import MeasureLinks
@@ -55,12 +56,16 @@ def _pool_measurements(membership: Membership) -> None:
         groups[member.node.cores].append(member)
     for group in groups.values():
         medians = {key: median(getattr(m.node, key) for m in group) for key in _POOLED_KEYS}
+        gflops = median(member.node.gflops_per_core for member in group)
+        deviation = median(member.node.speed_deviation for member in group)
         for member in (member for member in group if not member.has_pooled_links):
             figures = {
                 key: value
                 for key, value in medians.items()
                 if value / MAX_NOISE_FACTOR < getattr(member.node, key) < value * MAX_NOISE_FACTOR
             }
+            if gflops and (own_gflops := member.node.gflops_per_core):
+                figures["gflops_per_core"] = shrink_join_speed(own_gflops, gflops, deviation)
             membership.set_profile(replace(member.node, **figures))
             member.has_pooled_links = True
 

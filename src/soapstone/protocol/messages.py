@@ -97,7 +97,7 @@ class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True):
     A worker reports from a thread of its own, so `silent_seconds` grows only if it is frozen.
     `progress_count` rises with any work: loading, instructions, messages and stored bytes.
     `step_fraction` of `step` is computed. `is_waiting` is true while the worker is blocked on
-    another worker or on the controller.
+    another worker or on the controller. A long step has done `work` in its first `work_seconds`.
     """
 
     job_id: str
@@ -107,6 +107,8 @@ class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True):
     step_fraction: float = 0.0
     is_waiting: bool = False
     silent_seconds: float = 0.0
+    work: "StepWork | None" = None
+    work_seconds: float = 0.0
 
 
 class Heartbeat(Message, frozen=True, kw_only=True):
@@ -307,7 +309,8 @@ class StepWork(msgspec.Struct, frozen=True):
     For `preempted_seconds` of `busy_seconds` the executor had no CPU. For each of its cores, the
     worker's other threads used `background_seconds` and its host moved `network_gb`. Besides the
     executor's CPU time, the host's cores were busy or stolen for `host_seconds` on average.
-    `bfloat16_gflop_per_core` is the part of the work that `Node.bfloat16_speedup` shortens.
+    `bfloat16_gflop_per_core` is the part of the work that `Node.bfloat16_speedup` shortens. A
+    worker without tasks runs a probe, which gets `idle_cpu_share` of the time of its cores.
     """
 
     busy_seconds: float = 0.0
@@ -318,6 +321,7 @@ class StepWork(msgspec.Struct, frozen=True):
     network_gb: float = 0.0
     host_seconds: float = 0.0
     bfloat16_gflop_per_core: float = 0.0
+    idle_cpu_share: float | None = None
 
 
 class StepStored(JobMessage, frozen=True, kw_only=True):

@@ -62,7 +62,7 @@ class PlanSelector:
     """Holds a job's `current` plan, and a `candidate` that a background search has found.
 
     No plan fitted on `max_unfit_count` nodes. If the job `has_declined_growth`, the last larger
-    candidate was not worth a restart. `rebalancer` belongs to the last run that stored a step.
+    candidate was not worth a restart. `rebalancer` belongs to the last run that began a step.
     `traced` is the last step with spans.
     """
 
@@ -111,6 +111,14 @@ class PlanSelector:
         if not offer <= current.offer or (current.is_repair and is_searching):
             self._request_plan(cluster, None, True)
 
+    def observe_progress(self, run: Run, cluster: Cluster, planning: Planning) -> None:
+        """Ask for the schedule that the speeds in the unfinished step of `run` call for."""
+        if planning.plan is None:
+            rebalancer = self._get_rebalancer(run)
+            rebalancer.check_progress(
+                cluster, min(self._step_seconds or [run.outline.step_seconds])
+            )
+
     def observe_step(
         self, run: Run, step: StoredStep, cluster: Cluster, planning: Planning
     ) -> None:
@@ -119,10 +127,7 @@ class PlanSelector:
         A plan that the user has given runs as it is, and a fixed strategy keeps its shape.
         """
         membership, now = self._context.membership, self._context.environment.get_time()
-        if self.rebalancer is None or self.rebalancer.run is not run:
-            speeds = self.current.speeds if self.current else {}
-            self.rebalancer, self._sampler = Rebalancer(self._context, run, speeds), SpeedSampler()
-            self._step_seconds.clear()
+        rebalancer = self._get_rebalancer(run)
         self._step_seconds.append(step.seconds)
         self._sampler.add_step(step.reports, step.seconds)
         names, tracker = [node.name for node in cluster.nodes], membership.speeds
@@ -130,7 +135,7 @@ class PlanSelector:
         if sampler.seconds >= MIN_SAMPLE_SECONDS:
             self._sampler = SpeedSampler()
             sample = sampler.compute_sample(membership.known, tracker)
-            tracker.add_sample(sample, workers, now)
+            tracker.add_sample(sample, workers, now, sampler.compute_idle_limits())
             tracker.expire_estimates(set(names).difference(workers), now, sampler.seconds)
         if self.current is not None and step.reports[workers[0]].work.spans:
             nodes = cluster.select_nodes([membership.known[name] for name in workers])
@@ -141,7 +146,7 @@ class PlanSelector:
         self._has_long_steps = step.seconds > LONG_STEP_STARTS * run.start_seconds
         if planning.plan is not None:
             return
-        self.rebalancer.check_speeds(cluster)
+        rebalancer.check_speeds(cluster, tracker.get_recent(workers))
         may_search = planning.is_searching and True not in self._awaited
         if may_search and self._search_trigger.check_departure(
             self._searched_speeds, self._get_speeds(names), names, now, run
@@ -214,6 +219,13 @@ class PlanSelector:
         """Let the planner try again for a cluster that it has failed on."""
         self._failure, self._planner_failure_count = None, 0
 
+    def _get_rebalancer(self, run: Run) -> Rebalancer:
+        if self.rebalancer is None or self.rebalancer.run is not run:
+            speeds = self.current.speeds if self.current else {}
+            self.rebalancer, self._sampler = Rebalancer(self._context, run, speeds), SpeedSampler()
+            self._step_seconds.clear()
+        return self.rebalancer
+
     def _get_min_gain(self, candidate: StoredPlan, current: StoredPlan) -> float:
         """The part of a gain that added nodes explain needs no margin for prediction errors."""
         outline, tracker = candidate.outline, self._context.membership.speeds
@@ -228,7 +240,7 @@ class PlanSelector:
         """Waiting for lasting speeds is not worth it if one step costs more than a restart."""
         tracker = self._context.membership.speeds
         speeds = tracker.get_recent(names) if self._has_long_steps else tracker.get_lasting(names)
-        return tracker.apply_common(speeds, names)
+        return tracker.apply_common(tracker.discount_speeds(speeds), names)
 
     def _get_valid_plan(self) -> StoredPlan | None:
         specification_id = self._context.writer.desired.specification_id

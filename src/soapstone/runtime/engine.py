@@ -97,6 +97,10 @@ class Engine:
         """The fraction of the current step's instructions that have run."""
         return min(1.0, self._executor.completed_fraction)
 
+    def measure_partial_step(self) -> tuple[StepWork | None, float]:
+        """Return the running step's work and seconds so far. Any thread may call this."""
+        return self._meter.measure_partial_step(self._executor.timings)
+
     def offer_schedule(self, number: int, schedule: Schedule) -> Future[Assignment]:
         """Prepare `schedule` in the background. Any thread may call this, with a rising `number`.
 
@@ -120,6 +124,7 @@ class Engine:
         start_time = self._step_end_time or time.monotonic()
         batch = self._batches.pop(step).result()
         self._prefetch_batch(step + 1)
+        self._meter.start_step(start_time, is_idle=not self._assignment.micro_batches[1])
         loss_sum, overflow = self._run_batch(batch, training=True)
         square_sum = 0
         if before_overwrite is not None:

@@ -5,12 +5,13 @@ import threading
 import time
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from math import ceil
+from math import ceil, inf
 from typing import NamedTuple
 
 import psutil
+from msgspec.structs import replace
 
-from soapstone.kernels import pool
+from soapstone.kernels import peak, pool
 from soapstone.planner.rates import Work
 from soapstone.planner.stage_profile import PhaseProfile
 from soapstone.program.instructions import Template
@@ -23,6 +24,10 @@ MAX_SPAN_COUNT = 20_000
 """About the most spans of one step on all nodes together."""
 
 TRACE_INTERVAL_STEPS = 64
+MIN_PARTIAL_SECONDS = 1.0
+IDLE_PROBE_FRACTION, MAX_IDLE_PROBE_SECONDS = 0.2, 1.0
+"""A worker without tasks probes its CPU for this part of its shortest step."""
+
 _HOST_CPU_COUNT = os.cpu_count() or 1
 
 
@@ -32,12 +37,34 @@ class WorkMeter:
     def __init__(self, job: Job, templates: Mapping[int, Template], node_count: int) -> None:
         self._last_step, self._step_count = job.last_step, 0
         self._max_span_count = max(1, MAX_SPAN_COUNT // node_count)
-        self._totals, self._is_bfloat16 = _read_totals(), job.precision == "bf16"
+        self._totals = _read_totals(threading.get_native_id())
+        self._is_bfloat16, self._min_step_seconds = job.precision == "bf16", inf
+        self._running: _RunningStep | None = None
+        self._idle_cpu_share: float | None = None
         self._full_work = {
             (stage, phase): PhaseProfile([template], stage, phase, 1.0).work[0]
             for stage, template in templates.items()
             for phase in Phase
         }
+
+    def start_step(self, start_time: float, is_idle: bool) -> None:
+        """Begin a step on the executor's thread. The previous step ended at `start_time`."""
+        self._running = _RunningStep(start_time, time.monotonic(), threading.get_native_id())
+        self._idle_cpu_share = None
+        if is_idle and self._step_count:
+            seconds = min(MAX_IDLE_PROBE_SECONDS, IDLE_PROBE_FRACTION * self._min_step_seconds)
+            self._idle_cpu_share = _measure_cpu_share(seconds)
+
+    def measure_partial_step(self, timings: Sequence[TaskTiming]) -> tuple[StepWork | None, float]:
+        """Return the work of the running step's finished `timings`, and its seconds so far."""
+        running, previous = self._running, self._totals
+        if (
+            running is None
+            or (seconds := time.monotonic() - running.start_time) < MIN_PARTIAL_SECONDS
+        ):
+            return None, 0.0
+        timings = [timing for timing in timings if timing.start_time >= running.first_task_time]
+        return self._measure_work(timings, previous, _read_totals(running.thread_id)), seconds
 
     def measure_step(
         self, step: int, timings: Sequence[TaskTiming], start_time: float, stop_time: float
@@ -46,15 +73,24 @@ class WorkMeter:
 
         Spans are included in the first steps of a worker, and then at rising intervals.
         """
+        self._running, self._step_count = None, self._step_count + 1
+        self._min_step_seconds = min(self._min_step_seconds, stop_time - start_time)
+        is_due = self._step_count.bit_count() == 1 or step % TRACE_INTERVAL_STEPS == 0
+        is_traced = is_due or step == self._last_step
+        previous, self._totals = self._totals, _read_totals(threading.get_native_id())
+        return replace(
+            self._measure_work(timings, previous, self._totals),
+            spans=self._build_spans(timings, start_time, stop_time) if is_traced else (),
+            idle_cpu_share=self._idle_cpu_share,
+        )
+
+    def _measure_work(
+        self, timings: Sequence[TaskTiming], previous: "_Totals", totals: "_Totals"
+    ) -> StepWork:
         work = Work()
         for timing in timings:
             full = self._full_work[timing.task.stage, timing.task.phase]
             work = work.add(full.scale_rows(timing.fill))
-        self._step_count += 1
-        is_due = self._step_count.bit_count() == 1 or step % TRACE_INTERVAL_STEPS == 0
-        is_traced = is_due or step == self._last_step
-        previous, totals = self._totals, _read_totals()
-        self._totals = totals
         # A tunnel's bytes appear on two interfaces, so the busiest one counts.
         byte_count = max((totals.interface_bytes - previous.interface_bytes).values(), default=0)
         busy_seconds = sum(timing.busy_seconds for timing in timings)
@@ -67,7 +103,6 @@ class WorkMeter:
             host_seconds=totals.host_seconds - previous.host_seconds,
             gflop_per_core=work.get_seconds(pool.get_thread_count(), 1.0),
             bfloat16_gflop_per_core=products.get_seconds(pool.get_thread_count(), 1.0),
-            spans=self._build_spans(timings, start_time, stop_time) if is_traced else (),
         )
 
     def _build_spans(
@@ -83,6 +118,14 @@ class WorkMeter:
         return tuple(spans)
 
 
+class _RunningStep(NamedTuple):
+    """No task of the step starts before `first_task_time`. `thread_id` is the executor's."""
+
+    start_time: float
+    first_task_time: float
+    thread_id: int
+
+
 class _Totals(NamedTuple):
     """CPU seconds and bytes by interface, as `StepWork` describes them, since some earlier time."""
 
@@ -91,15 +134,23 @@ class _Totals(NamedTuple):
     interface_bytes: Counter[str]
 
 
-def _read_totals() -> _Totals:
+def _measure_cpu_share(seconds: float) -> float:
+    start_time, start_cpu_seconds = time.perf_counter(), time.process_time()
+    peak.measure_fma_peak(seconds)
+    cpu_seconds = (time.process_time() - start_cpu_seconds) / pool.get_thread_count()
+    return cpu_seconds / (time.perf_counter() - start_time)
+
+
+def _read_totals(executor_id: int) -> _Totals:
     kernel_ids = {t.native_id for t in threading.enumerate() if t.name.startswith("kernel-")}
-    kernel_ids.add(threading.get_native_id())
+    kernel_ids.add(executor_id)
     threads, cpu = psutil.Process().threads(), psutil.cpu_times()
     seconds = sum(t.user_time + t.system_time for t in threads if t.id not in kernel_ids)
+    executor_seconds = sum(t.user_time + t.system_time for t in threads if t.id == executor_id)
     host_seconds = cpu.user + cpu.nice + cpu.system + cpu.irq + cpu.softirq + cpu.steal
     interfaces = psutil.net_io_counters(pernic=True)
     return _Totals(
         seconds / pool.get_thread_count(),
-        host_seconds / _HOST_CPU_COUNT - time.thread_time(),
+        host_seconds / _HOST_CPU_COUNT - executor_seconds,
         Counter({n: c.bytes_sent + c.bytes_recv for n, c in interfaces.items() if n != "lo"}),
     )

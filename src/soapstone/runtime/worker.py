@@ -121,6 +121,7 @@ class _Worker:
     def report_progress(self) -> None:
         while True:
             engine = self._engine
+            work, work_seconds = engine.measure_partial_step() if engine else (None, 0.0)
             progress = messages.WorkerProgress(
                 job_id=self._start.job_id,
                 generation=self._start.generation,
@@ -128,6 +129,8 @@ class _Worker:
                 step=self._step,
                 step_fraction=engine.step_fraction if engine else 0.0,
                 is_waiting=self._link.is_waiting or bool(engine and engine.is_waiting),
+                work=work,
+                work_seconds=work_seconds,
             )
             self._link.send_message(ProgressReport(progress=progress))
             time.sleep(self._settings.progress_interval_seconds)
