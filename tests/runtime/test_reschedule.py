@@ -1,11 +1,14 @@
+import time
 from random import Random
 
 import pytest
 from msgspec.structs import replace
 
-from soapstone.planner.planning import plan_job
+from soapstone.planner.planning import find_plan, plan_job
 from soapstone.planner.rebalance import rebalance_plan
 from soapstone.protocol.speeds import Speed, scale_cluster
+from soapstone.runtime import work_meter
+from soapstone.runtime.executor import TaskTiming
 from soapstone.spec.plan import Schedule
 from tests.support.engines import build_cluster, run_engines, run_reference
 from tests.support.jobs import build_tiny_job
@@ -73,3 +76,34 @@ def test_a_schedule_that_exceeds_the_arena_is_refused(tmp_path):
         run_engines(
             job, idle_plan, before_step=lambda _, e, __: e.offer_schedule(1, plan.schedule).result()
         )
+
+
+def test_only_workers_without_tasks_probe_their_cpu(tmp_path):
+    job = build_tiny_job(tmp_path, last_step=3, global_batch_size=9)
+    plan, shares = plan_job(job, build_cluster(3), "data"), {}
+
+    def record_share(index, engine, step):
+        shares[index] = engine.work.idle_cpu_share
+        engine.offer_schedule(step, route_to_replica(plan.schedule, 0)).result()
+
+    run_engines(job, plan, before_step=record_share)
+    assert shares.pop(plan.strategy.stages[0].replicas[0][0]) is None
+    assert min(shares.values()) > 0
+
+
+def test_a_running_step_reports_only_its_own_tasks(tmp_path, monkeypatch):
+    monkeypatch.setattr(work_meter, "MIN_PARTIAL_SECONDS", 0.0)
+    job = build_tiny_job(tmp_path)
+    program = find_plan(job, build_cluster(1), "data").assembly.program
+    meter = work_meter.WorkMeter(job, program.get_templates(0), 1)
+    start_time = time.monotonic()
+    meter.start_step(start_time, is_idle=False)
+    earlier, own = (
+        TaskTiming(program.schedule.order[0], start, start + 2, 0.5, 1.0, 1.0)
+        for start in (start_time - 9, time.monotonic())
+    )
+    partial, _ = meter.measure_partial_step([earlier, own])
+    whole = meter.measure_step(1, [own], start_time, own.stop_time)
+    assert partial.busy_seconds == pytest.approx(1.5)
+    assert partial.gflop_per_core == whole.gflop_per_core > 0
+    assert meter.measure_partial_step([own]) == (None, 0.0)

@@ -8,7 +8,7 @@ import msgspec
 
 from soapstone.node.processes import fork_child
 
-QUICK_WINDOW_SECONDS, QUICK_WINDOW_COUNT = 0.002, 8
+QUICK_WINDOW_SECONDS, QUICK_WINDOW_COUNT = 0.002, 5
 WINDOW_SECONDS, WINDOW_COUNT = 0.1, 20
 LATER_DEVIATION_RATIO = 1.4
 """The error of this measurement minutes later, over the deviation of its windows."""

@@ -39,6 +39,8 @@ _EXCHANGE_OVERLAP_FRACTION = 0.4
 _BACKLOG_FRACTION = 0.8
 """The part of the in-flight weight gradients that is left to fill the drain."""
 
+_BOUND_WEIGHT = 0.9
+
 
 class Estimate(NamedTuple):
     """`memory_ratio` is the least possible arena over the limit, on the tightest node.
@@ -71,6 +73,18 @@ class GroupLoad(NamedTuple):
     store_seconds: float
     transfer_seconds: float
     update_seconds: float
+
+    def get_step_seconds(self, executor_seconds: float) -> float:
+        """Return the cost of a step whose tasks and exchanges end after `executor_seconds`."""
+        return blend_bound(executor_seconds, self.transfer_seconds) + self.update_seconds
+
+
+def blend_bound(executor_seconds: float, bound_seconds: float) -> float:
+    """Return nearly the larger time, so that plans which a disk or link bounds do not all tie.
+
+    If that rate was measured too low, the plan that computes faster is the faster one.
+    """
+    return executor_seconds + _BOUND_WEIGHT * max(0.0, bound_seconds - executor_seconds)
 
 
 class _Position(NamedTuple):
@@ -181,8 +195,8 @@ class Estimator:
         )
         exposed = first.start_seconds + _get_exchange_seconds(positions)
         return (
-            max(scheduled + exposed, totals.transfer_seconds) + totals.update_seconds,
-            max(busy + exposed, totals.transfer_seconds) + totals.update_seconds,
+            totals.get_step_seconds(scheduled + exposed),
+            totals.get_step_seconds(busy + exposed),
             totals.least_bytes / max(1, group.arena_bytes),
             is_bound,
         )

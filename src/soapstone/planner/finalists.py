@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from soapstone.planner.assembly import Assembler, Assembly
 from soapstone.planner.enumeration import Candidate, get_penalty, select_distinct_shapes
+from soapstone.planner.estimator import blend_bound
 from soapstone.planner.fit import DoesNotFitError, build_fit_error
 from soapstone.planner.problem import Problem
 from soapstone.planner.simulator import Simulation, simulate_step
@@ -133,7 +134,7 @@ class _FinalistSet:
             self.errors.append(error.with_traceback(None))
             return
         node_count, task_count = len(self._problem.hardware), candidate.estimate.task_count
-        cost = finalist.simulation.step_seconds
+        cost = blend_bound(finalist.simulation.executor_seconds, finalist.simulation.step_seconds)
         cost *= get_penalty(candidate.strategy, node_count, task_count)
         if self.best is None or cost < self.best.cost:
             self.best = _Result(cost, finalist)

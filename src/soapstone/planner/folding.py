@@ -83,7 +83,7 @@ class FoldedStep:
         order = order_tasks(stages, timings, routes, in_flight.get_limits(fractions))
         is_unequal = len({len(group.replicas) for group in self._groups}) > 1
         return (_UNEQUAL_GROUP_FACTOR if is_unequal else 1.0) * max(
-            max(end, totals.transfer_seconds) + totals.update_seconds
+            totals.get_step_seconds(end)
             for end, totals in zip(self._replay_order(routes, order), self._totals, strict=True)
         )
 

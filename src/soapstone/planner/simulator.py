@@ -51,6 +51,11 @@ class Simulation:
     executor_spans: list[Span]
     background_spans: list[Span]
 
+    @property
+    def executor_seconds(self) -> float:
+        """The step without the wait for the stores after the last activity, the final sum."""
+        return self.step_seconds - max(self.timeline.ends) + self.timeline.ends[-1]
+
 
 class _TaskLoads(NamedTuple):
     """What each task of one phase takes on one replica."""
