@@ -31,10 +31,10 @@ class ServedStore:
         self.store = ChunkStore(directory, self.name, timeout_seconds, self.losses.append)
         listener = open_listener("127.0.0.1")
         self.address = get_listener_address(listener)
-        self._server = StoreServer(self.store, listener, SECRET)
+        self.server = StoreServer(self.store, listener, SECRET)
 
     def close(self):
-        self._server.close()
+        self.server.close()
         self.store.close()
 
     def apply_fence(self, generation):

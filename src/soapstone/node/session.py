@@ -84,6 +84,8 @@ class Session:
         match message:
             case _ if isinstance(message, messages.ToWorker):
                 self.supervisor.forward_message(message)
+            case messages.Ping():
+                self.service.set_controller_time(message.unix_time)
             case messages.MeasureLinks():
                 self._loop.run_in_executor(None, self._measure_links, message)
             case messages.Retain():

@@ -120,7 +120,7 @@ class Coordinator:
         """Process a message from the connected node `name`."""
         if isinstance(message, messages.Heartbeat):
             self.membership.record_heartbeat(name, message)
-            self.environment.send([name], messages.Ping())
+            self.environment.send([name], messages.Ping(unix_time=self.environment.get_unix_time()))
             for job in self._running_jobs:
                 if job.run is not None and name in job.run.nodes:
                     job.run.handle_heartbeat(name, message)

@@ -8,9 +8,10 @@ CREDENTIAL_SECONDS = 3600
 
 
 class ReadCredential(msgspec.Struct, frozen=True):
-    """Until `expires_at` in Unix seconds, `key` opens a read-only connection to any store.
+    """Until `expires_at`, `key` opens a read-only connection to any store.
 
-    `ticket` names the one job that the connection may read.
+    `ticket` names the one job that the connection may read. `expires_at` is in Unix seconds of the
+    controller's clock, which stores follow instead of their own.
     """
 
     expires_at: int

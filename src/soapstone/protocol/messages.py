@@ -129,7 +129,9 @@ class Heartbeat(Message, frozen=True, kw_only=True):
 
 
 class Ping(Message, frozen=True, kw_only=True):
-    """The controller's answer to a `Heartbeat`."""
+    """The controller's answer to a `Heartbeat`. Read credentials expire by its `unix_time`."""
+
+    unix_time: float
 
 
 class MeasureLinks(Message, frozen=True, kw_only=True):

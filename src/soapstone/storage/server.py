@@ -2,6 +2,7 @@
 
 import hmac
 import logging
+import math
 import socket
 import threading
 import time
@@ -40,8 +41,13 @@ class StoreServer:
         self._timeout_seconds = _TIMEOUT_FACTOR * store.disk.timeout_seconds
         self._connections: set[Connection] = set()
         self._is_closed = False
+        self._clock_offset_seconds = math.inf  # No credential is valid before the first `Ping`.
         self._thread = threading.Thread(target=self._accept_connections, name="store", daemon=True)
         self._thread.start()
+
+    def set_controller_time(self, unix_time: float) -> None:
+        """Expire credentials by the clock that issues them, which now shows `unix_time`."""
+        self._clock_offset_seconds = unix_time - time.monotonic()
 
     def close(self) -> None:
         """Stop accepting, and interrupt every connection."""
@@ -87,7 +93,7 @@ class StoreServer:
         expected = derive_credential(self._secret, request.job_id, expires_at).ticket
         if not hmac.compare_digest((request.ticket or "").encode(), expected.encode()):
             raise StoreError(f"the read credential is not for job {request.job_id}")
-        if time.time() > expires_at:
+        if time.monotonic() + self._clock_offset_seconds > expires_at:
             raise StoreError("the read credential has expired")
 
     def _serve_request(self, connection: Connection, identity: int) -> None:

@@ -58,6 +58,11 @@ class StoreService:
         """Serve reads and writes on `listener`."""
         self._server = StoreServer(self.store, listener, self._secret)
 
+    def set_controller_time(self, unix_time: float) -> None:
+        """Pass the active controller's time to the server."""
+        if self._server is not None:
+            self._server.set_controller_time(unix_time)
+
     def submit_request(self, request: Fence | Retain | DeleteJob, reply: Reply) -> None:
         """Queue `request` behind the earlier ones. `reply` is called on another thread."""
         if isinstance(request, Retain):
