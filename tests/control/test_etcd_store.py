@@ -65,6 +65,27 @@ def test_an_exceeded_quota_is_named_and_a_larger_one_restores_the_jobs(tmp_path)
             assert controller.client.cancel_job(job_id).state == "cancelled"
 
 
+def test_a_nearly_full_etcd_refuses_only_new_jobs_until_space_is_released(tmp_path):
+    with (
+        EtcdCluster(tmp_path, 1, arguments=[f"--quota-backend-bytes={2**25}"]) as cluster,
+        ControllerProcess(tmp_path / "controller", etcd=cluster.options) as controller,
+    ):
+        client, store = controller.client, EtcdStore(cluster.options)
+        job_id = client.submit_job(build_job())
+        for index in range(54):
+            store.apply(
+                Transaction(puts={f"filler/{index:02}/{n}": bytes(63_000) for n in range(8)})
+            )
+        wait_until(lambda: store.read_used_fraction() > 0.8, 60)
+        with pytest.raises(InputError, match=r"takes 8\d% of etcd's quota.*`delete`"):
+            client.submit_job(build_job())
+        assert client.cancel_job(job_id).state == "cancelled"
+        client.delete_job(job_id)
+        store.apply(Transaction(deleted_prefixes=("filler/",)))
+        store.compact()
+        wait_until(lambda: not get_exception_text(InputError, client.submit_job, build_job()), 60)
+
+
 def test_a_frozen_or_dead_member_is_skipped_and_a_minority_answers_nothing(tmp_path):
     with EtcdCluster(tmp_path) as cluster:
         store = EtcdStore(cluster.options)

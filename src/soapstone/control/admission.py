@@ -1,4 +1,4 @@
-"""The checks of a submitted or updated job that need files or the planner."""
+"""The checks of a submitted or updated job that need files, metadata or the planner."""
 
 import asyncio
 
@@ -11,6 +11,20 @@ from soapstone.protocol.environment import PlanFailure, SizingRequest
 from soapstone.protocol.queue import accounts
 from soapstone.protocol.record import Sizing
 from soapstone.spec.errors import InputError, SoapstoneError
+
+# The rest of the quota is left to the commits of accepted jobs. See journal/history-blocks.md.
+MAX_METADATA_FRACTION = 0.8
+
+
+async def check_metadata_space(active: ActiveController) -> None:
+    """Raise InputError if the metadata store has no room for a new job."""
+    fraction = await asyncio.to_thread(active.metadata.store.read_used_fraction)
+    if fraction > MAX_METADATA_FRACTION:
+        raise InputError(
+            f"the jobs' metadata takes {fraction:.0%} of etcd's quota, and no job is accepted "
+            f"above {MAX_METADATA_FRACTION:.0%}; save old jobs with `logs --output` and `export`, "
+            "and `delete` them"
+        )
 
 
 async def admit_job(

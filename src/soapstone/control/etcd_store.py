@@ -1,9 +1,11 @@
 """The metadata store of a real cluster: etcd, through its JSON gateway."""
 
+import math
+import re
 from base64 import b64decode, b64encode
 from collections import deque
 from typing import Any
-from urllib.parse import urlsplit
+from urllib.parse import urljoin, urlsplit
 
 import requests
 from etcd3gw.client import Etcd3Client
@@ -75,6 +77,16 @@ class EtcdStore:
             if "has been compacted" not in str(error):
                 raise
 
+    def read_used_fraction(self) -> float:
+        used_bytes = int(self._post("/maintenance/status", {})["dbSizeInUse"])
+        index, options = self._active_index, self._options
+        try:
+            return used_bytes / read_quota_bytes(
+                self._clients[index].session, options.endpoints[index], options.timeout_seconds
+            )
+        except requests.RequestException as error:
+            raise MetadataUnavailableError(f"etcd did not report its quota ({error})") from error
+
     def replace_member(self, peer_url: str) -> None:
         """Give the stopped member at `peer_url` a new identity, which has no votes or log yet."""
         for member in self._post("/cluster/member/list", {})["members"]:
@@ -143,6 +155,14 @@ class EtcdStore:
             client.get_url("/auth/authenticate"), json=credentials, headers={"Authorization": None}
         )
         client.session.headers["Authorization"] = response["token"]
+
+
+def read_quota_bytes(session: requests.Session, endpoint: str, timeout_seconds: float) -> float:
+    """Return the quota of the member at `endpoint`, which only its metrics contain."""
+    response = session.get(urljoin(endpoint, "/metrics"), timeout=timeout_seconds)
+    response.raise_for_status()
+    match = re.search(r"^etcd_server_quota_backend_bytes ([1-9]\S*)", response.text, re.MULTILINE)
+    return float(match[1]) if match else math.inf
 
 
 def _build_client(endpoint: str, options: EtcdOptions) -> Etcd3Client:

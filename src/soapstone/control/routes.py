@@ -9,7 +9,7 @@ import msgspec
 from aiohttp import web
 
 from soapstone.control.active import ActiveController
-from soapstone.control.admission import admit_job
+from soapstone.control.admission import admit_job, check_metadata_space
 from soapstone.control.authorization import authenticate_user, check_owner
 from soapstone.protocol import api, commands, status
 from soapstone.protocol.credentials import CREDENTIAL_SECONDS, derive_credential
@@ -80,6 +80,7 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
     if derive_job_id(submission.idempotency_key, user) not in active.coordinator.jobs:
         if submission.origin is not None:
             await check_owner(active, user, submission.origin.job_id)
+        await check_metadata_space(active)
         sizing = await admit_job(active, submission.specification, user)
     machine = commands.submit_job(active.coordinator, submission, user, sizing)
     if submission.origin is not None and submission.origin.job_id in active.coordinator.jobs:

@@ -49,6 +49,9 @@ class SqliteStore:
         with self._lock, self._translate_errors():
             self._connection.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
+    def read_used_fraction(self) -> float:
+        return 0.0
+
     def close(self) -> None:
         with self._lock:
             self._connection.close()

@@ -47,6 +47,9 @@ class MetadataStore(Protocol):
     def compact(self) -> None:
         """Release the space of values that have been overwritten or deleted."""
 
+    def read_used_fraction(self) -> float:
+        """Return the fraction of the store's quota that is in use, or 0 if it has no quota."""
+
     def close(self) -> None:
         """Release connections and files."""
 

@@ -4,8 +4,8 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import requests
-from prometheus_client.parser import text_string_to_metric_families
 
+from soapstone.control.etcd_store import read_quota_bytes
 from soapstone.control.options import EtcdOptions
 from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, report_items
 from soapstone.spec.units import format_bytes
@@ -57,8 +57,8 @@ def judge_members(results: dict[str, MemberStatus | str]) -> list[Finding]:
 
 
 def _read_member(options: EtcdOptions, url: str) -> MemberStatus | str:
-    def send_request(method: str, path: str) -> requests.Response:
-        response = session.request(method, url + path, json={}, timeout=PROBE_TIMEOUT_SECONDS)
+    def post_request(path: str) -> requests.Response:
+        response = session.post(url + path, json={}, timeout=PROBE_TIMEOUT_SECONDS)
         response.raise_for_status()
         return response
 
@@ -68,16 +68,14 @@ def _read_member(options: EtcdOptions, url: str) -> MemberStatus | str:
         if options.certificate_file is not None:
             session.cert = (str(options.certificate_file), str(options.key_file))
         try:
-            status = send_request("POST", "/v3/maintenance/status").json()
-            members = send_request("POST", "/v3/cluster/member/list").json()["members"]
-            families = text_string_to_metric_families(send_request("GET", "/metrics").text)
-            metrics = {sample.name: sample.value for item in families for sample in item.samples}
+            status = post_request("/v3/maintenance/status").json()
+            members = post_request("/v3/cluster/member/list").json()["members"]
             return MemberStatus(
                 cluster_id=status["header"]["cluster_id"],
                 member_count=len(members),
                 version=status["version"],
                 size_bytes=int(status["dbSize"]),
-                quota_bytes=metrics["etcd_server_quota_backend_bytes"],
+                quota_bytes=read_quota_bytes(session, url, PROBE_TIMEOUT_SECONDS),
                 errors=status.get("errors", []),
             )
         except (OSError, ValueError, KeyError) as error:
