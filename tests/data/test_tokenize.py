@@ -1,6 +1,7 @@
 """Text and JSON Lines become token files that a job reads without further settings."""
 
 import json
+import math
 import random
 
 import pytest
@@ -16,11 +17,12 @@ WORDS = ["the", "a", "naïve", "東京", "stone,", "soap.\n", " ", "\n\n", "42",
 TEXT = " ".join(random.Random(0).choices(WORDS, k=3000))
 
 
-@pytest.fixture(autouse=True)
-def use_small_blocks(monkeypatch):
+@pytest.fixture(autouse=True, params=[math.inf, 0], ids=["threads", "processes"])
+def use_small_blocks(monkeypatch, request):
+    monkeypatch.setattr(tokenize_module, "_MIN_PARALLEL_BYTES", request.param)
     monkeypatch.setattr(text_module, "PIECE_CHARACTERS", 40)
     monkeypatch.setattr(text_module, "_READ_BYTES", 101)
-    monkeypatch.setattr(tokenize_module, "_BATCH_CHARACTERS", 300)
+    monkeypatch.setattr(tokenize_module, "_BATCH_BYTES", 300)
 
 
 def tokenize_documents(directory, pattern, tokenizer="bytes", **options):
@@ -102,6 +104,7 @@ def test_ids_above_65535_are_kept(tmp_path):
     [
         ("b.txt", b"x" * 150 + b"\xe9 ", r"b\.txt is not UTF-8 text: .* at byte 150"),
         ("b.jsonl", b'{"text": "a"}\n\n{"text": ', r"b\.jsonl, line 3 is not a JSON object"),
+        ("b.jsonl", b'{"text": "a"}\r\n\n' * 60 + b"{", r"b\.jsonl, line 121 is not a JSON object"),
         ("b.jsonl", b'{"content": "a"}', r"line 1 has no key 'text'; its keys are \['content'\]"),
         ("b.jsonl", b'{"text": 1}', "line 1 .* with a string at 'text'"),
         ("b.jsonl", b'{"text": "\\ud800"}', "line 1"),

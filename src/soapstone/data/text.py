@@ -3,9 +3,10 @@
 import codecs
 import io
 import re
-from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterator
+from functools import partial
 from pathlib import PurePosixPath
+from typing import NamedTuple
 
 import msgspec
 
@@ -26,30 +27,19 @@ _WORD_BOUNDARY = re.compile(r"(?<=[^\W\d_]) (?=[^\W\d_])")
 _CLAUSE_BOUNDARY = re.compile(rf"(?<=[^\W\d_])[{CLAUSE_ENDS}]")
 
 
-@dataclass
-class TextBatch:
-    """Consecutive pieces of documents, and the number of input bytes read for them."""
+class Piece(msgspec.Struct, frozen=True):
+    """Consecutive characters of one document."""
 
-    texts: list[str] = field(default_factory=list)
-    ends_document: list[bool] = field(default_factory=list)
-    character_count: int = 0
-    input_bytes: int = 0
+    text: str
+    starts_document: bool
+    ends_document: bool
 
-    def add_pieces(self, pieces: Iterable[str], ends_document: bool) -> None:
-        """Append consecutive `pieces` of one document."""
-        for piece in pieces:
-            self.texts.append(piece)
-            self.ends_document.append(False)
-            self.character_count += len(piece)
-        if ends_document:
-            self.ends_document[-1] = True
 
-    def extend(self, other: "TextBatch") -> None:
-        """Append all of `other`."""
-        self.texts += other.texts
-        self.ends_document += other.ends_document
-        self.character_count += other.character_count
-        self.input_bytes += other.input_bytes
+class TextBlock(NamedTuple):
+    """The text of `input_bytes` of a file. Any process can parse it, by calling `list_pieces`."""
+
+    input_bytes: int
+    list_pieces: Callable[[], list[Piece]]
 
 
 def split_text(text: str) -> list[str]:
@@ -68,7 +58,7 @@ def _find_cut(text: str, start: int, boundary: re.Pattern[str] = _WORD_BOUNDARY)
     return match.start() if match else None
 
 
-def read_text_batches(url: str, text_key: str) -> Iterator[TextBatch]:
+def read_text_blocks(url: str, text_key: str) -> Iterator[TextBlock]:
     """Yield the non-empty documents of `url`, whose extension tells JSON Lines from text."""
     suffix = PurePosixPath(url.partition("?")[0]).suffix.lower()
     if suffix in _BINARY_SUFFIXES:
@@ -94,30 +84,41 @@ def _decode_blocks(url: str) -> Iterator[tuple[str, int, bool]]:
         yield text, stop - start, stop == size
 
 
-def _read_plain_text(url: str) -> Iterator[TextBatch]:
-    remainder = ""
+def _read_plain_text(url: str) -> Iterator[TextBlock]:
+    remainder, is_first = "", True
     for text, input_bytes, is_last in _decode_blocks(url):
-        batch = TextBatch(input_bytes=input_bytes)
-        *pieces, remainder = split_text(remainder + text)
-        batch.add_pieces(pieces, ends_document=False)
+        *texts, remainder = split_text(remainder + text)
         if is_last and remainder:
-            batch.add_pieces([remainder], ends_document=True)
-        yield batch
+            texts.append(remainder)
+        yield TextBlock(input_bytes, partial(_build_pieces, texts, is_first, is_last))
+        is_first = is_first and not texts
 
 
-def _read_json_lines(url: str, text_key: str) -> Iterator[TextBatch]:
+def _read_json_lines(url: str, text_key: str) -> Iterator[TextBlock]:
     line_parts: list[str] = []
-    line_number = 0
+    line_number = 1
     for text, input_bytes, is_last in _decode_blocks(url):
-        batch = TextBatch(input_bytes=input_bytes)
-        *line_ends, remainder = (text + "\n" if is_last else text).split("\n")
-        for line_end in line_ends:
-            line, line_parts, line_number = "".join([*line_parts, line_end]), [], line_number + 1
-            document = line.strip() and _parse_line(line, text_key, f"{url}, line {line_number}")
-            if document:
-                batch.add_pieces(split_text(document), ends_document=True)
+        lines, newline, remainder = (text + "\n" if is_last else text).rpartition("\n")
+        if newline:
+            lines, line_parts = "".join([*line_parts, lines, newline]), []
         line_parts.append(remainder)
-        yield batch
+        yield TextBlock(input_bytes, partial(_parse_lines, lines, text_key, url, line_number))
+        line_number += lines.count("\n")
+
+
+def _build_pieces(texts: list[str], starts_document: bool, ends_document: bool) -> list[Piece]:
+    return [
+        Piece(text, starts_document and index == 0, ends_document and index == len(texts) - 1)
+        for index, text in enumerate(texts)
+    ]
+
+
+def _parse_lines(lines: str, text_key: str, url: str, first_line_number: int) -> list[Piece]:
+    pieces = []
+    for number, line in enumerate(lines.split("\n"), first_line_number):
+        if document := line.strip() and _parse_line(line, text_key, f"{url}, line {number}"):
+            pieces += _build_pieces(split_text(document), starts_document=True, ends_document=True)
+    return pieces
 
 
 def _parse_line(line: str, text_key: str, location: str) -> str:

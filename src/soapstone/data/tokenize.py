@@ -3,12 +3,11 @@
 import os
 import shutil
 import tempfile
-from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import ExitStack
+from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
+from contextlib import ExitStack, closing
+from functools import partial
 from pathlib import Path
-from typing import IO
+from typing import IO, NamedTuple
 
 import msgspec
 import numpy as np
@@ -20,13 +19,14 @@ from soapstone.data.indexes import (
     MEGATRON_MAGIC,
     get_megatron_index_url,
 )
-from soapstone.data.text import CLAUSE_ENDS, TextBatch, read_text_batches
+from soapstone.data.parallel import map_in_processes
+from soapstone.data.text import CLAUSE_ENDS, TextBlock, read_text_blocks
 from soapstone.data.token_source import Tokens
 from soapstone.data.tokenizer import TextEncoder, load_encoder
 from soapstone.spec.errors import InputError, refuse_unwritable
 
-_BATCH_CHARACTERS = 1 << 20
-_PENDING_BATCH_COUNT = 3
+_BATCH_BYTES = 1 << 20
+_MIN_PARALLEL_BYTES = 1 << 23
 _DUMMY_WORD = "a"
 
 
@@ -41,6 +41,15 @@ class TokenizeResult(msgspec.Struct, frozen=True):
     eos_token_id: int | None
 
 
+class _Sequences(NamedTuple):
+    """The ids of the pieces in `input_bytes` of text: all `tokens`, and each piece's length."""
+
+    tokens: Tokens
+    lengths: Tokens
+    ends_document: list[bool]
+    input_bytes: int
+
+
 class _MegatronWriter:
     """Writes each piece of text as one sequence, and spools the index's arrays to files."""
 
@@ -49,17 +58,17 @@ class _MegatronWriter:
         self.token_count = self.document_count = self._sequence_count = 0
         spools[2].write(bytes(8))
 
-    def write_sequences(self, sequences: Sequence[Tokens], ends_document: Sequence[bool]) -> None:
-        lengths = np.array([len(sequence) for sequence in sequences], np.int64)
+    def write_sequences(self, sequences: _Sequences) -> None:
+        lengths = sequences.lengths
         offsets = (self.token_count + np.cumsum(lengths) - lengths) * self._dtype.itemsize
-        boundaries = self._sequence_count + 1 + np.flatnonzero(ends_document)
-        self._tokens.write(np.concatenate(sequences).astype(self._dtype).tobytes())
+        boundaries = self._sequence_count + 1 + np.flatnonzero(sequences.ends_document)
+        self._tokens.write(sequences.tokens.data)
         arrays: tuple[Tokens, ...] = (lengths.astype(np.int32), offsets, boundaries)
         for spool, values in zip(self._spools, arrays, strict=True):
             spool.write(values.tobytes())
         self.token_count += int(lengths.sum())
         self.document_count += len(boundaries)
-        self._sequence_count += len(sequences)
+        self._sequence_count += len(lengths)
 
     def write_index(self, index: IO[bytes]) -> None:
         code = next(code for code, name in MEGATRON_DTYPES.items() if name == self._dtype.name)
@@ -103,11 +112,11 @@ def tokenize_files(
             stack.enter_context(Path(temporary, n).open("w+b")) for n in names
         )
         writer = _MegatronWriter(tokens, spools, dtype)
-        batches = (batch for url in urls for batch in read_text_batches(url, text_key))
-        for batch, sequences in _encode_batches(_merge_batches(batches), encoder):
-            if sequences:
-                writer.write_sequences(sequences, batch.ends_document)
-            done_bytes += batch.input_bytes
+        blocks = (block for url in urls for block in read_text_blocks(url, text_key))
+        results = stack.enter_context(closing(_encode_blocks(blocks, total_bytes, encoder, dtype)))
+        for sequences in results:
+            writer.write_sequences(sequences)
+            done_bytes += sequences.input_bytes
             if report_progress:
                 report_progress(done_bytes, total_bytes)
         if not writer.token_count:
@@ -124,51 +133,57 @@ def tokenize_files(
     )
 
 
-def _merge_batches(batches: Iterable[TextBatch]) -> Iterator[TextBatch]:
-    """Join small batches, so that many small files are tokenized in parallel too."""
-    merged = TextBatch()
-    for batch in batches:
-        merged.extend(batch)
-        if merged.character_count >= _BATCH_CHARACTERS:
-            yield merged
-            merged = TextBatch()
-    yield merged
+def _encode_blocks(
+    blocks: Iterable[TextBlock], total_bytes: int, encoder: TextEncoder, dtype: str
+) -> Generator[_Sequences, None, None]:
+    """Use the tokenizer's own threads for a small input, and otherwise a process for each core.
+
+    Threads are limited by parsing and conversions that hold the GIL (journal/command-timings.md).
+    """
+    encode_batch = partial(_encode_batch, encoder=encoder, dtype=dtype)
+    process_count = min(len(os.sched_getaffinity(0)), total_bytes // _BATCH_BYTES)
+    if process_count < 2 or total_bytes < _MIN_PARALLEL_BYTES:
+        yield from map(encode_batch, _group_blocks(blocks))
+    else:
+        yield from map_in_processes(encode_batch, _group_blocks(blocks), process_count)
 
 
-def _encode_batches(
-    batches: Iterable[TextBatch], encoder: TextEncoder
-) -> Iterator[tuple[TextBatch, list[Tokens]]]:
-    """Encode a few batches ahead, so that reading and writing overlap the tokenizer's threads."""
-    pending: deque[tuple[TextBatch, Future[list[Tokens]]]] = deque()
-    starts_document = True
-    with ThreadPoolExecutor(_PENDING_BATCH_COUNT) as executor:
-        for batch in batches:
-            pending.append((batch, executor.submit(_encode_batch, batch, starts_document, encoder)))
-            starts_document = batch.ends_document[-1] if batch.texts else starts_document
-            if len(pending) == _PENDING_BATCH_COUNT:
-                oldest, sequences = pending.popleft()
-                yield oldest, sequences.result()
-        yield from ((batch, sequences.result()) for batch, sequences in pending)
+def _group_blocks(blocks: Iterable[TextBlock]) -> Iterator[list[TextBlock]]:
+    """Join small blocks into batches, so that many small files are tokenized in parallel too."""
+    batch, batch_bytes = [], 0
+    for block in blocks:
+        batch.append(block)
+        batch_bytes += block.input_bytes
+        if batch_bytes >= _BATCH_BYTES:
+            yield batch
+            batch, batch_bytes = [], 0
+    yield batch
 
 
-def _encode_batch(batch: TextBatch, starts_document: bool, encoder: TextEncoder) -> list[Tokens]:
+def _encode_batch(batch: list[TextBlock], encoder: TextEncoder, dtype: str) -> _Sequences:
     """Return the ids of each piece, with EOS after the last piece of a document.
 
     Some tokenizers mark the start of a text, so a piece that continues a document is encoded
     after a dummy word, whose ids are then dropped.
     """
-    starts = [starts_document, *batch.ends_document]
+    pieces = [piece for block in batch for piece in block.list_pieces()]
     texts = [
-        text if is_start or not text.startswith((" ", *CLAUSE_ENDS)) else _DUMMY_WORD + text
-        for text, is_start in zip(batch.texts, starts, strict=False)
+        piece.text
+        if piece.starts_document or not piece.text.startswith((" ", *CLAUSE_ENDS))
+        else _DUMMY_WORD + piece.text
+        for piece in pieces
     ]
     dummy_ids, *sequences = encoder.encode_texts([_DUMMY_WORD, *texts])
-    for index, ends_document in enumerate(batch.ends_document):
-        if len(texts[index]) != len(batch.texts[index]):
+    for index, piece in enumerate(pieces):
+        if len(texts[index]) != len(piece.text):
             sequences[index] = sequences[index][len(dummy_ids) :]
-        if ends_document and encoder.eos_token_id is not None:
-            sequences[index] = np.append(sequences[index], np.int32(encoder.eos_token_id))
-    return sequences
+    tokens = np.concatenate(sequences or [dummy_ids[:0]]).astype(dtype)
+    lengths = np.array([len(sequence) for sequence in sequences], np.int64)
+    ends_document = [piece.ends_document for piece in pieces]
+    if encoder.eos_token_id is not None and pieces:
+        tokens = np.insert(tokens, np.cumsum(lengths)[ends_document], encoder.eos_token_id)
+        lengths += ends_document
+    return _Sequences(tokens, lengths, ends_document, sum(block.input_bytes for block in batch))
 
 
 def _publish_files(tokens: IO[bytes], index: IO[bytes], output: Path) -> None:

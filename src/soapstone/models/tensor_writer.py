@@ -1,9 +1,8 @@
 """Stream chunks into a safetensors file, while threads read and convert the next ones."""
 
 import os
-from collections import deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -11,6 +10,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from soapstone.data.parallel import run_in_order
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.models.stored_tensors import StoredTensor
 from soapstone.models.tensor_file import encode_header, get_dtype
@@ -41,7 +41,7 @@ class TensorWriter:
         with path.open("wb") as file, ThreadPoolExecutor(self._thread_count) as executor:
             file.write(encode_header({t.name: t.shape for t in tensors}, self._dtype_code))
             flushed_bytes = 0
-            for block in _run_in_order(executor, tasks, 2 * self._thread_count):
+            for block in run_in_order(executor, tasks, 2 * self._thread_count):
                 if block is not None:
                     file.write(block.view(np.uint8).data)
                 if (new_bytes := file.tell() - flushed_bytes) >= _WRITEBACK_BYTES:
@@ -73,20 +73,3 @@ class TensorWriter:
         source, target = band.view(integer_type), columns.view(integer_type)
         for start in range(0, len(band), _TRANSPOSE_ROWS):
             target[:, start : start + _TRANSPOSE_ROWS] = source[start : start + _TRANSPOSE_ROWS].T
-
-
-def _run_in_order(
-    executor: ThreadPoolExecutor, tasks: Iterable[_Task], pending_count: int
-) -> Iterator[NDArray[Any] | None]:
-    """Yield the results of `tasks`, of which at most `pending_count` have started early."""
-    pending: deque[Future[NDArray[Any] | None]] = deque()
-    try:
-        for task in tasks:
-            pending.append(executor.submit(task))
-            if len(pending) > pending_count:
-                yield pending.popleft().result()
-        while pending:
-            yield pending.popleft().result()
-    finally:
-        for future in pending:
-            future.cancel()
