@@ -4,6 +4,7 @@
     python -m benchmarks.commands /tmp/inputs --sources /tmp/old/src src [--only REGEX]
 
 The sources run alternately. Inputs are generated once and kept; all cases need 60 GB of disk.
+It stops if any `train` differs from the reference.
 """
 
 import argparse
@@ -23,6 +24,13 @@ from tokenizers import Tokenizer
 
 from benchmarks import command_inputs as inputs
 from soapstone.atomic_files import sync_path
+from tests.support.commands import (
+    BackgroundCommand,
+    kill_member,
+    read_json,
+    read_steps,
+    wait_until_ended,
+)
 
 LLAMA_135M = json.loads((Path(__file__).parent / "models/llama_135m.json").read_text())
 GPT2_1B = {"model_type": "gpt2", "n_embd": 1792, "n_layer": 24, "n_head": 28}
@@ -41,8 +49,8 @@ class Workspace:
     """The shared inputs in `directory`, and the outputs of the package in `source`."""
 
     def __init__(self, directory: Path, source: Path) -> None:
-        self._directory, self._source = directory, source.absolute()
-        self.outputs = directory / ("outputs" + str(self._source).replace("/", "-"))
+        self._directory, self._environment = directory, {"PYTHONPATH": str(source.absolute())}
+        self.outputs = directory / ("outputs" + str(source.absolute()).replace("/", "-"))
         self.outputs.mkdir(parents=True, exist_ok=True)
 
     def get_input(self, name: str, write: Callable[..., object], *arguments, **keywords) -> Path:
@@ -56,11 +64,24 @@ class Workspace:
         start_time = time.perf_counter()
         subprocess.run(
             [sys.executable, "-m", "soapstone", *map(str, arguments)],
-            env=os.environ | {"PYTHONPATH": str(self._source)},
+            env=os.environ | self._environment,
             capture_output=True,
             check=True,
         )
         return time.perf_counter() - start_time
+
+    def start_command(self, *arguments: object) -> BackgroundCommand:
+        """Start `soapstone` in the background."""
+        return BackgroundCommand(self.outputs / "log", *arguments, environment=self._environment)
+
+    def check_digests(self, output: Path, job: Path, *overrides: object) -> None:
+        """Exit unless the steps in `output` equal those of the reference, which runs once."""
+        reference = output.with_name(f"{output.name}-reference")
+        if not (reference / "model").exists():
+            self.run_command("reference", job, "--output", reference, *overrides)
+        actual, expected = ([row["digest"] for row in read_steps(p)] for p in (output, reference))
+        if actual != expected:
+            raise SystemExit(f"the digests in {output} differ from the reference's")
 
     def get_tiny_job(self) -> Path:
         """Return a job whose steps take milliseconds."""
@@ -80,6 +101,7 @@ def time_start(workspace: Workspace) -> Timings:
             shutil.rmtree(output, ignore_errors=True)
             seconds = workspace.run_command(*arguments)
         yield command, seconds
+    workspace.check_digests(workspace.outputs / "train", workspace.get_tiny_job())
 
 
 def time_plan(workspace: Workspace, config: dict, node_count: int, batch_size: int) -> Timings:
@@ -143,6 +165,34 @@ def time_weights(workspace: Workspace, name: str, config: dict) -> Timings:
     options = ("--output", output / "model", "--dtype", "bfloat16")
     yield "export", workspace.run_command("export", output, *options)
     yield "(cp, sync)", time_copy(output / "model/model.safetensors", output / "copy")
+    workspace.check_digests(output, job, *overrides)
+    shutil.rmtree(output)
+
+
+def time_recovery(workspace: Workspace, name: str, config: dict, step_count: int) -> Timings:
+    """Time the next commit after a kill of one of 4 nodes, and after a restart of everything."""
+    job = workspace.get_input(f"recovery-{name}.toml", inputs.write_job, config, 128, 12)
+    output, overrides = workspace.outputs / job.stem, ("--set", f"steps={step_count}")
+    shutil.rmtree(output, ignore_errors=True)
+    arguments = ("train", job, "--output", output, "--nodes", 4, "--strategy", "fsdp", *overrides)
+
+    def list_commit_times(node_count: int) -> list[float]:
+        rows = [row for row in read_steps(output) if row["node_count"] == node_count]
+        return [
+            row["committed_at"] - start_time for row in rows if row["committed_at"] > start_time
+        ]
+
+    with workspace.start_command(*arguments) as train:
+        train.wait_for_step(output, 2)
+        start_time = time.time()
+        kill_member(read_json(output / "cluster.json")["nodes"][-1])
+        yield "kill", train.wait_until(lambda: list_commit_times(3))[0]
+        processes = train.list_descendants()
+    wait_until_ended(processes)
+    start_time = time.time()
+    workspace.run_command(*arguments)
+    yield "restart", list_commit_times(4)[0]
+    workspace.check_digests(output, job, *overrides)
     shutil.rmtree(output)
 
 
@@ -172,6 +222,8 @@ CASES: dict[str, tuple] = {
     "bpe 200MB": (time_tokenize, "bpe", 200),
     "init_from 135M": (time_weights, "llama", LLAMA_135M),
     "init_from 1B": (time_weights, "gpt2", GPT2_1B),
+    "recovery tiny": (time_recovery, "tiny", inputs.TINY_CONFIG, 100),
+    "recovery 135M": (time_recovery, "llama", LLAMA_135M, 6),
     "history 100": (time_history, 100),
     "history 10k": (time_history, 10_000),
 }
