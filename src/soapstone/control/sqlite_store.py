@@ -8,6 +8,9 @@ from pathlib import Path
 
 from soapstone.control.store import MetadataUnavailableError, Outcome, Transaction, get_prefix_end
 
+CACHE_KIBIBYTES = 256
+"""A commit uses a few pages. The default cache of 2 MB would slowly fill with old history."""
+
 
 class SqliteStore:
     """A `MetadataStore` that fsyncs its write-ahead log at every commit."""
@@ -19,6 +22,7 @@ class SqliteStore:
             self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
             self._connection.executescript(
                 "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
+                f"PRAGMA cache_size = -{CACHE_KIBIBYTES};"
                 "CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL)"
             )
 

@@ -12,7 +12,7 @@ from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from soapstone.node.discovery import MAX_RETRY_SECONDS, MIN_RETRY_SECONDS, connect_to_controller
-from soapstone.node.memory import MemoryMeter
+from soapstone.node.memory import MemoryMeter, release_large_blocks_on_free
 from soapstone.node.options import NodeOptions
 from soapstone.node.profiler import get_core_count, profile_node
 from soapstone.node.session import Session
@@ -47,6 +47,7 @@ def run_node(options: NodeOptions) -> None:
         zygote = None if options.store_only else stack.enter_context(closing(Zygote()))
         agent = stack.enter_context(closing(_Agent(options, zygote)))
         gc.freeze()
+        release_large_blocks_on_free()
         try:
             asyncio.run(agent.run_until_signal())
         except* SoapstoneError as errors:

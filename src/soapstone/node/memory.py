@@ -1,5 +1,6 @@
 """The memory of all of a node's processes, and the memory that the machine has free."""
 
+import ctypes
 import time
 from collections import Counter
 from collections.abc import Sequence
@@ -10,6 +11,9 @@ import psutil
 
 # The kernel walks a process's page tables to compute its proportional size.
 _BASE_INTERVAL_SECONDS = 10.0
+
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
+_LARGE_BLOCK_BYTES = 1 << 20
 
 _CONTAINER_LIMIT_PATHS = (
     Path("/sys/fs/cgroup/memory.max"),
@@ -25,6 +29,17 @@ def read_available_bytes() -> int:
 def read_total_bytes() -> int:
     """Return the machine's memory, or the container's limit if that is lower."""
     return _apply_container_limit(psutil.virtual_memory().total)
+
+
+def release_large_blocks_on_free() -> None:
+    """Make glibc's `free` return this process's large blocks to Linux, whichever thread made them.
+
+    `pathlib` interns each new file name, so Python reallocates its 2 MB table of interned strings
+    every few thousand steps. By default each thread's heap would keep two of those.
+    """
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(_M_MMAP_THRESHOLD, _LARGE_BLOCK_BYTES)
+        mallopt(_M_TRIM_THRESHOLD, _LARGE_BLOCK_BYTES)
 
 
 def _apply_container_limit(byte_count: int) -> int:
