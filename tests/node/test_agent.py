@@ -139,6 +139,30 @@ def test_training_resumes_from_stored_chunks_with_the_reference_digests(controll
     assert second.collect_step() == expected[3]
 
 
+@pytest.mark.parametrize("fate", ["started", "killed", "fenced"])
+def test_a_restart_uses_the_standby_worker_unless_that_has_ended(controller, job, fate):
+    expected = run_reference(job)
+    processes, sessions = start_pair(controller)
+    first = Generation(sessions, job, 1)
+    first.run_workers()
+    first.collect_step()
+    sessions[0].receive(messages.Heartbeat, lambda h: h.worker.step == 2)
+    (zygote,) = processes[0].children()
+    (previous,) = zygote.children()
+    first.broadcast(messages.StopWorker, is_restarting=True)
+    wait_until(lambda: zygote.children() not in ([], [previous]))
+    (standby,) = zygote.children()
+    sessions[0].receive(messages.Heartbeat, lambda h: h.worker is None)
+    if fate == "killed":
+        standby.kill()
+    second = Generation(sessions, job, 3 if fate == "fenced" else 2)
+    if fate != "started":
+        wait_until(lambda: not zygote.children())
+    assert second.run_workers(StateKey(1, 1)) == expected[0][1]
+    assert second.collect_step() == expected[1]
+    assert (zygote.children() == [standby]) == (fate == "started")
+
+
 def test_update_waits_for_the_commit_of_the_previous_step(controller, job):
     _, sessions = start_pair(controller)
     generation = Generation(sessions, job, 1)

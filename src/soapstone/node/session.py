@@ -103,6 +103,8 @@ class Session:
             case messages.StartWorker():
                 self._has_stored_step = False
                 self.supervisor.start_worker(message, self.worker_settings, self._send_report)
+            case messages.StopWorker(is_restarting=True):
+                self.supervisor.start_standby(message, self.worker_settings)
             case messages.StopWorker():
                 self.supervisor.stop_job_worker(message.job_id, message.generation)
 

@@ -20,20 +20,36 @@ from soapstone.transport.channel import Channel
 
 logger = logging.getLogger(__name__)
 
+STANDBY_SECONDS = 30.0
+"""A standby worker that has not been started by then is killed: its job has probably paused."""
+
 _FromWorker = messages.FromWorker | ProgressReport
 
 
 class _Worker:
-    """One requested worker. It has a process id and a channel only while its process exists."""
+    """One requested worker. It has a process id and a channel only while its process exists.
 
-    def __init__(
-        self, start: messages.StartWorker, report: Callable[[messages.FromWorker], None]
-    ) -> None:
-        self.job_id, self.generation, self.report = start.job_id, start.generation, report
+    Until it has its `start`, it is a standby that only reserves memory, and reports nothing.
+    """
+
+    def __init__(self, job_id: str, generation: int) -> None:
+        self.job_id, self.generation = job_id, generation
+        self.arena_bytes = 0
+        self.start: messages.StartWorker | None = None
         self.process_id: int | None = None
         self.channel: Channel | None = None
+
+    def assign_start(
+        self, start: messages.StartWorker, report: Callable[[messages.FromWorker], None]
+    ) -> None:
+        self.start, self.generation, self.report = start, start.generation, report
         self.progress = messages.WorkerProgress(job_id=start.job_id, generation=start.generation)
         self.progress_time = time.monotonic()
+        self.send_start()
+
+    def send_start(self) -> None:
+        if self.start is not None and self.channel is not None:
+            self.channel.send(self.start)
 
     def kill_process(self) -> None:
         if self.process_id is not None:
@@ -64,11 +80,23 @@ class Supervisor:
         report: Callable[[messages.FromWorker], None],
     ) -> None:
         """Replace the current worker, unless it is the one that `start` asks for."""
-        if self._zygote is not None and self._get_worker(start) is None:
-            self.stop_worker()
+        if self._zygote is None:
+            return
+        worker = self._get_worker(start) or self._replace_worker(
+            start.job_id, start.generation, settings
+        )
+        if worker.start is None:
             self._meter.reset_peak()  # Heartbeats name the new worker before it is forked.
-            self._worker = _Worker(start, report)
-            self._task_group.create_task(self._run_worker(self._worker, start, settings))
+            worker.assign_start(start, report)
+
+    def start_standby(self, stop: messages.StopWorker, settings: WorkerSettings) -> None:
+        """Replace the worker of `stop` by one for the next generation, with as much memory."""
+        previous = self._get_worker(stop)
+        self.stop_job_worker(stop.job_id, stop.generation)
+        if previous is not None:
+            settings = msgspec.structs.replace(settings, reserved_bytes=previous.arena_bytes)
+            worker = self._replace_worker(stop.job_id, stop.generation + 1, settings)
+            asyncio.get_running_loop().call_later(STANDBY_SECONDS, self._expire_standby, worker)
 
     def stop_worker(self) -> None:
         """Kill the current worker, if any. It reports nothing more."""
@@ -86,12 +114,12 @@ class Supervisor:
 
     def forward_message(self, message: messages.ToWorker) -> None:
         """Pass `message` to the worker of its job and generation, or drop it."""
-        if (worker := self._get_worker(message)) and worker.channel:
+        if (worker := self._get_worker(message)) and worker.start and worker.channel:
             worker.channel.send(message)
 
     def get_progress(self) -> messages.WorkerProgress | None:
         """Return the current worker's last report."""
-        if self._worker is None:
+        if self._worker is None or self._worker.start is None:
             return None
         silent_seconds = time.monotonic() - self._worker.progress_time
         return msgspec.structs.replace(self._worker.progress, silent_seconds=silent_seconds)
@@ -103,6 +131,16 @@ class Supervisor:
             reason = f"the node used {used_bytes} bytes of memory, over its limit of {limit_bytes}"
             self._fail_worker(self._worker, "memory", reason)
 
+    def _replace_worker(self, job_id: str, generation: int, settings: WorkerSettings) -> _Worker:
+        self.stop_worker()
+        self._worker = _Worker(job_id, generation)
+        self._task_group.create_task(self._run_worker(self._worker, settings))
+        return self._worker
+
+    def _expire_standby(self, worker: _Worker) -> None:
+        if worker is self._worker and worker.start is None:
+            self.stop_worker()
+
     def _get_worker(self, message: messages.JobMessage) -> _Worker | None:
         worker = self._worker
         if worker and (worker.job_id, worker.generation) == (message.job_id, message.generation):
@@ -110,18 +148,18 @@ class Supervisor:
         return None
 
     def _fail_worker(self, worker: _Worker, kind: messages.FailureKind, reason: str) -> None:
-        if worker is self._worker:
-            logger.warning("job %s, generation %d: %s", worker.job_id, worker.generation, reason)
-            self.stop_worker()
+        if worker is not self._worker:
+            return
+        logger.warning("job %s, generation %d: %s", worker.job_id, worker.generation, reason)
+        self.stop_worker()
+        if worker.start is not None:
             worker.report(
                 messages.WorkerFailed(
                     job_id=worker.job_id, generation=worker.generation, kind=kind, reason=reason
                 )
             )
 
-    async def _run_worker(
-        self, worker: _Worker, start: messages.StartWorker, settings: WorkerSettings
-    ) -> None:
+    async def _run_worker(self, worker: _Worker, settings: WorkerSettings) -> None:
         assert self._zygote is not None
         async with self._zygote_lock:
             if worker is not self._worker:
@@ -132,8 +170,8 @@ class Supervisor:
                 with worker_socket:
                     worker.process_id = await self._zygote.fork_worker(worker_socket)
                 channel.send(settings)
-                channel.send(start)
                 worker.channel = channel
+                worker.send_start()
                 with suppress(OSError):
                     await self._relay_messages(worker, channel)
             worker.kill_process()
@@ -145,5 +183,6 @@ class Supervisor:
             message = await channel.receive()
             if isinstance(message, ProgressReport):
                 worker.progress, worker.progress_time = message.progress, time.monotonic()
+                worker.arena_bytes = message.arena_bytes
             elif worker is self._worker:
                 worker.report(message)

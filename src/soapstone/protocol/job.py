@@ -163,7 +163,7 @@ class JobMachine:
         """Kill the workers, and enter `state` in a generation above the current one and `floor`."""
         if self.run is not None:
             self._record_peak_memory(self.run)
-            self.run.stop()
+            self.run.stop(is_restarting=state == "starting")
             self.run = None
         self.replicas.raise_generation(floor)
         self.writer.update(state=state, reason=reason)

@@ -358,7 +358,12 @@ class Reschedule(JobMessage, frozen=True, kw_only=True):
 
 
 class StopWorker(JobMessage, frozen=True, kw_only=True):
-    """Kill the job's worker if it is of `generation` or an older one. There is no answer."""
+    """Kill the job's worker if it is of `generation` or an older one. There is no answer.
+
+    If the job `is_restarting`, the node prepares a process for the next generation.
+    """
+
+    is_restarting: bool = False
 
 
 FailureKind = Literal[

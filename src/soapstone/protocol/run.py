@@ -106,9 +106,9 @@ class Run:
             )
             self._context.environment.send([name], message)
 
-    def stop(self) -> None:
+    def stop(self, is_restarting: bool) -> None:
         """Kill the workers."""
-        self._broadcast(messages.StopWorker)
+        self._broadcast(messages.StopWorker, is_restarting=is_restarting)
 
     def handle_message(self, name: str, message: messages.FromWorker) -> StoredStep | None:
         """Process a message from the worker of node `name`. Return a step that it completes."""

@@ -4,7 +4,10 @@ from soapstone.protocol.messages import Message, WorkerProgress
 
 
 class WorkerSettings(Message, frozen=True, kw_only=True):
-    """The agent's first message, before `StartWorker`. `cpu_ids` is None for unpinned threads."""
+    """The agent's first message, before `StartWorker`. `cpu_ids` is None for unpinned threads.
+
+    The worker makes `reserved_bytes` resident for its arena while it waits for `StartWorker`.
+    """
 
     secret: str
     bind_host: str
@@ -15,9 +18,11 @@ class WorkerSettings(Message, frozen=True, kw_only=True):
     niceness: int = 0
     progress_interval_seconds: float = 0.25
     data_roots: tuple[str, ...] = ()
+    reserved_bytes: int = 0
 
 
 class ProgressReport(Message, frozen=True, kw_only=True):
     """Sent periodically, from a thread of its own."""
 
     progress: WorkerProgress
+    arena_bytes: int

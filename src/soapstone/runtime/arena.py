@@ -9,18 +9,29 @@ from numpy.typing import DTypeLike, NDArray
 
 from soapstone.graph.tensor import Region
 from soapstone.kernels.pool import allocate_huge_pages, get_thread_count
+from soapstone.runtime.reservation import Reservation
 
 
 class Arena:
     """Zeroed memory that is resident before it is needed, so that no step can run out of it.
 
-    The first `max_task_bytes` are only addresses until `commit_task_memory` touches them.
+    Bytes `task_bytes` to `max_task_bytes` are only addresses until `commit_task_memory`.
     """
 
-    def __init__(self, size_bytes: int, max_task_bytes: int) -> None:
+    def __init__(
+        self, size_bytes: int, max_task_bytes: int, task_bytes: int, reservation: Reservation | None
+    ) -> None:
         self._memory = allocate_huge_pages(size_bytes)
+        if reservation is not None:
+            reservation.move_pages(self._memory[max_task_bytes:], self._memory[:task_bytes])
         _touch_pages(self._memory[max_task_bytes:])
         self._task_bytes, self._max_task_bytes = 0, max_task_bytes
+        self.commit_task_memory(task_bytes)
+
+    @property
+    def resident_bytes(self) -> int:
+        """The bytes that have been touched."""
+        return len(self._memory) - self._max_task_bytes + self._task_bytes
 
     def commit_task_memory(self, task_bytes: int) -> None:
         """Make the first `task_bytes` resident. Those of earlier calls may be in use meanwhile."""

@@ -22,6 +22,7 @@ from soapstone.runtime.executor import Executor
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.parameters import Parameters
 from soapstone.runtime.peers import Peers
+from soapstone.runtime.reservation import Reservation
 from soapstone.runtime.work_meter import WorkMeter
 from soapstone.spec.errors import GradientOverflowError
 from soapstone.spec.job import Job
@@ -38,7 +39,12 @@ class Engine:
     """
 
     def __init__(
-        self, job: Job, plan: Plan, node_index: int, create_mesh: Callable[[MeshHandler], Mesh]
+        self,
+        job: Job,
+        plan: Plan,
+        node_index: int,
+        create_mesh: Callable[[MeshHandler], Mesh],
+        reservation: Reservation | None = None,
     ) -> None:
         self._job, self.graph, owners = job, build_graph(job), plan.list_owners()
         self._node_index, self._node_count = node_index, len(plan.nodes)
@@ -56,9 +62,8 @@ class Engine:
             max_task_bytes,
             [chunk for chunk in self.graph.chunks if owners[chunk.number] == node_index],
         )
-        arena, monitor = Arena(layout.size_bytes, max_task_bytes), Monitor()
-        arena.commit_task_memory(self._assignment.task_bytes)
-        self._arena = arena
+        arena = Arena(layout.size_bytes, max_task_bytes, self._assignment.task_bytes, reservation)
+        self.arena, monitor = arena, Monitor()
         self._monitor, self._peers = monitor, Peers(node_index, monitor)
         routes = ExchangeRoutes(self._lowerings[True])
         self._parameters = Parameters(
@@ -192,7 +197,7 @@ class Engine:
 
     def _prepare_assignment(self, number: int, schedule: Schedule) -> Assignment:
         assignment = Assignment(self._lowerings, schedule, self._node_index, number)
-        self._arena.commit_task_memory(assignment.task_bytes)
+        self.arena.commit_task_memory(assignment.task_bytes)
         return assignment
 
     def _get_ready_assignment(self) -> Assignment:

@@ -19,8 +19,9 @@ from soapstone.optimizer.state import format_digest, hash_chunk
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import decompress_broadcast, decompress_value
-from soapstone.protocol.worker_messages import ProgressReport
+from soapstone.protocol.worker_messages import ProgressReport, WorkerSettings
 from soapstone.runtime.engine import Engine
+from soapstone.runtime.reservation import Reservation
 from soapstone.runtime.worker_link import AgentLink
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
@@ -29,6 +30,7 @@ from soapstone.storage.client import StateReader
 from soapstone.storage.snapshots import SnapshotSchedule
 from soapstone.storage.writer import AppliedGradient, StateWriter
 from soapstone.transport.address import get_listener_address, open_listener
+from soapstone.transport.connection import Connection
 from soapstone.transport.mesh import Mesh, MeshHandler
 
 
@@ -37,11 +39,15 @@ def run_worker(agent_socket: socket.socket) -> None:
 
     A failed worker keeps its connections open, so that peers do not report it as a second fault.
     """
-    link = AgentLink(agent_socket)
-    restrict_process(link.settings.data_roots)
-    worker = _Worker(link)
+    connection, reservation = Connection(agent_socket), None
+    settings: WorkerSettings = connection.receive(WorkerSettings)
+    if settings.reserved_bytes:
+        reservation = Reservation(settings.reserved_bytes, settings.thread_count, settings.niceness)
+    link = AgentLink(connection, settings)
+    restrict_process(settings.data_roots)
+    worker = _Worker(link, reservation)
     threading.Thread(target=worker.report_progress, name="progress", daemon=True).start()
-    os.nice(link.settings.niceness)  # Affects only this thread and those that it starts later.
+    os.nice(settings.niceness)  # Affects only this thread and those that it starts later.
     try:
         worker.train_job()
     except Exception as error:
@@ -66,9 +72,9 @@ class _PeerRecorder:
 class _Worker:
     """One generation of one job on this node."""
 
-    def __init__(self, link: AgentLink) -> None:
+    def __init__(self, link: AgentLink, reservation: Reservation | None) -> None:
         self._link, self._start, self._settings = link, link.start, link.settings
-        self._step = self._start.step
+        self._step, self._reservation = self._start.step, reservation
         self._engine: Engine | None = None
         self._reader: StateReader | None = None
         self._writer: StateWriter | None = None
@@ -85,7 +91,9 @@ class _Worker:
         job = decompress_value(start.job, Job)
         self._plan = decompress_broadcast(start.plan, Plan)
         pool.start_threads(settings.thread_count, settings.cpu_ids)
-        engine = self._engine = Engine(job, self._plan, start.node_index, self._create_mesh)
+        engine = self._engine = Engine(
+            job, self._plan, start.node_index, self._create_mesh, self._reservation
+        )
         partial_digest = self._load_state(job, engine)
         writer = self._writer = StateWriter(
             start.job_id,
@@ -132,7 +140,8 @@ class _Worker:
                 work=work,
                 work_seconds=work_seconds,
             )
-            self._link.send_message(ProgressReport(progress=progress))
+            arena_bytes = engine.arena.resident_bytes if engine else self._settings.reserved_bytes
+            self._link.send_message(ProgressReport(progress=progress, arena_bytes=arena_bytes))
             time.sleep(self._settings.progress_interval_seconds)
 
     def _count_progress(self) -> int:

@@ -2,7 +2,6 @@
 
 import logging
 import os
-import socket
 import threading
 from collections.abc import Callable
 from typing import Any
@@ -31,9 +30,8 @@ _FAILURE_KINDS: dict[type[Exception], messages.FailureKind] = {
 class AgentLink:
     """Sends from any thread, and lets the main thread wait for the controller's messages."""
 
-    def __init__(self, agent_socket: socket.socket) -> None:
-        self._connection = Connection(agent_socket)
-        self.settings: WorkerSettings = self._connection.receive(WorkerSettings)
+    def __init__(self, connection: Connection, settings: WorkerSettings) -> None:
+        self._connection, self.settings = connection, settings
         self.start: messages.StartWorker = self._connection.receive(messages.StartWorker)
         self.is_waiting = False
         self.handle_reschedule: Callable[[messages.Reschedule], object] | None = None

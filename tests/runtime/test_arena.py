@@ -1,0 +1,34 @@
+"""An arena that takes over reserved pages."""
+
+import numpy as np
+import psutil
+import pytest
+
+from soapstone.kernels.pool import allocate_huge_pages
+from soapstone.runtime.arena import Arena
+from soapstone.runtime.reservation import Reservation
+from tests.support.stores import wait_until
+
+MIB = 1 << 20
+
+
+@pytest.mark.parametrize("reserved_bytes", [1, 9 * MIB + 1, 30 * MIB, 100 * MIB])
+def test_an_arena_is_zeroed_and_has_distinct_pages_with_any_reservation(reserved_bytes):
+    size_bytes = 50 * MIB + 64
+    arena = Arena(size_bytes, 25 * MIB + 64, 11 * MIB + 64, Reservation(reserved_bytes, 2))
+    assert arena.resident_bytes == 36 * MIB + 64
+    values = arena.get_array(0, (size_bytes // 8,), np.int64)
+    assert not values.any()
+    values[:] = np.arange(len(values))
+    assert np.array_equal(values, np.arange(len(values)))
+
+
+def test_reserved_pages_move_to_the_target_and_the_others_are_freed():
+    def read_added_mib():
+        return (psutil.Process().memory_info().rss - initial_bytes) / MIB
+
+    initial_bytes = psutil.Process().memory_info().rss
+    reservation, target = Reservation(128 * MIB, 2), allocate_huge_pages(64 * MIB)
+    wait_until(lambda: read_added_mib() > 112)
+    reservation.move_pages(target)
+    assert 48 < read_added_mib() < 80
