@@ -17,18 +17,32 @@ from soapstone.spec.errors import InputError
 ELEMENT_BYTES: Mapping[str, int] = {"F32": 4, "BF16": 2, "F16": 2, "F64": 8}
 """The supported dtype codes, and their sizes."""
 
+_BFLOAT16_NAN = 0x7FC0
 _LENGTH_BYTES = 8
 _MAX_HEADER_BYTES = 100_000_000
 _METADATA_KEY = "__metadata__"
 
 
 def get_dtype(dtype_code: str) -> np.dtype[Any]:
-    """Return the NumPy type of a supported dtype code."""
-    if dtype_code != "BF16":
-        return np.dtype(f"<f{ELEMENT_BYTES[dtype_code]}")
-    import ml_dtypes  # The import takes up to a second, which other jobs need not pay.
+    """Return the NumPy type of a supported dtype code. A bfloat16 is stored as its 16 bits.
 
-    return np.dtype(ml_dtypes.bfloat16)
+    ml_dtypes has that type, but its import takes 0.9 s (journal/command-timings.md).
+    """
+    return np.dtype("<u2" if dtype_code == "BF16" else f"<f{ELEMENT_BYTES[dtype_code]}")
+
+
+def encode_values(values: NDArray[np.float32], dtype_code: str) -> NDArray[Any]:
+    """Return `values` as `get_dtype(dtype_code)`, rounded to the nearest with ties to even."""
+    if dtype_code != "BF16":
+        return values.astype(get_dtype(dtype_code), copy=False)
+    bits = values.view(np.uint32)
+    rounded = bits >> 16
+    rounded &= 1
+    rounded += 0x7FFF
+    rounded += bits
+    rounded >>= 16
+    rounded[np.isnan(values)] = _BFLOAT16_NAN
+    return rounded.astype(np.uint16)
 
 
 class _Entry(msgspec.Struct):
@@ -47,11 +61,14 @@ class FileTensor(NamedTuple):
     start: int
 
     def read_rows(self, start: int, stop: int) -> NDArray[Any]:
-        """Return a range of rows in the stored dtype. A vector has one column."""
+        """Return a range of rows as floats. A vector has one column."""
         dtype, column_count = get_dtype(self.dtype_code), math.prod(self.shape[1:])
         row_bytes = column_count * dtype.itemsize
         content = self.file.read(self.start + start * row_bytes, self.start + stop * row_bytes)
-        return np.frombuffer(content, dtype).reshape(stop - start, column_count)
+        rows = np.frombuffer(content, dtype).reshape(stop - start, column_count)
+        if self.dtype_code == "BF16":
+            return np.left_shift(rows, 16, dtype=np.uint32).view(np.float32)
+        return rows
 
 
 def list_file_tensors(file: FrozenFile) -> list[FileTensor]:

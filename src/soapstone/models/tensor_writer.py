@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from soapstone.data.parallel import run_in_order
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.models.stored_tensors import StoredTensor
-from soapstone.models.tensor_file import encode_header, get_dtype
+from soapstone.models.tensor_file import encode_header, encode_values, get_dtype
 
 WeightReader = Callable[[Chunk], NDArray[np.float32]]
 
@@ -64,12 +64,9 @@ class TensorWriter:
         yield lambda: transposed
 
     def _convert_chunk(self, chunk: Chunk) -> NDArray[Any]:
-        return self._read_weights(chunk).astype(self.dtype, copy=False)
+        return encode_values(self._read_weights(chunk), self._dtype_code)
 
     def _transpose_chunk(self, chunk: Chunk, columns: NDArray[Any]) -> None:
         band = self._convert_chunk(chunk).reshape(chunk.region.row_count, -1)
-        # NumPy copies integers faster than bfloat16, and a few rows at a time stay in the cache.
-        integer_type = f"u{self.dtype.itemsize}"
-        source, target = band.view(integer_type), columns.view(integer_type)
-        for start in range(0, len(band), _TRANSPOSE_ROWS):
-            target[:, start : start + _TRANSPOSE_ROWS] = source[start : start + _TRANSPOSE_ROWS].T
+        for start in range(0, len(band), _TRANSPOSE_ROWS):  # A few rows stay in the cache.
+            columns[:, start : start + _TRANSPOSE_ROWS] = band[start : start + _TRANSPOSE_ROWS].T
