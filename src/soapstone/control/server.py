@@ -18,11 +18,11 @@ from aiohttp import web
 from soapstone.atomic_files import create_directory, write_atomically
 from soapstone.control.application import build_application
 from soapstone.control.controller import Controller
-from soapstone.control.etcd_store import EtcdStore
 from soapstone.control.metadata import Metadata
 from soapstone.control.options import ControllerOptions
 from soapstone.control.planners import Planners
 from soapstone.control.sqlite_store import SqliteStore
+from soapstone.control.store import MetadataStore
 from soapstone.protocol.messages import CHANNEL_LABEL, ToController
 from soapstone.spec.errors import InputError
 from soapstone.transport.address import get_listener_address, open_listener
@@ -45,8 +45,7 @@ async def serve_controller(options: ControllerOptions) -> None:
         name = stack.enter_context(_claim_directory(options.directory))
         http_listener = stack.enter_context(_listen(options.host, options.port))
         channel_listener = stack.enter_context(_listen(options.host, options.channel_port))
-        sqlite_path = options.directory / "metadata.sqlite"
-        store = EtcdStore(options.etcd) if options.etcd else SqliteStore(sqlite_path)
+        store = _open_store(options)
         stack.callback(store.close)
         planners = Planners()
         stack.push_async_callback(planners.close)
@@ -74,6 +73,15 @@ async def _serve_until_signal(options: ControllerOptions) -> None:
         asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
     with suppress(asyncio.CancelledError):
         await task
+
+
+def _open_store(options: ControllerOptions) -> MetadataStore:
+    if options.etcd is None:
+        return SqliteStore(options.directory / "metadata.sqlite")
+    # Its HTTP client takes 0.1 s to import, which would delay every embedded cluster.
+    from soapstone.control.etcd_store import EtcdStore
+
+    return EtcdStore(options.etcd)
 
 
 def _check_options(options: ControllerOptions) -> None:
