@@ -68,8 +68,7 @@ def check_store(directory, record):
         assert numbers == list(range(stored.checkpoint.chunk_count))
 
 
-@pytest.mark.parametrize("name", SNAPSHOT_INTERVALS)
-def test_killed_cluster_resumes_from_its_metadata_and_stores(expected, name):
+def check_resumption(expected, name):
     directory, step = Path(name), expected["stored_step"]
     record = check_metadata(directory, expected)
     for node_name in ("node0", "node1"):
@@ -80,6 +79,18 @@ def test_killed_cluster_resumes_from_its_metadata_and_stores(expected, name):
     check_digests(directory, expected, first_step=1)
     committed_at = read_steps(directory)[step - 1]["committed_at"]
     assert committed_at == expected["stored_step_committed_at"][name]
+
+
+@pytest.mark.parametrize("name", SNAPSHOT_INTERVALS)
+def test_killed_cluster_resumes_from_its_metadata_and_stores(expected, name):
+    check_resumption(expected, name)
+
+
+@pytest.mark.parametrize("path", FIXTURE_PATHS, ids=lambda path: f"set{path.name}")
+def test_killed_bfloat16_cluster_resumes(tmp_path, path):
+    with fixture_job.extract_fixtures(path / "bf16", tmp_path):
+        assert read_json("redo_log/job.json")["precision"] == "bf16"
+        check_resumption(read_json(path / "bf16/expected.json"), "redo_log")
 
 
 def test_full_state_export_continues(expected):

@@ -30,14 +30,14 @@ CONFIG = {
 INPUT_NAMES = ("job.toml", "config.json", "tokens.bin")
 
 
-def write_inputs():
+def write_inputs(precision):
     commands.write_job_file(
         Path.cwd(),
         config=CONFIG,
         token_count=2000,
         steps=LAST_STEP,
         data={"paths": ["/proc/self/cwd/tokens.bin"], "sequence_length": 16},
-        training={"global_batch_size": 4, "feature_block": 4},
+        training={"global_batch_size": 4, "feature_block": 4, "precision": precision},
         checkpoint={"keep_every": KEPT_STEP, "keep_latest": 1},
     )
 
@@ -78,25 +78,19 @@ def write_archive(path, *names):
             archive.add(name, filter=remove_owner)
 
 
-def write_fixtures(destination: Path):
-    """Write the archives and `expected.json` to `destination`, using the working directory."""
-    write_inputs()
+def write_clusters(destination: Path, precision, names):
+    """Write the job, the clusters `names` and `expected.json`, using the working directory."""
+    destination.mkdir()
+    write_inputs(precision)
     write_archive(destination / "job.tar.xz", *INPUT_NAMES)
     digests = [
         row["digest"] for row in commands.read_steps(commands.run_reference(Path("job.toml")))
     ]
     commit_times = {}
-    for name in fixture_job.SNAPSHOT_INTERVALS:
+    for name in names:
         write_killed_cluster(name)
         write_archive(destination / f"{name}.tar.xz", f"{name}/state", f"{name}/job.json")
         commit_times[name] = commands.read_steps(name)[STORED_STEP - 1]["committed_at"]
-    commands.run_command(*fixture_job.list_train_arguments("full_state"))
-    options = ("--step", KEPT_STEP, "--full-state", "--output", "export")
-    commands.run_command("export", "full_state", *options)
-    write_archive(destination / "export.tar.xz", "export")
-    options = (*fixture_job.NODE_OPTIONS, "--strategy", "pipeline", "--output", "plan.json")
-    commands.run_command("plan", "job.toml", *options)
-    write_archive(destination / "plan.tar.xz", "plan.json")
     expected = {
         "versions": fixture_job.get_current_versions(),
         "kept_step": KEPT_STEP,
@@ -107,12 +101,30 @@ def write_fixtures(destination: Path):
     write_json(destination / "expected.json", expected)
 
 
+def write_fixtures(destination: Path):
+    """Write the float32 fixtures."""
+    write_clusters(destination, "fp32", fixture_job.SNAPSHOT_INTERVALS)
+    commands.run_command(*fixture_job.list_train_arguments("full_state"))
+    options = ("--step", KEPT_STEP, "--full-state", "--output", "export")
+    commands.run_command("export", "full_state", *options)
+    write_archive(destination / "export.tar.xz", "export")
+    options = (*fixture_job.NODE_OPTIONS, "--strategy", "pipeline", "--output", "plan.json")
+    commands.run_command("plan", "job.toml", *options)
+    write_archive(destination / "plan.tar.xz", "plan.json")
+
+
+def write_bfloat16_fixtures(destination: Path):
+    """Write the subdirectory `bf16`. One cluster suffices, because the stored state is float32."""
+    with tempfile.TemporaryDirectory() as directory, contextlib.chdir(directory):
+        write_clusters(destination / "bf16", "bf16", ["redo_log"])
+
+
 def main():
     """Add the next numbered directory to `FIXTURES_PATH`. Earlier ones never change."""
     number = 1 + max((int(path.name) for path in fixture_job.FIXTURES_PATH.glob("*")), default=0)
     with tempfile.TemporaryDirectory() as directory, contextlib.chdir(directory):
-        Path("fixtures").mkdir()
         write_fixtures(Path("fixtures"))
+        write_bfloat16_fixtures(Path("fixtures").absolute())
         print(shutil.copytree("fixtures", fixture_job.FIXTURES_PATH / str(number)))
 
 
