@@ -134,3 +134,7 @@ def test_refuses_bad_arguments(tmp_path):
     (tmp_path / "tokenizer.json").write_text("{}")
     with pytest.raises(InputError, match="is not a tokenizer"):
         tokenize_documents(tmp_path, "a.txt", str(tmp_path))
+    Tokenizer(models.BPE({"</s>": 0}, [])).save(str(tmp_path / "tokenizer.json"))
+    (tmp_path / "tokenizer_config.json").write_text('{"eos_token": "<end>"}')
+    with pytest.raises(InputError, match=r"config\.json: eos_token = '<end>' is not a token"):
+        tokenize_documents(tmp_path, "a.txt", str(tmp_path))

@@ -137,7 +137,9 @@ def run_controller(
             certificate_file=etcd_certificate_file,
             key_file=etcd_key_file,
             user=etcd_user,
-            password=etcd_password_file.read_text().strip() if etcd_password_file else None,
+            password=etcd_password_file.read_text("utf-8-sig").strip()
+            if etcd_password_file
+            else None,
         )
     configure_logging()
     server.run_controller(
@@ -243,7 +245,7 @@ def _split_list(text: str) -> tuple[str, ...]:
 def _read_secret(option: str, path: Path | None, variable: str) -> str:
     """Secrets come from a file or the environment, because process arguments are public."""
     try:
-        secret = (path.read_text() if path else os.environ.get(variable, "")).strip()
+        secret = (path.read_text("utf-8-sig") if path else os.environ.get(variable, "")).strip()
     except (OSError, ValueError) as error:
         raise InputError(f"{option} {path}: {error}") from None
     if len(secret) < MIN_SECRET_LENGTH:

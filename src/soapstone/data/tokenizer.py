@@ -113,9 +113,10 @@ def load_encoder(name: str) -> TextEncoder:
 def _find_eos_token_id(directory: str, vocabulary: dict[str, int]) -> int | None:
     """Return the id of the configured `eos_token`, or else of a conventional one."""
     urls = [f"{directory}/tokenizer_config.json", f"{directory}/special_tokens_map.json"]
-    configured = [read_json_object(url).get("eos_token") for url in urls if exists(url)]
-    for entry in (*configured, _END_OF_TEXT, "</s>"):
-        token = entry.get("content") if isinstance(entry, dict) else entry
-        if isinstance(token, str) and token in vocabulary:
+    for url in filter(exists, urls):
+        if entry := read_json_object(url).get("eos_token"):
+            token = entry.get("content") if isinstance(entry, dict) else entry
+            if not isinstance(token, str) or token not in vocabulary:
+                raise InputError(f"{url}: eos_token = {token!r} is not a token of tokenizer.json")
             return vocabulary[token]
-    return None
+    return vocabulary.get(_END_OF_TEXT, vocabulary.get("</s>"))

@@ -74,11 +74,11 @@ def read_backup(directory: Path) -> Backup:
     """Return the backup in `directory`. Workers check its digest when they load it."""
     path = directory / MANIFEST_NAME
     try:
-        manifest = msgspec.json.decode(path.read_bytes(), type=Manifest)
+        manifest = msgspec.json.decode(path.read_text("utf-8-sig"), type=Manifest)
     except (OSError, ValueError) as error:
         raise InputError(
             f"{directory} is neither a directory of `train` nor a complete `export --full-state`: "
-            f"{error}"
+            f"{MANIFEST_NAME}: {error}"
         ) from None
     files = {part: _freeze_part(directory / name) for part, name in PART_DIRECTORIES.items()}
     return Backup(manifest.job, manifest.step, InitialState(**files, digest=manifest.digest))
