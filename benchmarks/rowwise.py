@@ -23,7 +23,7 @@ from soapstone.kernels.embedding import accumulate_rows, gather_rows
 from soapstone.kernels.integers import add_integers, add_packed_integers, pack_integers
 from soapstone.kernels.norm import compute_norm_gradients, normalize_rows
 from soapstone.kernels.normal import fill_normal
-from soapstone.optimizer.adamw import convert_gradient
+from soapstone.optimizer.adamw import convert_gradients
 
 TOKEN_BLOCK = 256
 LIMIT = 2.0**50
@@ -100,7 +100,7 @@ def list_cases(row_count: int, column_count: int) -> dict[str, tuple[int, Callab
         "initialization": (4, lambda _, a, *m: fill_normal(a, 1, 0, 0.0, 1.0)),
         "convert_gradient": (
             20,
-            lambda s, a, *m: convert_gradient(a.ravel(), s.sums[0].ravel(), 9),
+            lambda s, a, *m: convert_gradients([(a.ravel(), s.sums[0].ravel())], 9),
         ),
         "adamw": (28, lambda s, *m: apply_adamw(*s.matrices[:4].reshape(4, -1), COEFFICIENTS)),
         "add_integers (int64 input)": (8, lambda s, *m: add_integers(s.sums[1], s.sums[0])),

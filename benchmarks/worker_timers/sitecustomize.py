@@ -48,22 +48,10 @@ def name_instruction(_executor, _program, _binding, instruction, *_):
 
 
 def time_kernels(timers):
-    """Name the time in a pool's methods after the instruction that submitted the joined job.
-
-    A started job runs on the other threads while the executor is in Python, until the next call.
-    """
+    """Time the pool's methods, in which the executor takes part in queued jobs."""
     from soapstone.kernels.pool import Pool
 
-    started_names = []
-
-    def name_joined_job(_pool, *job):
-        name = "".join(started_names) or timers.names[-1]
-        started_names[:] = timers.names[-1:] * len(job)
-        return f"{name} kernels"
-
-    timers.wrap_method(Pool, "start_job", name_joined_job)
-    timers.wrap_method(Pool, "finish_job", name_joined_job)
-    timers.wrap_method(Pool, "run_job", lambda *_: f"{''.join(timers.names[-1:])} kernels")
+    timers.wrap_method(Pool, "_complete_jobs", lambda *_: "kernels")
 
 
 def measure_cpu_seconds():

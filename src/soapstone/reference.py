@@ -255,10 +255,8 @@ class ReferenceTrainer:
         job = self._job
         sample_ids = list_sample_ids(job.seed, job.data.sample_count, job.get_positions(step))
         loss_sum, target_tokens = self._run_batch(step, sample_ids, training=True)
-        square_sum = sum(
-            adamw.convert_gradient(gradient, accumulator, target_tokens)
-            for gradient, accumulator in zip(self.gradients, self._accumulators, strict=True)
-        )
+        chunks = zip(self.gradients, self._accumulators, strict=True)
+        square_sum = adamw.convert_gradients(chunks, target_tokens)
         metrics = adamw.build_metrics(job, step, loss_sum, square_sum, target_tokens)
         update = adamw.build_update(job, metrics)
         for chunk in self.graph.chunks:

@@ -1,11 +1,14 @@
 """Overlapped launches keep their order, results and exceptions."""
 
+import os
+
 import numpy as np
 import pytest
 
 from soapstone.kernels import pool
 from soapstone.kernels.compiler import Int64Array
 from soapstone.kernels.launch_stream import LaunchStream
+from soapstone.kernels.matmul import accumulate_product, multiply
 
 
 @pool.kernel
@@ -55,3 +58,29 @@ def test_an_exception_in_a_started_job_is_raised():
     with pytest.raises(RuntimeError, match="shift_values raised an exception"):
         start_shift(stream, rows[1], rows[0], 0)
         stream.finish_launches()
+
+
+def test_threads_that_yield_their_cores_in_mid_job_lose_no_work_and_no_overflow():
+    random, tree = np.random.default_rng(0), (np.array([0, 512, 1024]), np.array([0, 1]))
+    weights = random.standard_normal((1024, 1024), np.float32) / 32
+    first = random.standard_normal((300, 1024), np.float32)
+
+    def run_chain():
+        stream, values = LaunchStream(), np.full((13, *first.shape), np.nan, np.float32)
+        values[0], sums, flags = first, np.zeros((1024, 1024), np.int64), []
+        for index in range(12):
+            spiked = first.copy()
+            spiked[0, 80 * index] = 1e5 if index % 2 else 0  # Only its square exceeds the limit.
+            with stream.capture_launches():
+                multiply(values[index + 1], values[index], weights, *tree, transpose_right=True)
+                accumulate_product(sums, spiked, spiked, np.array([0, 128, 300]), 2.0**58)
+            flags.append(stream.pop_result())
+        return values.tobytes(), sums.tobytes(), flags
+
+    thread_count = pool.get_thread_count()
+    pool.start_threads(1)
+    expected = run_chain()
+    assert expected[2] == [False, True] * 6
+    # Most threads share a core, so a thread that yields often returns after its job has ended.
+    pool.start_threads(thread_count + 2, sorted(os.sched_getaffinity(0))[-2:])
+    assert run_chain() == expected

@@ -15,7 +15,7 @@ from soapstone.optimizer.adamw import (
     SQUARE_SUM_BITS,
     build_metrics,
     build_update,
-    convert_gradient,
+    convert_gradients,
     update_chunk,
 )
 from soapstone.optimizer.state import ChunkState
@@ -42,7 +42,7 @@ def build_states():
 def apply_step(job, step, states, accumulators):
     gradients = [np.empty(len(accumulator), np.float32) for accumulator in accumulators]
     pairs = zip(gradients, accumulators, strict=True)
-    square_sum = sum(convert_gradient(*pair, TARGET_TOKENS) for pair in pairs)
+    square_sum = convert_gradients(pairs, TARGET_TOKENS)
     metrics = build_metrics(job, step, 0, square_sum, TARGET_TOKENS)
     for state, gradient, chunk in zip(states, gradients, CHUNKS, strict=True):
         update_chunk(state, gradient, build_update(job, metrics), chunk)
@@ -54,7 +54,7 @@ def apply_step(job, step, states, accumulators):
 def test_convert_gradient(size, scale, target_tokens):
     integers = generate_accumulator(size, size + 1, scale)
     accumulator, gradient = integers.copy(), np.full(size + 1, 9.0, np.float32)
-    square_sum = convert_gradient(gradient[:size], accumulator[:size], target_tokens)
+    square_sum = convert_gradients([(gradient[:size], accumulator[:size])], target_tokens)
     expected = integers[:size] / 2.0**FIXED_POINT_BITS / target_tokens
     np.testing.assert_allclose(gradient[:size], expected, rtol=6e-8)
     exact = sum(Fraction(value) ** 2 for value in gradient[:size].tolist()) * 2**SQUARE_SUM_BITS
@@ -127,4 +127,4 @@ def test_bits_do_not_depend_on_the_thread_count(tmp_path):
 
 def test_different_lengths_are_refused():
     with pytest.raises(ValueError, match=r"lengths \[3, 4\]"):
-        convert_gradient(np.zeros(3, np.float32), np.zeros(4, np.int64), 1)
+        convert_gradients([(np.zeros(3, np.float32), np.zeros(4, np.int64))], 1)

@@ -70,14 +70,14 @@ def _convert_segment(
 
 def convert_fixed_point(
     gradient: Float32Array, accumulator: Int64Array, scale: float
-) -> list[float]:
+) -> Float64Array:
     """Write `accumulator * scale` to `gradient`, and zero `accumulator`.
 
     Return the float64 sum of squares of each segment of `gradient`.
     """
     square_sums = np.empty(_count_segments(gradient, accumulator), np.float64)
     _convert_segment.run(len(square_sums), gradient, accumulator, square_sums, scale)
-    return square_sums.tolist()
+    return square_sums
 
 
 @kernel

@@ -76,10 +76,15 @@ def get_parameter_types(function: Callable[..., Any]) -> tuple[Any, ...]:
 
 
 def compile_function(
-    function: Callable[..., Any], parameter_types: tuple[Any, ...], *, is_python_callable: bool
+    function: Callable[..., Any],
+    parameter_types: tuple[Any, ...],
+    *,
+    is_python_callable: bool,
+    releases_gil: bool = True,
 ) -> Any:
     """Return Numba's compilation result for `function`, cached on disk if it is in this package."""
-    dispatcher = numba.njit(function, no_cpython_wrapper=not is_python_callable, **_OPTIONS)
+    options = _OPTIONS | {"nogil": releases_gil, "no_cpython_wrapper": not is_python_callable}
+    dispatcher = numba.njit(function, **options)
     if function.__module__.startswith(f"{__package__}."):
         dispatcher._cache = FunctionCache(function)
     dispatcher.compile(parameter_types)

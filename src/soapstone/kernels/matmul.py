@@ -118,6 +118,6 @@ def _run_schedule(
         partition.segments,
         partition.queues.copy(),
         np.zeros(partition.segments[-1, FIRST_UNIT], np.int64),
-        threads.scratch,
+        threads.control,
     )
     return multiply_queues.run_on(threads, len(partition.queues), arguments)

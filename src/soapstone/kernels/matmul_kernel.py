@@ -9,9 +9,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
+from soapstone.kernels import dispatch, simd
 from soapstone.kernels import matmul_partition as partition
 from soapstone.kernels import matmul_schedule as schedule
-from soapstone.kernels import simd
 from soapstone.kernels.compiler import (
     Float32Matrix,
     Int64Array,
@@ -185,19 +185,25 @@ def _wait_for_inputs(product: _Product, unit: _Unit, index: int, queue: int) -> 
 
 
 @inline_function
-def _drain_queue(product: _Product, queue: int, scratch: int, stack: int) -> bool:
-    """Claim and run units of the queue table's row at the address `queue` until none is left."""
+def _drain_queue(
+    product: _Product, queue: int, control: int, scratch: int, stack: int, is_flagged: bool
+) -> tuple[bool, bool]:
+    """Claim and run units of the queue table's row at the address `queue` until none is left.
+
+    Return the updated overflow flag `is_flagged`, and whether the thread still has its ticket.
+    """
     empty, steps = _get_empty_block(), product.steps
     buffer = scratch + partition.PACKED_LEFT
     left = _Pipeline(buffer, empty, buffer + partition.PACKED_LEFT_BYTES, empty, 0)
     buffer = scratch + partition.PACKED_RIGHT
     right = _Pipeline(buffer, empty, buffer + partition.PACKED_RIGHT_BYTES, empty, 0)
     stop = simd.load_scalar(np.int64, queue + 8 * partition.STOP_UNIT)
-    is_flagged = False
     index = system.atomic_add(queue + 8 * partition.NEXT_UNIT, 1)
     while index < stop:
-        # The next unit is claimed now, because its left operand is packed during this one.
-        next_index = system.atomic_add(queue + 8 * partition.NEXT_UNIT, 1)
+        # The next unit is claimed now, because its left operand is packed during this one. A thread
+        # that will yield in between only assumes that it will get that unit.
+        will_yield = dispatch.is_yield_due(control, scratch)
+        next_index = system.atomic_add(queue + 8 * partition.NEXT_UNIT, not will_yield)
         unit = _locate_unit(product, index)
         phase_stop = index - unit.strip + unit.strip_count
         next_left = next_right = empty
@@ -214,7 +220,11 @@ def _drain_queue(product: _Product, queue: int, scratch: int, stack: int) -> boo
         system.atomic_exchange(product.finished_flags + 8 * index, 1)
         system.atomic_add(queue + 8 * partition.FINISHED_UNIT, 1)
         index = next_index
-    return is_flagged
+        if will_yield:
+            if not dispatch.yield_ticket(control, scratch, np.int64(is_flagged)):
+                return is_flagged, False
+            index = system.atomic_add(queue + 8 * partition.NEXT_UNIT, 1)
+    return is_flagged, True
 
 
 @inline_function
@@ -234,7 +244,7 @@ def _find_fullest_queue(queues: Any) -> tuple[int, bool]:
         queue = simd.get_row_address(queues, index)
         next_unit = system.atomic_load(queue + 8 * partition.NEXT_UNIT)
         thief_count = system.atomic_load(queue + 8 * partition.THIEF_COUNT)
-        units = (queues[index, partition.STOP_UNIT] - next_unit) // (thief_count + 1)
+        units = (queues[index, partition.STOP_UNIT] - next_unit + thief_count) // (thief_count + 1)
         if units > best_units:
             best_queue, best_units = index, units
     return best_queue, best_units > 0
@@ -258,7 +268,7 @@ def multiply_queues(
     segments: Int64Matrix,
     queues: Int64Matrix,
     finished_flags: Int64Array,
-    pool_scratch: int,
+    control: int,
 ) -> bool:
     """Drain one queue, then steal units from others.
 
@@ -299,12 +309,15 @@ def multiply_queues(
         stack_depth,
         simd.get_address(finished_flags),
     )
-    own_index = _claim_queue(queues, (scratch - pool_scratch) // SCRATCH_BYTES_PER_THREAD)
+    thread = dispatch.get_thread_index(control, scratch)
+    own_index = _claim_queue(queues, thread)
     is_flagged, index, has_work = False, own_index, True
     while has_work:
         queue = simd.get_row_address(queues, index)
         system.atomic_add(queue + 8 * partition.THIEF_COUNT, index != own_index)
-        stack = pool_scratch + index * SCRATCH_BYTES_PER_THREAD + partition.BLOCK_STACK
-        is_flagged |= _drain_queue(product, queue, scratch, stack)
+        stack = scratch + (index - thread) * SCRATCH_BYTES_PER_THREAD + partition.BLOCK_STACK
+        is_flagged, has_ticket = _drain_queue(product, queue, control, scratch, stack, is_flagged)
+        if not has_ticket:
+            break
         index, has_work = _find_fullest_queue(queues)
     return is_flagged

@@ -23,7 +23,9 @@ import ctypes
 import functools
 import mmap
 import os
+import sys
 import threading
+from collections import deque
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Any
@@ -60,18 +62,16 @@ def _compile_native(function: Callable[..., Any]) -> Any:
 
 @functools.cache
 def _compile_launcher(argument_types: tuple[Any, ...]) -> Any:
-    parameter_types = (*[types.int64] * 8, types.boolean, types.Tuple(argument_types))
-    return compile_function(dispatch.launch_job, parameter_types, is_python_callable=True)
+    """The result keeps the GIL: it never blocks, and another thread might hold the GIL for long."""
+    parameter_types = (*[types.int64] * 7, types.Tuple(argument_types))
+    return compile_function(
+        dispatch.submit_job, parameter_types, is_python_callable=True, releases_gil=False
+    )
 
 
 def load_pool() -> None:
     """Compile the pool's native code, or load it from the disk cache."""
-    for function in (
-        dispatch.serve_jobs,
-        dispatch.request_stop,
-        dispatch.publish_job,
-        dispatch.join_job,
-    ):
+    for function in (dispatch.serve_jobs, dispatch.request_stop, dispatch.publish_job):
         _compile_native(function)
 
 
@@ -81,15 +81,19 @@ class Pool:
     def __init__(self, thread_count: int, cores: Sequence[int] | None = None) -> None:
         self.thread_count = thread_count
         self._caller_core = cores[0] if cores else None
-        self._started_job: Job | None = None
+        self._started_jobs: deque[Job] = deque()
+        self._job_count = 0
+        self._serve_jobs = _compile_native(dispatch.serve_jobs).entry_point
         self._lock = threading.Lock()
         self._scratch_memory = allocate_huge_pages(thread_count * SCRATCH_BYTES_PER_THREAD)
         self._control_memory = np.frombuffer(
             mmap.mmap(-1, dispatch.get_control_bytes(thread_count), flags=mmap.MAP_PRIVATE),
-            np.uint8,
+            np.int64,
         )
         self.scratch = self._scratch_memory.ctypes.data
         self.control = self._control_memory.ctypes.data
+        self._control_words = self._control_memory.data
+        self._control_words[dispatch.FIRST_SCRATCH // 8] = self.scratch
         self._threads = [self._start_thread(index) for index in range(1, thread_count)]
         try:
             self.move_caller()
@@ -102,8 +106,8 @@ class Pool:
 
     def _start_thread(self, index: int) -> threading.Thread:
         thread = threading.Thread(
-            target=_compile_native(dispatch.serve_jobs).entry_point,
-            args=(self.control, self.scratch + index * SCRATCH_BYTES_PER_THREAD),
+            target=self._serve_jobs,
+            args=(self.control, self.scratch + index * SCRATCH_BYTES_PER_THREAD, sys.maxsize),
             name=f"kernel-{index}",
             daemon=True,
         )
@@ -120,31 +124,31 @@ class Pool:
             os.sched_setaffinity(0, {self._caller_core})
             os.sched_setaffinity(0, allowed_cores)
 
-    def run_job(self, job: "Job") -> None:
-        """Run `job` to its end, after any started job."""
-        with self._lock:
-            self.move_caller()
-            self._join_started_job()
-            job.status = job.launch(True, job.arguments)
-
     def start_job(self, job: "Job") -> None:
-        """Finish any started job, and return as soon as the other threads can work on `job`."""
+        """Queue `job` behind the started ones. If the ring is full, first work off half of it."""
         with self._lock:
-            self.move_caller()
-            status = job.launch(False, job.arguments)
-            previous, self._started_job = self._started_job, job
-            if previous:
-                previous.status = status
+            if len(self._started_jobs) == dispatch.SLOT_COUNT:
+                self._complete_jobs(self._job_count - dispatch.SLOT_COUNT // 2)
+            job.number, job.status = self._job_count, None
+            completed_count = job.submit(job.number, job.arguments)
+            self._job_count += 1
+            self._started_jobs.append(job)
+            self._read_statuses(completed_count)
 
-    def finish_job(self) -> None:
-        """Take part in any started job until it has ended."""
+    def finish_job(self, job: "Job") -> None:
+        """Take part in the started jobs until `job` has ended."""
         with self._lock:
-            self._join_started_job()
+            self._complete_jobs(job.number + 1)
 
-    def _join_started_job(self) -> None:
-        if job := self._started_job:
-            job.status = _compile_native(dispatch.join_job).entry_point(self.control, self.scratch)
-            self._started_job = None
+    def _complete_jobs(self, job_count: int) -> None:
+        self.move_caller()
+        self._read_statuses(self._serve_jobs(self.control, self.scratch, job_count))
+
+    def _read_statuses(self, completed_count: int) -> None:
+        jobs = self._started_jobs
+        while jobs and jobs[0].number < completed_count:
+            job = jobs.popleft()
+            job.status = self._control_words[dispatch.get_status_offset(job.number) // 8]
 
     def stop_threads(self) -> None:
         """Make the threads return and wait for them."""
@@ -231,16 +235,19 @@ class Job:
 
     name: str
     pool: Pool
-    launch: Callable[[bool, tuple[Any, ...]], int]
+    submit: Callable[[int, tuple[Any, ...]], int]
     arguments: tuple[Any, ...]
-    status: int = 0
+    number: int = 0
+    status: int | None = None
 
     def __call__(self) -> bool:
-        self.pool.run_job(self)
+        self.pool.start_job(self)
+        self.pool.finish_job(self)
         return self.get_result()
 
     def get_result(self) -> bool:
         """Return whether any item of the ended job returned True."""
+        assert self.status is not None
         if self.status & EXCEPTION_STATUS:
             raise RuntimeError(f"a work item of {self.name} raised an exception")
         return bool(self.status)
@@ -270,7 +277,6 @@ class Kernel:
             self._launch = functools.partial(
                 _compile_launcher(self.parameter_types[2:]).entry_point,
                 get_function_address(_compile_native(dispatch.publish_job)),
-                get_function_address(_compile_native(dispatch.join_job)),
                 get_function_address(body),
             )
         return self._launch
@@ -302,7 +308,7 @@ class Kernel:
             return lambda: False
         ticket_count = min(item_count, pool.thread_count)
         counts = item_count, ticket_count, 1 if is_ordered else ticket_count
-        launch = functools.partial(self.load(), pool.control, pool.scratch, *counts)
+        launch = functools.partial(self.load(), pool.control, *counts)
         return Job(self.name, pool, launch, arguments)
 
     def _check_arrays(self, arguments: tuple[Any, ...]) -> None:

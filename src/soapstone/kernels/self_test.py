@@ -146,7 +146,7 @@ def _run_adamw() -> list[np.ndarray]:
     square_sums = adamw.convert_fixed_point(gradient, (gradient * 2**30).astype(np.int64), 1e-10)
     coefficients = adamw.Coefficients(0.7, 0.9, 0.1, 0.95, 0.05, 0.999, 3e-3, 1.1, 1e-8)
     adamw.apply_adamw(weights, first_moment, second_moment, gradient, coefficients)
-    return [np.array(square_sums), weights, first_moment, second_moment]
+    return [square_sums, weights, first_moment, second_moment]
 
 
 _KNOWN_ANSWERS: dict[str, tuple[Callable[[], list[np.ndarray]], str]] = {

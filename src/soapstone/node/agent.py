@@ -31,6 +31,11 @@ logger = logging.getLogger(__name__)
 
 _WILDCARD_HOSTS = ("0.0.0.0", "::")
 
+_MIN_BATCH_POLICY_CORES = 4
+"""Under SCHED_BATCH, an I/O thread that wakes does not preempt a kernel thread, which would stall
+all the others, but waits until that one yields its core (journal/preemption.md).
+"""
+
 
 def run_node(options: NodeOptions) -> None:
     """Run a node until SIGTERM or SIGINT. Call this on the main thread."""
@@ -43,6 +48,9 @@ def run_node(options: NodeOptions) -> None:
                 f" {sorted(os.sched_getaffinity(0))}"
             )
         os.sched_setaffinity(0, options.cores)
+    if get_core_count(options) >= _MIN_BATCH_POLICY_CORES:
+        with suppress(OSError):  # Some sandboxes have only the default policy.
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     with ExitStack() as stack:
         zygote = None if options.store_only else stack.enter_context(closing(Zygote()))
         agent = stack.enter_context(closing(_Agent(options, zygote)))

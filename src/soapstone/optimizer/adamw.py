@@ -1,6 +1,7 @@
 """One optimizer step: the mean gradient, its norm, clipping and AdamW, chunk by chunk."""
 
 import math
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -10,6 +11,7 @@ from soapstone.graph.graph import Chunk
 from soapstone.kernels.adamw import Coefficients, apply_adamw, convert_fixed_point
 from soapstone.kernels.constants import FIXED_POINT_BITS
 from soapstone.kernels.elementary import compute_power
+from soapstone.kernels.launch_stream import LaunchStream
 from soapstone.optimizer.schedule import get_learning_rate
 from soapstone.optimizer.state import ChunkState
 from soapstone.spec.job import Job
@@ -36,16 +38,19 @@ class Update(NamedTuple):
         return self.vector if chunk.parameter.columns is None else self.matrix
 
 
-def convert_gradient(
-    gradient: NDArray[np.float32], accumulator: NDArray[np.int64], target_tokens: int
+def convert_gradients(
+    chunks: Iterable[tuple[NDArray[np.float32], NDArray[np.int64]]], target_tokens: int
 ) -> int:
-    """Write a chunk's mean gradient, zero its `accumulator` and return its scaled sum of squares.
+    """For each (gradient, accumulator) of `chunks`, write the mean gradient and zero the latter.
 
-    The results of all chunks add up to the `square_sum` of `build_metrics`.
+    Return their scaled sum of squares, which is a term of the `square_sum` of `build_metrics`.
     """
-    scale = 1 / (target_tokens << FIXED_POINT_BITS)
-    square_sum = math.fsum(convert_fixed_point(gradient, accumulator, scale))
-    return int(math.ldexp(square_sum, SQUARE_SUM_BITS))
+    scale, stream, sums = 1 / (target_tokens << FIXED_POINT_BITS), LaunchStream(), []
+    for gradient, accumulator in chunks:
+        with stream.capture_launches():
+            sums.append(convert_fixed_point(gradient, accumulator, scale))
+    stream.finish_launches()
+    return sum(int(math.ldexp(math.fsum(terms.tolist()), SQUARE_SUM_BITS)) for terms in sums)
 
 
 def get_mean_loss(loss_sum: int, target_tokens: int) -> float:
@@ -94,5 +99,5 @@ def _get_bias_correction(beta: float, step: int) -> float:
 def update_chunk(
     state: ChunkState, gradient: NDArray[np.float32], update: Update, chunk: Chunk
 ) -> None:
-    """Apply the step to `state`, given the mean `gradient` from `convert_gradient`."""
+    """Apply the step to `state`, given the mean `gradient` from `convert_gradients`."""
     apply_adamw(*state, gradient, update.get_coefficients(chunk))

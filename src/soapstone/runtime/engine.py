@@ -1,10 +1,12 @@
 """One node's share of training: its program, its chunks and the optimizer step."""
 
+import functools
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from soapstone.data.order import list_sample_ids
+from soapstone.kernels.launch_stream import LaunchStream
 from soapstone.models.build import build_graph
 from soapstone.optimizer import adamw
 from soapstone.program.arena_layout import ArenaLayout
@@ -131,15 +133,16 @@ class Engine:
         self._prefetch_batch(step + 1)
         self._meter.start_step(start_time, is_idle=not self._assignment.micro_batches[1])
         loss_sum, overflow = self._run_batch(batch, training=True)
-        square_sum = 0
         if before_overwrite is not None:
             before_overwrite()
         # The backward pass completes the last chunks first.
-        for number in reversed(self.gradients):
-            sums = self._parameters.collector.wait_for_chunk(step, number, batch.coverage)
-            gradient = self.gradients[number]
-            square_sum += adamw.convert_gradient(gradient, sums.reshape(-1), batch.target_tokens)
-        self._parameters.collector.check_step_end()
+        collector = self._parameters.collector
+        chunks = (
+            (gradient, collector.wait_for_chunk(step, number, batch.coverage).reshape(-1))
+            for number, gradient in reversed(self.gradients.items())
+        )
+        square_sum = adamw.convert_gradients(chunks, batch.target_tokens)
+        collector.check_step_end()
         offered = self._get_ready_assignment()
         loss_sum, square_sum, *votes = self._sum_over_nodes(
             step, overflow, loss_sum, square_sum, offered.number, offered.number**2
@@ -158,11 +161,14 @@ class Engine:
         """Run AdamW on `states`, and publish each chunk's weights as soon as it is updated."""
         self._prepare_step_after(metrics.step)
         self._executor.completed_fraction = 0.0
-        update = adamw.build_update(self._job, metrics)
+        update, stream = adamw.build_update(self._job, metrics), LaunchStream()
+        publish_chunks = self._parameters.exchange.publish_chunks
         for number, state in self.states.items():
-            adamw.update_chunk(state, self.gradients[number], update, self.graph.chunks[number])
-            self._parameters.exchange.publish_chunks(metrics.step, number)
+            with stream.capture_launches():
+                adamw.update_chunk(state, self.gradients[number], update, self.graph.chunks[number])
+            stream.add_callback(functools.partial(publish_chunks, metrics.step, number))
             self._monitor.progress_count += 1
+        stream.finish_launches()
 
     def compute_validation_loss(self, step: int) -> float:
         """Return the mean loss of the weights of `step` over all validation samples."""

@@ -254,9 +254,8 @@ class Executor:
         # Gathered weights must arrive before their memory is reused, even if the pass is skipped.
         for use in compute.weights:
             if not parameters.has_weights(use):
-                if stream.has_callbacks:
-                    stream.finish_launches()
-                parameters.wait_for_weights(use)
+                stream.finish_launches()
+            parameters.wait_for_weights(use)
         locks = []
         try:
             for use in compute.accumulators if launches else ():

@@ -93,8 +93,8 @@ class Parameters:
         return self._arena.get_matrix(offset, use.shard.region, np.float32)
 
     def has_weights(self, use: ParameterUse) -> bool:
-        """Return whether `wait_for_weights` has already returned for `use`."""
-        return self._fetches[use].is_complete
+        """Return whether `wait_for_weights` would return without waiting for another node."""
+        return self.exchange.has_arrived(self._fetches[use])
 
     def wait_for_weights(self, use: ParameterUse) -> None:
         """Block until the weights of `use` have arrived."""

@@ -110,13 +110,17 @@ class WeightExchange:
             self._peers.send(source, WeightRequest(request, step, chunks, shard.region, is_rounded))
         return fetch
 
+    def has_arrived(self, fetch: Fetch) -> bool:
+        """Return whether other nodes have answered every request of `fetch`."""
+        return fetch.is_complete or self._targets.keys().isdisjoint(fetch.requests)
+
     def finish_fetch(self, fetch: Fetch) -> Matrix:
         """Copy this node's own pieces, wait for the others' and return the weights."""
         if not fetch.is_complete:
             for piece in self._ownership.get_pieces(fetch.shard).get(self._peers.node, ()):
                 # NumPy skips the copy where the chunk is stored in the shard's own matrix.
                 fetch.matrix[piece.shard_index] = self._get_piece(piece.chunk, fetch.shard.region)
-            self._monitor.wait_until(lambda: self._targets.keys().isdisjoint(fetch.requests))
+            self._monitor.wait_until(lambda: self.has_arrived(fetch))
             fetch.is_complete = True
         return fetch.matrix
 

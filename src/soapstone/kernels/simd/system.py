@@ -1,6 +1,7 @@
 """Intrinsics for the thread pool: atomics, futexes, floating-point mode and indirect calls."""
 
 import platform
+import time
 from typing import Any
 
 from llvmlite import ir
@@ -14,7 +15,7 @@ IS_X86 = platform.machine() == "x86_64"
 EXCEPTION_STATUS = 256
 """The status bit of a work item that raised an exception."""
 
-MAX_ARGUMENT_BYTES = 4096
+MAX_ARGUMENT_BYTES = 1920
 
 _FUTEX_SYSCALL = 202 if IS_X86 else 98
 _FUTEX_WAIT_PRIVATE = 128
@@ -49,6 +50,17 @@ def atomic_or(typing: Any, address: Any, value: Any) -> Any:
 def atomic_exchange(typing: Any, address: Any, value: Any) -> Any:
     """Replace the int64 at `address` and return the previous value."""
     return _define_atomic("xchg")
+
+
+@intrinsic
+def atomic_replace(typing: Any, address: Any, expected: Any, value: Any) -> Any:
+    """Replace the int64 at `address` if it equals `expected`, and return whether it did."""
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        pointer = builder.inttoptr(values[0], INT64.as_pointer())
+        return builder.extract_value(builder.cmpxchg(pointer, *values[1:], "seq_cst"), 1)
+
+    return types.boolean(types.int64, types.int64, types.int64), lower
 
 
 @intrinsic
@@ -104,6 +116,19 @@ def yield_cpu(typing: Any) -> Any:
         emit_call(builder, "sched_yield", INT32, [])
 
     return types.none(), lower
+
+
+@intrinsic
+def read_nanoseconds(typing: Any) -> Any:
+    """Return the time of the monotonic clock."""
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        fields = cgutils.alloca_once(builder, INT64, 2)
+        emit_call(builder, "clock_gettime", INT32, [INT32(time.CLOCK_MONOTONIC), fields])
+        nanoseconds = builder.load(builder.gep(fields, [INT64(1)]))
+        return builder.add(builder.mul(builder.load(fields), INT64(10**9)), nanoseconds)
+
+    return types.int64(), lower
 
 
 @intrinsic
