@@ -23,6 +23,7 @@ class Copy(NamedTuple):
     node_name: str
     path: Path
     entry: ChunkEntry
+    base_generation: int
 
 
 def read_entries(node, job_id, step, generation) -> dict[int, list[tuple[Copy, bytes]]]:
@@ -31,23 +32,26 @@ def read_entries(node, job_id, step, generation) -> dict[int, list[tuple[Copy, b
     for path in node.directory.glob(f"jobs/{job_id}/{step}-{generation}-*.segment"):
         with contextlib.suppress(FileNotFoundError, CorruptDataError):
             content = path.read_bytes()
-            for entry in read_index(path).entries:
+            index = read_index(path)
+            for entry in index.entries:
                 data = content[entry.offset : entry.offset + entry.byte_count]
                 if len(data) == entry.byte_count:
-                    entries[entry.number].append((Copy(node.name, path, entry), data))
+                    copy = Copy(node.name, path, entry, index.base_generation or generation)
+                    entries[entry.number].append((copy, data))
     return entries
 
 
 def replay_states(node, job_id, step, generation) -> dict[int, tuple[Copy, np.ndarray]]:
     """Return each chunk that the files of `node` reproduce with the right hash, and its state."""
-    get_previous = functools.cache(lambda: replay_states(node, job_id, step - 1, generation))
+    get_previous = functools.cache(functools.partial(replay_states, node, job_id, step - 1))
     states = {}
     for number, entries in read_entries(node, job_id, step, generation).items():
         for copy, data in entries:
-            if not copy.entry.has_snapshot and number not in get_previous():
+            previous = None if copy.entry.has_snapshot else get_previous(copy.base_generation)
+            if previous is not None and number not in previous:
                 continue
             stream = io.BytesIO(data)
-            state = None if copy.entry.has_snapshot else get_previous()[number][1].copy()
+            state = None if previous is None else previous[number][1].copy()
             for link in copy.entry.links:
                 values = np.frombuffer(stream.read(link.byte_count), np.float32).copy()
                 if link.update is None:

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
 from soapstone.models.build import build_graph
 from soapstone.optimizer.state import format_digest
@@ -161,6 +162,18 @@ def test_a_restart_uses_the_standby_worker_unless_that_has_ended(controller, job
     assert second.run_workers(StateKey(1, 1)) == expected[0][1]
     assert second.collect_step() == expected[1]
     assert (zygote.children() == [standby]) == (fate == "started")
+
+
+def test_the_first_step_after_a_restart_extends_the_stored_chains(controller, job):
+    job = replace(job, checkpoint=replace(job.checkpoint, snapshot_every=8))
+    expected, (_, sessions), stored_bytes = run_reference(job), start_pair(controller), []
+    for step in (1, 2, 3):
+        generation = Generation(sessions, job, step)
+        generation.run_workers(StateKey(step - 1, step - 1) if step > 1 else None)
+        reports = generation.collect(messages.StepStored)
+        assert sum_digests(reports) == expected[step - 1][1]
+        stored_bytes.append(sum(report.stored_bytes for report in reports))
+    assert max(stored_bytes[1:]) < 0.6 * stored_bytes[0]
 
 
 def test_update_waits_for_the_commit_of_the_previous_step(controller, job):

@@ -69,6 +69,22 @@ def test_partners_are_few_balanced_and_separate(count, nodes_per_host, nodes_per
         assert nodes_per_rack is None or nodes[owner].rack != nodes[partner].rack
 
 
+@pytest.mark.parametrize("nodes_per_rack", [None, 40])
+@pytest.mark.parametrize("lost_indices", [[7], range(4), range(100, 104), range(3, 200, 20)])
+def test_few_partners_change_after_a_loss(lost_indices, nodes_per_rack):
+    members = build_members(480, 4, nodes_per_rack)
+    previous = choose_partners([member.node for member in members], members)
+    members = [member for index, member in enumerate(members) if index not in lost_indices]
+    nodes = {member.node.name: member.node for member in members}
+    partners = choose_partners(list(nodes.values()), members, previous)
+    assert sum(partners[name] != previous[name] for name in nodes) <= 5 * len(lost_indices)
+    assert len({frozenset(pair) for pair in partners.items()}) <= 241
+    assert Counter(partners.values()) == Counter(nodes.keys())
+    for owner, partner in partners.items():
+        assert nodes[owner].host != nodes[partner].host
+        assert nodes_per_rack is None or nodes[owner].rack != nodes[partner].rack
+
+
 def test_owners_of_one_rack_use_another_rack_and_a_draining_node_comes_last():
     members = [build_member("a", rack="1"), build_member("b", rack="1")]
     owners = [member.node for member in members]

@@ -7,7 +7,7 @@ from soapstone.protocol.ranges import iterate_chunks
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
-from soapstone.storage.snapshots import SnapshotSchedule
+from soapstone.storage.snapshots import SnapshotSchedule, select_extensible_chains
 from tests.simulation import training
 from tests.simulation.disk import Gradient, Store
 from tests.simulation.events import Process, Session
@@ -157,8 +157,7 @@ class Worker(Process):
         self._job = decompress_value(start.job, Job)
         self._peers, owners = decompress_value(start.plan, tuple[list[str], list[int]])
         self._values = {c: c for c, owner in enumerate(owners) if owner == start.node_index}
-        interval, sizes = self._world.snapshot_interval, dict.fromkeys(self._values, 1)
-        self._snapshots = SnapshotSchedule(self._job, start.step + 1, interval, sizes)
+        self._key = start.source.key if start.source else StateKey(start.step, start.generation)
         self._computed_step = self._committed_step = start.step
         self._received_types = set()
         self._awaited_holders, self._broken_chunks = set(), set()
@@ -211,6 +210,14 @@ class Worker(Process):
             self.fail("load")
             return
         self.applied_step = self._start.step
+        counts = {c: self._agent.store.count_links(self.job_id, self._key, c) for c in self._values}
+        self._snapshots = SnapshotSchedule(
+            self._job,
+            self.applied_step + 1,
+            self._world.snapshot_interval,
+            dict.fromkeys(self._values, 1),
+            select_extensible_chains(self._start, counts),
+        )
         digest = training.compute_digest(self._values, self.applied_step)
         self._report(messages.WorkerLoaded, partial_digest=digest)
 
@@ -251,7 +258,8 @@ class Worker(Process):
             for chunk, value in self._values.items()
         }
         self.applied_step = step
-        gradient = Gradient(training.compute_gradient(self._job, step))
+        gradient = Gradient(training.compute_gradient(self._job, step), self._key)
+        self._key = StateKey(step, self.generation)
         logged = dict.fromkeys(self._snapshots.list_logged_chunks(step), gradient)
         self._store_step(step, self._values | logged)
         self._start_computing()

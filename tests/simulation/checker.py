@@ -7,7 +7,6 @@ from msgspec.msgpack import decode
 
 from soapstone.control.metadata import Metadata
 from soapstone.protocol.record import JobRecord
-from soapstone.storage.ledger import get_previous_key
 from tests.simulation.disk import Gradient
 from tests.simulation.events import require
 from tests.simulation.training import CHUNK_COUNT, compute_reference_digest
@@ -25,8 +24,8 @@ class Checker:
     def note_fsync(self, host, job_id, key, values):
         """A gradient counts only on a host that has also fsynced the previous state."""
         for chunk, value in values.items():
-            previous = job_id, get_previous_key(key), chunk
-            if not isinstance(value, Gradient) or host in self._fsynced_hosts[previous]:
+            is_snapshot = not isinstance(value, Gradient)
+            if is_snapshot or host in self._fsynced_hosts[job_id, value.previous_key, chunk]:
                 self._fsynced_hosts[job_id, key, chunk].add(host)
 
     def check_transaction(self, puts):
@@ -46,7 +45,7 @@ class Checker:
         record = self.records[job_id]
         needed = [stored.checkpoint.key for stored in record.list_checkpoints()]
         require(key not in needed, f"P1: a store deleted {key}, which the record needs")
-        later = [other for other in needed if other.generation == key.generation and other > key]
+        later = [other for other in needed if other > key]
         chunks = [disk.list_valid_chunks(job_id, other) for other in later]
         yield
         is_intact = chunks == [disk.list_valid_chunks(job_id, other) for other in later]

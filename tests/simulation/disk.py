@@ -6,22 +6,25 @@ from collections import defaultdict
 from typing import NamedTuple
 
 from soapstone.protocol import messages
+from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.ranges import build_ranges
-from soapstone.storage.ledger import Ledger, SegmentId, StoreRecord, get_previous_key
+from soapstone.storage.ledger import Ledger, SegmentId, StoreRecord
 from tests.simulation.training import apply_gradient
 
 CORRUPT = None
 
 
 class Gradient(NamedTuple):
-    """A link that needs the chunk's previous state."""
+    """A link that needs the chunk's state `previous_key`."""
 
     value: int
+    previous_key: StateKey
 
 
 class Disk:
     """Only fsynced data: `segments[job id][segment id][chunk]` is a value, a `Gradient` or
-    `CORRUPT`. `logged[segment id]` are the chunks that were written as a `Gradient`.
+    `CORRUPT`. `logged[segment id]` are the chunks that were written as a `Gradient`, and the
+    segment's base generation.
     """
 
     def __init__(self, disk_id):
@@ -36,14 +39,16 @@ class Disk:
 
     def list_valid_chunks(self, job_id, key):
         """Return the chunks of the state `key` that this disk alone can reproduce."""
-        snapshots, gradients = set(), set()
+        chunks, gradients = set(), defaultdict(set)
         for segment_id, values in self.segments[job_id].items():
             for chunk, value in values.items() if segment_id.key == key else ():
-                if value is not CORRUPT:
-                    (gradients if isinstance(value, Gradient) else snapshots).add(chunk)
-        if gradients:
-            gradients &= self.list_valid_chunks(job_id, get_previous_key(key))
-        return snapshots | gradients
+                if isinstance(value, Gradient):
+                    gradients[value.previous_key].add(chunk)
+                elif value is not CORRUPT:
+                    chunks.add(chunk)
+        for previous_key, logged in gradients.items():
+            chunks |= logged & self.list_valid_chunks(job_id, previous_key)
+        return chunks
 
 
 class Store:
@@ -58,7 +63,7 @@ class Store:
         self._ledgers = {job_id: Ledger(record) for job_id, record in disk.records.items()}
         for job_id, ledger in self._ledgers.items():
             for segment_id, values in disk.segments[job_id].items():
-                ledger.add_segment(segment_id, values, disk.logged[segment_id])
+                ledger.add_segment(segment_id, values, *disk.logged[segment_id])
 
     def fence(self, fence):
         ledger = self._ledgers.setdefault(fence.job_id, Ledger(StoreRecord()))
@@ -90,8 +95,9 @@ class Store:
                 self.progress_count += 1
                 self._cache[segment_id] = dict(values)
                 logged = [chunk for chunk, value in values.items() if isinstance(value, Gradient)]
-                self.disk.logged[segment_id] = logged
-                ledger.add_segment(segment_id, values, logged)
+                bases = {values[chunk].previous_key.generation for chunk in logged}
+                self.disk.logged[segment_id] = logged, min(bases - {key.generation}, default=None)
+                ledger.add_segment(segment_id, values, *self.disk.logged[segment_id])
                 self.fsync_segment(job_id, segment_id)
             on_result(bool(is_accepted) and not self.disk.is_failing)
 
@@ -115,6 +121,10 @@ class Store:
                     apply_gradient, [link.value for link in links[1:]], links[0]
                 )
         return None
+
+    def count_links(self, job_id, key, chunk):
+        ledger = self._ledgers.get(job_id)
+        return len(ledger.find_chain(key, chunk)) if ledger else 0
 
     def scrub(self):
         for job_id, segments in list(self.disk.segments.items()):

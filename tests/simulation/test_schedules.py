@@ -46,7 +46,7 @@ def remove_fsync(monkeypatch):
 
 
 def commit_on_one_copy(monkeypatch):
-    def choose_own_node(owners, candidates):
+    def choose_own_node(owners, candidates, previous):
         return {node.name: node.name for node in owners}
 
     monkeypatch.setattr(recovery, "choose_partners", choose_own_node)
@@ -112,8 +112,18 @@ def delete_links(monkeypatch):
     monkeypatch.setattr(Ledger, "_find_needed_keys", find_own_keys)
 
 
+def delete_links_of_earlier_generations(monkeypatch):
+    find_needed_keys = Ledger._find_needed_keys
+
+    def find_keys_of_own_generations(ledger, retained):
+        generations = {segment_id.key.generation for segment_id in retained}
+        return {key for key in find_needed_keys(ledger, retained) if key.generation in generations}
+
+    monkeypatch.setattr(Ledger, "_find_needed_keys", find_keys_of_own_generations)
+
+
 def acknowledge_gradients_without_snapshot(monkeypatch):
-    monkeypatch.setattr(SnapshotSchedule, "_is_full_snapshot", lambda schedule, step: False)
+    monkeypatch.setattr(SnapshotSchedule, "_needs_snapshot", lambda schedule, number, step: False)
     monkeypatch.setattr(Ledger, "find_unavailable", lambda ledger, key, chunks: set())
 
 
@@ -128,13 +138,18 @@ def acknowledge_gradients_without_snapshot(monkeypatch):
         (ignore_timeouts_of_writes, "P1: a store deleted"),
         (delete_pinned_steps, "P1: a store deleted"),
         (delete_links, "P1: a store deleted .* a link"),
+        (delete_links_of_earlier_generations, "P1: a store deleted .* a link"),
         (acknowledge_gradients_without_snapshot, "P1: chunk .* was fsynced on"),
     ],
 )
 def test_the_simulator_catches_a_mutant(mutate, expected_violation, monkeypatch):
     mutate(monkeypatch)
     violations = []
-    needs_redo_log = mutate in (delete_links, acknowledge_gradients_without_snapshot)
+    needs_redo_log = mutate in (
+        delete_links,
+        delete_links_of_earlier_generations,
+        acknowledge_gradients_without_snapshot,
+    )
     for seed in range(SCHEDULE_COUNT):
         try:
             Schedule(seed, 4 if needs_redo_log else 1).run()

@@ -97,7 +97,7 @@ def test_a_chain_stays_until_its_successor_commits_and_while_it_is_pinned(open_s
     assert store.get_holdings() == {keys[2]: [0, 1], keys[3]: ALL_CHUNKS}
 
 
-def test_a_new_generation_deletes_aborted_links_and_extends_no_old_chain(open_store, training):
+def test_a_new_generation_deletes_aborted_links_and_needs_a_base_key(open_store, training):
     store = open_store("a", 1)
     training.write_chains([store], 4)
     store.apply_fence(2)
@@ -108,6 +108,48 @@ def test_a_new_generation_deletes_aborted_links_and_extends_no_old_chain(open_st
     store.store.apply_retain(build_retain(2, key))
     assert set(list_steps(store)) == {4}
     training.assert_readable([open_store("a")], key)
+
+
+def write_continued_chain(stores, training):
+    """Store steps 1 to 3 in generation 1, and steps 3 and 4 in generation 3."""
+    training.write_chains(stores[:1], 3)
+    del training.history[3]
+    for store in stores:
+        store.apply_fence(3)
+    training.write_step(stores, generation=3, base_key=StateKey(2, 1))
+    return training.write_step(stores, generation=3, base_key=StateKey(2, 1))
+
+
+def test_a_chain_continues_in_a_later_generation_until_its_snapshot(open_store, training):
+    store = open_store("a", 1)
+    key = write_continued_chain([store], training)
+    store.store.apply_retain(build_retain(3, key))
+    assert [path.name[:3] for path in store.list_files()] == ["1-1", "2-1", "3-3", "4-3"]
+    flip_index_bit(store.list_files()[2])
+    store.store.restore_indexes(JOB_ID)
+    store, target = open_store("a"), open_store("b", 3)
+    training.assert_readable([store], key)
+    copy_state(target, [store], key, generation=3)
+    training.assert_readable([target], key)
+    store.store.apply_retain(build_retain(3, training.write_step([store], ALL_CHUNKS, 3)))
+    assert list_steps(store) == [5]
+
+
+def test_an_unreadable_index_keeps_the_links_of_earlier_generations(open_store, training):
+    store = open_store("a", 1)
+    key = write_continued_chain([store], training)
+    (path,) = (path for path in store.list_files() if path.name.startswith("3-3"))
+    flip_index_bit(path)
+    open_store("a").store.apply_retain(build_retain(3, key))
+    flip_index_bit(path)
+    training.assert_readable([open_store("a")], key)
+
+
+def test_a_holder_without_the_loaded_state_gets_snapshots(open_store, training):
+    stores = [open_store("a", 1), open_store("b", 1)]
+    key = write_continued_chain(stores, training)
+    for store in stores:
+        training.assert_readable([store], key)
 
 
 @pytest.mark.parametrize("step", [1, 2, 3])

@@ -1,5 +1,7 @@
 """The schedule of snapshots."""
 
+import random
+
 import pytest
 
 from soapstone.spec.job import Checkpoint
@@ -17,6 +19,25 @@ def test_each_step_takes_a_snapshot_of_an_equal_share():
     schedule = SnapshotSchedule(build_job(50), 1, 4, SIZES)
     snapshots = [list_snapshots(schedule, step) for step in range(4, 9)]
     assert snapshots == [[3], [4, 5], [8, 9], [20], [3]]
+
+
+def test_a_restart_with_the_same_chunks_continues_the_schedule():
+    schedule = SnapshotSchedule(build_job(50), 9, 4, SIZES, {3: 1, 4: 4, 5: 4, 8: 3, 9: 3, 20: 2})
+    assert [list_snapshots(schedule, step) for step in range(9, 13)] == [[4, 5], [8, 9], [20], [3]]
+
+
+def test_no_sequence_of_restarts_makes_a_chain_longer_than_the_interval():
+    generator, link_counts, step = random.Random(0), {}, 1
+    while step < 900:
+        interval = generator.choice([1, 4, 4, 8, 8, 8])
+        sizes = dict(generator.sample(sorted(SIZES.items()), 5))
+        link_counts = {number: count for number, count in link_counts.items() if number in sizes}
+        schedule = SnapshotSchedule(build_job(1000), step, interval, sizes, link_counts)
+        for _ in range(generator.randint(1, 3)):
+            logged = schedule.list_logged_chunks(step)
+            link_counts = {n: link_counts[n] + 1 if n in logged else 1 for n in sizes}
+            assert max(link_counts.values()) <= interval
+            step += 1
 
 
 @pytest.mark.parametrize(

@@ -81,9 +81,11 @@ def build_location(stores, key, numbers):
     return StateLocation(job_id=JOB_ID, key=key, shards=(shard,), stores=addresses)
 
 
-def write_states(stores, key, states, timeout_seconds=TIMEOUT_SECONDS, gradients=None):
+def write_states(
+    stores, key, states, timeout_seconds=TIMEOUT_SECONDS, gradients=None, base_key=None
+):
     holders = {store.name: store.address for store in stores}
-    writer = StateWriter(JOB_ID, states, holders, SECRET, timeout_seconds)
+    writer = StateWriter(JOB_ID, states, holders, SECRET, timeout_seconds, base_key)
     try:
         return writer.write_state(key, gradients or {})
     finally:

@@ -53,6 +53,7 @@ class JobMachine:
         self._held_nodes = frozenset(plan.outline.nodes if plan else ())
         self.load_specification()
         self._get_job = get_job
+        self._partners: dict[str, str] = {}
         self._retry_at = 0.0
         self._has_released_nodes = False
         self._has_run = False
@@ -187,6 +188,7 @@ class JobMachine:
             self.job,
             self.replicas,
             source,
+            self._partners,
             self.cluster,
             Obstacle("starting" if self.held_nodes else "queued", self.grant.reason),
             lambda: self.plans.find_plan(self.cluster, is_urgent=self._has_run),
@@ -199,7 +201,7 @@ class JobMachine:
         elif outcome is not None:
             self.run, start = outcome
             self.run.start(compress_value(self.job), start)
-            self._has_run = True
+            self._has_run, self._partners = True, self.run.partners
             suffix = f"; {self.policy.warning}" if self.policy.warning else ""
             self._show_state("starting", f"loading step {start.step}{suffix}")
 

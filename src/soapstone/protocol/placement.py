@@ -1,7 +1,7 @@
 """Where copies of chunks are, and where new ones should go. All functions are pure."""
 
 from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from itertools import pairwise
 
 from soapstone.protocol.checkpoint import Placement, Shard
@@ -58,17 +58,43 @@ def split_placement(placement: Placement, parts: Iterable[ChunkRanges]) -> list[
     return placements
 
 
-def choose_partners(owners: Sequence[Node], candidates: Sequence[Member]) -> dict[str, str] | None:
+def choose_partners(
+    owners: Sequence[Node], candidates: Sequence[Member], previous: Mapping[str, str] = {}
+) -> dict[str, str] | None:
     """Return the second holder for each owner, or None if an owner has none on another host.
 
     Owners hold each other's chunks in pairs, which keeps the number of node sets whose loss
     destroys a chunk at its minimum. An odd owner joins a pair in a cycle of three.
+
+    Unless there are new owners, `previous` pairs stay, so that their stores can extend their
+    chains. Only as many are dissolved as it takes for every owner to hold one other's chunks.
     """
     racks = {member.node.rack for member in candidates if not member.is_draining}
 
     def are_separate(first: Node, second: Node) -> bool:
         return first.host != second.host and (len(racks) < 2 or first.rack != second.rack)
 
+    nodes = {node.name: node for node in owners}
+    pairs = [
+        (first, second)
+        for first, second in (previous.items() if nodes.keys() <= previous.keys() else ())
+        if first < second and previous.get(second) == first and first in nodes and second in nodes
+        if are_separate(nodes[first], nodes[second])
+    ]
+    single_racks = {node.rack for node in owners if previous.get(node.name) not in nodes}
+    pairs.sort(key=lambda pair: any(nodes[name].rack in single_racks for name in pair))
+    dissolved_count = 0
+    while True:
+        kept = {name: previous[name] for pair in pairs[dissolved_count:] for name in pair}
+        partners = _pair_owners([n for n in owners if n.name not in kept], candidates, are_separate)
+        if not kept or (partners is not None and partners.keys() == set(partners.values())):
+            return None if partners is None else kept | partners
+        dissolved_count = 2 * dissolved_count or 1
+
+
+def _pair_owners(
+    owners: Sequence[Node], candidates: Sequence[Member], are_separate: Callable[[Node, Node], bool]
+) -> dict[str, str] | None:
     ordered = sorted(owners, key=lambda node: (node.rack or "", node.host, node.name))
     pairs = list(zip(ordered, ordered[(len(ordered) + 1) // 2 :], strict=False))
     pairs = [(first, second) for first, second in pairs if are_separate(first, second)]

@@ -50,6 +50,7 @@ class Recovery:
     job: Job
     replicas: Replicas
     source: Source | None
+    previous_partners: dict[str, str]
     cluster: Cluster
     waiting: Obstacle
     find_plan: Callable[[], PlanOutline | PlanFailure | None]
@@ -119,7 +120,7 @@ class Recovery:
         membership, survey = self.context.membership, self.replicas.survey
         owned_chunks = zip(outline.nodes, outline.owned_chunks, strict=True)
         owners = [membership.known[name] for name, chunks in owned_chunks if chunks]
-        partners = choose_partners(owners, membership.list_writable())
+        partners = choose_partners(owners, membership.list_writable(), self.previous_partners)
         if partners is None:
             return self._wait_for_nodes("no other host can store a second copy")
         is_fenced = survey.fence(sorted({*outline.nodes, *partners.values()}))

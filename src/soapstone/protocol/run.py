@@ -60,6 +60,7 @@ class Run:
     ) -> None:
         self.generation = generation
         self.outline = outline
+        self.partners = partners
         self.nodes = {*outline.nodes, *partners.values()}
         self.is_running = False
         self.step = self.start_step = 0

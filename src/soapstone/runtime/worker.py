@@ -27,7 +27,7 @@ from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Plan, Schedule
 from soapstone.storage.client import StateReader
-from soapstone.storage.snapshots import SnapshotSchedule
+from soapstone.storage.snapshots import SnapshotSchedule, select_extensible_chains
 from soapstone.storage.writer import AppliedGradient, StateWriter
 from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.connection import Connection
@@ -101,9 +101,13 @@ class _Worker:
             start.holders,
             settings.secret,
             settings.peer_timeout_seconds,
+            start.source.key if start.source else None,
         )
+        chains = select_extensible_chains(start, self._reader.link_counts if self._reader else {})
         sizes = {number: len(state.weights) for number, state in engine.states.items()}
-        self._snapshots = SnapshotSchedule(job, start.step + 1, self._plan.snapshot_interval, sizes)
+        self._snapshots = SnapshotSchedule(
+            job, start.step + 1, self._plan.snapshot_interval, sizes, chains
+        )
         engine.start(start.step)
         self._link.handle_reschedule = lambda message: engine.offer_schedule(
             message.number, decompress_broadcast(message.schedule, Schedule)

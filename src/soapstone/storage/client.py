@@ -33,8 +33,8 @@ class StateReader:
     """Reads from `location`, trying each holder of a chunk in turn. Calls must not overlap.
 
     A read that no holder can serve raises ChunksUnavailableError. `digests` has the digest of
-    each chunk that has been read, and `received_bytes` what each holder has sent. Replaying a chain
-    with gradients imports Numba.
+    each chunk that has been read, `link_counts` the length of its chain, and `received_bytes` what
+    each holder has sent. Replaying a chain with gradients imports Numba.
     """
 
     def __init__(
@@ -44,6 +44,7 @@ class StateReader:
         timeout_seconds: float = messages.DEFAULT_TIMEOUT_SECONDS,
     ) -> None:
         self.digests: dict[int, str] = {}
+        self.link_counts: dict[int, int] = {}
         self.received_bytes: Counter[str] = Counter()
         self._location, self._timeout_seconds = location, timeout_seconds
         self._secret = secret if isinstance(secret, str) else secret.key
@@ -208,5 +209,5 @@ class StateReader:
                 "changed in transit or in replay" if len(start.links) > 1 else "changed in transit"
             )
             return f"chunk {number} {cause}"
-        self.digests[number] = end.digest
+        self.digests[number], self.link_counts[number] = end.digest, len(start.links) or 1
         return None

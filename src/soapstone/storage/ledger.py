@@ -30,11 +30,6 @@ class SegmentId(NamedTuple):
     sequence: int
 
 
-def get_previous_key(key: StateKey) -> StateKey:
-    """Return the state that a gradient of `key` applies to. No chain spans two generations."""
-    return StateKey(key.step - 1, key.generation)
-
-
 class Ledger:
     """The record of one job, and the chunks of each of its fsynced segments.
 
@@ -45,6 +40,7 @@ class Ledger:
     def __init__(self, record: StoreRecord) -> None:
         self.record = record
         self.valid_chunks: dict[SegmentId, set[int]] = {}
+        self.base_generations: dict[SegmentId, int | None] = {}
         self._logged_chunks: dict[SegmentId, frozenset[int]] = {}
         self._unreadable_segments: set[SegmentId] = set()
         self._segments: dict[StateKey, list[SegmentId]] = {}
@@ -68,9 +64,17 @@ class Ledger:
         return StoreRecord(retain.generation, retain.confirmed)
 
     def add_segment(
-        self, segment_id: SegmentId, chunk_numbers: Iterable[int], logged: Iterable[int] = ()
+        self,
+        segment_id: SegmentId,
+        chunk_numbers: Iterable[int],
+        logged: Iterable[int] = (),
+        base_generation: int | None = None,
     ) -> None:
-        """List the chunks of an fsynced segment. For those in `logged` it has no snapshot."""
+        """List the chunks of an fsynced segment. For those in `logged` it has no snapshot.
+
+        `base_generation` computed the previous step, if the segment's own generation did not.
+        """
+        self.base_generations[segment_id] = base_generation
         self.valid_chunks[segment_id] = set(chunk_numbers)
         self._logged_chunks[segment_id] = frozenset(logged)
         insort(self._segments.setdefault(segment_id.key, []), segment_id)
@@ -87,6 +91,7 @@ class Ledger:
         obsolete = [segment for segment in self.valid_chunks if segment.key not in needed_keys]
         for segment_id in obsolete:
             del self.valid_chunks[segment_id], self._logged_chunks[segment_id]
+            del self.base_generations[segment_id]
             self._segments.pop(segment_id.key, None)
         self._unreadable_segments.difference_update(obsolete)
         return obsolete
@@ -100,7 +105,7 @@ class Ledger:
             if snapshots := [s for s in copies if chunk_number not in self._logged_chunks[s]]:
                 return [snapshots[-1], *reversed(chain)]
             chain.append(copies[-1])
-            key = get_previous_key(key)
+            key = self._get_previous_key(key)
         return []
 
     def find_unavailable(self, key: StateKey, chunk_numbers: Iterable[int]) -> set[int]:
@@ -112,7 +117,7 @@ class Ledger:
                 missing -= self.valid_chunks[segment_id]
                 remaining -= self.valid_chunks[segment_id] - self._logged_chunks[segment_id]
             unavailable |= missing
-            remaining, key = remaining - missing, get_previous_key(key)
+            remaining, key = remaining - missing, self._get_previous_key(key)
         return unavailable
 
     def set_validity(
@@ -145,18 +150,23 @@ class Ledger:
             holdings=tuple(Holding(k, build_ranges(c)) for k, c in chunks_by_key.items() if c),
         )
 
+    def _get_previous_key(self, key: StateKey) -> StateKey:
+        """Return the state that a gradient of `key` applies to. A generation loads only one."""
+        generations = filter(None, map(self.base_generations.get, self._segments.get(key, ())))
+        return StateKey(key.step - 1, next(generations, key.generation))
+
     def _find_needed_keys(self, retained: list[SegmentId]) -> set[StateKey]:
         """Return the keys of `retained` and of all their links, also of those that seem corrupt."""
         needed_keys = {segment_id.key for segment_id in retained}
         for head in retained:
             key, chunks = head.key, self._logged_chunks[head]
-            while chunks and (key := get_previous_key(key)) in self._segments:
+            while chunks and (key := self._get_previous_key(key)) in self._segments:
                 needed_keys.add(key)
                 chunks &= frozenset().union(
                     *map(self._logged_chunks.__getitem__, self._segments[key])
                 )
         for last, _ in [s for s in self._unreadable_segments if s.key in needed_keys]:
             needed_keys.update(
-                k for k in self._segments if k.generation == last.generation and k < last
+                k for k in self._segments if k.generation <= last.generation and k.step < last.step
             )
         return needed_keys

@@ -37,11 +37,15 @@ class NewLink(msgspec.Struct, frozen=True, array_like=True):
 
 
 class WriteSegment(StoreMessage, frozen=True):
-    """Store `links` on behalf of `key.generation`."""
+    """Store `links` on behalf of `key.generation`.
+
+    The gradients of a generation's first step apply to the state that `base_generation` computed.
+    """
 
     job_id: str
     key: StateKey
     links: tuple[NewLink, ...]
+    base_generation: int | None = None
 
 
 class SegmentEnd(StoreMessage, frozen=True):

@@ -63,11 +63,12 @@ class ChunkEntry(msgspec.Struct, frozen=True, array_like=True):
 
 
 class SegmentIndex(msgspec.Struct, frozen=True):
-    """The content of a segment."""
+    """The content of a segment. `base_generation` is that of its `WriteSegment`."""
 
     job_id: str
     key: StateKey
     entries: tuple[ChunkEntry, ...]
+    base_generation: int | None = None
 
 
 def format_file_name(segment_id: SegmentId) -> str:
@@ -144,8 +145,9 @@ def _classify_read_errors(path: Path) -> Iterator[None]:
 class SegmentWriter:
     """Writes one segment through the aligned `buffer`. Every disk failure is a DiskError."""
 
+    index: SegmentIndex
+
     def __init__(self, disk: Disk, path: Path, buffer: memoryview) -> None:
-        self.entries: tuple[ChunkEntry, ...] = ()
         self._disk, self._path, self._buffer = disk, path, buffer
         self._partial_path = path.with_suffix(".partial")
         self._flushed_bytes = self._buffered_bytes = self._expected_bytes = 0
@@ -170,9 +172,15 @@ class SegmentWriter:
             self._buffered_bytes += len(piece)
             yield piece
 
-    def finish(self, job_id: str, key: StateKey, entries: Sequence[ChunkEntry]) -> None:
+    def finish(
+        self,
+        job_id: str,
+        key: StateKey,
+        entries: Sequence[ChunkEntry],
+        base_generation: int | None = None,
+    ) -> None:
         """Append the index, and make the file and its final name durable."""
-        index = SegmentIndex(job_id, key, tuple(entries))
+        index = SegmentIndex(job_id, key, tuple(entries), base_generation)
         envelope = pack_envelope(index)
         tail = envelope.rjust(round_up_to_block(self.offset + len(envelope)) - self.offset, b"\0")
         for _ in self.append_bytes(len(tail), io.BytesIO(tail).readinto):
@@ -182,7 +190,7 @@ class SegmentWriter:
             os.fsync(self._descriptor)
             self._partial_path.rename(self._path)
             sync_path(self._path.parent)
-        self.entries = index.entries
+        self.index = index
 
     def close(self, keep_file: bool) -> None:
         """Release the descriptor, and delete the file unless `keep_file`."""

@@ -128,7 +128,7 @@ class StoreServer:
             checksum = sum_digests(entry.links[0].checksum for entry in entries)
             if connection.receive(messages.SegmentEnd).checksum != checksum:
                 raise StoreError(f"the chunks of step {key.step} do not match their checksum")
-            writer.finish(job_id, key, entries)
+            writer.finish(job_id, key, entries, request.base_generation)
         broken = self._store.find_unavailable(job_id, key, [entry.number for entry in entries])
         connection.send(messages.SegmentStored(self._store.identity.name, tuple(broken)))
 

@@ -2,8 +2,23 @@
 
 from collections.abc import Mapping
 
+from soapstone.protocol.messages import StartWorker
+from soapstone.protocol.ranges import iterate_chunks
 from soapstone.protocol.retention import is_lasting_step
 from soapstone.spec.job import Job
+
+
+def select_extensible_chains(start: StartWorker, link_counts: Mapping[int, int]) -> dict[int, int]:
+    """Return the `link_counts` of the loaded chunks that both new holders have for this job.
+
+    If they are the minority, return none: they would keep the others' old links on the disk.
+    """
+    if start.source is None or start.source.job_id != start.job_id:
+        return {}
+    shards = [shard for shard in start.source.shards if start.holders.keys() <= set(shard.holders)]
+    held = {number for shard in shards for number in iterate_chunks(shard.chunks)}
+    chains = {number: count for number, count in link_counts.items() if number in held}
+    return chains if 2 * len(chains) >= len(link_counts) else {}
 
 
 class SnapshotSchedule:
@@ -11,22 +26,35 @@ class SnapshotSchedule:
 
     The chunks form `interval` runs of about equal size, and each step takes a snapshot of one run.
     So every step writes about as many bytes, and a chain has at most `interval` links.
+
+    Chunks in `link_counts` extend chains of these lengths, and the longest get the first snapshots.
+    The other chunks begin with a snapshot.
     """
 
-    def __init__(self, job: Job, first_step: int, interval: int, sizes: Mapping[int, int]) -> None:
+    def __init__(
+        self,
+        job: Job,
+        first_step: int,
+        interval: int,
+        sizes: Mapping[int, int],
+        link_counts: Mapping[int, int] = {},
+    ) -> None:
         self._job, self._first_step, self._interval = job, first_step, interval
+        self._extended_chunks = set(link_counts)
         self._phases: dict[int, int] = {}
-        total_size, offset = sum(sizes.values()), 0
-        for number, size in sorted(sizes.items()):
-            self._phases[number] = offset * interval // total_size
-            offset += size
+        total_size, offset, first_phase = sum(sizes.values()), 0, first_step if link_counts else 0
+        for number in sorted(sizes, key=lambda number: (-link_counts.get(number, 0), number)):
+            max_delay = max(0, interval - link_counts.get(number, 0))
+            delay = min(offset * interval // total_size, max_delay)
+            self._phases[number] = (first_phase + delay) % interval
+            offset += sizes[number]
 
     def list_logged_chunks(self, step: int) -> list[int]:
-        """Return the chunks for which `step` stores a gradient."""
-        if self._is_full_snapshot(step):
+        """Return the chunks for which `step` stores a gradient. Steps that stay keep no log."""
+        if is_lasting_step(self._job, step):
             return []
-        return [number for number, phase in self._phases.items() if phase != step % self._interval]
+        return [number for number in self._phases if not self._needs_snapshot(number, step)]
 
-    def _is_full_snapshot(self, step: int) -> bool:
-        """A new generation has no chain to extend, and steps that stay should keep no log."""
-        return step == self._first_step or is_lasting_step(self._job, step)
+    def _needs_snapshot(self, number: int, step: int) -> bool:
+        has_no_chain = step == self._first_step and number not in self._extended_chunks
+        return has_no_chain or self._phases[number] == step % self._interval

@@ -59,17 +59,17 @@ class _JobFiles:
     def get_path(self, segment_id: SegmentId) -> Path:
         return self.directory / segment.format_file_name(segment_id)
 
-    def add_segment(self, segment_id: SegmentId, entries: tuple[ChunkEntry, ...]) -> None:
-        self.entries[segment_id] = {entry.number: entry for entry in entries}
-        logged = [entry.number for entry in entries if not entry.has_snapshot]
-        self.ledger.add_segment(segment_id, self.entries[segment_id], logged)
+    def add_segment(self, segment_id: SegmentId, index: segment.SegmentIndex) -> None:
+        self.entries[segment_id] = {entry.number: entry for entry in index.entries}
+        logged = [entry.number for entry in index.entries if not entry.has_snapshot]
+        self.ledger.add_segment(segment_id, self.entries[segment_id], logged, index.base_generation)
 
     def _open_segment(self, path: Path, segment_id: SegmentId) -> None:
         try:
             index = segment.read_index(path)
             if (index.job_id, index.key) != (self.directory.name, segment_id.key):
                 raise CorruptDataError(f"its index is for {index.key} of job {index.job_id}")
-            self.add_segment(segment_id, index.entries)
+            self.add_segment(segment_id, index)
         except CorruptDataError as error:
             logger.warning("segment %s is unusable: %s", path, error)
             self.entries[segment_id] = {}
@@ -170,7 +170,7 @@ class ChunkStore:
             try:
                 yield writer
                 with self._lock:
-                    self._get_fenced_job(job_id, generation).add_segment(segment_id, writer.entries)
+                    self._get_fenced_job(job_id, generation).add_segment(segment_id, writer.index)
                 is_acknowledged = True
             finally:
                 writer.close(keep_file=is_acknowledged)
@@ -239,9 +239,10 @@ class ChunkStore:
         with self._lock:
             if (job := self._jobs.get(job_id)) is None:
                 return
-            segments = [item for item in job.entries.items() if item[1]]
-        for segment_id, entries in segments:
-            index = segment.SegmentIndex(job_id, segment_id.key, tuple(entries.values()))
+            bases = job.ledger.base_generations
+            segments = [(s, tuple(e.values()), bases[s]) for s, e in job.entries.items() if e]
+        for segment_id, entries, base_generation in segments:
+            index = segment.SegmentIndex(job_id, segment_id.key, entries, base_generation)
             segment.restore_index(self.disk, job.get_path(segment_id), index)
 
     def _open_jobs(self) -> dict[str, _JobFiles]:

@@ -33,6 +33,7 @@ class StateWriter:
     One thread sends each piece to every store in turn, so it reads memory once, and the socket
     buffers keep all stores busy. After a StoreWriteError the writer is unusable. The last
     write sent `sent_bytes` to each store, and spent `holder_seconds[holder]` on its connection.
+    `base_key` is the stored state that `states` were loaded from, whose chains it may extend.
     """
 
     def __init__(
@@ -42,10 +43,11 @@ class StateWriter:
         holders: Mapping[str, Address],
         secret: str,
         timeout_seconds: float = messages.DEFAULT_TIMEOUT_SECONDS,
+        base_key: StateKey | None = None,
     ) -> None:
         self.progress_count = self.sent_bytes = 0
         self.holder_seconds: dict[str, float] = {}
-        self._job_id, self._holders = job_id, holders
+        self._job_id, self._holders, self._base_key = job_id, holders, base_key
         self._secret, self._timeout_seconds = secret, timeout_seconds
         self._connections: dict[str, Connection] = {}
         self._states = dict(sorted(states.items()))
@@ -79,7 +81,11 @@ class StateWriter:
     ) -> tuple[str, list[messages.SegmentStored]]:
         """Return the digest of the chunks `numbers`, and each store's reply."""
         links = tuple(self._build_link(n, key.step, gradients.get(n)) for n in numbers)
-        self._send_message(messages.WriteSegment(self._job_id, key, links))
+        base = self._base_key
+        base_generation = (
+            base.generation if base and base.step == key.step - 1 and gradients else None
+        )
+        self._send_message(messages.WriteSegment(self._job_id, key, links, base_generation))
         checksums, digests = [], []
         for number, _, update in map(astuple, links):
             arrays = self._states[number] if update is None else [gradients[number].values]
