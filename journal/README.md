@@ -62,4 +62,5 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 |---|---|
 | [pytorch-baseline](pytorch-baseline.md) | The search for the fastest PyTorch set-up to compare with |
 | [scaling](scaling.md) | What failed on the way to 1,000 nodes |
+| [status-latency](status-latency.md) | What blocked the controller's event loop at 1,000 nodes |
 | [separate-machines](separate-machines.md) | Runs on clusters of separate machines |

@@ -52,6 +52,29 @@ RSS in MiB, as medians of the second and the last tenth of a run of a tiny job w
 
 The agents and the controller exceed the script's limit of 2 MiB, so it exited with status 1.
 
+### The real causes
+
+| Growth from step 3,000 to 19,000, MiB | With the pool released | With both fixes below |
+|---|---|---|
+| Agent | 1.9 | 0.1 |
+| Controller | 3.1 | 0.9 |
+
+Each column is one run whose digests equal the reference's; the second ran on a quiet four-core machine.
+
+**The buffer pool was a wrong guess.** Sampling `smaps` showed one thread's malloc heap growing by 1,872 KiB at
+once. That is the size of a dictionary with 2^17 slots: Python's table of interned strings. `pathlib` interns
+every segment's name, each deleted name leaves a dummy entry, and so the table is reallocated every few thousand
+steps by whichever thread fills it. glibc raises its `mmap` threshold once it has freed a large block, so each
+thread's heap kept up to two tables. The agent now fixes the threshold at 1 MiB. In a loop of 400,000 paths on
+three threads, RSS rose by 4.7 MiB without that and by 1.0 MiB with it.
+
+**SQLite's page cache was half of the controller's growth.** In a loop of commits, `sqlite3_memory_used` rose by
+87 bytes a step and stopped at 2,091 KiB after 24,000 steps, where the long run had stopped too. With a cache of
+256 KiB it stays at 292 KiB, and the loop took 2.8 CPU seconds instead of 3.1.
+
+The other half is in the main thread's heap, and I did not find its cause. It stopped at step 15,000 in the first
+run, and the second gained 0.1 MiB in its last 6,000 steps. 24,000 API requests add 48 KiB, so they do not leak.
+
 ## The reference
 
 A 1.1B model has 24.6 GiB of state, and 4,096 tokens of activations made it 35.3 GiB, so Linux killed
