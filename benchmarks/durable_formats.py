@@ -69,12 +69,12 @@ def measure_run(options, interval, states, gradients, directory, stack):
             apply_adamw(*state, gradients[number].values, COEFFICIENTS)
         logged = {number: gradients[number] for number in schedule.list_logged_chunks(step)}
         start, owner_start = time.perf_counter(), time.thread_time()
-        digest, _ = writer.write_state(StateKey(step, 1), logged)
+        digest, _ = writer.write_state(StateKey(step, 1), logged, schedule.list_groups())
         seconds, owner_seconds = time.perf_counter() - start, time.thread_time() - owner_start
         sizes = {path.name: path.stat().st_size for path in directory.glob("first/**/*.segment")}
         peak_bytes = max(peak_bytes, sum(sizes.values()))
         store_start, store_seconds = store_seconds, retain_step(pipes, step)
-        written_gb = sizes[f"{step}-1-{step}.segment"] / 1e9
+        written_gb = sum(size for name, size in sizes.items() if name.startswith(f"{step}-")) / 1e9
         samples.append((seconds, owner_seconds, store_seconds - store_start, written_gb))
     shards = (Shard(((0, len(states)),), ("first",)),)
     location = StateLocation(job_id=JOB_ID, key=StateKey(step, 1), shards=shards, stores=holders)

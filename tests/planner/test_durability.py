@@ -10,8 +10,10 @@ from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
 from tests.support.planning import GIB, describe_cluster, describe_job
 
+TINY_DISK_BYTES = 600 * 10**6  # Full state needs 563 MB.
 
-@pytest.mark.parametrize(("interval", "written", "disk"), [(1, 12, 48), (4, 6, 84), (8, 5, 118)])
+
+@pytest.mark.parametrize(("interval", "written", "disk"), [(1, 12, 48), (4, 6, 60), (8, 5, 76)])
 def test_bytes_per_element(interval, written, disk):
     assert get_written_bytes_per_element(interval) == written
     assert get_disk_bytes_per_element(describe_job(), interval) == disk
@@ -23,8 +25,11 @@ def test_bytes_per_element(interval, written, disk):
         pytest.param({"batch_size": 512}, {}, 1, id="long steps"),
         pytest.param({"batch_size": 80}, {}, 4, id="shorter steps"),
         pytest.param({"batch_size": 8}, {}, 8, id="short steps"),
-        pytest.param({"batch_size": 8}, {"disk_bytes": 2 * GIB}, 4, id="small disks"),
-        pytest.param({"batch_size": 8}, {"disk_bytes": [GIB, 99 * GIB]}, 1, id="one tiny disk"),
+        pytest.param({"batch_size": 8}, {"disk_bytes": GIB}, 4, id="small disks"),
+        pytest.param({"batch_size": 8}, {"disk_bytes": 700 * 10**6}, 3, id="smaller disks"),
+        pytest.param(
+            {"batch_size": 8}, {"disk_bytes": [TINY_DISK_BYTES, 99 * GIB]}, 1, id="one tiny disk"
+        ),
         pytest.param({"batch_size": 512}, {"disk_write_mb_s": 4.0}, 4, id="slow disks"),
         pytest.param({"batch_size": 512}, {"network_gbit_s": 0.016}, 4, id="slow links"),
         pytest.param(
@@ -40,7 +45,7 @@ def test_chosen_interval(job_options, node_options, expected_interval):
 
 
 def test_an_interval_that_the_job_sets_must_fit_the_disks():
-    job, cluster = describe_job(), describe_cluster(2, disk_bytes=GIB)
+    job, cluster = describe_job(), describe_cluster(2, disk_bytes=TINY_DISK_BYTES)
     check_fit(job, cluster)
     with pytest.raises(InputError, match="of disk"):
         check_fit(replace(job, checkpoint=Checkpoint(snapshot_every=8)), cluster)
@@ -52,7 +57,10 @@ def test_a_plan_keeps_its_interval_unless_the_job_sets_one_or_it_does_not_fit():
     assert adapt_plan(job, cluster, plan).snapshot_interval == 6
     forced_job = replace(job, checkpoint=Checkpoint(snapshot_every=1))
     assert adapt_plan(forced_job, cluster, plan).snapshot_interval == 1
-    assert adapt_plan(job, describe_cluster(2, disk_bytes=GIB), plan).snapshot_interval == 1
+    assert (
+        adapt_plan(job, describe_cluster(2, disk_bytes=TINY_DISK_BYTES), plan).snapshot_interval
+        == 1
+    )
 
 
 def test_the_redo_log_shortens_a_step_that_the_disk_bounds():

@@ -265,18 +265,24 @@ class Worker(Process):
         self._start_computing()
 
     def _store_step(self, step, links):
-        self._awaited_holders, self._broken_chunks = set(self._start.holders), set()
+        groups = [
+            {n: links[n] for n in group if n in links} for group in self._snapshots.list_groups()
+        ]
+        groups = list(filter(None, groups)) or [links]
+        self._awaited_holders, self._broken_chunks = list(self._start.holders) * len(groups), set()
         key = StateKey(step, self.generation)
         for name in self._start.holders:
             if (store := self._world.find_store(self.name, name)) is None:
                 self.fail("store", peer=name)
                 return
 
-            def receive_result(is_stored, name=name, store=store):
-                self._broken_chunks |= store.find_unavailable(self.job_id, key, links)
-                self.schedule(0.01, self._handle_acknowledgement, step, name, is_stored)
+            for group in groups:
 
-            store.write(self.job_id, self.generation, key, links, receive_result)
+                def receive_result(is_stored, name=name, store=store, group=group):
+                    self._broken_chunks |= store.find_unavailable(self.job_id, key, group)
+                    self.schedule(0.01, self._handle_acknowledgement, step, name, is_stored)
+
+                store.write(self.job_id, self.generation, key, group, receive_result)
         if not self._start.holders:
             self._report_step(step)
 

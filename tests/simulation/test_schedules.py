@@ -106,20 +106,19 @@ def delete_pinned_steps(monkeypatch):
 
 
 def delete_links(monkeypatch):
-    def find_own_keys(ledger, retained):
-        return {segment_id.key for segment_id in retained}
-
-    monkeypatch.setattr(Ledger, "_find_needed_keys", find_own_keys)
+    monkeypatch.setattr(Ledger, "_find_needed_segments", lambda ledger, retained: set(retained))
 
 
 def delete_links_of_earlier_generations(monkeypatch):
-    find_needed_keys = Ledger._find_needed_keys
+    find_needed_segments = Ledger._find_needed_segments
 
-    def find_keys_of_own_generations(ledger, retained):
+    def find_segments_of_own_generations(ledger, retained):
         generations = {segment_id.key.generation for segment_id in retained}
-        return {key for key in find_needed_keys(ledger, retained) if key.generation in generations}
+        return {
+            s for s in find_needed_segments(ledger, retained) if s.key.generation in generations
+        }
 
-    monkeypatch.setattr(Ledger, "_find_needed_keys", find_keys_of_own_generations)
+    monkeypatch.setattr(Ledger, "_find_needed_segments", find_segments_of_own_generations)
 
 
 def acknowledge_gradients_without_snapshot(monkeypatch):

@@ -10,12 +10,15 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from soapstone.planner.durability import get_log_bytes_per_element
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.messages import CopyChunks
 from soapstone.storage.client import StateReader
 from soapstone.storage.copying import copy_chunks
 from soapstone.storage.errors import ChunksUnavailableError, StoreWriteError
+from soapstone.storage.snapshots import SnapshotSchedule
 from soapstone.storage.writer import AppliedGradient
+from tests.support.planning import describe_job
 from tests.support.stores import (
     JOB_ID,
     SECRET,
@@ -25,6 +28,7 @@ from tests.support.stores import (
     compute_digest,
     fail_call,
     flip_bit,
+    generate_states,
     write_states,
 )
 
@@ -41,8 +45,8 @@ def list_steps(store):
     return sorted(int(path.name.split("-")[0]) for path in store.list_files())
 
 
-def copy_state(target, sources, key, generation=1):
-    source = build_location(sources, key, ALL_CHUNKS)
+def copy_state(target, sources, key, generation=1, chunks=ALL_CHUNKS):
+    source = build_location(sources, key, chunks)
     request = CopyChunks(job_id=JOB_ID, generation=generation, copy_id=1, source=source)
     copy_chunks(target.store, request, SECRET, threading.Event())
 
@@ -95,6 +99,26 @@ def test_a_chain_stays_until_its_successor_commits_and_while_it_is_pinned(open_s
         for key in (confirmed, *pinned):
             training.assert_readable([store], key)
     assert store.get_holdings() == {keys[2]: [0, 1], keys[3]: ALL_CHUNKS}
+
+
+@pytest.mark.parametrize("interval", [2, 4, 8])
+def test_a_log_and_its_copy_take_the_disk_space_that_the_planner_reserves(open_store, interval):
+    sizes, job = dict.fromkeys(range(8), 50_000), describe_job(last_step=1000)
+    training = LoggedTraining(generate_states(sizes))
+    schedule = SnapshotSchedule(job, 1, interval, sizes)
+    stores = [open_store("a", 1)]
+    expected_bytes = sum(sizes.values()) * (12 + get_log_bytes_per_element(interval))
+    for step in range(1, 2 * interval + 2):
+        snapshots = sizes.keys() - schedule.list_logged_chunks(step)
+        key = training.write_step(stores, snapshots, groups=schedule.list_groups())
+        if step == interval + 1:
+            stores.append(open_store("b", 1))
+            copy_state(stores[1], stores[:1], key, chunks=list(sizes))
+        for store in stores:
+            store.store.apply_retain(build_retain(1, key))
+            training.assert_readable([store], key)
+            ratio = sum(path.stat().st_size for path in store.list_files()) / expected_bytes
+            assert (1 if step >= interval else 0) <= ratio < 1.03
 
 
 def test_a_new_generation_deletes_aborted_links_and_needs_a_base_key(open_store, training):

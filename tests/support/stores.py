@@ -82,12 +82,12 @@ def build_location(stores, key, numbers):
 
 
 def write_states(
-    stores, key, states, timeout_seconds=TIMEOUT_SECONDS, gradients=None, base_key=None
+    stores, key, states, timeout_seconds=TIMEOUT_SECONDS, gradients=None, base_key=None, groups=()
 ):
     holders = {store.name: store.address for store in stores}
     writer = StateWriter(JOB_ID, states, holders, SECRET, timeout_seconds, base_key)
     try:
-        return writer.write_state(key, gradients or {})
+        return writer.write_state(key, gradients or {}, groups)
     finally:
         writer.close()
 

@@ -1,13 +1,12 @@
 """What storing every step costs, and the choice between full state and the redo log."""
 
-from math import ceil
-
 from soapstone.planner import rates
 from soapstone.planner.hardware import Hardware
 from soapstone.planner.workload import get_step_tokens
 from soapstone.spec.job import Job
 
-_INTERVALS = (1, 4, 8)
+_SHORT_INTERVALS = (2, 3, 4)
+_LONG_INTERVAL = 8
 """Longer ones save few bytes, and lengthen recovery (journal/redo-log.md)."""
 
 _MAX_CORE_FRACTION = 0.01
@@ -20,6 +19,9 @@ _NEGLIGIBLE_DRIVE_WRITES = 10.0
 
 _MAX_DISK_FRACTION = 0.5
 """The rest is for uneven owners, default kept checkpoints and exports."""
+
+_MAX_SPARE_DISK_FRACTION = 0.75
+"""Beyond that, a short log may take this part of what full state would leave free."""
 
 _MIN_LOGGED_NODE_BYTES = 8 << 20
 """For a smaller state on each node, a commit's fixed costs exceed those of its bytes."""
@@ -35,7 +37,7 @@ def get_written_bytes_per_element(snapshot_interval: int) -> float:
 
 def get_log_bytes_per_element(snapshot_interval: int) -> int:
     """Return the most bytes that the redo log adds to one copy of a step's snapshot."""
-    return ceil((snapshot_interval - 1) * get_written_bytes_per_element(snapshot_interval))
+    return (snapshot_interval - 1) * rates.GRADIENT_BYTES_PER_ELEMENT // 2
 
 
 def get_disk_bytes_per_element(job: Job, snapshot_interval: int) -> int:
@@ -54,12 +56,19 @@ def choose_snapshot_interval(job: Job, parameter_count: int, hardware: Hardware)
     node_elements = parameter_count / len(hardware)
     if node_elements * rates.STATE_BYTES_PER_ELEMENT < _MIN_LOGGED_NODE_BYTES:
         return 1
-    disk_bytes = _MAX_DISK_FRACTION * min(node.disk_bytes for node in hardware.nodes)
-    fitting = [
-        i for i in _INTERVALS if node_elements * get_disk_bytes_per_element(job, i) <= disk_bytes
-    ]
+    disk_bytes = min(node.disk_bytes for node in hardware.nodes) / node_elements
+    fitting = _list_fitting_intervals(job, disk_bytes)
     cheap = (i for i in fitting if _is_cheap(job, parameter_count, hardware, i))
-    return next(cheap, max(fitting, default=1))
+    return next(cheap, max(fitting))
+
+
+def _list_fitting_intervals(job: Job, disk_bytes: float) -> list[int]:
+    """Return 1, and the intervals to consider with `disk_bytes` for each owned element."""
+    full_bytes = get_disk_bytes_per_element(job, 1)
+    max_bytes = full_bytes + _MAX_SPARE_DISK_FRACTION * (disk_bytes - full_bytes)
+    short = [i for i in _SHORT_INTERVALS if get_disk_bytes_per_element(job, i) <= max_bytes]
+    has_space = get_disk_bytes_per_element(job, _LONG_INTERVAL) <= _MAX_DISK_FRACTION * disk_bytes
+    return [1, *short[-1:], *[_LONG_INTERVAL] * has_space]
 
 
 def _is_cheap(job: Job, parameter_count: int, hardware: Hardware, snapshot_interval: int) -> bool:

@@ -204,7 +204,10 @@ class _Worker:
         engine.apply_update(metrics)
         key = StateKey(self._step, self._start.generation)
         write_state = functools.partial(
-            writer.write_state, key, self._get_logged_gradients(job, engine, metrics)
+            writer.write_state,
+            key,
+            self._get_logged_gradients(job, engine, metrics),
+            self._snapshots.list_groups(),
         )
         final_metrics: Future[StepMetrics] = Future()
         self._storer.submit(self._store_step, writer, write_state, final_metrics, engine.work)

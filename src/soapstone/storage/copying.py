@@ -1,37 +1,55 @@
 """Copies chains from other stores into the local one, without replaying them."""
 
 import threading
+from contextlib import ExitStack
 
 from soapstone.protocol.messages import CopyChunks
 from soapstone.storage.chain import PieceStream, verify_links
 from soapstone.storage.client import Fill, StateReader
 from soapstone.storage.errors import StoreError
 from soapstone.storage.messages import ChunkStart
-from soapstone.storage.segment import ChunkEntry
+from soapstone.storage.segment import ChunkEntry, SegmentWriter
 from soapstone.storage.store import ChunkStore
 
 
 def copy_chunks(
     store: ChunkStore, request: CopyChunks, secret: str, is_cancelled: threading.Event
 ) -> int:
-    """Give `store` an fsynced, verified copy of each chunk, and return the bytes received."""
+    """Give `store` an fsynced, verified copy of each chunk, and return the bytes received.
+
+    Chains of different lengths go to different files, because later snapshots free them in turn.
+    """
     job_id, key = request.job_id, request.source.key
     entries: dict[int, ChunkEntry] = {}
+    open_segment = ExitStack()
+    writer: SegmentWriter
 
     def has_valid_copy(number: int) -> bool:
         chain = store.find_chain(job_id, key, number)
         store.disk.transferred_bytes += sum(chunk.entry.byte_count for chunk in chain)
         return bool(chain) and all(map(store.verify_chunk, chain))
 
+    def start_segment() -> SegmentWriter:
+        return open_segment.enter_context(store.write_segment(job_id, request.generation, key))
+
+    def finish_segment() -> None:
+        writer.finish(job_id, key, list(entries.values()))
+        open_segment.close()
+        entries.clear()
+
     def receive_chain(number: int, start: ChunkStart, fill: Fill) -> str | None:
+        nonlocal writer
         if is_cancelled.is_set():
             raise StoreError(f"copy {request.copy_id} was cancelled")
+        if entries and len(next(iter(entries.values())).links) != len(start.links):
+            finish_segment()
+            writer = start_segment()
         entry = ChunkEntry(number, writer.offset, start.links)
-        entries[number] = entry  # Replaces that of an invalid copy.
         stream = PieceStream(writer.append_bytes(entry.byte_count, fill))
-        return (
-            entry.links[-1].digest if verify_links(number, key.step, entry.links, stream) else None
-        )
+        if not verify_links(number, key.step, entry.links, stream):
+            return None
+        entries[number] = entry
+        return entry.links[-1].digest
 
     store.restore_indexes(job_id)
     with StateReader(request.source, secret, store.disk.timeout_seconds) as reader:
@@ -39,7 +57,8 @@ def copy_chunks(
         if not numbers:
             store.check_generation(job_id, request.generation)
             return 0
-        with store.write_segment(job_id, request.generation, key) as writer:
+        with open_segment:
+            writer = start_segment()
             reader.read_chains(numbers, receive_chain)
-            writer.finish(job_id, key, list(entries.values()))
+            finish_segment()
         return reader.received_bytes.total()

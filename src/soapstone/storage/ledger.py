@@ -41,6 +41,7 @@ class Ledger:
         self.record = record
         self.valid_chunks: dict[SegmentId, set[int]] = {}
         self.base_generations: dict[SegmentId, int | None] = {}
+        self._listed_chunks: dict[SegmentId, frozenset[int]] = {}
         self._logged_chunks: dict[SegmentId, frozenset[int]] = {}
         self._unreadable_segments: set[SegmentId] = set()
         self._segments: dict[StateKey, list[SegmentId]] = {}
@@ -76,6 +77,7 @@ class Ledger:
         """
         self.base_generations[segment_id] = base_generation
         self.valid_chunks[segment_id] = set(chunk_numbers)
+        self._listed_chunks[segment_id] = frozenset(self.valid_chunks[segment_id])
         self._logged_chunks[segment_id] = frozenset(logged)
         insort(self._segments.setdefault(segment_id.key, []), segment_id)
 
@@ -87,12 +89,14 @@ class Ledger:
     def remove_obsolete(self, retain: Retain) -> list[SegmentId]:
         """Remove and return the segments to delete, once the record for `retain` is durable."""
         retained = [segment for segment in self.valid_chunks if not retain.is_obsolete(segment.key)]
-        needed_keys = self._find_needed_keys(retained)
-        obsolete = [segment for segment in self.valid_chunks if segment.key not in needed_keys]
+        needed = self._find_needed_segments(retained)
+        obsolete = [segment_id for segment_id in self.valid_chunks if segment_id not in needed]
         for segment_id in obsolete:
-            del self.valid_chunks[segment_id], self._logged_chunks[segment_id]
-            del self.base_generations[segment_id]
-            self._segments.pop(segment_id.key, None)
+            del self.valid_chunks[segment_id], self.base_generations[segment_id]
+            del self._listed_chunks[segment_id], self._logged_chunks[segment_id]
+            self._segments[segment_id.key].remove(segment_id)
+            if not self._segments[segment_id.key]:
+                del self._segments[segment_id.key]
         self._unreadable_segments.difference_update(obsolete)
         return obsolete
 
@@ -155,18 +159,18 @@ class Ledger:
         generations = filter(None, map(self.base_generations.get, self._segments.get(key, ())))
         return StateKey(key.step - 1, next(generations, key.generation))
 
-    def _find_needed_keys(self, retained: list[SegmentId]) -> set[StateKey]:
-        """Return the keys of `retained` and of all their links, also of those that seem corrupt."""
-        needed_keys = {segment_id.key for segment_id in retained}
+    def _find_needed_segments(self, retained: list[SegmentId]) -> set[SegmentId]:
+        """Return `retained` and the segments of all their links, also those that seem corrupt."""
+        needed, needed_keys = set(retained), {segment_id.key for segment_id in retained}
         for head in retained:
             key, chunks = head.key, self._logged_chunks[head]
             while chunks and (key := self._get_previous_key(key)) in self._segments:
+                links = [s for s in self._segments[key] if chunks & self._listed_chunks[s]]
                 needed_keys.add(key)
-                chunks &= frozenset().union(
-                    *map(self._logged_chunks.__getitem__, self._segments[key])
-                )
-        for last, _ in [s for s in self._unreadable_segments if s.key in needed_keys]:
-            needed_keys.update(
-                k for k in self._segments if k.generation <= last.generation and k.step < last.step
-            )
-        return needed_keys
+                needed.update(links)
+                chunks &= frozenset().union(*map(self._logged_chunks.__getitem__, links))
+        for last in {segment_id.key for segment_id in self._unreadable_segments} & needed_keys:
+            for key, segment_ids in self._segments.items():
+                if key == last or (key.generation <= last.generation and key.step < last.step):
+                    needed.update(segment_ids)
+        return needed

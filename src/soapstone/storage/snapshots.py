@@ -49,6 +49,11 @@ class SnapshotSchedule:
             self._phases[number] = (first_phase + delay) % interval
             offset += sizes[number]
 
+    def list_groups(self) -> list[list[int]]:
+        """Return the runs of chunks. All links of a run become obsolete at the same step."""
+        phases = sorted(set(self._phases.values()))
+        return [sorted(n for n in self._phases if self._phases[n] == phase) for phase in phases]
+
     def list_logged_chunks(self, step: int) -> list[int]:
         """Return the chunks for which `step` stores a gradient. Steps that stay keep no log."""
         if is_lasting_step(self._job, step):

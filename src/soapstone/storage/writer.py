@@ -1,7 +1,7 @@
 """Streams an owner's chunks from live memory to the stores of their holders."""
 
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 
@@ -55,21 +55,29 @@ class StateWriter:
         self._batch_bytes = 0
 
     def write_state(
-        self, key: StateKey, gradients: Mapping[int, AppliedGradient]
+        self,
+        key: StateKey,
+        gradients: Mapping[int, AppliedGradient],
+        groups: Sequence[Iterable[int]] = (),
     ) -> tuple[str, tuple[str, ...]]:
         """Return the partial digest and the acknowledging nodes, once every store has fsynced.
 
         Chunks in `gradients` extend their chains. The others get a snapshot, as does each chunk
-        whose chain a store reports as broken.
+        whose chain a store reports as broken. `groups` divide the chunks into files, which a store
+        deletes separately.
         """
         self.sent_bytes, self.holder_seconds = 0, dict.fromkeys(self._holders, 0.0)
-        digest, replies = self._write_segment(key, self._states, gradients)
-        if broken := {number for reply in replies for number in reply.broken_chunks}:
+        digests, broken = [], set[int]()
+        for numbers in groups or [self._states]:
+            digest, replies = self._write_segment(key, numbers, gradients)
+            digests.append(digest)
+            broken.update(*(reply.broken_chunks for reply in replies))
+        if broken:
             _, replies = self._write_segment(key, sorted(broken), {})
         for reply in replies:
             if reply.broken_chunks:
                 raise StoreWriteError(reply.holder, f"it lost chunks {sorted(reply.broken_chunks)}")
-        return digest, tuple(reply.holder for reply in replies)
+        return sum_digests(digests), tuple(reply.holder for reply in replies)
 
     def close(self) -> None:
         """Close the connections."""
