@@ -106,3 +106,37 @@ Before the planner could choose the log, it ran the controller's 2,000 simulated
 every test in `tests/faults` at K = 5, and a campaign of 101 faults at K = 3 or 8. One test failed: after
 the wipe of an etcd member the history had a gap. It passed in both formats once the embedded cluster
 replaced wiped members.
+
+## One file for each snapshot group
+
+The 1.1B model in bfloat16 committed every 25 to 28 s while a step computed for 20.6 s. The log needed 92 GB
+and did not fit, so every step wrote 26 GB. I suspected the creation and deletion of files, since PyTorch
+overwrites its own. A script with direct writes showed that the virtual disk was the limit either way:
+
+| GB/s in four consecutive rounds | New files | Overwritten files |
+|---|---|---|
+| 8 GB a round | 3.6, 4.0, 3.7, 3.4 | 4.9, 4.0, 4.6, 4.4 |
+| 26 GB a round | 3.4, 1.6, 2.3, 0.8 | 3.4, 0.9, 2.1, 1.0 |
+
+The first row had convinced me that the disk was fast, and I had already dropped this change because of it.
+
+A step's file held all K groups, and stayed until the last of them had a new snapshot. With a file for each
+group, exactly the live links remain, and no acknowledged file is modified:
+
+| Bytes a parameter and copy | K = 1 | 2 | 3 | 4 | 8 |
+|---|---|---|---|---|---|
+| Written in a step | 12 | 8 | 6.7 | 6 | 5 |
+| Peak before (calculated) | 24 | 32 | 38 | 42 | 59 |
+| Peak now (a test checks the log's part) | 24 | 26 | 28 | 30 | 38 |
+
+The peak is at a step that is kept, or the last one, which is a full snapshot. Between those, K = 4 needs
+24 bytes, like full state. Keeping such steps as chains would remove the peak, but make every kept step and
+finished job half as large again. The cost is K fsyncs of a file and its directory instead of one.
+
+A copy had all its chains in one file, which would have stayed for K steps beside the links that extend it.
+Copies now start a new file where the chains' length changes.
+
+The old rule, that the log must fit half of the disk, would still have refused it here. A short log may now take
+three quarters of what full state leaves free. In one run each, writer and agent used 8.0 CPU seconds a step
+and node instead of 11.5, and the wait for the previous commit fell from 1.4 to 0.7 s, a mean that includes the
+first step's full snapshot.
