@@ -53,6 +53,8 @@ def report_waits(trace: Trace) -> None:
         f"light users' wait: median {statistics.median(waits):.1f} s, maximum {max(waits):.1f} s; "
         f"{sum(wait <= limit for wait in waits)} of {len(waits)} within {limit:.2f} s"
     )
+    slowest = trace.light[waits.index(max(waits))]
+    print(f"the longest wait began at {slowest.submitted_at - trace.samples[0].unix_time:.0f} s")
     generations = [{row.generation for row in rows} for rows in trace.histories.values()]
     print(f"runs per job: {statistics.fmean(map(len, generations)):.2f}")
 

@@ -1,5 +1,7 @@
 """The `soapstone` command. Each command imports its heavy dependencies only when it runs."""
 
+import atexit
+import gc
 import io
 import os
 import signal
@@ -94,6 +96,7 @@ def main() -> None:
     """Run a command. Exit with 2 for bad input, 1 for other failures and 130 if interrupted."""
     # No kernel uses BLAS, so its idle thread per CPU in every process would be waste.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    atexit.register(gc.freeze)  # The collections at exit would traverse every module, for 0.2 s.
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # Names may not fit the locale.
     for signal_number in (signal.SIGINT, signal.SIGTERM):
