@@ -85,10 +85,14 @@ class ActiveController:
         self.estimates = Estimates(self.coordinator, planners)
         self._registry_sequence = registry.sequence
 
-    async def run(self, jobs: list[tuple[JobRecord, dict[str, bytes]]]) -> None:
-        """Drive `jobs` until the term ends with `DeposedError` or an unexpected exception."""
+    def add_jobs(self, jobs: list[tuple[JobRecord, dict[str, bytes]]]) -> None:
+        """Decode the stored `jobs`, before `run`. This does no I/O, so any thread may call it."""
         for record, blobs in jobs:
             self.coordinator.add_job(record, blobs, is_new=False)
+        self.coordinator.membership.start_timers()
+
+    async def run(self) -> None:
+        """Drive the jobs until the term ends with `DeposedError` or an unexpected exception."""
         self._start_task(self._outbox.send_forever())
         self._start_task(self._advance_forever())
         self._start_task(self._store_nodes_forever())

@@ -3,6 +3,8 @@
 import asyncio
 import logging
 import time
+from collections.abc import Callable
+from typing import TypeVar
 
 from soapstone.control.active import ActiveController
 from soapstone.control.metadata import DeposedError, Leadership, Metadata, Term
@@ -12,6 +14,8 @@ from soapstone.control.store import MetadataUnavailableError
 from soapstone.transport.channel import Channel
 
 logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
 
 STANDBY_REASON = "this controller is standing by"
 
@@ -74,14 +78,8 @@ class Controller:
     async def _serve_term(self, term: Term) -> None:
         nodes = await asyncio.to_thread(self._metadata.read_nodes)
         registry = await asyncio.to_thread(self._metadata.load_registry)
-        loading = asyncio.ensure_future(asyncio.to_thread(self._metadata.load_jobs))
-        while not (await asyncio.wait([loading], timeout=self.options.timeouts.heartbeat_seconds))[
-            0
-        ]:
-            await asyncio.to_thread(self._metadata.write_pulse, term)
-        jobs = loading.result()
-        logger.info("controller %s is active in term %d", self.name, term.number)
-        self.active = ActiveController(
+        jobs = await self._call_with_pulse(term, self._metadata.load_jobs)
+        active = ActiveController(
             self.options,
             self._metadata,
             self._planners,
@@ -90,8 +88,17 @@ class Controller:
             registry,
             self._has_seen_active,
         )
-        self._has_seen_active = True
+        await self._call_with_pulse(term, lambda: active.add_jobs(jobs))
+        logger.info("controller %s is active in term %d", self.name, term.number)
+        self.active, self._has_seen_active = active, True
         try:
-            await self.active.run(jobs)
+            await active.run()
         finally:
             self.active = None
+
+    async def _call_with_pulse(self, term: Term, function: Callable[[], T]) -> T:
+        """Call `function` in a thread, and keep the standby controllers from ending `term`."""
+        call = asyncio.ensure_future(asyncio.to_thread(function))
+        while not (await asyncio.wait([call], timeout=self.options.timeouts.heartbeat_seconds))[0]:
+            await asyncio.to_thread(self._metadata.write_pulse, term)
+        return call.result()

@@ -1,6 +1,9 @@
 """The state machine of one job: start, commit, recover, pause and stop."""
 
 from collections.abc import Callable
+from functools import cached_property, lru_cache
+
+from msgspec.structs import replace
 
 from soapstone.protocol import messages
 from soapstone.protocol.api import Specification
@@ -20,10 +23,17 @@ from soapstone.protocol.replicas import Replicas
 from soapstone.protocol.retention import PinTimers
 from soapstone.protocol.run import Fault, Run, StoredStep
 from soapstone.spec.cluster import Cluster
+from soapstone.spec.job import TokenFile
 
 # Nodes that fail together are noticed within this time, and then cost one re-plan.
 # A repair for a large job takes seconds, so it is worth waiting longer for further losses.
 FAULT_BATCH_SECONDS, FAULT_BATCH_SECONDS_PER_NODE = 0.05, 0.001
+
+
+@lru_cache(maxsize=64)
+def _intern_files(files: tuple[TokenFile, ...]) -> tuple[TokenFile, ...]:
+    """Let the jobs of one corpus share its file list, which takes 5 MB for 10,000 files."""
+    return files
 
 
 class JobMachine:
@@ -68,6 +78,12 @@ class JobMachine:
         """The record with all changes so far, confirmed or not."""
         return self.writer.desired
 
+    @cached_property
+    def job_hash(self) -> str:
+        """The hash of the job's mathematics. No update changes it, and 10,000 files take 0.1 s."""
+        latest = self.record.latest
+        return latest.checkpoint.job_hash if latest else hash_mathematics(self.job)
+
     @property
     def is_active(self) -> bool:
         """Whether the job should train."""
@@ -110,9 +126,10 @@ class JobMachine:
     def load_specification(self) -> None:
         """Read the specification that the record refers to."""
         blob = self.writer.blobs[self.record.specification_id]
-        self.specification = decompress_value(blob, Specification)
-        self.job = self.specification.job
-        self.job_hash = hash_mathematics(self.job)
+        specification = decompress_value(blob, Specification)
+        job = specification.job
+        self.job = replace(job, data=replace(job.data, files=_intern_files(job.data.files)))
+        self.specification = replace(specification, job=self.job)
         self.plans.max_unfit_count = 0
 
     def advance(self) -> None:

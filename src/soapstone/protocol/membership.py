@@ -103,7 +103,11 @@ class Membership:
         self._names_by_disk_id: dict[str, str] = {}
         self._writable: tuple[int, list[Member]] = (self.version, [])
         self._has_started = False
-        now = environment.get_time()
+        self.start_timers()
+
+    def start_timers(self) -> None:
+        """Count the waits for nodes from now, when they can first join."""
+        now = self._environment.get_time()
         self.started_at = self._departed_at = self._checked_at = now
         self._first_join_at = self._last_join_at = now
 

@@ -16,7 +16,8 @@ def is_served(machine: JobMachine) -> bool:
     gives the nodes time to report.
     """
     context = machine.context
-    elapsed_seconds = context.environment.get_time() - machine.created_at
+    started_at = max(machine.created_at, context.membership.started_at)
+    elapsed_seconds = context.environment.get_time() - started_at
     is_overdue = elapsed_seconds > context.timeouts.silence_seconds
     return machine.replicas.is_verified or (is_overdue and not machine.replicas.is_adopting)
 
