@@ -15,6 +15,7 @@ from pathlib import Path
 from soapstone.control.metadata import Metadata
 from soapstone.node import session
 from soapstone.optimizer import adamw
+from soapstone.protocol.membership import Member
 from soapstone.protocol.plans import PlanSelector
 from soapstone.runtime.all_reduce import AllReduce
 from soapstone.runtime.executor import Executor
@@ -126,6 +127,30 @@ def install_disk_faults(node_directory: Path):
     for name in ("pwrite", "preadv", "fsync", "fdatasync"):
         wrap_function(os, name, call_disk)
     wrap_function(shutil, "disk_usage", get_usage)
+
+
+def limit_disks(capacity_bytes: int):
+    """Give each node a disk of its own, with `capacity_bytes` for the files of its jobs."""
+
+    def count_free_bytes(node_directory):
+        free_bytes = capacity_bytes
+        for path in node_directory.glob("jobs/*/*"):
+            with contextlib.suppress(FileNotFoundError):
+                free_bytes -= path.stat().st_size
+        return max(0, free_bytes)
+
+    def write_within_capacity(original, descriptor, data, offset):
+        path = _get_path(descriptor)
+        if path.match("jobs/*/*.partial") and len(data) > count_free_bytes(path.parents[2]):
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        return original(descriptor, data, offset)
+
+    def get_usage(original, path):
+        return original(path)._replace(free=count_free_bytes(path))
+
+    wrap_function(os, "pwrite", write_within_capacity)
+    wrap_function(shutil, "disk_usage", get_usage)
+    Member.disk_name = property(lambda member: member.node.name)
 
 
 def install_fsync_log(node_directory: Path):

@@ -14,13 +14,14 @@ from soapstone.protocol.context import JobContext
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.faults import FaultPolicy
 from soapstone.protocol.identity import hash_mathematics
+from soapstone.protocol.membership import Member
 from soapstone.protocol.plans import PlanSelector
 from soapstone.protocol.queue.allocation import compute_quantum
 from soapstone.protocol.queue.scheduler import Grant
 from soapstone.protocol.record import FINAL_STATES, JobRecord, JobState
 from soapstone.protocol.recovery import Obstacle, Recovery, Source
 from soapstone.protocol.replicas import Replicas
-from soapstone.protocol.retention import PinTimers
+from soapstone.protocol.retention import PinTimers, count_next_step_bytes
 from soapstone.protocol.run import Fault, Run, StoredStep
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.job import TokenFile
@@ -51,7 +52,7 @@ class JobMachine:
         self.writer = context.writer
         self.created_at = context.environment.get_time()
         self.cluster = Cluster(())
-        self.replicas = Replicas(context)
+        self.replicas = Replicas(context, self._count_reserved_bytes)
         self.plans = PlanSelector(context)
         self.backups = Backups(context)
         self.pin_timers = PinTimers()
@@ -221,6 +222,15 @@ class JobMachine:
             self._has_run, self._partners = True, self.run.partners
             suffix = f"; {self.policy.warning}" if self.policy.warning else ""
             self._show_state("starting", f"loading step {start.step}{suffix}")
+
+    def _count_reserved_bytes(self, target: Member) -> int:
+        """Copies are deleted only after a commit, so they must leave disk space for the step."""
+        plan = self.plans.current
+        if plan is None or self.record.state == "finished":
+            return 0
+        members = self.context.membership.members.values()
+        nodes = [member.node for member in members if member.disk_name == target.disk_name]
+        return count_next_step_bytes(self.job, plan.outline, nodes)
 
     def _find_source(self) -> Source | Obstacle | None:
         record, survey = self.record, self.replicas.survey

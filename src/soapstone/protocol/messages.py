@@ -205,10 +205,14 @@ class Retain(JobMessage, frozen=True, kw_only=True):
 
 
 class CopyChunks(JobMessage, frozen=True, kw_only=True):
-    """Read the chunks of `source`, verify them, fsync them under `source.key`, and answer."""
+    """Read the chunks of `source`, verify them, fsync them under `source.key`, and answer.
+
+    The copy ends before the first chunk that would leave less than `reserved_bytes` of free disk.
+    """
 
     copy_id: int
     source: StateLocation
+    reserved_bytes: int = 0
 
 
 class WriteBackup(JobMessage, frozen=True, kw_only=True):
@@ -228,12 +232,14 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
 class CopyFinished(JobMessage, frozen=True, kw_only=True):
     """Answers `CopyChunks` or `WriteBackup`. Without an `error`, all chunks are durable.
 
-    The store received `moved_bytes` from other nodes.
+    The store received `moved_bytes` from other nodes. If the error is a lack of disk space,
+    `stored_chunks` are those that are durable nevertheless.
     """
 
     copy_id: int
     error: str | None = None
     moved_bytes: int = 0
+    stored_chunks: ChunkRanges | None = None
 
 
 class ChunksLost(Message, frozen=True, kw_only=True):

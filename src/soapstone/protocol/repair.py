@@ -1,11 +1,13 @@
 """Restores two copies of every chunk of a job's committed and pinned steps."""
 
+from collections.abc import Callable
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from soapstone.protocol.context import JobContext
 from soapstone.protocol.encoding import compress_value
+from soapstone.protocol.membership import Member
 from soapstone.protocol.messages import CopyChunks, CopyFinished, Holding
 from soapstone.protocol.placement import COPY_COUNT, plan_copies
 from soapstone.protocol.ranges import merge_ranges
@@ -22,7 +24,7 @@ class Transfer:
         self._progressed_at = context.environment.get_time()
 
     def has_stalled(self, context: JobContext) -> bool:
-        """Return whether the target's store has made no progress for the stall timeout."""
+        """Return whether the target's store has made no progress for `repair_seconds`."""
         now = context.environment.get_time()
         count = context.membership.members[self.target].heartbeat.store_progress_count
         if count != self._progress_count:
@@ -38,11 +40,20 @@ class Copy(NamedTuple):
 
 
 class Repair:
-    """Copies chunks from store to store in rounds, and then records the new placement."""
+    """Copies chunks from store to store in rounds, and then records the new placement.
 
-    def __init__(self, context: JobContext, survey: Survey) -> None:
+    A target keeps `count_reserved_bytes` of its disk free. What does not fit goes to other targets,
+    and the full one gets no copy for the stall timeout.
+    """
+
+    def __init__(
+        self, context: JobContext, survey: Survey, count_reserved_bytes: Callable[[Member], int]
+    ) -> None:
         self._context = context
         self._survey = survey
+        self._count_reserved_bytes = count_reserved_bytes
+        self._full_targets: set[str] = set()
+        self._full_until = 0.0
         self._copies: dict[int, Copy] = {}
         self._checked_versions: tuple[int, int] | None = None
         self._retry_at = 0.0
@@ -50,6 +61,7 @@ class Repair:
     def advance(self) -> None:
         """Start a round of copies if the last one has ended and the holders have changed."""
         self._expire_copies()
+        self._expire_full_targets()
         versions = (self._survey.version, self._context.membership.version)
         if self._copies or versions == self._checked_versions or not self._survey.is_complete:
             return
@@ -69,6 +81,14 @@ class Repair:
         if message.error is None:
             del self._copies[message.copy_id]
             self._survey.add_holding(name, copy.holding)
+        elif message.stored_chunks is not None:
+            del self._copies[message.copy_id]
+            now = self._context.environment.get_time()
+            self._full_targets.add(name)
+            self._full_until = now + self._context.timeouts.repair_seconds
+            self._checked_versions = None
+            if message.stored_chunks:
+                self._survey.add_holding(name, Holding(copy.holding.key, message.stored_chunks))
         else:
             self._abandon_copy(message.copy_id)
 
@@ -82,7 +102,9 @@ class Repair:
         context, key = self._context, stored.checkpoint.key
         members = context.membership.members
         placement = self._survey.get_placement(stored.checkpoint)
-        copies = plan_copies(placement, members, context.membership.list_writable())
+        writable = context.membership.list_writable()
+        candidates = [member for member in writable if member.node.name not in self._full_targets]
+        copies = plan_copies(placement, members, candidates)
         if not self._survey.fence(copies):
             return
         for target, shards in copies.items():
@@ -94,6 +116,7 @@ class Repair:
                 generation=self._survey.generation,
                 copy_id=copy_id,
                 source=self._survey.build_location(key, shards),
+                reserved_bytes=self._count_reserved_bytes(members[target]),
             )
             context.environment.send([target], message)
 
@@ -101,6 +124,11 @@ class Repair:
         for copy_id, copy in list(self._copies.items()):
             if copy.transfer.has_stalled(self._context):
                 self._abandon_copy(copy_id)
+
+    def _expire_full_targets(self) -> None:
+        """All expire together, so that each other target has been tried in between."""
+        if self._full_targets and self._context.environment.get_time() > self._full_until:
+            self._full_targets, self._checked_versions = set(), None
 
     def _abandon_copy(self, copy_id: int) -> None:
         del self._copies[copy_id]

@@ -1,8 +1,11 @@
 """The stored state of one job: its generation, its copies, and what stores may delete."""
 
+from collections.abc import Callable
+
 from soapstone.protocol.checkpoint import Checkpoint, Shard
 from soapstone.protocol.context import JobContext
 from soapstone.protocol.encoding import compress_value
+from soapstone.protocol.membership import Member
 from soapstone.protocol.messages import Inventory, Retain
 from soapstone.protocol.record import StoredCheckpoint
 from soapstone.protocol.repair import Repair
@@ -19,10 +22,11 @@ class Replicas:
     survey: Survey
     repair: Repair
 
-    def __init__(self, context: JobContext) -> None:
+    def __init__(self, context: JobContext, count_reserved_bytes: Callable[[Member], int]) -> None:
         self.is_verified = False
         self.is_adopting = False
         self._context = context
+        self._count_reserved_bytes = count_reserved_bytes
         self._is_new = context.writer.confirmed is None
         self.raise_generation()
 
@@ -37,7 +41,7 @@ class Replicas:
         writer = self._context.writer
         writer.update(generation=max(writer.desired.generation, floor) + 1)
         self.survey = Survey(self._context, writer.desired.generation)
-        self.repair = Repair(self._context, self.survey)
+        self.repair = Repair(self._context, self.survey, self._count_reserved_bytes)
         self._retain: Retain | None = None
         self._informed: set[str] = set()
 

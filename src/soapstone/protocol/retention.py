@@ -2,9 +2,11 @@
 
 from collections.abc import Sequence
 
+from soapstone.protocol.environment import PlanOutline
 from soapstone.protocol.membership import Member
 from soapstone.protocol.placement import COPY_COUNT
 from soapstone.protocol.record import JobRecord, Pin, StoredCheckpoint
+from soapstone.spec.cluster import Node
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 
@@ -16,6 +18,8 @@ DEFAULT_KEPT_COUNT = 3
 MIN_DEFAULT_INTERVAL = 100
 # Free disk that a default checkpoint needs, in steps: itself, the next step, and one of slack.
 REQUIRED_FREE_STEPS = 3
+# A node's share of the next step over the present mean: owners differ, and nodes get lost.
+MAX_SHARE_RATIO = 1.5
 
 
 def get_kept_interval(job: Job) -> int:
@@ -40,6 +44,18 @@ def has_disk_for_checkpoint(holders: Sequence[Member], state_bytes: int) -> bool
     disk_count = len({member.disk_name for member in holders})
     required_bytes = REQUIRED_FREE_STEPS * COPY_COUNT * state_bytes / disk_count
     return all(member.heartbeat.free_disk_bytes >= required_bytes for member in holders)
+
+
+def count_next_step_bytes(job: Job, outline: PlanOutline, nodes: Sequence[Node]) -> int:
+    """Return the space that the next step may take on the disk that `nodes` share.
+
+    No plan fits a node unless the step, the one before, its log and the kept ones do.
+    """
+    share_bytes = MAX_SHARE_RATIO * COPY_COUNT * outline.state_bytes / len(outline.nodes)
+    peak_bytes = (2 + (job.checkpoint.keep_latest or 0)) * outline.state_bytes + outline.log_bytes
+    max_fraction = outline.state_bytes / max(1, peak_bytes)
+    limits = sorted(min(share_bytes, max_fraction * node.disk_bytes) for node in nodes)
+    return int(sum(limits[-len(outline.nodes) :]))
 
 
 def keep_checkpoint(

@@ -1,15 +1,20 @@
 """Copies chains from other stores into the local one, without replaying them."""
 
+import shutil
 import threading
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 
 from soapstone.protocol.messages import CopyChunks
 from soapstone.storage.chain import PieceStream, verify_links
 from soapstone.storage.client import Fill, StateReader
-from soapstone.storage.errors import StoreError
+from soapstone.storage.errors import CopySpaceError, StoreError
 from soapstone.storage.messages import ChunkStart
 from soapstone.storage.segment import ChunkEntry, SegmentWriter
 from soapstone.storage.store import ChunkStore
+
+
+class _ReservedSpaceError(Exception):
+    """The next chain would take reserved disk space."""
 
 
 def copy_chunks(
@@ -18,6 +23,7 @@ def copy_chunks(
     """Give `store` an fsynced, verified copy of each chunk, and return the bytes received.
 
     Chains of different lengths go to different files, because later snapshots free them in turn.
+    Raises CopySpaceError if only some chunks fit.
     """
     job_id, key = request.job_id, request.source.key
     entries: dict[int, ChunkEntry] = {}
@@ -41,6 +47,10 @@ def copy_chunks(
         nonlocal writer
         if is_cancelled.is_set():
             raise StoreError(f"copy {request.copy_id} was cancelled")
+        with store.disk.track_write():
+            free_bytes = shutil.disk_usage(store.disk.directory).free - writer.buffered_bytes
+        if request.reserved_bytes > max(0, free_bytes - start.byte_count):
+            raise _ReservedSpaceError
         if entries and len(next(iter(entries.values())).links) != len(start.links):
             finish_segment()
             writer = start_segment()
@@ -57,8 +67,15 @@ def copy_chunks(
         if not numbers:
             store.check_generation(job_id, request.generation)
             return 0
-        with open_segment:
+        with suppress(_ReservedSpaceError), open_segment:
             writer = start_segment()
-            reader.read_chains(numbers, receive_chain)
+            try:
+                reader.read_chains(numbers, receive_chain)
+            except _ReservedSpaceError:
+                if not entries:
+                    raise
             finish_segment()
-        return reader.received_bytes.total()
+        byte_count = reader.received_bytes.total()
+        if skipped := numbers - reader.digests.keys():
+            raise CopySpaceError(set(reader.chunk_numbers) - skipped, byte_count)
+        return byte_count

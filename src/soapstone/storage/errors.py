@@ -19,6 +19,14 @@ class ChunksUnavailableError(StoreError):
     """No holder served a valid copy of some chunks."""
 
 
+class CopySpaceError(StoreError):
+    """A copy has reached the reserved disk space. It received `byte_count` for `stored_chunks`."""
+
+    def __init__(self, stored_chunks: set[int], byte_count: int) -> None:
+        super().__init__(f"only {len(stored_chunks)} chunks fit beside the job's next step")
+        self.stored_chunks, self.byte_count = stored_chunks, byte_count
+
+
 class StoreWriteError(StoreError):
     """The store of node `holder` did not acknowledge a segment."""
 

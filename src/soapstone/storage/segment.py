@@ -150,14 +150,14 @@ class SegmentWriter:
     def __init__(self, disk: Disk, path: Path, buffer: memoryview) -> None:
         self._disk, self._path, self._buffer = disk, path, buffer
         self._partial_path = path.with_suffix(".partial")
-        self._flushed_bytes = self._buffered_bytes = self._expected_bytes = 0
+        self._flushed_bytes = self.buffered_bytes = self._expected_bytes = 0
         with disk.track_write():
             self._descriptor = open_direct(self._partial_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
 
     @property
     def offset(self) -> int:
         """The position in the file of the next byte."""
-        return self._flushed_bytes + self._buffered_bytes
+        return self._flushed_bytes + self.buffered_bytes
 
     def append_bytes(
         self, byte_count: int, fill_piece: Callable[[memoryview], object]
@@ -165,11 +165,11 @@ class SegmentWriter:
         """Let `fill_piece` produce `byte_count` bytes in the buffer, and yield each piece."""
         stop = self._expected_bytes = self.offset + byte_count
         while self.offset < stop:
-            if self._buffered_bytes == len(self._buffer):
+            if self.buffered_bytes == len(self._buffer):
                 self._flush_buffer()
-            piece = self._buffer[self._buffered_bytes :][: min(PIECE_BYTES, stop - self.offset)]
+            piece = self._buffer[self.buffered_bytes :][: min(PIECE_BYTES, stop - self.offset)]
             fill_piece(piece)
-            self._buffered_bytes += len(piece)
+            self.buffered_bytes += len(piece)
             yield piece
 
     def finish(
@@ -202,6 +202,6 @@ class SegmentWriter:
 
     def _flush_buffer(self) -> None:
         with self._disk.track_write(self._expected_bytes):
-            write_all(self._descriptor, self._buffer[: self._buffered_bytes], self._flushed_bytes)
-        self._disk.transferred_bytes += self._buffered_bytes
-        self._flushed_bytes, self._buffered_bytes = self.offset, 0
+            write_all(self._descriptor, self._buffer[: self.buffered_bytes], self._flushed_bytes)
+        self._disk.transferred_bytes += self.buffered_bytes
+        self._flushed_bytes, self.buffered_bytes = self.offset, 0

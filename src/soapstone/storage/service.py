@@ -17,8 +17,9 @@ from soapstone.protocol.messages import (
     ToController,
     WriteBackup,
 )
+from soapstone.protocol.ranges import build_ranges
 from soapstone.spec.errors import SoapstoneError
-from soapstone.storage.errors import DiskError
+from soapstone.storage.errors import CopySpaceError, DiskError
 from soapstone.storage.server import StoreServer
 from soapstone.storage.store import ChunkStore
 
@@ -74,10 +75,13 @@ class StoreService:
         is_cancelled = self._are_copies_cancelled
 
         def run_copy() -> None:
-            failure, byte_count = None, None
+            failure = byte_count = stored_chunks = None
             try:
                 with self._copy_slots:
                     byte_count = function(self.store, request, self._secret, is_cancelled)
+            except CopySpaceError as error:
+                failure, byte_count = str(error), error.byte_count
+                stored_chunks = build_ranges(error.stored_chunks)
             except Exception as error:  # Each fsspec backend raises its own exceptions.
                 failure = str(error) if isinstance(error, SoapstoneError) else repr(error)
                 logger.warning("%s of job %s: %s", function.__name__, request.job_id, failure)
@@ -89,6 +93,7 @@ class StoreService:
                     copy_id=copy_id,
                     error=failure,
                     moved_bytes=byte_count or 0,
+                    stored_chunks=stored_chunks,
                 )
             )
 
