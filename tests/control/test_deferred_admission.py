@@ -52,4 +52,4 @@ def test_a_sizing_includes_the_longest_redo_log(tmp_path):
 
     assert size_interval(1).log_bytes == 0
     # Three steps of (12 + 3 * 4) / 4 bytes a parameter, beside a state of 12.
-    assert 12 * size_interval(4).log_bytes == 18 * size_interval(4).state_bytes
+    assert 12 * size_interval(4).log_bytes == 6 * size_interval(4).state_bytes

@@ -44,6 +44,14 @@ def test_chosen_interval(job_options, node_options, expected_interval):
     assert problem.snapshot_interval == expected_interval
 
 
+def test_the_log_leaves_space_for_the_first_step_after_the_loss_of_a_node():
+    job = describe_job(batch_size=8)
+    owned_count = Problem(job, describe_cluster(4)).graph.parameter_count // 4
+    # Three nodes each write 32 bytes for every parameter that they owned, beside 36 with K = 4.
+    clusters = (describe_cluster(4, disk_bytes=size * owned_count) for size in (66, 69))
+    assert [Problem(job, cluster).snapshot_interval for cluster in clusters] == [3, 4]
+
+
 def test_an_interval_that_the_job_sets_must_fit_the_disks():
     job, cluster = describe_job(), describe_cluster(2, disk_bytes=TINY_DISK_BYTES)
     check_fit(job, cluster)

@@ -57,15 +57,21 @@ def choose_snapshot_interval(job: Job, parameter_count: int, hardware: Hardware)
     if node_elements * rates.STATE_BYTES_PER_ELEMENT < _MIN_LOGGED_NODE_BYTES:
         return 1
     disk_bytes = min(node.disk_bytes for node in hardware.nodes) / node_elements
-    fitting = _list_fitting_intervals(job, disk_bytes)
+    fitting = _list_fitting_intervals(job, disk_bytes, len(hardware))
     cheap = (i for i in fitting if _is_cheap(job, parameter_count, hardware, i))
     return next(cheap, max(fitting))
 
 
-def _list_fitting_intervals(job: Job, disk_bytes: float) -> list[int]:
-    """Return 1, and the intervals to consider with `disk_bytes` for each owned element."""
+def _list_fitting_intervals(job: Job, disk_bytes: float, node_count: int) -> list[int]:
+    """Return 1, and the intervals to consider with `disk_bytes` for each owned element.
+
+    If full state fits after the loss of a node, the log leaves space for that plan's first step.
+    """
     full_bytes = get_disk_bytes_per_element(job, 1)
     max_bytes = full_bytes + _MAX_SPARE_DISK_FRACTION * (disk_bytes - full_bytes)
+    growth = 1 / max(1, node_count - 1)
+    if full_bytes * (1 + growth) <= disk_bytes:
+        max_bytes = min(max_bytes, disk_bytes - 2 * rates.STATE_BYTES_PER_ELEMENT * growth)
     short = [i for i in _SHORT_INTERVALS if get_disk_bytes_per_element(job, i) <= max_bytes]
     has_space = get_disk_bytes_per_element(job, _LONG_INTERVAL) <= _MAX_DISK_FRACTION * disk_bytes
     return [1, *short[-1:], *[_LONG_INTERVAL] * has_space]
