@@ -126,8 +126,8 @@ schedule ran.
 - Until a deviation of the speeds has been measured, the planner prefers few large micro-batches, which
   cannot be reassigned.
 - Reassignment in pipelines would need routes that the neighbouring stages learn during the step.
-- A new schedule lowers and simulates the plan from scratch: 25 s at 480 nodes. Steps much shorter than
-  that see more than two slow steps.
+- A new schedule lowers and simulates the plan from scratch: 25 s at 480 nodes and batch 2,048. Steps much
+  shorter than that see more than two slow steps.
 
 ## On 32 separate machines
 
@@ -162,11 +162,58 @@ the running plan's own prediction, at most 30% in all. That first kept a job fro
 four, so the part of a gain that added nodes explain needs no margin. The rule is tested in the closed-loop
 model; we have not repeated the small-batch run at 480 nodes with it.
 
-## Unexplained: a schedule that stays for four minutes
+## A straggler that defined the median
 
 `test_a_slow_node_gets_fewer_micro_batches_without_a_restart` takes 11 s alone, but took 295 and 333 s in two
-parallel runs of the suite. In the second, the first new schedule came at once (predicted gain 0.71), and another
-6 s later (0.24). After one more request, none was made for four minutes, while steps took about 1.2 s. The test
-ended at step 256, after a new round of requests. Either the second schedule gave the slow node too large a share and
-nothing compares measured with predicted gains, or counting merged spans is a poor measure of a share. Neither
-has been tested.
+parallel runs of the suite. Two schedules came at once, then none for four minutes, while steps took 1.2 s instead
+of 0.39 s. We had guessed that nothing compares measured with predicted gains, or that the test's span counts
+mislead. Both guesses were wrong.
+
+A log of every sample showed the cause. A node whose other threads use more than two thirds of its executor's CPU
+time is not measured, unless it is clearly a straggler ([simulator.md](simulator.md)). The test's healthy nodes are
+at that limit. When both pass it, the straggler is the only measured node, so it is the median: its speed stays as
+it was, and its slowness goes into the rate common to all nodes. The second schedule was the retry of the idle
+node, whose estimate had risen to 1. Its full share then stayed for as long as the others were hidden.
+
+The test itself did not fail here: 19 runs beside 0 to 4 busy loops took 8 to 30 s, because it usually ends before
+the first retry. With batch 15 instead of 48 the healthy nodes are nearly always hidden, and the fault shows at once.
+The node was paused nine tenths of the time, for 20 s at batch 15 and for 25 s at batch 48, in alternating runs:
+
+| Version | Batch 15: steps | Of them slow | Batch 48: steps | Of them slow |
+|---|---|---|---|---|
+| Before | 58, 37, 44 | 16, 35 (never adapted), 24 | 76, 93, 88 | 6, 6, 6 |
+| After | 77, 86, 84 | 3, 3, 3 | 117, 87, 85 | 3, 3, 3 |
+
+- A hidden rate is now a lower bound. It lowers no speed, but the median of all nodes cannot be below the median
+  of their bounds. That is the fix at batch 15. It also lets a hidden node show that it has recovered.
+- A worker without tasks now measures which part of its cores a probe gets, and its estimate rises no further than
+  that. This removes the retries, which are the difference at batch 48. In a pipeline on 480 nodes each retry would
+  double a step. The gradual rise stays, because the probe does not see a core that is slow but not shared.
+- A request was never repeated if the planner failed, or if its gain was declined for a jitter that later fell. It
+  now is. We found that by reading, and saw it in no run.
+
+## One node of 480
+
+**Simulated**: the 1.1B model at batch 256 x 512 on one-core nodes, four to a host, in 12 stages of 40 replicas of
+width 2. One node has a third of its speed. Cells are the step over the normal one, for four choices of that node.
+Without a new schedule it is 1.6 to 2.2.
+
+| Version | Equal nodes | Hosts' speeds spread by 8% | By 15% |
+|---|---|---|---|
+| Before | 1.22, 1.18, 1.15, 1.06 | 1.08, 1.02, 1.10, 1.06 | 1.07, 0.97, 1.07, 1.03 |
+| Only without any share for the straggler | 1.17, 1.16, 1.16 | | |
+| Only with the stage's highest in-flight limit | 1.04, 1.07, 1.02 | | |
+| Both, where they help | 1.01, 1.03, 1.01, 1.01 | 1.00, 0.99, 0.99, 0.96 | 1.00, 0.94, 0.99, 0.94 |
+
+My guess was that the straggler's long tasks delay the pipeline. But the new schedules were just as slow with a
+healthy node. Each replica was limited to the micro-batches that it held in the plan, here all its 6 or 7. One that
+took over a seventh could start it only after its first had returned. A replica now starts with the highest limit of
+its stage, and is lowered only if its memory is exceeded. Ratios below 1 mean that the first schedule of those plans
+was not the best. The second candidate raised the planner's time from 7 to 10 s to 10 to 18 s, on a busy machine.
+
+## Speeds within a step
+
+A step's report arrives after the step, so its schedule misses the next one however fast the planner is. The 8 s
+that we had blamed at 480 nodes did not matter: that run had two slow steps, like those on 32 nodes. Heartbeats now
+carry the work of the running step. Once half of the nodes have computed for 15% of a step, the controller treats
+that as a provisional sample. It changes no estimate, because the step's report counts the same work again.

@@ -1,5 +1,7 @@
 """What storing every step costs, and the choice between full state and the redo log."""
 
+from statistics import fmean
+
 from soapstone.planner import rates
 from soapstone.planner.hardware import Hardware
 from soapstone.planner.workload import get_step_tokens
@@ -86,6 +88,8 @@ def _is_cheap(job: Job, parameter_count: int, hardware: Hardware, snapshot_inter
     )
     step_bytes = 2 * parameter_count * get_written_bytes_per_element(snapshot_interval)
     core_seconds = step_bytes * rates.STORE_SECONDS_PER_BYTE * rates.REFERENCE_GFLOPS / gflops
+    # One copy is both sent and received.
+    core_seconds += fmean(hardware.get_driver_seconds(n, step_bytes / len(nodes), 0) for n in nodes)
     disk_rate = sum(1 / (hardware.disk_byte_seconds[n] * hardware.nodes_per_disk[n]) for n in nodes)
     link_rates = {
         node.host: 1 / hardware.nic_byte_seconds[n] for n, node in enumerate(hardware.nodes)
