@@ -32,6 +32,7 @@ def test_bytes_per_element(interval, written, disk):
         ),
         pytest.param({"batch_size": 512}, {"disk_write_mb_s": 4.0}, 4, id="slow disks"),
         pytest.param({"batch_size": 512}, {"network_gbit_s": 0.016}, 4, id="slow links"),
+        pytest.param({"batch_size": 512}, {"network_cpu_seconds_per_gb": 6.0}, 4, id="tunnels"),
         pytest.param(
             {"batch_size": 512, "last_step": 10**6}, {"disk_bytes": 200 * GIB}, 4, id="wear"
         ),

@@ -40,6 +40,14 @@ class Channels:
             else:
                 self._peers.send(peer, ActivationCredit(key))
 
+    def is_sending(self, key: ChannelKey) -> bool:
+        """Return whether `wait_for_send` would block."""
+        return key in self._sends
+
+    def is_receiving(self, key: ChannelKey) -> bool:
+        """Return whether `wait_for_receive` would block."""
+        return key in self._receives
+
     def wait_for_send(self, key: ChannelKey) -> None:
         """Block until the source of `key` can be reused."""
         self._monitor.wait_until(lambda: key not in self._sends)

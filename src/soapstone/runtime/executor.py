@@ -29,6 +29,7 @@ from soapstone.program.instructions import (
     WaitFlush,
 )
 from soapstone.program.node_program import Action, ActionKind, NodeProgram, Program
+from soapstone.runtime.action_order import iterate_actions
 from soapstone.runtime.arena import Arena
 from soapstone.runtime.batches import Batch, FilledBatch
 from soapstone.runtime.channels import Channels
@@ -91,8 +92,8 @@ class Executor:
         """Run the node's part of `batch`. Return its fixed-point loss and whether it overflowed."""
         bindings, contexts = self._bind_actions(node_program, batch, program.lowering.training)
         self._begin_batch(program, [binding.action for binding in bindings], 1)
-        for binding in bindings:
-            self._run_action(program, binding)
+        for _, run_bindings in itertools.groupby(bindings, lambda binding: binding.run):
+            self._run_schedule(program, list(run_bindings))
         return _sum_losses(contexts)
 
     def run_claimed(
@@ -121,6 +122,21 @@ class Executor:
             number = get_next()
         self._run_count += 1
         return _sum_losses(contexts)
+
+    def _run_schedule(self, program: Program, bindings: list[_Binding]) -> None:
+        actions = [binding.action for binding in bindings]
+        for index in iterate_actions(actions, lambda index: self._is_blocked(bindings[index])):
+            self._run_action(program, bindings[index])
+
+    def _is_blocked(self, binding: _Binding) -> bool:
+        """Return whether the action would wait for a transfer from or to another stage."""
+        kind, task, template, _ = binding.action
+        if kind == ActionKind.OPEN_INBOX:
+            return False
+        is_run = kind == ActionKind.RUN
+        is_pending = self._channels.is_receiving if is_run else self._channels.is_sending
+        transfers = (template.inbox if is_run else template.outbox)[task.phase]
+        return any(is_pending((binding.run, task.micro_batch, t.channel)) for t in transfers)
 
     def _await_claim(self, claims: Claims, flushes: Counter[ParameterUse]) -> int | None:
         if (number := claims.wait_for_answer()) is not None:
