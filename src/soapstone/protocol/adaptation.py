@@ -4,6 +4,8 @@ from collections.abc import Sequence
 from math import inf, log
 from statistics import median_low
 
+from msgspec.structs import replace
+
 from soapstone.protocol import messages
 from soapstone.protocol.calibration import NodeWork
 from soapstone.protocol.context import JobContext
@@ -80,11 +82,13 @@ class Rebalancer:
             return
         nodes = [context.membership.known[name] for name in names]
         self._examined, self._requested_at = speeds, now
+        # The minimum gain allows for jitter, so a drift term in the gain would count it twice.
+        common = replace(tracker.calibrator.calibration, deviation=0.0)
         self._request = RebalanceRequest(
             job_id=context.job_id,
             specification=context.writer.blobs[context.writer.desired.specification_id],
             cluster=cluster.select_nodes(nodes),
-            speeds=tracker.apply_common(speeds, names),
+            speeds={name: replace(speeds.get(name, normal), common=common) for name in names},
             plan=self.run.outline.plan,
             schedule=self._schedule,
         )
