@@ -2,9 +2,10 @@
 
     python benchmarks/main_job.py --config benchmarks/models/llama_135m.json --cores 16
 
-The run counts only if its digests equal those of `soapstone reference`. The warm-up steps are not
-timed, nor is the last one, whose commit competes with no computation. The last line of standard
-output is one JSON object. Only the command line is used, so the script runs against any commit.
+The run counts only if its digests equal those of `soapstone reference`. A commit follows its step
+after a varying delay, which distorts a short interval. So the rate is the lower of two: from the
+first commit to the last, and the same without the warm-up steps and the last step. The last line of
+standard output is one JSON object. Only the command line is used, so any commit can be timed.
 """
 
 import argparse
@@ -16,6 +17,7 @@ import sys
 import tempfile
 from itertools import pairwise
 from pathlib import Path
+from statistics import mean
 
 import numpy as np
 
@@ -93,7 +95,7 @@ def measure_job(options: argparse.Namespace, directory: Path) -> dict:
         raise SystemExit("the digests differ from the reference's")
     durations = [b["committed_at"] - a["committed_at"] for a, b in pairwise(steps)]
     timed = durations[options.warm_up_steps - 1 : -1]
-    token_rate = options.global_batch * options.sequence_length * len(timed) / sum(timed)
+    token_rate = options.global_batch * options.sequence_length / max(mean(timed), mean(durations))
     plan = json.loads((output / "plan.json").read_text())
     summary = json.loads((output / "summary.json").read_text())
     return {
