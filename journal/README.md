@@ -38,7 +38,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [redo-log](redo-log.md) | Storing gradients between snapshots, against the full state |
 | [recovery](recovery.md) | Where a recovery's time goes, quick repairs, and goodput with a fault every minute |
 | [transport](transport.md) | The TCP transport, congestion control and zero-copy sends |
-| [history-blocks](history-blocks.md) | Keeping job history within etcd's quota; the planner's timeout |
+| [history-blocks](history-blocks.md) | Keeping job history within etcd's quota; takeovers with many jobs; the planner's timeout |
 | [fault-simulator](fault-simulator.md) | Seeded fault schedules on the real state machines |
 | [fault-testing](fault-testing.md) | The promises checked on real processes, and the bugs found |
 | [library-review](library-review.md) | The code against etcd, fsspec and Transformers; tests that depended on timing |

@@ -51,6 +51,38 @@ therefore deletes the ten prefixes `…120` to `…129`.
 Packing needs no term, because rows never change and none is added at or before a committed step. The
 condition on the first row makes a late transaction fail after the job's deletion.
 
+## When the lab fills etcd
+
+`benchmarks/queue_replay.py` commits 440,000 to 524,000 steps of about 730 jobs in three simulated weeks
+(six seeds): 8.2 million steps and 12,600 jobs a year. A job's stored specification takes 3.4 KB with 100
+token files, and 275 KB with 10,000. Calculated without plans, and if no job is ever deleted:
+
+| Use of 480 nodes | A year | 8 GiB, which `init` sets | 2 GiB, etcd's default |
+|---|---|---|---|
+| One 30B job at a time, with 400 s steps | 11 MB | Centuries | Centuries |
+| The replay's jobs, history alone | 0.85 GB | 10 years | 2.5 years |
+| The replay's jobs, each on 10,000 files | 4.3 GB | 2 years | 6 months |
+
+I expected history to dominate, but an archive of it would move the worst case only from 2 to 2.5 years.
+So I built none. Deleting a job frees both, and its checkpoints. The harm was the failure at the quota:
+no controller is active, so even `delete` fails. Submissions are now refused above 80% of the quota,
+by etcd's own count of bytes in use. The rest holds two years of the replay's history.
+
+## Kept jobs stopped every takeover
+
+Measuring those specifications showed that decoding and hashing one takes 0.14 s and 4.9 MB. A new
+controller did that for every job on its event loop, before its pulse started, so from about 36 jobs on
+a standby would depose it. With 100 queued jobs of 10,000 files, three controllers and no nodes:
+
+| | From the kill to an answered `cancel` | Controller's RSS |
+|---|---|---|
+| Before | No answer in 60 s, after six takeovers | 658 MB |
+| Decoding in a thread beside the pulse; one file list for equal corpora | 18.5 s | 141 MB |
+| Also hashing only when needed, and reusing the committed hash | 13.5, 13.6 s | 131, 135 MB |
+
+Of those, 5 s detect the failure and 5 s wait for nodes. A kept job still costs 6 us in every `advance`:
+63 ms for 10,000 finished jobs in the fault simulator. I left that.
+
 ## A hung planner
 
 A request to the planner had no timeout, so a frozen or looping process left its job `starting` for

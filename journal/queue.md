@@ -42,6 +42,13 @@ job is counted while it waits for its turn, and not during the turn. With a back
 after seeing the first result, so the benchmark prints both. Seeds 1 and 2 give 2.1% and 2.4% by
 queue, and 1.4% and 1.1% by demand.
 
+I later checked that explanation against seed 0's intervals. The user at -20.7% had, for 104 h, one job
+that needs exactly 256 of the 480 nodes. It ran for 50 h and waited for 54 h: 123 nodes on average, where
+a quarter of the cluster is 120. The metric counts the 54 h at no nodes and omits the 50 h. In the other
+194 h with a queued job, the user held 115 nodes on average. The user had an equal share in both
+periods, so I did not change the policy. Seeds 3 to 5 give 3.1%, 9.5% and 1.3% by queue,
+and 1.3%, 2.2% and 0.5% by demand.
+
 ## Failures
 
 - The no-quantum variant looped forever at one instant: a job that had just started was displaced by

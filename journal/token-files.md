@@ -80,4 +80,5 @@ merges works for all four families.
   wrong range on S3 while local and HTTP reads passed. A mock filesystem would have hidden it.
 - fsspec's local glob does not descend into linked directories, which would have dropped files
   silently. Local patterns use the standard library's glob.
-- Importing `ml_dtypes` took up to 1 s of each start-up, so only bfloat16 files import it.
+- Importing `ml_dtypes` took up to 1 s of each start-up, so only bfloat16 files imported it. It was later
+  [removed](command-timings.md).
