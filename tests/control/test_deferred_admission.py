@@ -51,5 +51,5 @@ def test_a_sizing_includes_the_longest_redo_log(tmp_path):
         return size_job(Specification(job), build_cluster(2))
 
     assert size_interval(1).log_bytes == 0
-    # Three steps of (12 + 3 * 4) / 4 bytes a parameter, beside a state of 12.
+    # A mean of 1.5 gradients of 4 bytes a parameter, beside a state of 12.
     assert 12 * size_interval(4).log_bytes == 6 * size_interval(4).state_bytes
