@@ -96,3 +96,20 @@ With runs of 1/512 of the model, each of 480 owners had one run. Shards are fetc
 model order, so a few owners served everyone at a time. 64 runs for each node, together with
 simulated segments that span every owner, took the 480-server step from 534 s to 507 s; without
 contention it was 501 s both times. The price is up to one run per chunk in the placement.
+
+## Weight gradients ahead of their turn
+
+After a new schedule had balanced 32 real machines, no node computed for more than 43 s of a 57 s step. The nodes that
+ended last had waited for 9 to 16 s in the middle, with deferred weight gradients ready. We replayed the traced task times
+under other rules. The replay has no traffic, and was 0 to 5 s faster than the real steps.
+
+| Rule, when the next task's input is late | Four steps with a new schedule | Four with the first one |
+|---|---|---|
+| Wait | 57.3, 52.0, 53.5, 53.9 | 51.0, 53.0, 65.9, 55.0 |
+| **Run a ready weight gradient** | 52.0, 48.9, 49.4, 48.4 | 49.3, 52.4, 66.0, 54.7 |
+| The same, after waiting for 60 ms | 52.9, 50.0, 49.6, 50.4 | 49.7, 52.5, 66.1, 54.8 |
+| Run any ready task, which needs more memory | 50.5, 45.7, 48.8, 47.4 | 49.0, 52.2, 65.5, 53.6 |
+
+Opening inboxes up to eight tasks ahead gained at most 0.3 s. A weight gradient needs no further memory, and integer
+sums do not depend on its position, so that rule was built. It helps only once no single node is the limit. The one
+real run on those machines got no new schedule, and showed no gain: 54.1 s against 54.0 s.

@@ -82,8 +82,8 @@ Measured on 32 two-core machines, for the 1.1B model at batch 64 in 24 stages: a
 The mean node computed for 35.8 s, and waited 4.4 s for its first task, 14.5 s between tasks and 3.6 s at the
 end. Compute times ranged from 27 to 46 s, where the plan had at most 36 s. Cuts follow the speeds at join,
 and only 0.57 of a difference in those was there during the step (the slope of a regression on logarithms).
-Sorting nodes by speed makes that error systematic: the "fast" groups get too much. Shrinking the speeds
-towards their median was not tried.
+Sorting nodes by speed makes that error systematic: the "fast" groups get too much. The speeds are now
+shrunk towards their median ([join-speeds.md](join-speeds.md)).
 
 ## Near-ties
 
@@ -100,3 +100,13 @@ width at batch 16 on 8 nodes got a pipeline, 3% slower than 4 nodes on the same 
 The 30B model on 1,000 servers had 83% useful time, and 86% on 480 at 4,096 tokens a sample. Relays, the
 [deadline order](scheduler.md), [folded schedules and short first stages](folded-schedules.md) took them
 to 91% and 92%. Each entry has its own gain.
+
+## The value of reassignment
+
+A plan with reassignment was charged a whole micro-batch for varying speeds, on top of the rounding of its shares. The
+real dispatcher loses half of one, rounding included, which is now the charge. On 29 mixed machines with the 16M model,
+the search then chose one stage in three of three runs. Alternating with `data`, its steps 2 to 7 took 5.44, 5.47 and
+5.35 s against 5.29, 5.11 and 4.97 s, with the reference's digests. That is 6% slower, where the target is 3%, although
+two of the three pairs had the same shape and micro-batch size. The controller shared a worker's machine, so the background
+searches that only `search` makes are a suspect; not tested. In two later jobs, calibrated by a 1.1B job, it chose two and
+three stages, which took 5.37 and 5.36 s.

@@ -143,3 +143,39 @@ the 1.1B model at batches of 64 to 256, the digests' first six digits were compa
 - The reference's single step at batch 2,048 took two hours on 12 shared cores. Start it first.
 - Every large run is as short as it could be, since 1,000 cores cost 17 core-hours a minute. A third of that went
   to starting machines, copying files and planning.
+
+## After the changes to speeds and schedules
+
+The 1.1B model at batch 64, with a fresh join before each run but that of `pipeline`. The controller and the polling client
+shared the first worker's machine. All 32 digits of every step's digest equalled the reference's. The first step's commit
+comes late, which shortens the second interval, so the mean of the workers' own later steps is given too.
+
+| Machines | Code (each adds to the one above) | Stages | Seconds between commits | Workers | Predicted at join, after step 2 |
+|---|---|---|---|---|---|
+| 32 x 2 cores | 987a074, on other machines | 11 | 73, 53, 64 | 61.0 | 53.8, 51.3 |
+| | [Shrunk speeds](join-speeds.md), schedules within a step, the log | 24 | 73, 53, 55, 59, 61 | 57.9 | 53.6, 56.1 |
+| | The same | 16 | 68, 49, 55, 58, 54 | 55.0 | 66.0, 50.2 |
+| | [Early weight gradients](scheduler.md) | 16 | 69, 46, 57, 54, 60 | 55.2 | 62.4, 50.0 |
+| 29 mixed | `pipeline` | 29 | 156, 135 | 139.1 | 141.8 (after earlier jobs), 138.5 |
+| | `search`, with early weight gradients | 18 | 91, 72, 74, 75 | 75.9 | 83.4, 73.9 |
+| | [Jitter counted once](stragglers.md) | 18 | 91, 84, 78, 81 | 81.9 | 107.9, 79.8 |
+
+A further run of `search` on the mixed machines took 108, 73 and 77 s. I restarted its cluster before its digests were
+saved, so it does not count. PyTorch was not run again, and old and new code did not alternate.
+
+Neither target was reached: 52 s on 32 machines, and half of `pipeline` on 29. The mean node's step, in seconds:
+
+| Run | Computes | Waits for its first task | Between tasks | After its last | The busiest node computes |
+|---|---|---|---|---|---|
+| 32 machines, before | 31.0 | 6.7 | 17.3 | 6.1 | 44, 53 |
+| 32 machines, last run | 32.0 | 5.9 | 11.9 | 5.5 | 41 to 47 |
+| 29 machines, the faster run | 46.9 | 7.7 | 17.5 | 3.8 | 55 to 63 |
+
+The largest wait is still imbalance: in the last run on 32 machines the busiest nodes waited only 3 to 6 s between tasks.
+That run never got a new schedule, which was fixed afterwards and should save 4.5% (simulated). Schedules made for
+each step's true speeds would save 3 to 10 s more (simulated), which only reassignment inside a pipeline could approach.
+Weights are not the limit: in step 1, when they are fetched before the step starts, the first task comes after 2 s
+instead of 4 to 6 s. So they and the previous step's update and stores cost at most 4 s.
+
+The first run stored full state, because the choice of format left out the 6 CPU seconds per GB that the second copy's
+traffic costs here. It now counts them. That gain was not measured by itself.

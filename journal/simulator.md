@@ -134,8 +134,8 @@ modelled time, relative to matrix products (8 local plans). Their rates were ref
 
 ### Open
 
-- On 32 two-core machines, the logarithm of the real speed regressed on that at join with a slope of 0.57.
-  Shrinking the speeds at join towards their median should give better cuts; not tried.
+- Predictions at join are too slow since the speeds are [shrunk](join-speeds.md), because the drift term still has the
+  probe's whole deviation.
 - A collective flow is slowed to its momentarily busiest node. One fetch of 3.7 s was simulated as 11 s
   beside other stages' activations, which is probably pessimistic.
 - The calibrated cost of a byte includes that of messages, which the simulator adds again. That may be why

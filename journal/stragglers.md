@@ -167,22 +167,22 @@ model; we have not repeated the small-batch run at 480 nodes with it.
 `test_a_slow_node_gets_fewer_micro_batches_without_a_restart` takes 11 s alone, but took 295 and 333 s in two
 parallel runs of the suite. Two schedules came at once, then none for four minutes, while steps took 1.2 s instead
 of 0.39 s. We had guessed that nothing compares measured with predicted gains, or that the test's span counts
-mislead. Both guesses were wrong.
+mislead.
 
 A log of every sample showed the cause. A node whose other threads use more than two thirds of its executor's CPU
 time is not measured, unless it is clearly a straggler ([simulator.md](simulator.md)). The test's healthy nodes are
 at that limit. When both pass it, the straggler is the only measured node, so it is the median: its speed stays as
-it was, and its slowness goes into the rate common to all nodes. The second schedule was the retry of the idle
-node, whose estimate had risen to 1. Its full share then stayed for as long as the others were hidden.
+it was, and its slowness goes into the rate common to all nodes. That fits the slow runs, which have no such log: their
+second schedule would be the idle node's retry, whose full share stayed for as long as the others were hidden.
 
 The test itself did not fail here: 19 runs beside 0 to 4 busy loops took 8 to 30 s, because it usually ends before
 the first retry. With batch 15 instead of 48 the healthy nodes are nearly always hidden, and the fault shows at once.
 The node was paused nine tenths of the time, for 20 s at batch 15 and for 25 s at batch 48, in alternating runs:
 
-| Version | Batch 15: steps | Of them slow | Batch 48: steps | Of them slow |
+| Version | Batch 15: steps | Over 0.4 s | Batch 48: steps | Over 0.5 s |
 |---|---|---|---|---|
-| Before | 58, 37, 44 | 16, 35 (never adapted), 24 | 76, 93, 88 | 6, 6, 6 |
-| After | 77, 86, 84 | 3, 3, 3 | 117, 87, 85 | 3, 3, 3 |
+| Before | 58, 37, 44 | 16, 35 (never adapted), 27 | 76, 93, 88 | 6, 6, 6 |
+| After | 77, 86, 84 | 3, 3, 5 | 117, 87, 85 | 3, 3, 2 |
 
 - A hidden rate is now a lower bound. It lowers no speed, but the median of all nodes cannot be below the median
   of their bounds. That is the fix at batch 15. It also lets a hidden node show that it has recovered.
@@ -217,3 +217,17 @@ A step's report arrives after the step, so its schedule misses the next one howe
 that we had blamed at 480 nodes did not matter: that run had two slow steps, like those on 32 nodes. Heartbeats now
 carry the work of the running step. Once half of the nodes have computed for 15% of a step, the controller treats
 that as a provisional sample. It changes no estimate, because the step's report counts the same work again.
+
+Measured on 29 machines of one or two cores, with the 16M model in two stages (one run, all 13 digests equal to the
+reference's): loops took 0.76 of one node's core, and steps went from 5.4 s to 17.1, 5.8, 5.9 and then 5.5 s. That is one
+slow step instead of two, and 1.01 of what the capacity allows. A second run shows nothing, because its plan already
+left that node out.
+
+## Jitter counted twice
+
+In two of three runs of the 1.1B model on 32 machines no new schedule was ever sent, although nodes computed for 22 to
+47 s. The drift term lengthens a balanced schedule more than an unbalanced one, and the controller then demanded a gain
+above the jitter as well. For eight traced steps of those runs (**simulated**), the gain was 0 to 4.7% with the drift
+term and 5.7 to 12.8% without. At the next step's speeds those schedules saved 0 to 8%, or 4.5% on average. Requests for
+schedules now have no drift term. The only run since, on 29 mixed machines, did get a schedule in step 3, but its
+noise hides the gain.
