@@ -59,7 +59,8 @@ class Program:
 
     No wait cycle can form. Nodes run tasks in one global order; a task's inbox is opened before
     the node's previous task; and an outbox is closed only before a task that follows all of the
-    receiving tasks. So the earliest unfinished task never waits for a later one.
+    receiving tasks. So the earliest unfinished task never waits for a later one. The executor
+    moves only weight gradients without transfers, which wait for no other node's task.
     """
 
     def __init__(self, lowering: Lowering, schedule: Schedule) -> None:
