@@ -94,7 +94,60 @@ The first measure of goodput was useless. Against the fault-free stretch the two
 because the job changed to a faster plan during the faults. The figures above compare each minute with its
 own median step. They would hide a lasting slowdown, which the ratio to the fault-free stretch rules out.
 
+## From 34 s to 10 s on 480 nodes
+
+I timed each phase of every worker on 32 nodes of 8 machines. The model was two layers of the 3B one, which gives
+each node about as much state as that has on 480.
+
+**A standby worker.** Restarts on separate machines had taken 6 to 6.5 s with up to 1.2 GB a node, and 11 s with
+2 GB. These machines return memory to their host once it has been free for 2 s, and it then takes 3 to 4 s a
+gigabyte to touch. So a node now forks its next worker when the old one stops. That touches as much memory during
+the repair, and `mremap` moves the pages into its arena. The median arena then takes 0.01 s. Without a standby it
+took 0.09 s after a repair of 1.2 s, and 4 s in a cold start. I have no trace of the old code after a slow repair,
+so that cold memory caused the 11 s is an inference. Keeping the old worker stopped until the new plan arrives
+would have been simpler, but gains nothing on real servers, where 178 GB should take 3 to 9 s to touch.
+
+**Chains that continue.** I had put their gain at 0.15 s, from a run with little state. In the traces the first
+step computed as fast as any other; its whole excess was storing, where the commit waits for the slowest machine.
+That took 4.0 to 14.4 s for a snapshot and 1.9 to 7.6 s for a logged step. The disks wrote 0.7 to 1.8 GB/s, so
+the links are the likely limit. Continuing took three changes:
+
+- Partners were paired by their positions in a sorted list, so one loss changed most pairs. Pairs now stay.
+- A segment's index names the generation whose state its gradients apply to. An aborted step has another key, so
+  no chain can pass through it. A store without that state reports a broken chain, and gets a snapshot.
+- Restarts could have postponed a chunk's snapshot without end. The longest loaded chains now come first.
+
+The fault simulator continues chains too, and catches a mutant that deletes an earlier generation's links. Three
+campaigns of 25 faults on real processes passed, with 32 continued generations among them.
+
+| 3B model, 480 nodes, ten killed; one run each, on different machines | Before | After |
+|---|---|---|
+| Workers compute after | 11 s | 4.0 s |
+| Arena, median and slowest worker (cold start: 2.8 and 4.3 s) | | 0.01 and 1.3 s |
+| Storing the first step, slowest worker (the job's first snapshot: 9.9 s) | | 4.6 s |
+| The step before the fault, and the two after it | 38; 61, 45 s | 38.6; 44.8, 37.5 s |
+| Overhead | 34 s | 10.2 s |
+
+Against the median of the two steps before the fault it is 13.2 s. Only about 8 s of the gain can be credited to
+these two changes, from the figures in parentheses. The plan differed too: it had 32 stages and 1.1 GB a node
+instead of 24 and 2.1 GB, and its repair was no slower than the original.
+
+On 8 local nodes they gain nothing. Alternating runs of two kills each, on an eight-core machine; the new code
+includes other changes of the same hours:
+
+| | Overhead, s | Slowest load, median | Slowest store, median |
+|---|---|---|---|
+| Old | 3.0, 2.0; 3.0, 2.7; 4.0, 2.3 | 1.03 s | 1.54 s |
+| New | 2.6, 3.0; 2.7, 2.6; 5.5, 3.4 | 1.30 s | 1.20 s |
+
+I do not know why loading became slower. The standby alone did not do it: on another machine it gave overheads of
+3.1, 1.8 and 2.9 s against 3.2, 2.8 and 2.4 s, and workers computed after 1.3 to 1.5 s instead of 1.5 to 1.6 s.
+
 ## Tried and rejected
+
+**Storing a generation's first step before any weights are sent,** so that the two do not share a link. In three
+alternating pairs on 32 nodes, the slowest store took 4.3, 5.5 and 5.0 s instead of 5.5, 4.0 and 4.0 s, and the
+second commit came 1.3 to 3.4 s later.
 
 **Writing the loaded state as the new generation's snapshot during the first step,** so that this step stores
 only gradients. It is five lines. After a failover, storing the first step took 1.0 s instead of about 2 s,
@@ -107,7 +160,5 @@ overlaps the second step. It would improve the overhead and lower the goodput.
 | Idea | Most that it could gain | Why not |
 |---|---|---|
 | Surviving workers keep their state | About 0.3 s locally, since the lost chunks must still come from one store. Loading took 0.03 to 0.2 s on the machine that was traced among the 128 nodes | Old state and new arena would be in memory together, and state would survive a fault |
-| Chains that continue in a new generation | Half of storing the first step: 0.5 s locally, 0.15 s on 128 nodes | Needs stable partners and a new rule for deletion. Storage would have to trust links of two generations |
 | Copying nothing that the next commit replaces | The copies are 33 to 39 MB on 128 nodes | Two copies were back 2.3 to 3.0 s after a loss (once 6.7 s), against 8 to 13 s until the next commit |
-| A process that holds the arena's memory between workers | About 1 s of a return, on virtual machines only | A survivor touches its arena in 0.1 to 0.4 s |
 | No restart for one returning node | | A searched plan already changes only for a gain of 5% or more. The returned node waited as a spare, and the next repair used it |

@@ -179,3 +179,23 @@ instead of 4 to 6 s. So they and the previous step's update and stores cost at m
 
 The first run stored full state, because the choice of format left out the 6 CPU seconds per GB that the second copy's
 traffic costs here. It now counts them. That gain was not measured by itself.
+
+## 480 nodes again
+
+120 machines at b46df29, one run each. All 32 digits were compared: of five steps of the 3.0B model, and of the
+first step of the 1.1B model.
+
+| Run | Every step, in seconds | Plan | Peak memory: measured, predicted |
+|---|---|---|---|
+| 3.0B, batch 16; ten lost in step 4 | 51, 33, 39, 45, 38 | 32 stages, width 4 | 1,138, 1,213 MB |
+| 1.1B, batch 256; a straggler from step 5 | 48, 44, 50, 46, 55, 45, 42, 42, 48, 43, 41 | 10 stages, width 2 | 2,982, 3,063 MB |
+
+- The recovery is analysed in [recovery.md](recovery.md).
+- The straggler was a `SCHED_FIFO` process that spins for 4 of every 6 ms. It took 66.6 to 66.8% of the core.
+- A commit follows its update by 5 to 12 s, so the slowdown began 12 s into step 5. From update to update, steps
+  2 to 11 took 44.6, 49.0, 41.5; 57.2; 48.9, 42.4, 41.1, 47.8, 42.1 and 42.2 s. The adapted median is 2% above the
+  fastest step before.
+- The baseline was not quiet. Before my straggler, the planner offered four new schedules, with predicted gains
+  of 9 to 24%. A cost of 5% could hide in that.
+- These steps are slower than the 38.5 s of the earlier run, which was a single step on other machines with
+  another plan. I cannot tell whether the code or the machines caused it.
