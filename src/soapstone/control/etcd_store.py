@@ -78,14 +78,15 @@ class EtcdStore:
                 raise
 
     def read_used_fraction(self) -> float:
-        used_bytes = int(self._post("/maintenance/status", {})["dbSizeInUse"])
+        self.read_value(_ABSENT_KEY)  # Selects a member that answers.
         index, options = self._active_index, self._options
         try:
-            return used_bytes / read_quota_bytes(
+            used_bytes, quota_bytes = read_space_bytes(
                 self._clients[index].session, options.endpoints[index], options.timeout_seconds
             )
         except requests.RequestException as error:
             raise MetadataUnavailableError(f"etcd did not report its quota ({error})") from error
+        return used_bytes / quota_bytes
 
     def replace_member(self, peer_url: str) -> None:
         """Give the stopped member at `peer_url` a new identity, which has no votes or log yet."""
@@ -157,12 +158,18 @@ class EtcdStore:
         client.session.headers["Authorization"] = response["token"]
 
 
-def read_quota_bytes(session: requests.Session, endpoint: str, timeout_seconds: float) -> float:
-    """Return the quota of the member at `endpoint`, which only its metrics contain."""
+def read_space_bytes(
+    session: requests.Session, endpoint: str, timeout_seconds: float
+) -> tuple[float, float]:
+    """Return the bytes in use and the quota, from the metrics of the member at `endpoint`.
+
+    Its status lacks the quota, and some versions give it only to root (etcd issue 21663).
+    """
     response = session.get(urljoin(endpoint, "/metrics"), timeout=timeout_seconds)
     response.raise_for_status()
-    match = re.search(r"^etcd_server_quota_backend_bytes ([1-9]\S*)", response.text, re.MULTILINE)
-    return float(match[1]) if match else math.inf
+    values = dict(re.findall(r"^etcd_(\w+) (\S+)", response.text, re.MULTILINE))
+    used_bytes = float(values.get("mvcc_db_total_size_in_use_in_bytes", 0))
+    return used_bytes, max(0, float(values.get("server_quota_backend_bytes", 0))) or math.inf
 
 
 def _build_client(endpoint: str, options: EtcdOptions) -> Etcd3Client:

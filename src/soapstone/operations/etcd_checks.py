@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import requests
 
-from soapstone.control.etcd_store import read_quota_bytes
+from soapstone.control.etcd_store import read_space_bytes
 from soapstone.control.options import EtcdOptions
 from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, report_items
 from soapstone.spec.units import format_bytes
@@ -75,7 +75,7 @@ def _read_member(options: EtcdOptions, url: str) -> MemberStatus | str:
                 member_count=len(members),
                 version=status["version"],
                 size_bytes=int(status["dbSize"]),
-                quota_bytes=read_quota_bytes(session, url, PROBE_TIMEOUT_SECONDS),
+                quota_bytes=read_space_bytes(session, url, PROBE_TIMEOUT_SECONDS)[1],
                 errors=status.get("errors", []),
             )
         except (OSError, ValueError, KeyError) as error:
