@@ -205,3 +205,66 @@ no hang.
 On the separate machines, a controller that is cut off from etcd keeps its nodes for up to 10 s. Its
 successor then shows every job as paused for lack of copies until they have joined it, once for 4 s. That
 costs time, and its reason can alarm a user.
+
+## The third check: chains across generations, the job ring and small disks
+
+This check followed the redo chains that span generations, the files per snapshot group, the native job ring,
+standby workers and the controller's outbox. It was made separately from that work. Earlier checks had only
+one-core nodes, so the thread pool had never run under faults, and every disk was either huge or broken.
+
+### Bugs found
+
+1. **Restoring copies could stop a job for good (P5).** The planner budgets a disk for the committed step
+   and the next one. Re-replication added whole shards to one target, and only a commit deletes them. The
+   next step filled that disk, a full disk is no reliable holder, and so its chunks were copied too. I
+   suspected the larger redo log, but full state failed in the same way. Bytes on the 8 nodes' disks per
+   owned parameter, 45 s after the killed node had returned:
+
+   | Format | Plan's peak | Disk | Stored | Commits since the kill |
+   |---|---|---|---|---|
+   | Full state | 48 | 58 | 48 on two nodes, 24 on the others | None |
+   | K = 4 | 60 | 72 | 60 to 65 on six nodes, 30 on two | None |
+
+   | Option | Verdict |
+   |---|---|
+   | Delete surplus copies when a node returns | No help if it returns empty, and one more path that deletes data |
+   | Always spread copies over all nodes | More sets of nodes whose loss destroys a chunk, also on large disks |
+   | The controller counts the space | It knows no chunk's size, and free space only from old heartbeats |
+   | The store ends a copy at a reserve, and the rest goes to the next target | Chosen |
+
+   The reserve is 1.5 mean shares of a step, or the most that any plan may write to that disk. It has a cost:
+   a chunk that fits nowhere keeps one copy. The first form of my test hit that, with chunks of half a node's
+   spare space, and I gave it smaller ones. Test: `test_small_disks.py`, which fails in both formats without
+   the fix.
+2. **The default log could take the space of a recovery.** By arithmetic, on 4 nodes with 66 bytes a parameter,
+   K = 4 leaves 30 free, and the 3 survivors each write 32, although full state fits them. The choice now
+   allows for the loss of one node. Limiting the log to half of the spare space would cover any loss, but
+   deny it to two nodes with a small disk. Test: `tests/planner/test_durability.py`.
+
+The index's `base_generation` and the `Ping`'s time were added without raising the storage or protocol version,
+because nothing has been released. Code from before 8f94823 must not open newer node directories: it would
+take chains that span generations for broken.
+
+I expected a bug in `yield_ticket`, and found none by reading. The reference gave the same digests with 1 to
+16 threads on 4 busy cores.
+
+### The changed tests
+
+| Change | Verdict |
+|---|---|
+| The simulated disk and checker, and `tests/faults/disks.py`, follow a link to an earlier generation | As strict. The simulated gradient names its previous state apart from the ledger, and real files are replayed to their hashes. Deletions are now checked across generations too |
+| The simulated worker writes a segment for each group | As strict: it awaits each, and a crash can now fall between them |
+| Mutants follow renamed functions; one is new | The simulator catches each |
+| Concurrent recorders, hosts and kept steps (3c11910) | Stricter, with the same limits and draws. A seed's later jobs now have other search seeds. Cancellations follow the last fault, so the campaign does not show that they are durable |
+
+### Campaigns
+
+| Campaign | Commit | Faults | Steps | Longest stall | Result |
+|---|---|---|---|---|---|
+| Seeds 400, 401, redo log | 89316bc | 62 | 274 | 17 s | Passed |
+| 410-415 | a698bde | 248 | 2,217 | 28 s | Passed |
+| 420-422, shared | a698bde | 95 | 4,949 | 23 s | Passed |
+| 33 separate machines, five jobs | 7d3dd25 | 149 | 4,999 | 39 s | No violation |
+
+On the separate machines, about 4,000 of the steps had a four-core node. Three copies logged a missing source.
+Each came within 0.2 s after the commit that made its step obsolete.

@@ -14,7 +14,7 @@ from tests.faults.scenario import ENDLESS_STEP_COUNT, RECOVERY_LIMIT_SECONDS
 from tests.support import commands
 from tests.support.jobs import build_tiny_job
 
-NODE_COUNT = 8
+OWNER_COUNT = 8
 # Segment indexes are negligible, and no chunk exceeds a quarter of the spare space of a node.
 CONFIG = {"hidden_size": 96, "intermediate_size": 96, "num_hidden_layers": 16}
 
@@ -31,11 +31,11 @@ def test_copies_leave_space_for_the_next_step(
         config=CONFIG,
         last_step=ENDLESS_STEP_COUNT,
         checkpoint=Checkpoint(snapshot_every=snapshot_interval),
-        resources=Resources(min_nodes=NODE_COUNT),
+        resources=Resources(min_nodes=OWNER_COUNT),
     )
-    disk_bytes = bytes_per_parameter * build_graph(job).parameter_count // NODE_COUNT
+    disk_bytes = bytes_per_parameter * build_graph(job).parameter_count // OWNER_COUNT
     mutations = (functools.partial(limit_disks, disk_bytes),)
-    with Cluster(launcher, tmp_path / "cluster", NODE_COUNT, mutations=mutations) as cluster:
+    with Cluster(launcher, tmp_path / "cluster", OWNER_COUNT, mutations=mutations) as cluster:
         job_id, lost = cluster.client.submit_job(job, strategy="fsdp"), cluster.nodes[1]
         get_status = functools.partial(cluster.client.get_status, job_id)
         wait_until(lambda: get_status().step > snapshot_interval)
