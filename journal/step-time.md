@@ -80,6 +80,22 @@ its 25 s step, but overwrites two sets of files, while the stores create and del
 explains the 31 s was not tested. My proxies had too few parameters to reach the disk's limit, so I found this
 last. The timed run also had a different plan, with one micro-batch of 8,192 tokens divided between both nodes.
 
+That was later confirmed, and [the redo log now fits](redo-log.md#one-file-for-each-snapshot-group). With it
+and [the job ring](preemption.md), the ratio is 1.39.
+
+## A rate that was too good
+
+The first three runs after those changes read 440, 507 and 829 tokens/s, a ratio of 1.54. The last would be
+above the usual bfloat16 peak. Its commit intervals were 20.5, 11.1, 9.6, 8.9 and 24.8 s, of which the middle
+three were timed: the disk was slow at step 2 and fast at step 5, so the commits caught up with the computation.
+PyTorch's steps are timed between updates, and have no such error. `main_job.py` now takes the lower of that rate
+and the one over all intervals, which gives 433, 458 and 546 from the same runs, and 303 instead of 404 for one
+float32 run. That probably understates a long job, since one interval of five ends with a full snapshot. A run of
+twenty steps would settle it, and was not made.
+
+Before the job ring, the main job on Zen 5 gave 2,323 and 1,889 tokens/s against the baseline commit's 1,822 and
+1,559, and the 135M model's ratios to `durable` were 1.66 in float32 and 1.56 in bfloat16.
+
 ## What did not work, or was not built
 
 - **One micro-batch stream per thread**, without barriers. I expected the largest gain here. Six one-thread
@@ -90,7 +106,8 @@ last. The timed run also had a different plan, with one micro-batch of 8,192 tok
   6,144 tokens gave 3,090, 3,340, 3,690 and 3,610 tokens/s on 6 threads.
 - **Protecting the pool from background threads.** I suspected that each preemption stalls all threads.
   Unpinned pool threads took 6.88 and 6.52 s against 6.87 and 6.53 s, and `SCHED_IDLE` for the exchange,
-  writer and agent threads 6.57 and 6.46 s against 6.44 and 6.48 s.
+  writer and agent threads 6.57 and 6.46 s against 6.44 and 6.48 s. The suspicion was
+  [right all the same](preemption.md).
 - **Sums folded into the products' epilogues.** The remaining additions are about 1% of a step, and the
   epilogue would still read the addend. Not built.
 - **One launch for query, key and value.** Their forward products already run at 93 to 100% of the large
