@@ -3,8 +3,8 @@
     taskset -c 0-15 python -m benchmarks.step_breakdown [job options] [options of train]
 
 Rows are mean seconds per step, without the first. Those before "CPU of" are wall time of the
-executor thread and add up to the step; a kind without "kernels" is its Python code, which mostly
-overlaps the other threads' kernels. main_job.py measures the throughput and checks the digests.
+executor thread and add up to the step. "kernels" is its time in the pool's jobs of all kinds; a
+kind's own row is Python code. main_job.py measures the throughput and checks the digests.
 """
 
 import argparse
