@@ -268,3 +268,11 @@ I expected a bug in `yield_ticket`, and found none by reading. The reference gav
 
 On the separate machines, about 4,000 of the steps had a four-core node. Three copies logged a missing source.
 Each came within 0.2 s after the commit that made its step obsolete.
+
+## Failures that appear in one run of many
+
+`test_fault_at_each_phase[kill-agent-5-recovery]` once found a traceback in a node's log. Linux closes a killed
+process's sockets before it signals the children, and the signal reaches a worker only through the zygote. A standby
+worker that waited for `StartWorker` saw the closed connection first. No result was affected. The link's receiving
+thread handled that case, but the first two reads, every send and the zygote did not. All now exit without output.
+`tests/node/test_zygote.py` closes the connection at three points, and fails at each without the fix.

@@ -49,7 +49,8 @@ class Zygote:
 
         def run_child() -> None:
             self._socket.close()
-            _run_zygote(child_socket)
+            with suppress(ConnectionError):  # The agent has ended.
+                _run_zygote(child_socket)
 
         with child_socket:
             self.process_id = fork_child(run_child)

@@ -22,7 +22,7 @@ from soapstone.protocol.encoding import decompress_broadcast, decompress_value
 from soapstone.protocol.worker_messages import ProgressReport, WorkerSettings
 from soapstone.runtime.engine import Engine
 from soapstone.runtime.reservation import Reservation
-from soapstone.runtime.worker_link import AgentLink
+from soapstone.runtime.worker_link import AgentLink, exit_on_disconnection
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Plan, Schedule
@@ -34,6 +34,7 @@ from soapstone.transport.connection import Connection
 from soapstone.transport.mesh import Mesh, MeshHandler
 
 
+@exit_on_disconnection()
 def run_worker(agent_socket: socket.socket) -> None:
     """Run the worker that the agent describes on `agent_socket`, until the process is killed.
 

@@ -3,7 +3,8 @@
 import logging
 import os
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 from soapstone.protocol import messages
@@ -27,6 +28,15 @@ _FAILURE_KINDS: dict[type[Exception], messages.FailureKind] = {
 }
 
 
+@contextmanager
+def exit_on_disconnection() -> Iterator[None]:
+    """End the process if the agent's connection fails. That precedes the parent-death signal."""
+    try:
+        yield
+    except ConnectionError:
+        os._exit(1)
+
+
 class AgentLink:
     """Sends from any thread, and lets the main thread wait for the controller's messages."""
 
@@ -46,7 +56,7 @@ class AgentLink:
 
     def send_message(self, message: object) -> None:
         """Send `message` to the agent."""
-        with self._send_lock:
+        with self._send_lock, exit_on_disconnection():
             self._connection.send(message)
 
     def send_report(self, message_type: type[messages.JobMessage], **fields: Any) -> None:
