@@ -69,7 +69,7 @@ def measure_run(options, interval, states, gradients, directory, stack):
             apply_adamw(*state, gradients[number].values, COEFFICIENTS)
         logged = {number: gradients[number] for number in schedule.list_logged_chunks(step)}
         start, owner_start = time.perf_counter(), time.thread_time()
-        digest, _ = writer.write_state(StateKey(step, 1), logged, schedule.list_groups())
+        digest, _ = writer.write_state(StateKey(step, 1), logged, schedule.groups)
         seconds, owner_seconds = time.perf_counter() - start, time.thread_time() - owner_start
         sizes = {path.name: path.stat().st_size for path in directory.glob("first/**/*.segment")}
         peak_bytes = max(peak_bytes, sum(sizes.values()))

@@ -265,9 +265,7 @@ class Worker(Process):
         self._start_computing()
 
     def _store_step(self, step, links):
-        groups = [
-            {n: links[n] for n in group if n in links} for group in self._snapshots.list_groups()
-        ]
+        groups = [{n: links[n] for n in group if n in links} for group in self._snapshots.groups]
         groups = list(filter(None, groups)) or [links]
         self._awaited_holders, self._broken_chunks = list(self._start.holders) * len(groups), set()
         key = StateKey(step, self.generation)

@@ -110,7 +110,7 @@ def test_a_log_and_its_copy_take_the_disk_space_that_the_planner_reserves(open_s
     expected_bytes = sum(sizes.values()) * (12 + get_log_bytes_per_element(interval))
     for step in range(1, 2 * interval + 2):
         snapshots = sizes.keys() - schedule.list_logged_chunks(step)
-        key = training.write_step(stores, snapshots, groups=schedule.list_groups())
+        key = training.write_step(stores, snapshots, groups=schedule.groups)
         if step == interval + 1:
             stores.append(open_store("b", 1))
             copy_state(stores[1], stores[:1], key, chunks=list(sizes))

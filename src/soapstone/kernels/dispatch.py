@@ -139,7 +139,7 @@ def _drain_ranges(control: int, scratch: int) -> bool:
                 return False
             if status:
                 system.atomic_or(slot + _STATUS, status)
-            if is_yield_due(control, scratch) and not yield_ticket(control, scratch, status):
+            if is_yield_due(control, scratch) and not yield_ticket(control, scratch, np.int64(0)):
                 return False
     return True
 

@@ -208,7 +208,7 @@ class _Worker:
             writer.write_state,
             key,
             self._get_logged_gradients(job, engine, metrics),
-            self._snapshots.list_groups(),
+            self._snapshots.groups,
         )
         final_metrics: Future[StepMetrics] = Future()
         self._storer.submit(self._store_step, writer, write_state, final_metrics, engine.work)

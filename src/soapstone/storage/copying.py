@@ -9,7 +9,7 @@ from soapstone.storage.chain import PieceStream, verify_links
 from soapstone.storage.client import Fill, StateReader
 from soapstone.storage.errors import CopySpaceError, StoreError
 from soapstone.storage.messages import ChunkStart
-from soapstone.storage.segment import ChunkEntry, SegmentWriter
+from soapstone.storage.segment import ChunkEntry
 from soapstone.storage.store import ChunkStore
 
 
@@ -22,44 +22,14 @@ def copy_chunks(
 ) -> int:
     """Give `store` an fsynced, verified copy of each chunk, and return the bytes received.
 
-    Chains of different lengths go to different files, because later snapshots free them in turn.
     Raises CopySpaceError if only some chunks fit.
     """
     job_id, key = request.job_id, request.source.key
-    entries: dict[int, ChunkEntry] = {}
-    open_segment = ExitStack()
-    writer: SegmentWriter
 
     def has_valid_copy(number: int) -> bool:
         chain = store.find_chain(job_id, key, number)
         store.disk.transferred_bytes += sum(chunk.entry.byte_count for chunk in chain)
         return bool(chain) and all(map(store.verify_chunk, chain))
-
-    def start_segment() -> SegmentWriter:
-        return open_segment.enter_context(store.write_segment(job_id, request.generation, key))
-
-    def finish_segment() -> None:
-        writer.finish(job_id, key, list(entries.values()))
-        open_segment.close()
-        entries.clear()
-
-    def receive_chain(number: int, start: ChunkStart, fill: Fill) -> str | None:
-        nonlocal writer
-        if is_cancelled.is_set():
-            raise StoreError(f"copy {request.copy_id} was cancelled")
-        with store.disk.track_write():
-            free_bytes = shutil.disk_usage(store.disk.directory).free - writer.buffered_bytes
-        if request.reserved_bytes > max(0, free_bytes - start.byte_count):
-            raise _ReservedSpaceError
-        if entries and len(next(iter(entries.values())).links) != len(start.links):
-            finish_segment()
-            writer = start_segment()
-        entry = ChunkEntry(number, writer.offset, start.links)
-        stream = PieceStream(writer.append_bytes(entry.byte_count, fill))
-        if not verify_links(number, key.step, entry.links, stream):
-            return None
-        entries[number] = entry
-        return entry.links[-1].digest
 
     store.restore_indexes(job_id)
     with StateReader(request.source, secret, store.disk.timeout_seconds) as reader:
@@ -67,15 +37,58 @@ def copy_chunks(
         if not numbers:
             store.check_generation(job_id, request.generation)
             return 0
-        with suppress(_ReservedSpaceError), open_segment:
-            writer = start_segment()
-            try:
-                reader.read_chains(numbers, receive_chain)
-            except _ReservedSpaceError:
-                if not entries:
-                    raise
-            finish_segment()
+        _ChainWriter(store, request, is_cancelled).write_chains(reader, numbers)
         byte_count = reader.received_bytes.total()
         if skipped := numbers - reader.digests.keys():
             raise CopySpaceError(set(reader.chunk_numbers) - skipped, byte_count)
         return byte_count
+
+
+class _ChainWriter:
+    """Writes chains of different lengths to different files, which later snapshots free in turn."""
+
+    def __init__(
+        self, store: ChunkStore, request: CopyChunks, is_cancelled: threading.Event
+    ) -> None:
+        self._store, self._request, self._is_cancelled = store, request, is_cancelled
+        self._key = request.source.key
+        self._open_segment = ExitStack()
+
+    def write_chains(self, reader: StateReader, numbers: list[int]) -> None:
+        """Store the chains of the chunks `numbers`, up to the first that does not fit."""
+        with suppress(_ReservedSpaceError), self._open_segment:
+            self._start_segment()
+            try:
+                reader.read_chains(numbers, self._receive_chain)
+            except _ReservedSpaceError:
+                if not self._entries:
+                    raise
+            self._finish_segment()
+
+    def _start_segment(self) -> None:
+        request = self._request
+        segment = self._store.write_segment(request.job_id, request.generation, self._key)
+        self._writer = self._open_segment.enter_context(segment)
+        self._entries: dict[int, ChunkEntry] = {}
+
+    def _finish_segment(self) -> None:
+        self._writer.finish(self._request.job_id, self._key, list(self._entries.values()))
+        self._open_segment.close()
+
+    def _receive_chain(self, number: int, start: ChunkStart, fill: Fill) -> str | None:
+        request, disk = self._request, self._store.disk
+        if self._is_cancelled.is_set():
+            raise StoreError(f"copy {request.copy_id} was cancelled")
+        with disk.track_write():
+            free_bytes = shutil.disk_usage(disk.directory).free - self._writer.buffered_bytes
+        if request.reserved_bytes > max(0, free_bytes - start.byte_count):
+            raise _ReservedSpaceError
+        if self._entries and len(next(iter(self._entries.values())).links) != len(start.links):
+            self._finish_segment()
+            self._start_segment()
+        entry = ChunkEntry(number, self._writer.offset, start.links)
+        stream = PieceStream(self._writer.append_bytes(entry.byte_count, fill))
+        if not verify_links(number, self._key.step, entry.links, stream):
+            return None
+        self._entries[number] = entry
+        return entry.links[-1].digest

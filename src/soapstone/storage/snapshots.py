@@ -24,8 +24,9 @@ def select_extensible_chains(start: StartWorker, link_counts: Mapping[int, int])
 class SnapshotSchedule:
     """The schedule of a generation that begins with `first_step`, for chunks of `sizes` by number.
 
-    The chunks form `interval` runs of about equal size, and each step takes a snapshot of one run.
-    So every step writes about as many bytes, and a chain has at most `interval` links.
+    The chunks form `interval` `groups` of about equal size, and each step takes a snapshot of one.
+    So every step writes about as many bytes, a chain has at most `interval` links, and all links
+    of a group become obsolete at the same step.
 
     Chunks in `link_counts` extend chains of these lengths, and the longest get the first snapshots.
     The other chunks begin with a snapshot.
@@ -48,11 +49,10 @@ class SnapshotSchedule:
             delay = min(offset * interval // total_size, max_delay)
             self._phases[number] = (first_phase + delay) % interval
             offset += sizes[number]
-
-    def list_groups(self) -> list[list[int]]:
-        """Return the runs of chunks. All links of a run become obsolete at the same step."""
-        phases = sorted(set(self._phases.values()))
-        return [sorted(n for n in self._phases if self._phases[n] == phase) for phase in phases]
+        self.groups = [
+            sorted(number for number in sizes if self._phases[number] == phase)
+            for phase in sorted(set(self._phases.values()))
+        ]
 
     def list_logged_chunks(self, step: int) -> list[int]:
         """Return the chunks for which `step` stores a gradient. Steps that stay keep no log."""
