@@ -137,10 +137,11 @@ def test_a_process_in_an_endless_loop_is_killed_at_the_time_limit(job):
     assert result == PlanFailure("the planner was killed: it gave no answer in 3 s", False)
 
 
-def test_a_planner_whose_controller_has_ended_exits_without_a_traceback(job):
+@pytest.mark.parametrize("sent_bytes", [2, 100, None])
+def test_a_planner_whose_controller_has_ended_exits_without_a_traceback(job, sent_bytes):
     pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
     with subprocess.Popen(COMMAND, **pipes) as process:
         process.stdout.close()
-        process.stdin.write(encode_frame(build_request(job, "ab", Planning("data"))))
+        process.stdin.write(encode_frame(build_request(job, "ab", Planning("data")))[:sent_bytes])
         process.stdin.close()
         assert process.stderr.read() == b""

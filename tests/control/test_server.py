@@ -3,6 +3,7 @@
 import asyncio
 import signal
 import socket
+from contextlib import closing
 
 import pytest
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Resources
 from soapstone.transport.channel import open_channel
+from soapstone.transport.connection import open_connection
 from tests.simulation.training import build_job
 from tests.simulation.world import build_node
 from tests.support.commands import wait_until
@@ -112,14 +114,19 @@ def test_a_bad_request_gets_a_json_error(controller, method, path, body, token, 
     assert (status, response[:9]) == (expected_status, b'{"error":')
 
 
-def test_an_oversized_request_is_refused_before_its_body_arrives(controller):
+def send_submission_headers(controller, body_bytes, other_headers="") -> socket.socket:
     url = parse_address(controller.address)
-    with socket.create_connection((url.hostname, url.port), timeout=60) as connection:
-        connection.sendall(
-            f"POST {api.API_PREFIX}/jobs HTTP/1.1\r\nHost: test\r\n"
-            f"Authorization: Bearer {TOKEN}\r\n"
-            f"Content-Length: {api.MAX_REQUEST_BYTES + 1}\r\n\r\n".encode()
-        )
+    connection = socket.create_connection((url.hostname, url.port), timeout=60)
+    connection.sendall(
+        f"POST {api.API_PREFIX}/jobs HTTP/1.1\r\nHost: test\r\n"
+        f"Authorization: Bearer {TOKEN}\r\n"
+        f"Content-Length: {body_bytes}\r\n{other_headers}\r\n".encode()
+    )
+    return connection
+
+
+def test_an_oversized_request_is_refused_before_its_body_arrives(controller):
+    with send_submission_headers(controller, api.MAX_REQUEST_BYTES + 1) as connection:
         assert connection.recv(12) == b"HTTP/1.1 413"
 
 
@@ -155,6 +162,24 @@ def test_jobs_survive_a_kill_and_sigterm_exits_cleanly(tmp_path):
         controller.send_signal(signal.SIGTERM)
         controller.process.join()
         assert controller.process.exitcode == 0
+
+
+def test_a_client_that_leaves_before_its_body_is_not_logged(tmp_path, capfd):
+    with ControllerProcess(tmp_path) as controller:
+        wait_until(controller.find_channel_address)
+        with send_submission_headers(controller, 1, "Expect: 100-continue\r\n") as connection:
+            assert connection.recv(12) == b"HTTP/1.1 100"
+        assert controller.client.list_jobs() == []
+    assert "Traceback" not in capfd.readouterr().err
+
+
+def test_sigterm_before_a_connected_node_joins_is_not_logged(tmp_path, capfd):
+    with ControllerProcess(tmp_path) as controller:
+        address = wait_until(controller.find_channel_address)
+        with closing(open_connection(address, SECRET, messages.CHANNEL_LABEL, 60)):
+            controller.send_signal(signal.SIGTERM)
+            controller.process.join()
+    assert "Traceback" not in capfd.readouterr().err
 
 
 def test_a_standby_takes_over_and_the_frozen_controller_stands_by(tmp_path, etcd_options):

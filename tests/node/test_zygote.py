@@ -41,3 +41,10 @@ def test_worker_exits_without_output_when_its_connection_closes(message_count, d
     arguments = [sys.executable, "-c", AGENT_PROGRAM, str(message_count), direction]
     result = subprocess.run(arguments, capture_output=True, text=True, timeout=300, check=False)
     assert (result.stdout, result.stderr) == ("1\n", "")
+
+
+def test_an_invalid_message_is_not_taken_for_a_closed_connection():
+    program = AGENT_PROGRAM.replace("thread_count=1", "thread_count='one'")
+    arguments = [sys.executable, "-c", program, "1", "SHUT_WR"]
+    result = subprocess.run(arguments, capture_output=True, text=True, timeout=300, check=False)
+    assert "FrameError: invalid message" in result.stderr

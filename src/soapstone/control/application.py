@@ -58,7 +58,10 @@ def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler
         if (request.content_length or 0) > max_bytes:
             raise web.HTTPRequestEntityTooLarge(max_bytes, request.content_length or 0)
         request = request.clone(client_max_size=max_bytes + 1)
-        await request.read()
+        try:
+            await request.read()
+        except OSError as error:
+            raise InputError(f"the request's connection failed: {error}") from error
         async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS):
             return _respond(await handler(_get_active(controller), request))
 

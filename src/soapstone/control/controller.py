@@ -99,6 +99,10 @@ class Controller:
     async def _call_with_pulse(self, term: Term, function: Callable[[], T]) -> T:
         """Call `function` in a thread, and keep the standby controllers from ending `term`."""
         call = asyncio.ensure_future(asyncio.to_thread(function))
-        while not (await asyncio.wait([call], timeout=self.options.timeouts.heartbeat_seconds))[0]:
-            await asyncio.to_thread(self._metadata.write_pulse, term)
-        return call.result()
+        interval_seconds = self.options.timeouts.heartbeat_seconds
+        try:
+            while not (await asyncio.wait([call], timeout=interval_seconds))[0]:
+                await asyncio.to_thread(self._metadata.write_pulse, term)
+            return call.result()
+        finally:
+            call.cancel()

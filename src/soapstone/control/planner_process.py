@@ -116,13 +116,20 @@ def answer_request(request: Request) -> PlanOutline | Rebalance | Sizing | PlanF
         return PlanFailure(f"the planner failed: {error!r}", is_input_error=False)
 
 
+def _read_or_exit(byte_count: int) -> bytes:
+    """A killed controller's pipe may end in the middle of a request."""
+    if len(data := sys.stdin.buffer.read(byte_count)) < byte_count:
+        sys.exit()
+    return data
+
+
 def main() -> None:
     """Serve requests. Anything that the planner prints goes to standard error."""
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)  # End quietly if the controller was killed.
     output = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
-    while prefix := sys.stdin.buffer.read(LENGTH_BYTES):
-        body = sys.stdin.buffer.read(decode_length(prefix))
+    while True:
+        body = _read_or_exit(decode_length(_read_or_exit(LENGTH_BYTES)))
         output.write(encode_frame(answer_request(msgspec.msgpack.decode(body, type=Request))))
         output.flush()
 

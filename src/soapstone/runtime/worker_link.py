@@ -30,10 +30,10 @@ _FAILURE_KINDS: dict[type[Exception], messages.FailureKind] = {
 
 @contextmanager
 def exit_on_disconnection() -> Iterator[None]:
-    """End the process if the agent's connection fails. That precedes the parent-death signal."""
+    """End the process if the agent's connection closes. That precedes the parent-death signal."""
     try:
         yield
-    except ConnectionError:
+    except (BrokenPipeError, ConnectionResetError):
         os._exit(1)
 
 

@@ -114,7 +114,8 @@ async def serve_channels(
             configure_socket(writer.get_extra_info("socket"))
             await channel.authenticate_as_server(secret, label)
             await handle_channel(channel)
-        except OSError as error:
+        # Some versions of asyncio log a traceback for a handler that ends as cancelled.
+        except (OSError, asyncio.CancelledError) as error:
             logger.debug("connection from %s ended: %r", writer.get_extra_info("peername"), error)
         finally:
             channel.close()
