@@ -41,8 +41,13 @@ class Generation:
         self.plan = plan_job(job, Cluster(tuple(s.join.node for s in sessions)), "fsdp")
         self.sessions = sorted(sessions, key=lambda session: self.plan.nodes.index(session.name))
         self.stores = {session.name: session.join.store_address for session in sessions}
+        self.mark_stopped(number - 1)
         self.broadcast(messages.Fence)
         self.inventories = self.collect(messages.Inventory)
+
+    def mark_stopped(self, generation):
+        for session in self.sessions:
+            session.stopped_generation = generation
 
     def broadcast(self, message_type, **fields):
         for session in self.sessions:
@@ -150,6 +155,7 @@ def test_a_restart_uses_the_standby_worker_unless_that_has_ended(controller, job
     sessions[0].receive(messages.Heartbeat, lambda h: h.worker.step == 2)
     (zygote,) = processes[0].children()
     (previous,) = zygote.children()
+    first.mark_stopped(1)
     first.broadcast(messages.StopWorker, is_restarting=True)
     wait_until(lambda: zygote.children() not in ([], [previous]))
     (standby,) = zygote.children()

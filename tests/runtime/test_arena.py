@@ -1,5 +1,7 @@
 """An arena that takes over reserved pages."""
 
+import gc
+
 import numpy as np
 import psutil
 import pytest
@@ -27,6 +29,7 @@ def test_reserved_pages_move_to_the_target_and_the_others_are_freed():
     def read_added_mib():
         return (psutil.Process().memory_info().rss - initial_bytes) / MIB
 
+    gc.collect()  # Otherwise earlier tests' arenas could be freed during the measurement.
     initial_bytes = psutil.Process().memory_info().rss
     reservation, target = Reservation(128 * MIB, 2), allocate_huge_pages(64 * MIB)
     wait_until(lambda: read_added_mib() > 112)

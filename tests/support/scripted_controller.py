@@ -41,18 +41,26 @@ class NodeSession:
         self.join = connection.receive(messages.Join)
         self.name = self.join.node.name
         self.heartbeat = None
+        self.stopped_generation = 0
 
     def receive(self, message_type, predicate=lambda message: True):
         """Return the next message, which must be a `message_type`. Heartbeats may come between."""
         deadline = time.monotonic() + TIMEOUT_SECONDS
         while time.monotonic() < deadline:
             message = self.connection.receive(messages.ToController)
+            if self._reports_stopped_peer(message):
+                continue
             if isinstance(message, messages.Heartbeat):
                 self.heartbeat = message
             if isinstance(message, message_type) and predicate(message):
                 return message
             assert isinstance(message, messages.Heartbeat), message
         raise TimeoutError(f"no {message_type.__name__} from {self.name}")
+
+    def _reports_stopped_peer(self, message):
+        """Workers are stopped one after another, so a later one may report an earlier one."""
+        is_peer_failure = isinstance(message, messages.WorkerFailed) and message.kind == "peer"
+        return is_peer_failure and message.generation <= self.stopped_generation
 
 
 class ScriptedController:

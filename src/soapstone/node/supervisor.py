@@ -175,6 +175,7 @@ class Supervisor:
                 with suppress(OSError):
                     await self._relay_messages(worker, channel)
             worker.kill_process()
+            self._expire_standby(worker)  # A start that arrives while it is reaped needs a new one.
             exit_code = await self._zygote.reap_worker()
         self._fail_worker(worker, "crash", f"the worker {describe_exit(exit_code)}")
 

@@ -1,0 +1,39 @@
+"""The supervisor, with a zygote whose workers end at once."""
+
+import asyncio
+
+from soapstone.node.memory import MemoryMeter
+from soapstone.node.supervisor import Supervisor
+from soapstone.protocol.messages import StartWorker, StopWorker
+from soapstone.protocol.worker_messages import WorkerSettings
+
+SETTINGS = WorkerSettings(
+    secret="", bind_host="", advertise_host="", thread_count=1, cpu_ids=None, peer_timeout_seconds=1
+)
+
+
+def build_start(generation):
+    fields = {"job": b"", "plan": b"", "node_index": 0, "step": 0, "source": None, "holders": {}}
+    return StartWorker(job_id="job", generation=generation, **fields)
+
+
+def test_a_start_is_not_given_to_a_standby_that_is_being_reaped():
+    class StubZygote:
+        fork_count = 0
+
+        async def fork_worker(self, worker_socket):
+            self.fork_count += 1
+
+        async def reap_worker(self):
+            supervisor.start_worker(build_start(2), SETTINGS, print)
+            return 1
+
+    async def restart_job():
+        async with task_group:
+            supervisor.start_worker(build_start(1), SETTINGS, print)
+            supervisor.start_standby(StopWorker(job_id="job", generation=1), SETTINGS)
+
+    zygote, task_group = StubZygote(), asyncio.TaskGroup()
+    supervisor = Supervisor(zygote, MemoryMeter([]), task_group)
+    asyncio.run(restart_job())
+    assert zygote.fork_count == 2
