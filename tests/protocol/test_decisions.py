@@ -2,6 +2,7 @@
 
 from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import replace
 
 from soapstone.protocol import retention
@@ -121,3 +122,16 @@ def test_an_exclusion_doubles_when_the_node_fails_again():
             membership.end_exclusions()
         durations.append(clock.now - started_at)
     assert durations == [10, 20, 40, 10]
+
+
+@pytest.mark.parametrize("departure_time", [1, 7, 60])
+def test_repairs_wait_for_the_first_node_that_leaves(departure_time):
+    clock = SimpleNamespace(now=0.0, get_time=lambda: clock.now)
+    membership, node = Membership(clock, Timeouts(repair_seconds=5)), build_node("a")
+    membership.add_member(Join(versions=VERSIONS, node=node, disk_id="", store_address=("", 1)))
+    clock.now = departure_time
+    membership.remove_member("a")
+    clock.now += 5
+    assert membership.is_awaiting_return()
+    clock.now += 1
+    assert not membership.is_awaiting_return()

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable
 from dataclasses import dataclass, field
+from math import inf
 
 from msgspec.structs import replace
 
@@ -103,12 +104,13 @@ class Membership:
         self._names_by_disk_id: dict[str, str] = {}
         self._writable: tuple[int, list[Member]] = (self.version, [])
         self._has_started = False
+        self._departed_at = -inf
         self.start_timers()
 
     def start_timers(self) -> None:
         """Count the waits for nodes from now, when they can first join."""
         now = self._environment.get_time()
-        self.started_at = self._departed_at = self._checked_at = now
+        self.started_at = self._checked_at = now
         self._first_join_at = self._last_join_at = now
 
     def add_member(self, join: Join) -> None:
@@ -146,9 +148,10 @@ class Membership:
     def is_awaiting_return(self) -> bool:
         """Return whether repairs should wait, because a node has left and may only be restarting.
 
-        This is true at most half of the time, so a node that keeps crashing blocks no repair.
+        Departures cause this at most half of the time, so a crash loop blocks no repair.
         """
-        return self._environment.get_time() - self._departed_at <= self._timeouts.repair_seconds
+        waiting_since = max(self.started_at, self._departed_at)
+        return self._environment.get_time() - waiting_since <= self._timeouts.repair_seconds
 
     def record_heartbeat(self, name: str, heartbeat: Heartbeat) -> None:
         """Keep `heartbeat` as the last one of node `name`."""
