@@ -35,6 +35,8 @@ def run_phase(scenario, action, role, phase):
     """A recovery is started by a first fault, so there the fault under test is the second."""
     cluster = scenario.cluster
     first_target = scenario.find_computing_node()
+    if phase == "copy":  # A node that has just joined the plan holds nothing before a commit.
+        scenario.wait_for_status(lambda status: status.latest.generation == status.generation)
     target = find_target(scenario, role)
     with contextlib.ExitStack() as fault:
         with cluster.set_breakpoint(phase) as wait_for_member:

@@ -38,7 +38,9 @@ class Generation:
 
     def __init__(self, sessions, job, number):
         self.job, self.number = job, number
-        self.plan = plan_job(job, Cluster(tuple(s.join.node for s in sessions)), "fsdp")
+        # With the measured speeds, a node that was preempted in its probe might get no sample.
+        nodes = tuple(replace(sessions[0].join.node, name=session.name) for session in sessions)
+        self.plan = plan_job(job, Cluster(nodes), "fsdp")
         self.sessions = sorted(sessions, key=lambda session: self.plan.nodes.index(session.name))
         self.stores = {session.name: session.join.store_address for session in sessions}
         self.mark_stopped(number - 1)
