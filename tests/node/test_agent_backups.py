@@ -21,6 +21,12 @@ from tests.support.jobs import build_tiny_job
 KEY = StateKey(3, 1)
 
 
+@pytest.fixture(autouse=True)
+def clear_memory_filesystem():
+    """It outlives a test, and a later test may get the same `tmp_path`."""
+    fsspec.filesystem("memory").store.clear()
+
+
 @pytest.fixture
 def store(tmp_path):
     with closing(stores.ServedStore(tmp_path / "node")) as store:

@@ -1,4 +1,7 @@
-"""The web page in headless Chromium, and `/metrics`. Screenshots are saved in `tmp_path`."""
+"""The web page in headless Chromium, and `/metrics`.
+
+`pytest -o tmp_path_retention_policy=all` keeps the screenshots in `tmp_path`.
+"""
 
 import contextlib
 import shutil
