@@ -7,24 +7,31 @@ import numpy as np
 import pytest
 
 from soapstone.kernels import matmul_partition, pool
-from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
+from soapstone.kernels.constants import FIXED_POINT_BITS, SCRATCH_BYTES_PER_THREAD
 from soapstone.kernels.matmul import accumulate_product, multiply
 from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
 
 
 @pytest.mark.parametrize("seed", range(4))
 def test_segments_cover_the_output_once_and_fit_in_scratch_memory(seed):
-    generator = np.random.default_rng(seed)
+    generator, part_counts = np.random.default_rng(seed), set()
     for _ in range(150):
         row_count, column_count = (2 ** generator.uniform(0, 11.5, 2)).astype(int).tolist()
         words, depth = 16 * int(generator.integers(1, 41)), int(generator.choice([0, 1, 3, 9, 64]))
         thread_count = int(generator.integers(1, 70))
-        segments, queues = matmul_partition.build_partition(
-            (row_count, column_count, 4096), (3, words, depth), thread_count
+        group_count, accumulate = int(generator.integers(1, 9)), bool(generator.integers(2))
+        segments, queues, part_count = matmul_partition.build_partition(
+            (row_count, column_count, 4096), (group_count, words, depth), thread_count, accumulate
         )
-        visits = np.zeros((row_count, column_count), np.int8)
-        for _, first_row, stop_row, first_column, stop_column in segments[:-1]:
-            visits[first_row:stop_row, first_column:stop_column] += 1
+        assert part_count == len(set(segments[:-1, matmul_partition.FIRST_GROUP]))
+        assert part_count == 1 or (accumulate and not depth)
+        part_counts.add(part_count)
+        visits = np.zeros((group_count, row_count, column_count), np.int8)
+        for segment, unit_count in zip(segments, np.diff(segments[:, 0]), strict=False):
+            _, first_row, stop_row, first_column, stop_column, first_group = segment
+            strip_count = -(-(stop_row - first_row) // matmul_partition.STRIP_ROWS)
+            groups = slice(first_group, first_group + unit_count // strip_count)
+            visits[groups, first_row:stop_row, first_column:stop_column] += 1
             panel_count = -(-(stop_column - first_column) // TILE_COLUMNS)
             stack_bytes = -(-(stop_row - first_row) // TILE_ROWS) * panel_count * depth * TILE_BYTES
             assert matmul_partition.BLOCK_STACK + stack_bytes <= SCRATCH_BYTES_PER_THREAD
@@ -33,6 +40,20 @@ def test_segments_cover_the_output_once_and_fit_in_scratch_memory(seed):
         assert len(queues) <= thread_count
         cuts = [0, *queues[:, matmul_partition.STOP_UNIT]]
         assert cuts == [*queues[:, matmul_partition.NEXT_UNIT], segments[-1, 0]]
+    assert max(part_counts) > 1
+
+
+@pytest.mark.parametrize("shape", [(6, 64), (13, 70)])
+def test_threads_that_add_to_the_same_tiles_lose_no_token_block(shape):
+    left, right = (np.ones((2**16, count), np.float32) for count in shape)
+    accumulator, boundaries = np.zeros(shape, np.int64), np.arange(0, 2**16 + 1, 16)
+    try:
+        pool.start_threads(8)
+        for _ in range(50):
+            accumulate_product(accumulator, left, right, boundaries, 2.0**60)
+    finally:
+        pool.start_threads(1)
+    assert (accumulator == 50 * 2**16 << FIXED_POINT_BITS).all()
 
 
 @pytest.mark.parametrize("bfloat16", [False, True])

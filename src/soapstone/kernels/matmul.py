@@ -12,9 +12,11 @@ from soapstone.kernels.compiler import Float32Matrix, Int64Array, Int64Matrix
 from soapstone.kernels.matmul_kernel import multiply_queues
 from soapstone.kernels.matmul_partition import FIRST_UNIT, build_partition
 from soapstone.kernels.matmul_schedule import Schedule, build_schedule
+from soapstone.kernels.matmul_tile import LOCK_TABLE_BYTES
 
 _NO_OUTPUT = np.empty((0, 0), np.float32)
 _NO_ACCUMULATOR = np.empty((0, 0), np.int64)
+_TILE_LOCKS = np.zeros(LOCK_TABLE_BYTES, np.uint8)
 
 
 def multiply(
@@ -105,6 +107,7 @@ def _run_schedule(
         (*output.shape, sum_length),
         (len(schedule.groups), schedule.group_words, schedule.block_stack_depth),
         threads.thread_count,
+        accumulate,
     )
     arguments = (
         _NO_OUTPUT if accumulate else output,
@@ -118,6 +121,7 @@ def _run_schedule(
         partition.segments,
         partition.queues.copy(),
         np.zeros(partition.segments[-1, FIRST_UNIT], np.int64),
+        _TILE_LOCKS.ctypes.data if partition.part_count > 1 else 0,
         threads.control,
     )
     return multiply_queues.run_on(threads, len(partition.queues), arguments)

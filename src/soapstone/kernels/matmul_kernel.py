@@ -51,6 +51,7 @@ class _Product(NamedTuple):
     segments: Any
     stack_depth: int
     finished_flags: int
+    tile_locks: int
 
 
 class _Unit(NamedTuple):
@@ -88,6 +89,7 @@ def _locate_unit(product: _Product, index: int) -> _Unit:
     column_count = segments[low, partition.STOP_COLUMN] - column
     strip_count = (stop_row - first_row + STRIP_ROWS - 1) // STRIP_ROWS
     group, strip = divmod(index - segments[low, partition.FIRST_UNIT], strip_count)
+    group += segments[low, partition.FIRST_GROUP]
     row = first_row + strip * STRIP_ROWS
     row_count = min(STRIP_ROWS, stop_row - row)
     first_step, stop_step = groups[group, schedule.FIRST_STEP], groups[group, schedule.STOP_STEP]
@@ -167,7 +169,7 @@ def _run_unit(
         output,
         group[schedule.HAS_OUTPUT] != 0,
         (start, end),
-        (product.accumulate, product.limit, product.left.bfloat16),
+        (product.accumulate, product.limit, product.left.bfloat16, product.tile_locks),
     )
     return is_flagged, (left, right)
 
@@ -212,7 +214,8 @@ def _drain_queue(
             next_right = _locate_unit(product, min(max(phase_stop, next_index), stop - 1)).right
         right = _advance_pipeline(scratch, right, product.right, steps, unit.right, next_right)
         left = _advance_pipeline(scratch, left, product.left, steps, unit.left, next_left)
-        _wait_for_inputs(product, unit, index, queue)
+        if not product.tile_locks:
+            _wait_for_inputs(product, unit, index, queue)
         # Other threads have claimed the units in between, and will presumably keep doing so.
         share = (next_index - index) * STRIP_ROWS / (unit.stop_row - unit.left.first_index)
         flag, (left, right) = _run_unit(product, unit, share, scratch, stack, (left, right))
@@ -268,12 +271,14 @@ def multiply_queues(
     segments: Int64Matrix,
     queues: Int64Matrix,
     finished_flags: Int64Array,
+    tile_locks: int,
     control: int,
 ) -> bool:
     """Drain one queue, then steal units from others.
 
     Queue i's block stack is in the scratch memory of thread i, whichever threads drain it.
     If `accumulator` is not empty, it takes the place of `output` and `left` is transposed.
+    `tile_locks` is the address of the lock table if several queues add to one tile, or else 0.
     """
     accumulate = len(accumulator) > 0
     row_count, column_count = accumulator.shape if accumulate else output.shape
@@ -308,6 +313,7 @@ def multiply_queues(
         segments,
         stack_depth,
         simd.get_address(finished_flags),
+        tile_locks,
     )
     thread = dispatch.get_thread_index(control, scratch)
     own_index = _claim_queue(queues, thread)

@@ -3,6 +3,9 @@
 A *segment* is a rectangle of the output whose columns' packed right operand fits the L2 cache. A
 *phase* is one group of steps of one segment, and a *unit* is one strip of a phase's rows. Units are
 numbered by segment, group and strip. Each thread has a *queue* of consecutive segments.
+
+Token blocks add as integers, in any order. So their groups can be cut into *parts* too, each with
+its own queues. That gives the threads of a small output larger rectangles (journal/matmul.md).
 """
 
 import functools
@@ -17,7 +20,7 @@ from soapstone.kernels.matmul_schedule import MAX_GROUP_WORDS, MAX_STACK_DEPTH
 from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
 
 # Columns of the segment table, whose last row holds only the unit count.
-FIRST_UNIT, FIRST_ROW, STOP_ROW, FIRST_COLUMN, STOP_COLUMN = range(5)
+FIRST_UNIT, FIRST_ROW, STOP_ROW, FIRST_COLUMN, STOP_COLUMN, FIRST_GROUP = range(6)
 # Columns of the queue table. Threads update the last four; padding keeps queues' lines apart.
 STOP_UNIT, NEXT_UNIT, FINISHED_UNIT, THIEF_COUNT, IS_OWNED = range(5)
 _QUEUE_PADDING = 11
@@ -45,6 +48,7 @@ _MAX_SEGMENT_ROWS = 2112
 _ALIGNMENT_TILES = 3
 """The most rows of tiles that `_align_cut` adds to a segment."""
 _MIN_QUEUE_PRODUCTS = 2**19
+_MIN_QUEUE_ELEMENTS = 48_000
 
 
 class Partition(NamedTuple):
@@ -52,11 +56,23 @@ class Partition(NamedTuple):
 
     segments: Int64Matrix
     queues: Int64Matrix
+    part_count: int
 
 
 def _split_evenly(start: int, stop: int, part_count: int) -> list[tuple[int, int]]:
     cuts = [start + (stop - start) * part // part_count for part in range(part_count + 1)]
     return list(itertools.pairwise(cuts))
+
+
+def _choose_part_count(element_count: int, group_count: int, queue_count: int) -> int:
+    """Return the fewest equal parts that give each queue `_MIN_QUEUE_ELEMENTS`, or the most."""
+    counts = [
+        count
+        for count in range(1, min(queue_count, group_count) + 1)
+        if queue_count % count == 0 and 8 * (-group_count % count) <= group_count
+    ]
+    sufficient = (n for n in counts if n * element_count >= queue_count * _MIN_QUEUE_ELEMENTS)
+    return next(sufficient, counts[-1])
 
 
 def _choose_block_count(
@@ -110,7 +126,10 @@ def _align_cut(tile: int, row_count: int) -> int:
 
 @functools.lru_cache(maxsize=1024)
 def build_partition(
-    shape: tuple[int, int, int], sum_layout: tuple[int, int, int], thread_count: int
+    shape: tuple[int, int, int],
+    sum_layout: tuple[int, int, int],
+    thread_count: int,
+    accumulate: bool,
 ) -> Partition:
     """Divide an output among at most `thread_count` queues.
 
@@ -123,6 +142,10 @@ def build_partition(
     queue_count = min(
         thread_count, 1 + row_count * column_count * sum_length // _MIN_QUEUE_PRODUCTS
     )
+    part_count = 1
+    if accumulate and not stack_depth:
+        part_count = _choose_part_count(row_count * column_count, group_count, queue_count)
+    queue_count //= part_count
     stack_tiles = (SCRATCH_BYTES_PER_THREAD - BLOCK_STACK) // TILE_BYTES // max(stack_depth, 1)
     max_panels = min(
         PACKED_RIGHT_BYTES // (4 * TILE_COLUMNS * group_words),
@@ -132,23 +155,25 @@ def build_partition(
     blocks = _split_evenly(0, panel_count, block_count)
     segments, queues, unit = [], [], 0
     # Row-wise kernels give thread i the i-th range of rows, and so does this order, if it can.
-    for rectangles in sorted(
-        _assign_rectangles(row_tiles, blocks, queue_count), key=_get_middle_row
-    ):
-        first_unit = unit
-        for first_tile, stop_tile, first_panel, stop_panel in rectangles:
+    shares = sorted(_assign_rectangles(row_tiles, blocks, queue_count), key=_get_middle_row)
+    parts = _split_evenly(0, group_count, part_count)
+    for part, rectangles in itertools.product(range(part_count), shares):
+        first_unit, (first_group, stop_group) = unit, parts[part]
+        offset = part % len(rectangles)  # The parts then rarely add to one tile at the same time.
+        rotated = rectangles[offset:] + rectangles[:offset]
+        for first_tile, stop_tile, first_panel, stop_panel in rotated:
             max_tiles = min(
                 stack_tiles // (stop_panel - first_panel) - _ALIGNMENT_TILES,
                 _MAX_SEGMENT_ROWS // TILE_ROWS,
             )
             columns = first_panel * TILE_COLUMNS, min(stop_panel * TILE_COLUMNS, column_count)
-            part_count = -(-(stop_tile - first_tile) // max_tiles)
-            for first, stop in _split_evenly(first_tile, stop_tile, part_count):
+            band_count = -(-(stop_tile - first_tile) // max_tiles)
+            for first, stop in _split_evenly(first_tile, stop_tile, band_count):
                 rows = _align_cut(first, row_count), _align_cut(stop, row_count)
                 if rows[0] == rows[1]:
                     continue
-                segments.append((unit, *rows, *columns))
-                unit += group_count * -(-(rows[1] - rows[0]) // STRIP_ROWS)
+                segments.append((unit, *rows, *columns, first_group))
+                unit += (stop_group - first_group) * -(-(rows[1] - rows[0]) // STRIP_ROWS)
         queues.append((unit, first_unit, first_unit, 0, False, *[0] * _QUEUE_PADDING))
-    segments.append((unit, 0, 0, 0, 0))
-    return Partition(np.array(segments, np.int64), np.array(queues, np.int64))
+    segments.append((unit, 0, 0, 0, 0, 0))
+    return Partition(np.array(segments, np.int64), np.array(queues, np.int64), part_count)

@@ -34,6 +34,10 @@ from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
 _ITERATION_WORDS = 4 if tiles.HAS_WIDE_VECTORS else 8
 """The words of one iteration of the inner loop, which takes 48 cycles either way."""
 
+_LOCK_INDEX_BITS = 11
+LOCK_TABLE_BYTES = 64 << _LOCK_INDEX_BITS
+"""The lock table has a spin lock in each cache line. A tile's address is hashed to one of them."""
+
 
 class _Patches(NamedTuple):
     """The patches left to pack: one after `countdown` iterations, then one each `interval`."""
@@ -91,6 +95,12 @@ def _write_output(output: Region, source: int, accumulate: bool, limit: float) -
 
 
 @inline_function
+def _get_tile_lock(tile_locks: int, output: Region) -> int:
+    index = (output.address * 0x1E3779B97F4A7C15 >> 48) & ((1 << _LOCK_INDEX_BITS) - 1)
+    return tile_locks + 64 * index
+
+
+@inline_function
 def _multiply_tile(
     local_stack: int,
     steps: Any,
@@ -102,11 +112,13 @@ def _multiply_tile(
     options: Any,
 ) -> tuple[bool, _Patches]:
     """Run one group's steps for one tile; return the overflow flag and the advanced `patches`."""
-    accumulate, limit, bfloat16 = options
+    accumulate, limit, bfloat16, tile_locks = options
     is_whole = output.row_count == TILE_ROWS and output.row_bytes == PANEL_ROW_BYTES << accumulate
     # A tile whose norm is below half the limit needs no check of each value.
     square_bound = np.float32((min(limit, 2.0**63) * 0.5 ** (FIXED_POINT_BITS + 1)) ** 2)
-    is_flagged = False
+    is_flagged, lock = False, _get_tile_lock(tile_locks, output)
+    if tile_locks:
+        simd.prefetch_for_write(lock)
     for index in range(len(steps)):
         level, local_level = steps[index, LEVEL], steps[index, LOCAL_LEVEL]
         top = level + steps[index, MERGE_COUNT]
@@ -128,6 +140,8 @@ def _multiply_tile(
         destination = steps[index, DESTINATION]
         stack = block_stack if destination == TO_BLOCK_STACK else local_stack
         is_direct = destination == TO_OUTPUT and is_whole
+        while tile_locks and system.atomic_exchange(lock, 1):
+            system.pause_cpu()  # A call, such as `yield_cpu`, would make LLVM spill every tile.
         if is_direct and not accumulate:
             tiles.store_tile(output.address, output.stride, tile)
         elif is_direct and tiles.is_tile_below(tile, square_bound):
@@ -136,6 +150,8 @@ def _multiply_tile(
             tiles.store_tile(stack + level * TILE_BYTES, PANEL_ROW_BYTES, tile)
             if destination == TO_OUTPUT:
                 is_flagged |= _write_output(output, stack + level * TILE_BYTES, accumulate, limit)
+        if tile_locks:
+            system.atomic_store(lock, 0)
     return is_flagged, patches
 
 
@@ -165,7 +181,7 @@ def multiply_strip(
     The rows of `panels` are the right operand's panels. The patches are spread over the whole time.
     """
     system.prevent_inlining()
-    (entry, end), (accumulate, _, bfloat16), last_step = patch_list, options, len(steps) - 1
+    (entry, end), (accumulate, _, bfloat16, _), last_step = patch_list, options, len(steps) - 1
     tile_count = panels.row_count * -(-output.row_count // TILE_ROWS)
     word_count = tile_count * (steps[last_step, WORD_START] + steps[last_step, WORD_COUNT])
     patch_count = (end - entry) // PATCH_BYTES

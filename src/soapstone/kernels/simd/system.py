@@ -73,6 +73,17 @@ def atomic_load(typing: Any, address: Any) -> Any:
     return types.int64(types.int64), lower
 
 
+@intrinsic
+def atomic_store(typing: Any, address: Any, value: Any) -> Any:
+    """Store the int64 `value` after all earlier accesses, without waiting for them."""
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> None:
+        pointer = builder.inttoptr(values[0], INT64.as_pointer())
+        builder.store_atomic(values[1], pointer, "release", 8)
+
+    return types.none(types.int64, types.int64), lower
+
+
 def _define_futex_call(operation: int) -> Any:
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> None:
         function_type = ir.FunctionType(INT64, [INT64], var_arg=True)
