@@ -8,7 +8,13 @@ terms in pairs from its own start: the odd term, then the even one. An odd lengt
 import numpy as np
 
 from soapstone.kernels import pool
-from soapstone.kernels.compiler import Float32Matrix, Int64Array, Int64Matrix
+from soapstone.kernels.compiler import (
+    Float32Matrix,
+    Int64Array,
+    Int64Matrix,
+    ValueMatrix,
+    erase_value_type,
+)
 from soapstone.kernels.matmul_kernel import multiply_queues
 from soapstone.kernels.matmul_partition import FIRST_UNIT, build_partition
 from soapstone.kernels.matmul_schedule import Schedule, build_schedule
@@ -21,8 +27,8 @@ _TILE_LOCKS = np.zeros(LOCK_TABLE_BYTES, np.uint8)
 
 def multiply(
     output: Float32Matrix,
-    left: Float32Matrix,
-    right: Float32Matrix,
+    left: ValueMatrix,
+    right: ValueMatrix,
     boundaries: Int64Array,
     merge_counts: Int64Array,
     *,
@@ -46,8 +52,8 @@ def multiply(
 
 def accumulate_product(
     accumulator: Int64Matrix,
-    left: Float32Matrix,
-    right: Float32Matrix,
+    left: ValueMatrix,
+    right: ValueMatrix,
     block_boundaries: Int64Array,
     limit: float,
     *,
@@ -92,8 +98,8 @@ def _check_boundaries(boundaries: Int64Array, left_length: int, right_length: in
 def _run_schedule(
     schedule: Schedule,
     output: np.ndarray,
-    left: Float32Matrix,
-    right: Float32Matrix,
+    left: ValueMatrix,
+    right: ValueMatrix,
     sum_length: int,
     transpose_right: bool,
     accumulate: bool,
@@ -112,8 +118,8 @@ def _run_schedule(
     arguments = (
         _NO_OUTPUT if accumulate else output,
         output if accumulate else _NO_ACCUMULATOR,
-        left,
-        right,
+        *erase_value_type(left),
+        *erase_value_type(right),
         transpose_right,
         limit,
         bfloat16,
