@@ -19,10 +19,6 @@ UInt8Array = Annotated[NDArray[np.uint8], types.uint8[::1]]
 Float32Matrix = Annotated[NDArray[np.float32], types.float32[:, :]]
 Int32Matrix = Annotated[NDArray[np.int32], types.int32[:, :]]
 Int64Matrix = Annotated[NDArray[np.int64], types.int64[:, :]]
-UInt16Matrix = Annotated[NDArray[np.uint16], types.uint16[:, :]]
-
-ValueMatrix = Float32Matrix | UInt16Matrix
-"""A float32 matrix, or a *narrow* one: the bits of bfloat16 values."""
 
 _OPTIONS = {
     "nogil": True,
@@ -66,13 +62,6 @@ def shared_function(function: Callable[..., Any]) -> Any:
     dispatcher = numba.njit(function, **_OPTIONS)
     dispatcher._cache = FunctionCache(function)
     return dispatcher
-
-
-def erase_value_type(matrix: ValueMatrix) -> tuple[UInt16Matrix, bool]:
-    """Return the two kernel arguments for `matrix`: its memory, and whether it is narrow."""
-    if matrix.dtype not in (np.float32, np.uint16):
-        raise TypeError(f"expected a float32 or uint16 matrix, got {matrix.dtype}")
-    return matrix.view(np.uint16), matrix.itemsize == 2
 
 
 def get_parameter_types(function: Callable[..., Any]) -> tuple[Any, ...]:

@@ -8,13 +8,7 @@ terms in pairs from its own start: the odd term, then the even one. An odd lengt
 import numpy as np
 
 from soapstone.kernels import pool
-from soapstone.kernels.compiler import (
-    Float32Matrix,
-    Int64Array,
-    Int64Matrix,
-    ValueMatrix,
-    erase_value_type,
-)
+from soapstone.kernels.compiler import Float32Matrix, Int64Array, Int64Matrix
 from soapstone.kernels.matmul_kernel import multiply_queues
 from soapstone.kernels.matmul_partition import FIRST_UNIT, build_partition
 from soapstone.kernels.matmul_schedule import Schedule, build_schedule
@@ -27,8 +21,8 @@ _TILE_LOCKS = np.zeros(LOCK_TABLE_BYTES, np.uint8)
 
 def multiply(
     output: Float32Matrix,
-    left: ValueMatrix,
-    right: ValueMatrix,
+    left: Float32Matrix,
+    right: Float32Matrix,
     boundaries: Int64Array,
     merge_counts: Int64Array,
     *,
@@ -52,8 +46,8 @@ def multiply(
 
 def accumulate_product(
     accumulator: Int64Matrix,
-    left: ValueMatrix,
-    right: ValueMatrix,
+    left: Float32Matrix,
+    right: Float32Matrix,
     block_boundaries: Int64Array,
     limit: float,
     *,
@@ -98,8 +92,8 @@ def _check_boundaries(boundaries: Int64Array, left_length: int, right_length: in
 def _run_schedule(
     schedule: Schedule,
     output: np.ndarray,
-    left: ValueMatrix,
-    right: ValueMatrix,
+    left: Float32Matrix,
+    right: Float32Matrix,
     sum_length: int,
     transpose_right: bool,
     accumulate: bool,
@@ -118,8 +112,8 @@ def _run_schedule(
     arguments = (
         _NO_OUTPUT if accumulate else output,
         output if accumulate else _NO_ACCUMULATOR,
-        *erase_value_type(left),
-        *erase_value_type(right),
+        left,
+        right,
         transpose_right,
         limit,
         bfloat16,

@@ -22,9 +22,8 @@ PATCH_BYTES = 32
 """An entry of the patch list: the source, its stride, the target and the kind, as int64."""
 
 _PREFETCH_DISTANCE = 8
-# A kind is _NARROW * is_narrow + 2 * is_right + is_sum_contiguous. _NO_PATCH only prefetches.
-_TRANSPOSED_LEFT, _PLAIN_LEFT, _PLAIN_RIGHT, _TRANSPOSED_RIGHT, _NARROW = range(5)
-_NO_PATCH = 2 * _NARROW
+# A kind is 2 * is_right + is_sum_contiguous, or _NO_PATCH for an entry that only prefetches.
+_TRANSPOSED_LEFT, _PLAIN_LEFT, _PLAIN_RIGHT, _TRANSPOSED_RIGHT, _NO_PATCH = range(5)
 
 
 class Region(NamedTuple):
@@ -37,7 +36,7 @@ class Region(NamedTuple):
 
 
 class Operand(NamedTuple):
-    """A matrix with a summed and a free index, and how it is packed. A narrow one is bfloat16.
+    """A float32 matrix with a summed and a free index, and how it is packed.
 
     The right operand is packed into panels of `TILE_COLUMNS` free indices, `panel_bytes` apart,
     with a row per word. The left operand is packed with a row of words per free index.
@@ -48,7 +47,6 @@ class Operand(NamedTuple):
     free_count: int
     is_sum_contiguous: bool
     is_right: bool
-    is_narrow: bool
     bfloat16: bool
     panel_bytes: int
     edge_buffer: int
@@ -91,35 +89,23 @@ def start_patch_list(start: int) -> int:
 
 
 @inline_function
-def _pack_entry(entry: int, bfloat16: bool, is_narrow: bool) -> None:
-    source, stride, target, kind = _read_patch(entry)
-    left = target, PACKED_LEFT_STRIDE, source, stride
-    right = target, PANEL_ROW_BYTES, source, stride
-    kind -= _NARROW * is_narrow
-    if kind == _TRANSPOSED_LEFT:
-        pack_patch(left, False, True, bfloat16, is_narrow)
-    elif kind == _PLAIN_LEFT:
-        pack_patch(left, True, False, bfloat16, is_narrow)
-    elif kind == _PLAIN_RIGHT:
-        pack_patch(right, False, False, bfloat16, is_narrow)
-    elif kind == _TRANSPOSED_RIGHT:
-        pack_patch(right, True, True, bfloat16, is_narrow)
-
-
-@inline_function
 def run_patch(entry: int, bfloat16: bool) -> None:
     """Pack the patch at `entry`. `bfloat16` is a literal."""
     # Beyond the list's end this reads arbitrary addresses, which a prefetch tolerates.
     source, stride, _, kind = _read_patch(entry + _PREFETCH_DISTANCE * PATCH_BYTES)
-    second_offset = 64 * (kind < _NARROW) if kind & 1 else PATCH_ROWS * stride
     for row in range(PATCH_ROWS):
         simd.prefetch(source + row * stride)
         if bfloat16 and HAS_BFLOAT16_PAIRS:
-            simd.prefetch(source + row * stride + second_offset)
-    if bfloat16 and _read_patch(entry)[3] & _NARROW:
-        _pack_entry(entry, True, True)
-    else:
-        _pack_entry(entry, bfloat16, False)
+            simd.prefetch(source + row * stride + (64 if kind & 1 else PATCH_ROWS * stride))
+    source, stride, target, kind = _read_patch(entry)
+    if kind == _TRANSPOSED_LEFT:
+        pack_patch((target, PACKED_LEFT_STRIDE, source, stride), False, True, bfloat16)
+    elif kind == _PLAIN_LEFT:
+        pack_patch((target, PACKED_LEFT_STRIDE, source, stride), True, False, bfloat16)
+    elif kind == _PLAIN_RIGHT:
+        pack_patch((target, PANEL_ROW_BYTES, source, stride), False, False, bfloat16)
+    elif kind == _TRANSPOSED_RIGHT:
+        pack_patch((target, PANEL_ROW_BYTES, source, stride), True, True, bfloat16)
 
 
 @native_function
@@ -141,13 +127,11 @@ def _pack_edge(entry: int, operand: Operand, row_count: int, column_count: int) 
     for offset in range(0, 2 * PATCH_ROWS * 128, 64):
         simd.store(buffer + offset, simd.broadcast(np.float32, 0))
     # A load with no active lane is slow on an unmapped page, so the loops skip such loads.
-    half_count = min(column_count, 32) * (2 - operand.is_narrow)
     for row in range(min(row_count, 2 * PATCH_ROWS)):
-        for half in range(0, half_count, 16):
-            values = simd.load_masked(
-                np.uint16, source + row * stride + 2 * half, half_count - half
-            )
-            simd.store(buffer + 128 * row + 2 * half, values)
+        for column in range(0, min(column_count, 32), 16):
+            address = source + row * stride + 4 * column
+            values = simd.load_masked(np.float32, address, column_count - column)
+            simd.store(buffer + 128 * row + 4 * column, values)
     simd.store(entry, buffer)
     simd.store(entry + 8, 128)
     run_patches(entry, entry + PATCH_BYTES, operand.bfloat16)
@@ -192,13 +176,11 @@ def _list_rectangle(
     # A vector holds the 4 fields of 4 patches that are adjacent in the source's rows.
     patches = simd.get_lane_indices(np.int64) >> 2
     targets = patches * _get_target_offset(operand, index_step, word_step) + target
-    kind = _NARROW * operand.is_narrow + 2 * operand.is_right + is_contiguous
-    element_bytes = 4 >> operand.is_narrow
-    patch_bytes = element_bytes * width
-    first = _merge_fields(patches * patch_bytes + source.address, source.stride, targets, kind)
+    kind = 2 * operand.is_right + is_contiguous
+    first = _merge_fields(patches * (4 * width) + source.address, source.stride, targets, kind)
     row_step = _merge_fields(height * source.stride, 0, row_offset, 0)
-    quad_step = _merge_fields(4 * patch_bytes, 0, quad_offset, 0)
-    patch_count, column_count = -(-shape[1] // width), source.row_bytes >> (2 - operand.is_narrow)
+    quad_step = _merge_fields(16 * width, 0, quad_offset, 0)
+    patch_count, column_count = -(-shape[1] // width), source.row_bytes >> 2
     whole_count = min(patch_count, column_count // width)
     for row in range(0, shape[0], height):
         entries = first
@@ -224,16 +206,15 @@ def list_patches(
     system.prevent_inlining()
     is_contiguous, stride = operand.is_sum_contiguous, operand.stride
     shift = 0 if is_contiguous else operand.bfloat16 * HAS_BFLOAT16_PAIRS
-    element_bytes = 4 >> operand.is_narrow
     band_rows = 16 if is_contiguous else PATCH_ROWS << shift
     free_count, origin = operand.free_count - block.first_index, steps[block.first_step, START]
     for step in range(block.first_step, block.stop_step):
         start, length = steps[step, START], steps[step, STOP] - steps[step, START]
         if is_contiguous:
-            source = operand.address + block.first_index * stride + element_bytes * start
+            source = operand.address + block.first_index * stride + 4 * start
             top, shape, limits = 0, (block.index_count, length), (free_count, length)
         else:
-            source = operand.address + start * stride + element_bytes * block.first_index
+            source = operand.address + start * stride + 4 * block.first_index
             top, shape, limits = start - origin, (length, block.index_count), (length, free_count)
         row = (max(rows[0] - top, 0) + band_rows - 1) & -band_rows
         stop = min((max(rows[1] - top, 0) + band_rows - 1) & -band_rows, shape[0])
@@ -241,9 +222,7 @@ def list_patches(
             count = min(stop - row, band_rows) if is_contiguous else stop - row
             index, word = (row, 0) if is_contiguous else (0, row >> shift)
             offset = _get_target_offset(operand, index, steps[step, WORD_START] + word)
-            region = Region(
-                source + row * stride, stride, limits[0] - row, element_bytes * limits[1]
-            )
+            region = Region(source + row * stride, stride, limits[0] - row, 4 * limits[1])
             end = _list_rectangle(end, target + offset, operand, region, (count, shape[1]))
             row += count
     return end

@@ -55,22 +55,11 @@ def emit_rounding(builder: Any, vector: Any) -> Any:
 def emit_pairs(builder: Any, first: Any, second: Any, *, interleave: bool) -> Any:
     """Emit 16 words: the bfloat16 values of two vectors, concatenated or interleaved."""
     values = emit_call(builder, "llvm.x86.avx512bf16.cvtne2ps2bf16.512", _PAIRS, [second, first])
-    halves = builder.bitcast(values, ir.VectorType(ir.IntType(16), 2 * LANE_COUNT))
-    return emit_narrow_pairs(builder, halves, halves, interleave=interleave)
-
-
-def emit_narrow_pairs(builder: Any, first: Any, second: Any, *, interleave: bool) -> Any:
-    """Like `emit_pairs`, for the first 32 lanes of two vectors of 2-byte values."""
-    lanes = list(range(2 * LANE_COUNT))
     if interleave:
-        lanes = [lane // 2 + LANE_COUNT * (lane % 2) for lane in lanes]
-    return builder.bitcast(emit_shuffle(builder, first, second, lanes), _FLOATS)
-
-
-def emit_widening(builder: Any, vector: Any) -> Any:
-    """Emit the float32 values of a vector of 2-byte values."""
-    words = builder.shl(builder.zext(vector, _WORDS), emit_broadcast(builder, INT32(16)))
-    return builder.bitcast(words, _FLOATS)
+        halves = builder.bitcast(values, ir.VectorType(ir.IntType(16), 2 * LANE_COUNT))
+        lanes = [lane // 2 + LANE_COUNT * (lane % 2) for lane in range(2 * LANE_COUNT)]
+        values = emit_shuffle(builder, halves, halves, lanes)
+    return builder.bitcast(values, _FLOATS)
 
 
 def emit_product(builder: Any, left: Any, right: Any, addend: Any, bfloat16: bool) -> Any:

@@ -17,11 +17,9 @@ from soapstone.kernels.constants import LANE_COUNT
 from soapstone.kernels.simd.arithmetic import emit_fixed_point_scaling, emit_int64_rounding
 from soapstone.kernels.simd.bfloat16 import (
     HAS_BFLOAT16_PAIRS,
-    emit_narrow_pairs,
     emit_pairs,
     emit_product,
     emit_rounding,
-    emit_widening,
 )
 from soapstone.kernels.simd.codegen import (
     FLOAT32_VECTOR,
@@ -45,7 +43,6 @@ PATCH_ROWS = 4
 
 _TILE = types.UniTuple(FLOAT32_VECTOR, TILE_ROWS * TILE_VECTORS)
 _FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
-_HALVES = ir.VectorType(ir.IntType(16), LANE_COUNT)
 
 
 def _emit_offset(builder: Any, address: Any, index: int, stride: Any) -> Any:
@@ -173,21 +170,17 @@ def add_product(typing: Any, tile: Any, factor: Any, bfloat16: Any) -> Any:
     return _TILE(_TILE, FLOAT32_VECTOR, bfloat16), lower
 
 
-def _emit_words(
-    builder: Any, load: Any, row: int, is_sum_contiguous: bool, bfloat16: bool, is_narrow: bool
-) -> Any:
+def _emit_words(builder: Any, load: Any, row: int, is_sum_contiguous: bool, bfloat16: bool) -> Any:
     """Emit `row` of a block of words; `load(row, vector)` emits a load from the source."""
     if not bfloat16:
         return load(row, 0)
-    emit_paired = emit_narrow_pairs if is_narrow else emit_pairs
     if HAS_BFLOAT16_PAIRS and is_sum_contiguous:
-        return emit_paired(builder, load(row, 0), load(row, 1), interleave=False)
+        return emit_pairs(builder, load(row, 0), load(row, 1), interleave=False)
     if HAS_BFLOAT16_PAIRS:
-        return emit_paired(builder, load(2 * row, 0), load(2 * row + 1, 0), interleave=True)
-    emit_rounded = emit_widening if is_narrow else emit_rounding
+        return emit_pairs(builder, load(2 * row, 0), load(2 * row + 1, 0), interleave=True)
     if not is_sum_contiguous:
-        return emit_rounded(builder, load(row ^ 1, 0))
-    rounded = emit_rounded(builder, load(row, 0))
+        return emit_rounding(builder, load(row ^ 1, 0))
+    rounded = emit_rounding(builder, load(row, 0))
     return emit_shuffle(builder, rounded, rounded, [lane ^ 1 for lane in range(LANE_COUNT)])
 
 
@@ -213,30 +206,21 @@ def _emit_transposed_stores(builder: Any, target: Any, stride: Any, rows: list[A
 
 @intrinsic(prefer_literal=True)
 def pack_patch(
-    typing: Any,
-    addresses: Any,
-    is_sum_contiguous: Any,
-    transpose: Any,
-    bfloat16: Any,
-    is_narrow: Any,
+    typing: Any, addresses: Any, is_sum_contiguous: Any, transpose: Any, bfloat16: Any
 ) -> Any:
-    """Write 4 x 16 words, transposed or not. The four flags are literals.
+    """Write 4 x 16 words, transposed or not, from float32 values. The three flags are literals.
 
     `addresses` holds the target, its stride, the source and its stride, in bytes.
     `is_sum_contiguous` says that the summed index runs along the rows of the source.
-    The source is float32, or bfloat16 if `is_narrow`.
     """
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> None:
         target, target_stride, source, source_stride = cgutils.unpack_tuple(builder, values[0])
-        layout = is_sum_contiguous.literal_value, bfloat16.literal_value, is_narrow.literal_value
-        vector_type, vector_bytes = (_HALVES, 32) if all(layout[1:]) else (_FLOATS, 64)
+        layout = is_sum_contiguous.literal_value, bfloat16.literal_value
 
         def load(row: int, vector: int) -> Any:
             address = _emit_offset(builder, source, row, source_stride)
-            return emit_load(
-                builder, vector_type, builder.add(address, INT64(vector_bytes * vector))
-            )
+            return emit_load(builder, _FLOATS, builder.add(address, INT64(64 * vector)))
 
         rows = (_emit_words(builder, load, row, *layout) for row in range(PATCH_ROWS))
         if transpose.literal_value:
@@ -245,5 +229,4 @@ def pack_patch(
             for row, words in enumerate(rows):
                 emit_store(builder, _emit_offset(builder, target, row, target_stride), words)
 
-    flags = is_sum_contiguous, transpose, bfloat16, is_narrow
-    return types.none(types.UniTuple(types.int64, 4), *flags), lower
+    return types.none(types.UniTuple(types.int64, 4), is_sum_contiguous, transpose, bfloat16), lower
