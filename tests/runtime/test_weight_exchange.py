@@ -22,7 +22,7 @@ class RecordingMesh:
         self.receivers.append(peer)
 
 
-@pytest.mark.parametrize(("window_chunks", "expected_count"), [(10, 10), (1, 4)])
+@pytest.mark.parametrize(("window_chunks", "expected_count"), [(10, 10), (1, 2)])
 def test_an_owner_serves_one_window_at_a_time_from_its_successor_on(
     tmp_path, monkeypatch, window_chunks, expected_count
 ):

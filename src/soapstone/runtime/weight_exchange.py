@@ -17,9 +17,13 @@ from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.ownership import Ownership, Piece
 from soapstone.runtime.peers import Peers, WeightAck, WeightData, WeightRequest, get_byte_views
 
-WINDOW_BYTES = 8 << 20
-MIN_WINDOW_MESSAGES = 4
-"""A node has more unacknowledged bytes than WINDOW_BYTES only in this many messages."""
+WINDOW_BYTES = 1 << 20
+MIN_WINDOW_MESSAGES = 2
+"""A node has more unacknowledged bytes than WINDOW_BYTES only in this many messages.
+
+Larger windows overflow the queue of a saturated uplink, and TCP then waits for retransmission
+timeouts (journal/saturated-uplinks.md).
+"""
 
 _PieceKey = tuple[int, tuple[int, ...]]
 """A chunk's number and a resident shard's region."""
