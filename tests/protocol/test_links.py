@@ -110,3 +110,13 @@ def test_differences_in_speed_count_only_beyond_the_probes_noise(deviation, expe
         membership.record_links(name, LINKS)
     request_link_measurements(environment, membership)
     assert [round(node.gflops_per_core) for node in membership.list_usable()] == expected
+
+
+def test_a_disturbed_probe_gets_a_bounded_deviation_and_each_node_keeps_its_cost_per_byte():
+    nodes = [replace(node, cores=1, speed_deviation=0.25) for node in build_cluster(3).nodes]
+    environment, membership = join_nodes(nodes)
+    for node, seconds in zip(nodes, [4.0, 5.0, 7.0], strict=True):
+        membership.record_links(node.name, replace(LINKS, network_cpu_seconds_per_gb=seconds))
+    request_link_measurements(environment, membership)
+    figures = [(n.speed_deviation, n.network_cpu_seconds_per_gb) for n in membership.list_usable()]
+    assert figures == [(0.12, 4.0), (0.12, 5.0), (0.12, 7.0)]

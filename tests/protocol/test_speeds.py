@@ -1,7 +1,9 @@
 from math import log
 
 import pytest
+from msgspec.structs import replace
 
+from soapstone.protocol.calibration import IDLE_HOST_CORES
 from soapstone.protocol.messages import StepStored, StepWork
 from soapstone.protocol.speeds import Speed, SpeedSampler, SpeedTracker
 from tests.support.planning import describe_cluster
@@ -70,7 +72,7 @@ def sample_work(tracker, work_by_name):
     }
     sampler.add_step(reports, 10.0)
     tracker.add_sample(sampler.compute_sample(NODES, tracker), NODES, 0.0)
-    speeds = tracker.apply_common(tracker.get_recent(NODES), [*NODES, "unmeasured"])
+    speeds = tracker.apply_calibration(tracker.get_recent(NODES), [*NODES, "unmeasured"])
     return {name: speed.scale_node(NODES["node0"]) for name, speed in speeds.items()}
 
 
@@ -79,7 +81,7 @@ def get_gb(network_seconds):
 
 
 def test_only_preemption_that_communication_cannot_explain_lowers_a_speed():
-    communicating = StepWork(10.0, 700.0, preempted_seconds=3.0, network_gb=get_gb(3.0))
+    communicating = StepWork(6.0, 300.0, preempted_seconds=3.0, network_gb=get_gb(3.0))
     disturbed = StepWork(9.0, 300.0, preempted_seconds=6.0)
     tracker = SpeedTracker()
     sample_work(tracker, {"node0": communicating, "node1": disturbed})
@@ -94,18 +96,24 @@ def test_a_common_error_scales_every_node_and_makes_no_straggler():
     assert [node.gflops_per_core for node in nodes.values()] == pytest.approx([50.0] * 7)
 
 
-def test_a_step_of_mostly_traffic_calibrates_its_cost_and_no_compute_rate():
-    work = StepWork(1.0, 10.0, preempted_seconds=0.5, network_gb=get_gb(4.0), host_seconds=8.0)
-    nodes = sample_work(SpeedTracker(), dict.fromkeys(NODES, work))
+def test_a_step_of_mostly_traffic_calibrates_each_hosts_cost_and_no_compute_rate():
+    work = StepWork(1.0, 10.0, preempted_seconds=0.5, network_gb=get_gb(3.0))
+    work_by_name = {
+        name: replace(work, host_seconds=3.0 * ratio + 10.0 * IDLE_HOST_CORES)
+        for name, ratio in zip(NODES, [0.81, 1, 1, 1.21, 1.96, 2.8], strict=True)
+    }
+    nodes = sample_work(SpeedTracker(), work_by_name)
     assert nodes["node3"].gflops_per_core == NODES["node3"].gflops_per_core
-    assert get_gb(1.0) * nodes["unmeasured"].network_cpu_seconds_per_gb == pytest.approx(2)
+    # The profile counts as one sample, and the last host is running another program.
+    factors = [get_gb(1.0) * nodes[name].network_cpu_seconds_per_gb for name in NODES]
+    assert factors == pytest.approx([0.9, 1, 1, 1.1, 1.4, 1])
 
 
-def test_the_deviation_is_that_of_each_sample_from_the_estimate_before_it():
+def test_the_deviation_has_half_the_variance_of_samples_around_their_estimates():
     tracker = SpeedTracker()
     sample_work(tracker, {})
     nodes = sample_work(tracker, dict.fromkeys(["node0", "node1"], StepWork(6.0, 500.0)))
-    assert nodes["node2"].speed_deviation == pytest.approx(log(1.2) * (2 / 6) ** 0.5)
+    assert nodes["node2"].speed_deviation == pytest.approx(log(1.2) * (2 / 6 / 2) ** 0.5)
 
 
 def test_a_straggler_and_its_recovery_show_when_traffic_hides_the_other_nodes_rates():

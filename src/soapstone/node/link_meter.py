@@ -60,12 +60,10 @@ def measure_links(request: MeasureLinks, secret: str) -> LinksMeasured | None:
         round_trip_ms = _measure_round_trip_ms(local)
         remote_round_trip_ms = _measure_round_trip_ms(remote) if remote else None
         load = _measure_load(local, start_time + request.seconds, request.seconds)
-        cpu_seconds_per_gb = load.busy_seconds * 1e9 / (load.sent_bytes + load.received_bytes)
-        cpu_seconds_per_gb *= JOB_COST_RATIO
         local_gbit_s = 8e-9 * load.received_bytes / load.seconds
         links = LinksMeasured(
             network_gbit_s=_get_interface_gbit_s(load),
-            network_cpu_seconds_per_gb=cpu_seconds_per_gb or DEFAULT_NETWORK_CPU_SECONDS_PER_GB,
+            network_cpu_seconds_per_gb=_get_cpu_seconds_per_gb(load),
             round_trip_ms=round_trip_ms,
             cross_rack_round_trip_ms=remote_round_trip_ms,
         )
@@ -75,8 +73,19 @@ def measure_links(request: MeasureLinks, secret: str) -> LinksMeasured | None:
         gbit_s = 8e-9 * load.received_bytes / load.seconds
         if gbit_s > UPLINK_LIMIT_FRACTION * local_gbit_s:
             return links
-        return replace(links, rack_uplink_gbit_s=gbit_s * request.rack_host_count)
+        # Bytes cost more when an uplink spaces their packets, and a job has both kinds.
+        cpu_seconds_per_gb = (links.network_cpu_seconds_per_gb + _get_cpu_seconds_per_gb(load)) / 2
+        return replace(
+            links,
+            rack_uplink_gbit_s=gbit_s * request.rack_host_count,
+            network_cpu_seconds_per_gb=cpu_seconds_per_gb,
+        )
     return None
+
+
+def _get_cpu_seconds_per_gb(load: _Counters) -> float:
+    seconds = JOB_COST_RATIO * load.busy_seconds * 1e9 / (load.sent_bytes + load.received_bytes)
+    return seconds or DEFAULT_NETWORK_CPU_SECONDS_PER_GB
 
 
 def _get_interface_gbit_s(load: _Counters) -> float:

@@ -83,12 +83,12 @@ class Rebalancer:
         nodes = [context.membership.known[name] for name in names]
         self._examined, self._requested_at = speeds, now
         # The minimum gain allows for jitter, so a drift term in the gain would count it twice.
-        common = replace(tracker.calibrator.calibration, deviation=0.0)
+        exact = {n: replace(tracker.calibrator.get_calibration(n), deviation=0.0) for n in names}
         self._request = RebalanceRequest(
             job_id=context.job_id,
             specification=context.writer.blobs[context.writer.desired.specification_id],
             cluster=cluster.select_nodes(nodes),
-            speeds={name: replace(speeds.get(name, normal), common=common) for name in names},
+            speeds={n: replace(speeds.get(n, normal), calibration=exact[n]) for n in names},
             plan=self.run.outline.plan,
             schedule=self._schedule,
         )

@@ -7,7 +7,7 @@ from statistics import median
 
 from msgspec.structs import replace
 
-from soapstone.protocol.calibration import shrink_join_speed
+from soapstone.protocol.calibration import MAX_JOIN_DEVIATION, shrink_join_speed
 from soapstone.protocol.environment import Environment
 from soapstone.protocol.membership import Member, Membership
 from soapstone.protocol.messages import MeasureLinks
@@ -15,7 +15,6 @@ from soapstone.protocol.messages import MeasureLinks
 PEER_COUNT = 3
 MEASUREMENT_SECONDS = 2.0
 MAX_NOISE_FACTOR = 2.5
-_POOLED_KEYS = ("network_gbit_s", "network_cpu_seconds_per_gb")
 
 
 def request_link_measurements(environment: Environment, membership: Membership) -> None:
@@ -46,7 +45,8 @@ def request_link_measurements(environment: Environment, membership: Membership) 
 def _pool_measurements(membership: Membership) -> None:
     """Give like nodes their median figures, unless a node's differ by more than noise does.
 
-    One measurement depends on the node's few peers as much as on the node.
+    A link rate depends on the node's few peers as much as on the node. Its CPU time per byte is
+    the node's own, and is not pooled.
     """
     measured = [m for m in membership.members.values() if m.node.round_trip_ms is not None]
     if all(member.has_pooled_links for member in measured) or not membership.is_settled():
@@ -55,15 +55,13 @@ def _pool_measurements(membership: Membership) -> None:
     for member in measured:
         groups[member.node.cores].append(member)
     for group in groups.values():
-        medians = {key: median(getattr(m.node, key) for m in group) for key in _POOLED_KEYS}
+        gbit_s = median(member.node.network_gbit_s for member in group)
         gflops = median(member.node.gflops_per_core for member in group)
         deviation = median(member.node.speed_deviation for member in group)
         for member in (member for member in group if not member.has_pooled_links):
-            figures = {
-                key: value
-                for key, value in medians.items()
-                if value / MAX_NOISE_FACTOR < getattr(member.node, key) < value * MAX_NOISE_FACTOR
-            }
+            figures = {"speed_deviation": min(deviation, MAX_JOIN_DEVIATION)}
+            if gbit_s / MAX_NOISE_FACTOR < member.node.network_gbit_s < gbit_s * MAX_NOISE_FACTOR:
+                figures["network_gbit_s"] = gbit_s
             if gflops and (own_gflops := member.node.gflops_per_core):
                 figures["gflops_per_core"] = shrink_join_speed(own_gflops, gflops, deviation)
             membership.set_profile(replace(member.node, **figures))

@@ -139,7 +139,7 @@ class PlanSelector:
             tracker.expire_estimates(set(names).difference(workers), now, sampler.seconds)
         if self.current is not None and step.reports[workers[0]].work.spans:
             nodes = cluster.select_nodes([membership.known[name] for name in workers])
-            speeds = tracker.apply_common(tracker.get_recent(workers), workers)
+            speeds = tracker.apply_calibration(tracker.get_recent(workers), workers)
             self.traced = TracedStep(step, self.current, nodes, speeds)
         if sampler.seconds < MIN_SAMPLE_SECONDS:
             return
@@ -240,7 +240,7 @@ class PlanSelector:
         """Waiting for lasting speeds is not worth it if one step costs more than a restart."""
         tracker = self._context.membership.speeds
         speeds = tracker.get_recent(names) if self._has_long_steps else tracker.get_lasting(names)
-        return tracker.apply_common(tracker.discount_speeds(speeds), names)
+        return tracker.apply_calibration(tracker.discount_speeds(speeds), names)
 
     def _get_valid_plan(self) -> StoredPlan | None:
         specification_id = self._context.writer.desired.specification_id

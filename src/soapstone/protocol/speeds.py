@@ -37,18 +37,19 @@ MIN_RETRY_SECONDS, RETRY_SAMPLE_COUNT, MAX_RETRY_DOUBLINGS = 120.0, 40, 6
 class Speed(msgspec.Struct, frozen=True):
     """The rates of a node's CPU, link and disk, as multiples of those in its profile.
 
-    `common` corrects every node, whether it has been measured or not.
+    `calibration` corrects every node, whether it has been measured or not.
     """
 
     cpu: float = 1.0
     link: float = 1.0
     disk: float = 1.0
-    common: Calibration = Calibration()
+    calibration: Calibration = msgspec.field(default=Calibration(), name="common")
 
     def scale_node(self, node: Node) -> Node:
         """Return the profile `node` at this speed."""
-        # The usual variation of a core's arithmetic speed does not change what its traffic costs.
-        node, straggler_speed = self.common.scale_node(node), min(1.0, self.cpu * exp(MIN_JUMP))
+        node = self.calibration.scale_node(node)
+        # The calibration has the cost of a node's traffic, unless the node is a straggler.
+        straggler_speed = min(1.0, self.cpu * exp(MIN_JUMP))
         return msgspec.structs.replace(
             node,
             gflops_per_core=node.gflops_per_core * self.cpu,
@@ -104,7 +105,7 @@ class SpeedSampler:
                     self._store_seconds[name, holder] += seconds
 
     def compute_sample(self, nodes: Mapping[str, Node], tracker: "SpeedTracker") -> Speeds:
-        """Return the speed of each node that has computed, and give `tracker` the common part.
+        """Return the speed of each node that has computed, and calibrate `tracker`.
 
         `nodes` are the profiles.
         """
@@ -171,9 +172,8 @@ def _compute_cpu_speeds(
     if not works:
         return {}
     calibrator.add_traffic(works.values())
-    network_cpu = calibrator.calibration.network_cpu
-    bounds = {name: work.compute_rate(network_cpu) for name, work in works.items()}
-    rates = {n: bounds[n] for n, work in works.items() if not work.is_rate_hidden(network_cpu)}
+    bounds = {name: work.compute_rate() for name, work in works.items()}
+    rates = {n: bounds[n] for n, work in works.items() if not work.is_rate_hidden}
     previous = {name: recent.get(name, Speed()).cpu for name in works}
     common_rate = median_high(bounds.values())
     if rates:
@@ -294,12 +294,14 @@ class SpeedTracker:
             for name, speed in speeds.items()
         }
 
-    def apply_common(self, speeds: Speeds, names: Iterable[str]) -> Speeds:
+    def apply_calibration(self, speeds: Speeds, names: Iterable[str]) -> Speeds:
         """Return `speeds` with the calibration, which those of `names` without a speed get too."""
-        common, normal = self.calibrator.calibration, Speed()
-        if common == normal.common:
-            return speeds
-        return {n: msgspec.structs.replace(speeds.get(n, normal), common=common) for n in names}
+        normal = Speed()
+        return speeds | {
+            name: msgspec.structs.replace(speeds.get(name, normal), calibration=calibration)
+            for name in names
+            if (calibration := self.calibrator.get_calibration(name)) != normal.calibration
+        }
 
     def expire_estimates(self, names: Iterable[str], now: float, sample_seconds: float) -> None:
         """Forget those of `names` that have long had no work, so that they are tried again.
@@ -319,6 +321,7 @@ class SpeedTracker:
     def forget_node(self, name: str) -> None:
         """Return node `name` to the speed of its profile."""
         self._estimates.pop(name, None)
+        self.calibrator.forget_node(name)
 
     def get_lasting(self, names: Iterable[str]) -> Speeds:
         """Return the median of the last few samples of those of `names` that have enough."""
