@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from soapstone.planner.drift import compute_expected_rise, get_reassignment_loss
+from soapstone.planner.drift import compute_expected_rise, get_reassigned_seconds
 from tests.support.adaptation import simulate_dispatch
 
 
@@ -25,5 +25,9 @@ def test_the_reassignment_loss_equals_that_of_the_dispatcher(share):
         speeds = random.lognormal(0, 0.1, 32)
         seconds = speeds.mean() / speeds
         ends.append(simulate_dispatch([share] * 32, seconds.__getitem__, previous_seconds)[0])
-    loss_seconds = get_reassignment_loss([1.0] * 32, 32 * share, share)
-    assert loss_seconds == pytest.approx(np.mean(ends) - share, abs=0.15)
+    assert get_reassigned_seconds([1.0] * 32, 32 * share) == pytest.approx(np.mean(ends), abs=0.15)
+
+
+def test_reassignment_balances_the_fetch_of_a_costly_node_but_not_its_flush():
+    seconds = get_reassigned_seconds([1.0] * 4, 40, np.array([8.0, 0.0, 0.0, 0.0]))
+    assert seconds == pytest.approx((40 + 4) / 4 + 4)

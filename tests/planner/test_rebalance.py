@@ -80,3 +80,13 @@ def test_replicas_of_a_short_pipeline_hold_the_micro_batches_of_a_straggler():
     slowed = scale_cluster(cluster, {"node2": Speed(1 / 3)})
     result = rebalance_plan(job, slowed, plan, plan.schedule)
     assert result.step_seconds < 1.05 * plan.predicted.step_seconds
+
+
+@pytest.mark.parametrize(("share", "is_subdivided"), [(2, True), (3, False)])
+def test_only_micro_batches_that_cannot_be_reassigned_are_subdivided(share, is_subdivided):
+    job, cluster = describe_job(batch_size=72), describe_cluster(3)
+    strategy = plan_job(job, cluster, "data").strategy
+    plan = build_plan(job, cluster, replace(strategy, micro_batch_tokens=24 // share * 256))
+    slowed = scale_cluster(cluster, {"node0": Speed(0.75)})
+    schedule = rebalance_plan(job, slowed, plan, plan.schedule).schedule
+    assert (schedule.micro_batch_count > 3 * share) == is_subdivided

@@ -79,3 +79,13 @@ def test_a_large_cluster_chooses_new_owners_for_a_new_shape(monkeypatch):
     monkeypatch.setattr(repair, "_LARGE_NODE_COUNT", 6)
     plan = plan_job(job, cluster, previous=previous)
     assert plan.owners == build_plan(job, cluster, plan.strategy).owners
+
+
+def test_repairs_of_a_searched_plan_inherit_its_correction_of_the_estimate():
+    job = describe_job(batch_size=4)
+    cluster = describe_cluster(12, network_gbit_s=1.0, network_cpu_seconds_per_gb=5.0)
+    searched = plan = plan_job(job, cluster)
+    assert searched.estimate_scale != pytest.approx(1)
+    for _ in range(2):
+        plan = plan_job(job, cluster, previous=plan)
+        assert plan.predicted.step_seconds == pytest.approx(searched.predicted.step_seconds)

@@ -74,7 +74,7 @@ def test_the_search_finds_the_brute_force_optimum(options, batch_size):
     def simulate_cost(strategy):
         assembly, simulation = simulate_strategy(problem, strategy, {})
         task_count = len(assembly.program.schedule.order)
-        return simulation.step_seconds * get_penalty(strategy, 2, task_count)
+        return simulation.step_seconds * get_penalty(strategy, problem.hardware, task_count)
 
     assert simulate_cost(plan_job(job, cluster).strategy) <= 1.001 * min(
         map(simulate_cost, strategies)

@@ -7,6 +7,7 @@ from math import inf, log
 from typing import Literal, NamedTuple
 
 from soapstone.planner.estimator import Estimate, Estimator
+from soapstone.planner.hardware import Hardware
 from soapstone.planner.layouts import Layout, LayoutBuilder, divide_evenly
 from soapstone.planner.moves import list_exchange_names
 from soapstone.planner.problem import Problem
@@ -43,7 +44,7 @@ def count_nodes(strategy: Strategy) -> int:
     return len({node for replicas in groups for replica in replicas for node in replica})
 
 
-def get_penalty(strategy: Strategy, node_count: int, task_count: int) -> float:
+def get_penalty(strategy: Strategy, hardware: Hardware, task_count: int) -> float:
     """Return a factor on the step time, which breaks near-ties towards the more robust strategy.
 
     Nodes that wait for each other lose more to varying speeds than predicted. Long schedules have
@@ -52,7 +53,8 @@ def get_penalty(strategy: Strategy, node_count: int, task_count: int) -> float:
     stages = strategy.stages
     is_resident = all(stage.resident_weights and stage.resident_accumulators for stage in stages)
     is_coupled = not is_resident or len(stages) > 1 or stages[0].width > 1
-    penalty = 0.02 * (count_nodes(strategy) < node_count) + 0.015 * is_coupled
+    penalty = 0.02 * (count_nodes(strategy) < len(hardware))
+    penalty += max(0.015, hardware.speed_deviation / 2) * is_coupled
     penalty += 0.005 * (not is_resident)
     penalty += 0.002 * any(split.recompute for stage in stages for split in stage.splits)
     return 1 + penalty + 0.002 * log(task_count) + 0.005 * task_count / MAX_TASK_COUNT
@@ -99,7 +101,7 @@ class Enumerator:
         relieving one of several bottlenecks, and `get_penalty` and not fitting add to it.
         """
         cost = 0.97 * estimate.step_seconds + 0.03 * estimate.mean_seconds
-        cost *= get_penalty(strategy, self._node_count, estimate.task_count)
+        cost *= get_penalty(strategy, self._problem.hardware, estimate.task_count)
         if estimate.memory_ratio > _MAX_MEMORY_RATIO:
             cost *= 1 + 200 * (estimate.memory_ratio - _MAX_MEMORY_RATIO)
         return Candidate(cost, strategy, estimate)

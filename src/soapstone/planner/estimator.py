@@ -10,7 +10,7 @@ from math import ceil, log2
 from typing import NamedTuple
 
 from soapstone.planner import rates
-from soapstone.planner.drift import get_reassignment_loss
+from soapstone.planner.drift import get_reassigned_seconds
 from soapstone.planner.node_groups import NodeGroup
 from soapstone.planner.problem import Problem
 from soapstone.planner.stage_load import ExchangeOptions, StageLoad, StageLoads
@@ -160,12 +160,12 @@ class Estimator:
             ),
             strict=True,
         )
-        replica_count = sum(min(count, len(group.replicas)) for group in groups)
-        drift_seconds = busy_seconds * self.loads.groups.get_expected_rise(replica_count)
+        node_count = sum(len(nodes) for group in groups for nodes in group.replicas[:count])
+        drift_seconds = busy_seconds * self.loads.groups.get_expected_rise(node_count)
         if can_reassign(stages, count):
             group = loads[0].group
             task_seconds = [loads[0].task_seconds * group.mean_speed / s for s in group.speeds]
-            loss_seconds = get_reassignment_loss(task_seconds, count, busy_seconds)
+            loss_seconds = max(0.0, get_reassigned_seconds(task_seconds, count) - busy_seconds)
             drift_seconds = min(drift_seconds, loss_seconds)
         return Estimate(
             max(seconds) + drift_seconds,

@@ -133,9 +133,10 @@ class _FinalistSet:
         except DoesNotFitError as error:
             self.errors.append(error.with_traceback(None))
             return
-        node_count, task_count = len(self._problem.hardware), candidate.estimate.task_count
         cost = blend_bound(finalist.simulation.executor_seconds, finalist.simulation.step_seconds)
-        cost *= get_penalty(candidate.strategy, node_count, task_count)
+        cost *= get_penalty(
+            candidate.strategy, self._problem.hardware, candidate.estimate.task_count
+        )
         if self.best is None or cost < self.best.cost:
             self.best = _Result(cost, finalist)
 

@@ -23,7 +23,7 @@ class ByteSeconds(NamedTuple):
 
 
 class AllToAll(NamedTuple):
-    """Seconds of the bottleneck and of the I/O thread, for one byte from and to each node."""
+    """Seconds of the bottleneck and of the mean I/O thread, for one byte from and to each node."""
 
     seconds: float
     thread_seconds: float
@@ -80,15 +80,13 @@ class NodeGroup:
     def __init__(self, groups: NodeGroups, replicas: Replicas) -> None:
         hardware, self._groups, self.replicas = groups.hardware, groups, replicas
         self.nodes = nodes = [node for replica in replicas for node in replica]
-        # The ranks of a replica wait for whichever of them is slowest at the moment.
-        gflops = groups.reference_gflops * (1 + groups.get_expected_rise(len(replicas[0])))
-        self.speeds = [min(map(hardware.get_gflops, replica)) / gflops for replica in replicas]
+        self.speeds = [min(map(hardware.get_gflops, r)) / groups.reference_gflops for r in replicas]
         self.mean_speed = sum(self.speeds) / len(replicas)
         self.arena_bytes = min(map(hardware.get_arena_limit, nodes))
         specs = [hardware.nodes[node] for node in nodes]
         self.core_share = sum(1 / node.cores for node in specs) / len(nodes)
-        self.thread_scale = max(hardware.scale_seconds(node, 1.0) for node in nodes)
-        self.io_byte_seconds = max(node.network_cpu_seconds_per_gb for node in specs) * 1e-9
+        self.thread_scale = fmean(hardware.scale_seconds(node, 1.0) for node in nodes)
+        self.io_byte_seconds = fmean(node.network_cpu_seconds_per_gb for node in specs) * 1e-9
         self.disk_byte_seconds = max(
             hardware.nodes_per_disk[node] * hardware.disk_byte_seconds[node] for node in nodes
         )
@@ -119,19 +117,18 @@ class NodeGroup:
         hardware = self._groups.hardware
         specs, other_count = [hardware.nodes[node] for node in peers], max(1, len(peers) - 1)
         hosts, racks = Counter(s.host for s in specs), Counter(s.rack for s in specs)
-        seconds = thread_seconds = 0.0
+        seconds, thread_seconds = 0.0, []
         for node, spec in zip(peers, specs, strict=True):
             remote = 1 - (hosts[spec.host] - 1) / other_count
             remote /= hosts[spec.host] if name in ("host", "rack") else 1
             nic_load = remote * self._groups.nodes_per_host[spec.host]
             seconds = max(seconds, nic_load * hardware.nic_byte_seconds[node])
             local_seconds = (1 - remote) * hardware.get_cpu_byte_seconds(node, is_local=True)
-            thread_seconds = max(
-                thread_seconds, 2 * (remote * self.io_byte_seconds + local_seconds)
-            )
+            remote_seconds = remote * hardware.get_cpu_byte_seconds(node, is_local=False)
+            thread_seconds.append(2 * (remote_seconds + local_seconds))
         for rack, count in racks.items() if len(self._groups.nodes_per_rack) > 1 else ():
             uplink_load = (1 - (count - 1) / other_count) * self._groups.nodes_per_rack[rack]
             if name in ("host", "rack"):
                 uplink_load /= count if name == "rack" else len(peers) / len(hosts)
             seconds = max(seconds, uplink_load * hardware.uplink_byte_seconds)
-        return AllToAll(max(seconds, thread_seconds), thread_seconds)
+        return AllToAll(max(seconds, *thread_seconds), fmean(thread_seconds))

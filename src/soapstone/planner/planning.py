@@ -20,7 +20,7 @@ from soapstone.planner.finalists import (
 from soapstone.planner.fit import DoesNotFitError, build_fit_error, check_totals
 from soapstone.planner.problem import Problem
 from soapstone.planner.random_strategy import draw_strategy
-from soapstone.planner.repair import list_remaining_owners, repair_plan
+from soapstone.planner.repair import compute_estimate_scale, list_remaining_owners, repair_plan
 from soapstone.planner.search import search_strategy
 from soapstone.planner.simulator import Simulation, simulate_step
 from soapstone.program.checker import check_schedule, check_strategy
@@ -75,8 +75,9 @@ def plan_job(
         owners = list_remaining_owners(problem, previous)
         finalist = _draw_finalist(problem, Random(search_seed), owners)
         return _build_result(problem, finalist, time.perf_counter() - start_time).plan
-    repair = repair_plan(problem, previous, strategy_name)
-    return _build_plan(problem, *repair, time.perf_counter() - start_time)
+    assembly, step_seconds, scale = repair_plan(problem, previous, strategy_name)
+    plan = _build_plan(problem, assembly, step_seconds, time.perf_counter() - start_time)
+    return msgspec.structs.replace(plan, estimate_scale=scale)
 
 
 @pause_collector()
@@ -92,7 +93,9 @@ def find_plan(
         finalist = select_baseline(problem, Enumerator(problem).list_baseline(strategy_name))
     else:
         finalist = search_strategy(problem, Random(search_seed))
-    return _build_result(problem, finalist, time.perf_counter() - start_time)
+    scale = compute_estimate_scale(problem, finalist) if strategy_name == "search" else 1.0
+    result = _build_result(problem, finalist, time.perf_counter() - start_time)
+    return result._replace(plan=msgspec.structs.replace(result.plan, estimate_scale=scale))
 
 
 @pause_collector()

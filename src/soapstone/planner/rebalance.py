@@ -21,7 +21,7 @@ from soapstone.program.schedule import Routes, StageTiming, assign_routes, order
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
-from soapstone.spec.plan import Phase, Plan, Schedule
+from soapstone.spec.plan import Phase, Plan, Schedule, can_reassign
 
 _MAX_SUBDIVISION, _MAX_SUBDIVIDED_TASK_COUNT = 16, 100_000
 _SUBDIVISION_GAIN = 1.02
@@ -135,8 +135,13 @@ class _Rescheduler(Assembler):
         return simulate_step(self._problem, assembly).step_seconds
 
     def _list_counts(self) -> list[int]:
-        """Return the planned micro-batch count, and its multiples that share samples evenly."""
+        """Return the planned micro-batch count, and its multiples that share samples evenly.
+
+        Micro-batches that can be reassigned are small enough already (journal/search.md).
+        """
         job, count = self._problem.job, self._planned.micro_batch_count
+        if can_reassign(self._stages, count):
+            return [count]
         max_factor = min(_MAX_SUBDIVISION, _MAX_SUBDIVIDED_TASK_COUNT // len(self._planned.order))
         multiples = range(2 * count, min(max_factor * count, job.global_batch_size) + 1, count)
         is_uniform = job.data.packing == "concatenate"

@@ -16,7 +16,7 @@ from soapstone.planner.enumeration import (
     select_distinct_shapes,
     sort_candidates,
 )
-from soapstone.planner.finalists import iterate_fit_attempts
+from soapstone.planner.finalists import Finalist, iterate_fit_attempts
 from soapstone.planner.fit import DoesNotFitError, build_fit_error
 from soapstone.planner.moves import SetExchange
 from soapstone.planner.problem import Problem
@@ -35,10 +35,19 @@ _RESHAPE_PENALTY = 1.05
 
 
 class Repair(NamedTuple):
-    """An assembled strategy, and the estimator's step time for it."""
+    """An assembled strategy, and its step time: the estimator's times `estimate_scale`."""
 
     assembly: Assembly
     step_seconds: float
+    estimate_scale: float
+
+
+def compute_estimate_scale(problem: Problem, finalist: Finalist) -> float:
+    """Return the simulated step time over the estimated one. It depends mostly on the shape."""
+    enumerator = Enumerator(problem)
+    candidate = enumerator.evaluate_strategy(finalist.assembly.strategy)
+    estimate = Descent(problem, enumerator).rank_candidate(candidate).estimate
+    return finalist.simulation.step_seconds / estimate.step_seconds
 
 
 def list_remaining_owners(problem: Problem, previous: Plan) -> dict[int, int]:
@@ -69,7 +78,8 @@ def repair_plan(
             try:
                 kept_owners = {} if candidate.strategy in unowned else owners
                 assembly = Assembler(problem, candidate.strategy).assemble(kept_owners)
-                return Repair(assembly, candidate.estimate.step_seconds)
+                scale = 1.0 if candidate in reshapes else previous.estimate_scale
+                return Repair(assembly, scale * candidate.estimate.step_seconds, scale)
             except DoesNotFitError as error:
                 errors[candidate.strategy] = error.with_traceback(None)
     raise build_fit_error(problem, errors.values())

@@ -123,7 +123,8 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     `owners` gives each chunk's owner as (chunk count, node index) runs in chunk order. A chunk's
     whole state is stored every `snapshot_interval` steps, and its gradient in the steps between.
     With `may_reassign`, replicas of one node may take each other's unstarted micro-batches. It is
-    set unless the user gave a plan without it (journal/stragglers.md).
+    set unless the user gave a plan without it (journal/stragglers.md). `estimate_scale` is the
+    simulated over the estimated step time of a searched plan, and corrects its repairs' estimates.
     """
 
     version: Literal[1] = 1
@@ -136,6 +137,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     search_seconds: float
     snapshot_interval: SnapshotInterval = 1
     may_reassign: bool = False
+    estimate_scale: float = 1.0
 
     def list_owners(self) -> list[int]:
         """Return the owner's node index for each chunk."""
