@@ -35,6 +35,16 @@ def test_data_parallel_traffic_is_weights_gradients_and_the_second_copy():
     assert get_link_bytes(simulated, "NIC out", "host0", 10) == pytest.approx(expected, rel=0.02)
 
 
+def test_a_replica_without_micro_batches_still_receives_its_weights():
+    job, cluster = describe_job(checkpoint=FULL_STATE), describe_cluster(2)
+    strategy = replace(plan_job(job, cluster, "data").strategy, micro_batch_tokens=24 * 256)
+    simulated = simulate_plan(job, cluster, build_plan(job, cluster, strategy))
+    assert simulated.plan.schedule.routes == ((0,),)
+    remote_count, own_count = simulated.assembly.owned_elements
+    expected = (4 + 12) * remote_count + rates.PACKED_GRADIENT_BYTES * own_count
+    assert get_link_bytes(simulated, "NIC in", "host1", 10) == pytest.approx(expected, rel=0.02)
+
+
 def test_pipeline_traffic_is_the_activations_that_cross_the_cut():
     simulated = find_plan(describe_job(checkpoint=FULL_STATE), describe_cluster(2), "pipeline")
     cut = len(simulated.plan.strategy.stages[0].splits)

@@ -109,11 +109,11 @@ def test_a_step_of_mostly_traffic_calibrates_each_hosts_cost_and_no_compute_rate
     assert factors == pytest.approx([0.9, 1, 1, 1.1, 1.4, 1])
 
 
-def test_the_deviation_has_half_the_variance_of_samples_around_their_estimates():
+def test_the_deviation_is_that_of_each_sample_from_the_estimate_before_it():
     tracker = SpeedTracker()
     sample_work(tracker, {})
     nodes = sample_work(tracker, dict.fromkeys(["node0", "node1"], StepWork(6.0, 500.0)))
-    assert nodes["node2"].speed_deviation == pytest.approx(log(1.2) * (2 / 6 / 2) ** 0.5)
+    assert nodes["node2"].speed_deviation == pytest.approx(log(1.2) * (2 / 6) ** 0.5)
 
 
 def test_a_straggler_and_its_recovery_show_when_traffic_hides_the_other_nodes_rates():

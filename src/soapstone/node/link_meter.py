@@ -11,7 +11,7 @@ import psutil
 from msgspec.structs import replace
 
 from soapstone.protocol.messages import LinksMeasured, MeasureLinks
-from soapstone.spec.cluster import DEFAULT_NETWORK_CPU_SECONDS_PER_GB
+from soapstone.spec.cluster import BACKGROUND_COST_RATIO, DEFAULT_NETWORK_CPU_SECONDS_PER_GB
 from soapstone.storage import messages
 from soapstone.storage.segment import PIECE_BYTES
 from soapstone.transport.address import Address
@@ -20,9 +20,6 @@ from soapstone.transport.connection import Connection, open_connection
 ROUND_TRIP_COUNT = 3
 MARGIN_FRACTION = 0.2
 """The first and the last part of the load are not measured: peers start at different times."""
-
-JOB_COST_RATIO = 1.25
-"""The CPU time of a job's bytes over that of this measurement's (journal/link-measurement.md)."""
 
 SATURATED_FRACTION = 0.8
 UPLINK_LIMIT_FRACTION = 0.65
@@ -84,8 +81,8 @@ def measure_links(request: MeasureLinks, secret: str) -> LinksMeasured | None:
 
 
 def _get_cpu_seconds_per_gb(load: _Counters) -> float:
-    seconds = JOB_COST_RATIO * load.busy_seconds * 1e9 / (load.sent_bytes + load.received_bytes)
-    return seconds or DEFAULT_NETWORK_CPU_SECONDS_PER_GB
+    seconds = load.busy_seconds * 1e9 / (load.sent_bytes + load.received_bytes)
+    return BACKGROUND_COST_RATIO * seconds or DEFAULT_NETWORK_CPU_SECONDS_PER_GB
 
 
 def _get_interface_gbit_s(load: _Counters) -> float:

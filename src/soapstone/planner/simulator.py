@@ -18,7 +18,8 @@ from soapstone.planner.problem import Problem
 from soapstone.planner.stage_profile import ShardUse, UseKind, get_traffic_usage
 from soapstone.planner.workload import get_step_tokens
 from soapstone.program.node_program import ActionKind
-from soapstone.spec.plan import Task
+from soapstone.spec.cluster import BACKGROUND_COST_RATIO
+from soapstone.spec.plan import Phase, Task
 
 _MAX_SEGMENT_COUNT = 8
 """A task that fetches or flushes resident shards runs in several parts, each with its flow."""
@@ -118,6 +119,7 @@ class _StepBuilder:
         flushes = self._select_uses(order[::-1], UseKind.LAST_FLUSH)
         for task in order:
             self._add_task(task, fetches.get(task, []), flushes.get(task, []))
+        self._request_idle_fetches()
         last_activities = self._add_resident_flows()
         for task in order:
             self._add_transfers(task)
@@ -153,6 +155,8 @@ class _StepBuilder:
                 for node, work in zip(nodes, profile.work, strict=True)
             }
             traffic = get_traffic_usage(hardware, profile.traffic, nodes, nodes)
+            for resource in traffic.keys() & cores.keys():
+                traffic[resource] /= BACKGROUND_COST_RATIO
             uses = [use for use in profile.uses if use.kind in (UseKind.GATHER, UseKind.FLUSH)]
             self._loads[key] = _TaskLoads(
                 Load(cores, seconds.compute),
@@ -211,6 +215,15 @@ class _StepBuilder:
             return 1 + bool(uses)
         owner_count = len(stage.replicas) * stage.width
         return min(_MAX_SEGMENT_COUNT, max(2, round(chunk_count / owner_count / 2)))
+
+    def _request_idle_fetches(self) -> None:
+        """A replica without micro-batches still fetches its resident weights, to relay them."""
+        for index, route in enumerate(self._schedule.routes):
+            stage, profile = self._stages[index], self._assembly.profiles[index][Phase.FORWARD]
+            if uses := tuple(use for use in profile.uses if use.kind == UseKind.FETCH):
+                for replica in sorted(set(range(len(stage.replicas))).difference(route)):
+                    request = _Request(self.graph.add_activity(Load({})), stage.replicas[replica])
+                    self._requests[index, uses].append(request)
 
     def _add_resident_flows(self) -> list[int]:
         """Add the requested fetches and flushes, and return the latter. Fetches are in order.

@@ -21,6 +21,7 @@ from soapstone.program.instructions import (
     Template,
     Wait,
 )
+from soapstone.spec.cluster import BACKGROUND_COST_RATIO
 from soapstone.spec.plan import Phase
 
 Traffic = dict[tuple[int, int], tuple[float, int]]
@@ -171,7 +172,8 @@ class PhaseProfile:
         for rank, direction in ((sender, 1), (receiver, 2)):
             node = nodes[rank]
             thread_seconds = byte_count * hardware.get_cpu_byte_seconds(node, is_local=True)
-            thread_seconds += is_remote * hardware.get_driver_seconds(node, byte_count, 1)
+            driver_seconds = hardware.get_driver_seconds(node, byte_count, 1)
+            thread_seconds += is_remote * driver_seconds / BACKGROUND_COST_RATIO
             for key, seconds in (
                 (3 * rank, thread_seconds + hardware.message_seconds[node]),
                 (3 * rank + direction, byte_count * hardware.nic_byte_seconds[node] * is_remote),

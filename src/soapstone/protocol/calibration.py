@@ -174,13 +174,10 @@ class Calibrator:
         self._add_sample("compute", rate)
 
     def add_errors(self, errors: Collection[float]) -> None:
-        """Add the logarithm of each node's speed over its previous estimate.
-
-        Half of their variance is the estimates' own, which already spreads the simulated speeds.
-        """
+        """Add the logarithm of each node's speed over its previous estimate."""
         if len(errors) > 2 and any(errors):
             squares = (min(abs(error), MAX_SPEED_ERROR) ** 2 for error in errors)
-            self._add_sample("deviation", sqrt(fmean(squares) / 2))
+            self._add_sample("deviation", sqrt(fmean(squares)))
 
     def _add_sample(self, key: str, value: float) -> None:
         self._means[key] = self._means.get(key, _LogMean()).add_sample(value)

@@ -8,6 +8,11 @@ import msgspec
 DEFAULT_NETWORK_CPU_SECONDS_PER_GB = 0.35
 DEFAULT_IDLE_MEMORY_BYTES = 45 * 10**6
 
+BACKGROUND_COST_RATIO = 1.25
+"""`network_cpu_seconds_per_gb` over the cost of back-to-back transfers, such as those of the link
+measurement and those between the ranks of a replica (journal/simulator.md).
+"""
+
 
 class Node(msgspec.Struct, frozen=True, kw_only=True):
     """One node. Nodes with the same `host` share that host's network interface and disk.
