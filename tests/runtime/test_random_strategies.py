@@ -13,7 +13,7 @@ from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.program.instructions import Gather, Pool, Send
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.node_program import Program
-from tests.support.engines import build_cluster, run_engines, run_reference
+from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 from tests.support.jobs import build_tiny_job
 from tests.support.sharding import use_threads
 from tests.support.wait_cycles import find_blocked_nodes
@@ -74,7 +74,8 @@ def test_random_strategies_equal_the_reference(tmp_path, group):
         check_schedule(plan.strategy, plan.schedule)
         program = Program(lower_strategy(job, graph, plan.strategy), plan.schedule)
         assert find_blocked_nodes(program, len(plan.nodes)) == [], f"seed {seed}"
-        with use_threads(4 if group % 4 == 0 else 1):  # With threads, launches are asynchronous.
+        # With threads, launches are asynchronous.
+        with use_threads(4) if group % 4 == 0 else use_one_cpu():
             results = run_engines(job, plan)
         assert results == run_reference(job), f"seed {seed}"
 

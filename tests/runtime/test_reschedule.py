@@ -10,7 +10,7 @@ from soapstone.protocol.speeds import Speed, scale_cluster
 from soapstone.runtime import work_meter
 from soapstone.runtime.executor import TaskTiming
 from soapstone.spec.plan import Schedule
-from tests.support.engines import build_cluster, run_engines, run_reference
+from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 from tests.support.jobs import build_tiny_job
 
 
@@ -63,7 +63,8 @@ def test_rebalanced_random_strategies_equal_the_reference(tmp_path):
         def offer_schedule(index, engine, step, schedules=schedules):
             engine.offer_schedule(step, schedules[step]).result()
 
-        assert run_engines(job, plan, before_step=offer_schedule) == expected, seed
+        with use_one_cpu():
+            assert run_engines(job, plan, before_step=offer_schedule) == expected, seed
     assert change_count >= 8
 
 

@@ -1,9 +1,12 @@
 """Runs the engines of a plan on threads of this process, over real sockets and without disks."""
 
+import os
 from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
+from contextlib import contextmanager
 from functools import partial
 
 import msgspec
+import psutil
 
 from soapstone.models.weights import load_initial_weights
 from soapstone.optimizer.state import format_digest, hash_chunk
@@ -30,6 +33,17 @@ def run_reference(job):
     """Return the reference's (metrics, digest) for each step."""
     trainer = ReferenceTrainer(job, 1)
     return [trainer.run_step(step) for step in range(1, job.last_step + 1)]
+
+
+@contextmanager
+def use_one_cpu():
+    """Keep this thread and new ones on its CPU, where passing the GIL costs much less."""
+    cpu_ids = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {psutil.Process().cpu_num()} & cpu_ids or cpu_ids)
+    try:
+        yield
+    finally:
+        os.sched_setaffinity(0, cpu_ids)
 
 
 def run_engines(job, plan, timeout_seconds=300, before_step=lambda index, engine, step: None):
