@@ -6,6 +6,7 @@ import pytest
 
 from soapstone.node.machine import MachineShares, choose_node_count, divide_machine
 from soapstone.node.options import NodeOptions
+from soapstone.protocol.api import Planning
 
 
 @pytest.mark.parametrize(
@@ -22,10 +23,17 @@ def test_only_many_nodes_on_a_cpu_change_priority_and_timeouts(
 
 @pytest.mark.parametrize(
     ("cpu_count", "gibibytes", "expected"),
-    [(1, 1, 2), (16, 64, 2), (32, 64, 2), (48, 128, 4), (64, 256, 4), (192, 768, 16), (192, 16, 4)],
+    [(1, 1, 1), (16, 64, 1), (32, 64, 2), (48, 128, 4), (64, 256, 4), (192, 768, 16), (192, 16, 4)],
 )
 def test_default_node_count_follows_cores_and_memory(cpu_count, gibibytes, expected):
     assert choose_node_count(cpu_count, gibibytes << 30) == expected
+
+
+@pytest.mark.parametrize(("strategy", "expected"), [("search", (1, 16)), ("pipeline", (2, 8))])
+def test_a_small_machine_is_divided_only_for_a_strategy(monkeypatch, strategy, expected):
+    monkeypatch.setattr("os.sched_getaffinity", lambda _: set(range(16)))
+    shares = divide_machine(None, None, needs_several_nodes=Planning(strategy).needs_several_nodes)
+    assert (shares.node_count, shares.core_count) == expected
 
 
 def test_a_given_share_is_not_multiplied_on_a_large_machine(monkeypatch):

@@ -85,9 +85,7 @@ Step = Annotated[int | None, typer.Option("--step", min=1, help="A kept step. De
 
 NodeCount = Annotated[
     int | None,
-    typer.Option(
-        "--nodes", min=1, max=MAX_NODE_COUNT, help="Default: one for about 16 cores, at least 2."
-    ),
+    typer.Option("--nodes", min=1, max=MAX_NODE_COUNT, help="Default: one for about 16 cores."),
 ]
 CoresPerNode = Annotated[
     int | None,

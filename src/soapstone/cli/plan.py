@@ -63,7 +63,9 @@ def run_plan(
 
     planning = options.build_planning(strategy, search_seed, plan_path)
     if node_count or core_count or memory_bytes or not (cluster_path or address):
-        cluster = _describe_machine(cluster_path, node_count, core_count, memory_bytes)
+        cluster = _describe_machine(
+            cluster_path, node_count, core_count, memory_bytes, planning.needs_several_nodes
+        )
     elif cluster_path is not None:
         cluster = read_cluster(cluster_path)
     else:
@@ -95,6 +97,7 @@ def _describe_machine(
     node_count: int | None,
     core_count: int | None,
     memory_bytes: int | None,
+    needs_several_nodes: bool,
 ) -> Cluster:
     from soapstone.node.machine import divide_machine
 
@@ -102,4 +105,5 @@ def _describe_machine(
         raise InputError(
             f"--cluster {cluster_path} excludes --nodes, --cores-per-node and --memory-per-node"
         )
-    return divide_machine(None, node_count, core_count, memory_bytes).estimate_cluster()
+    shares = divide_machine(None, node_count, core_count, memory_bytes, needs_several_nodes)
+    return shares.estimate_cluster()

@@ -39,12 +39,15 @@ def run_train(
     from soapstone.outputs.directory import OutputDirectory
 
     directory = OutputDirectory(output)
-    shares = divide_machine(directory.state_path, node_count, core_count, memory_bytes)
+    planning = options.build_planning(strategy, search_seed, plan_path)
+    shares = divide_machine(
+        directory.state_path, node_count, core_count, memory_bytes, planning.needs_several_nodes
+    )
     training = Training(
         job_path,
         directory,
         shares,
-        options.build_planning(strategy, search_seed, plan_path),
+        planning,
         pause_timeout_seconds,
         accepts_timestamps,
     )

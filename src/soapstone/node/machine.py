@@ -76,8 +76,8 @@ class MachineShares:
 
     def describe(self) -> str:
         """Return text such as `4 nodes with 2 core(s) and 8.0 GiB each`."""
-        memory = format_bytes(self.memory_bytes)
-        return f"{self.node_count} nodes with {self.core_count} core(s) and {memory} each"
+        memory, noun = format_bytes(self.memory_bytes), "nodes" if self.node_count > 1 else "node"
+        return f"{self.node_count} {noun} with {self.core_count} core(s) and {memory} each"
 
     def estimate_cluster(self) -> Cluster:
         """Return the nodes with their exact capacities and assumed speeds."""
@@ -99,9 +99,9 @@ class MachineShares:
 
 
 def choose_node_count(cpu_count: int, memory_bytes: int) -> int:
-    """Return the largest power of two that leaves each node its minimum share, and at least 2."""
+    """Return the largest power of two that leaves each node its minimum share, and at least 1."""
     max_count = min(cpu_count // MIN_CHOSEN_NODE_CORES, memory_bytes // MIN_CHOSEN_NODE_BYTES)
-    return 1 << max(1, max_count.bit_length() - 1)
+    return 1 << max(0, max_count.bit_length() - 1)
 
 
 def divide_machine(
@@ -109,15 +109,19 @@ def divide_machine(
     node_count: int | None,
     core_count: int | None = None,
     memory_bytes: int | None = None,
+    needs_several_nodes: bool = True,
 ) -> MachineShares:
     """Return each node's resources. None selects an equal share of what is available.
 
     The nodes' disk is the free space at `state_directory` plus what they already store there.
+    Without `needs_several_nodes`, the default may be one node, which exchanges nothing.
     """
     if node_count is None:
         has_given_share = core_count or memory_bytes
         totals = len(os.sched_getaffinity(0)), read_total_bytes()
-        node_count = 2 if has_given_share else choose_node_count(*totals)
+        node_count = (
+            2 if has_given_share else max(1 + needs_several_nodes, choose_node_count(*totals))
+        )
     directory = (state_directory or Path()).absolute()
     existing_parent = next(path for path in (directory, *directory.parents) if path.exists())
     stored_files = directory.rglob("*") if state_directory else ()

@@ -34,6 +34,11 @@ class Planning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Whether the planner is free to choose any strategy."""
         return self.strategy == "search" and self.plan is None
 
+    @property
+    def needs_several_nodes(self) -> bool:
+        """Whether the user asked for a way to divide the work among nodes."""
+        return len(self.plan.nodes) > 1 if self.plan else self.strategy != "search"
+
 
 class Specification(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """What a user asked for."""
