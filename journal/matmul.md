@@ -184,6 +184,59 @@ The float32 ranges overlap; the products' own figures predict 2 to 3%. On Zen 3,
 957, 983 and 969 tokens/s against 970, 945 and 886. The medians of its products were 0.6 and 2.3 points
 lower on 1 and 8 threads, and 2 to 2.6 points higher on 16, all within the spread of the runs.
 
+## A fourth pass: small weight gradients on many threads
+
+[One node of 16 threads](step-time.md#one-node-for-the-whole-machine) lost in the weight gradients what it saved in
+the exchange. With 16,384 rows they ran at 63% in bfloat16, against 79 to 81% for the other products. A 192 x 576
+output gives a thread about 96 x 64 elements, so it packs one value for every 38 products. One thread alone reaches 40%
+on that rectangle and 75% on 192 x 192. Cuts at 16 rows also left some threads 18% more than the mean.
+
+I had rejected a split by token blocks, because the computed traffic on 8 threads fell by only a tenth. That ignored the
+packing instructions and the imbalance. Now up to all threads take the same rectangle for different token blocks, until
+each has 48,000 elements. They add a tile to the accumulator under a spin lock, from a table indexed by its address.
+
+16 threads and 16,384 rows that are cold in DRAM, as bfloat16 / float32. Variants alternated call by call:
+
+| Version | 192 x 576 | 576 x 576 | 256 x 1,280 | 1,536 x 576 |
+|---|---|---|---|---|
+| Before | 33 / 49 | 54 / 69 | 51 / 62 | 68 / 83 |
+| Parts of the token blocks, with locks | 44 / 55 | 60 / 66 | 61 / 68 | 68 / 83, not split |
+| Unlocking with a store instead of an exchange | 46 / 61 | 63 / 73 | 63 / 72 | 69 / 83 |
+| Parts start at different rectangles (kept) | 48 / 63 | 64 / 76 | 62 / 73 | 68 / 84 |
+| That, with 200,000 elements a thread | 50 / 64 | 68 / 76 | 65 / 74 | 73 / 82 |
+| Private accumulators, without their final sum; another run | 51 / 71 | 66 / 80 | 63 / 77 | 68 / 80 |
+
+Private accumulators would need a second pass that costs about what they gain (estimated). From these figures the
+135M model's step on 16 threads gains 2 to 3%. On two nodes of 8 threads, time-sliced runs showed nothing: 5.53 against
+5.51 s in bfloat16, and 7.84 against 7.83 s in float32.
+
+Two mistakes:
+
+- The first version ran at 8 to 15%, and I blamed cache lines that move between cores. A shadowed variable had
+  disabled the locks, so each part waited for the previous one.
+- Calling `sched_yield` in the lock's loop cost *every* product 3 points, although they never reach it. LLVM spilled
+  the tile's 24 registers before the branch. The loop only pauses now.
+
+### Operands stored as bfloat16
+
+Operands that are always in the cache raise the large bfloat16 weight gradients from 70 to 77% to 78 to 87%, so I
+expected about half of that from 2-byte activations. Commit 3075243 packs such operands, with equal bits in one check.
+
+| 16 threads | Forward, 1,536 x 576 | 2,048 x 5,632 | Weight gradient, 1,536 x 576 | 2,048 x 5,632 |
+|---|---|---|---|---|
+| Without that code | 82.9 | 88.5 | 66.2 | 76.9 |
+| With it, float32 operands | 81.3 | 86.5 | 64.1 | 78.0 |
+| With it, all activations in 2 bytes | 83.1 | 88.8 | 72.5 | 81.3 |
+
+The extra branch in the inner loop costs about what the forward products gain. The residual stream's gradient, the
+attention output and the logits would stay float32, so a step would gain about 2% (estimated), for a second element
+type in four kernels, the lowering and the planner. Reverted.
+
+The host appears to map this machine's memory in 4 KiB pages: a pointer chase over 8,192 lines takes 7 ns a step if they
+are adjacent and 20 ns if each is on its own page, inside the guest's huge pages. I therefore suspected page walks in the
+weight gradient, whose strips read 192 bytes of each row. But strips of 96 rows halve those walks and gained nothing.
+Nor did groups of one token block, prefetching the right operand, or 8 words an iteration.
+
 ## What remains
 
 Samples of a bfloat16 step of the 135M model with 20 layers, 6,144 rows on 6 Zen 5 threads, before the
@@ -208,10 +261,5 @@ a perfect kernel would make them 14 to 22% faster.
 
 Not built:
 
-- Activations that their producers store as bfloat16 would remove the left operand's conversion and half
-  of its traffic, an estimated 3 to 4% of a bfloat16 step. Every operator and transfer would have to
-  know two element types.
 - Weights that stay packed would save 3 points at most: that is the gain when the right operand is always
   in the cache, at 2,048 rows, and it falls with more rows.
-- Splitting a small weight gradient by token block. For 192 x 576 on 8 threads, the accumulator would
-  move between cores, and the computed traffic falls only from 4.7 to 4.2 MB a block.

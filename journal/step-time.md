@@ -70,6 +70,40 @@ nodes of 10 to 19 cores, and at least two. Machines with more than 32 cores were
 I first chose nodes of 8 cores, because one run of 2 x 16 took 4.54 s against 3.77 s. That run's virtual
 CPUs had waited 94 s for the host, against 1 to 35 s in the others, and the result did not repeat.
 
+## One node for the whole machine
+
+I had taken two nodes as the minimum, because a step needs two stores. But `--nodes 1` has always started a second
+store, and I had never timed it. A profile of a 0.5B model on two nodes of 4 cores showed what the second worker costs:
+5.6% of all samples idle, mostly at the end of a step, and 3.2% of the core time in the exchange's threads.
+
+Seconds a step on Zen 5. Both commands ran at once, each stopped and continued in turn for 0.5 s, with equal digests:
+
+| Model | Cores | Two nodes | One node |
+|---|---|---|---|
+| 135M, bfloat16 | 8 | 5.36 | 5.08 |
+| qwen2_350m, bfloat16 | 8 | 13.03 | 12.12 |
+| 1.1B with 5 layers, bfloat16 | 16 | 3.71, 3.96, 4.76, 4.02 | 3.67, 3.46, 5.30, 3.93 |
+| The same, float32 | 16 | 6.70 | 6.55 |
+| 135M, bfloat16 | 16 | 4.75 | 4.78 |
+| The same after [the change to weight gradients](matmul.md#a-fourth-pass-small-weight-gradients-on-many-threads) | 16 | 5.51 | 5.53 |
+| The same, float32 | 16 | 7.83 | 8.00 |
+
+The whole 1.1B model in bfloat16 on 16 cores, in alternating runs of `step_breakdown.py`, which compares no digests:
+
+| Nodes | Kernels | Waits for the other node | Waits for a commit | Step | Planned memory |
+|---|---|---|---|---|---|
+| 1 | 12.67, 13.43 | | 0.95, 0.92 | 13.95, 14.69 | 45 GiB |
+| 2 | 14.19, 13.99 | 0.30, 0.28 | 0.22, 1.81 | 15.04, 16.45 | 58 GiB |
+
+So one node gains up to 9% where a step has few tokens for each parameter, and loses up to 2% on the narrow model. It is
+now the default of `train` and `plan` below 20 cores. Two nodes gave no availability in return: losing either paused the
+job. One node of 32 cores was not measured, so such machines keep two.
+
+The writer and the stores still take 3.9% of that model's core time. In a script, Unix sockets with `vmsplice` cut the
+cost of a hashed transfer from 0.55 to 0.23 to 0.33 CPU s/GB; Unix sockets alone gave 0.43 to 0.52, and TCP with
+`vmsplice` 0.40 to 0.56. The best would save under 2% of a step, only within one machine, and needs a second kind of
+listener. Not built.
+
 ## The 1.1B model is probably bound by its commit
 
 On 16 Zen 5 cores in bfloat16, it ran at 0.76 times the rate of durable PyTorch. The disk was too small for a

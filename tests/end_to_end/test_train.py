@@ -202,3 +202,18 @@ def test_plan_file_is_used(tmp_path, output):
     run_command(*list_arguments(job_path, output, 3, "--plan", plan_path))
     assert read_json(output / "plan.json")["strategy"] == read_json(plan_path)["strategy"]
     check_equals_reference(output, run_reference(job_path))
+
+
+@BOTH_FORMATS
+def test_a_single_node_resumes_from_either_copy(job_path, output, snapshot_interval):
+    options = "--set", f"checkpoint.snapshot_every={snapshot_interval}"
+    for step, wiped_name in ((30, "node0"), (60, "node1")):
+        with start_train(job_path, output, 1, *options, blocked_step=step + 1) as (train, _):
+            train.wait_for_step(output, step)
+            processes = train.list_descendants()
+            train.process.kill()
+            wait_until_ended(processes)
+        shutil.rmtree(output / "state" / wiped_name)
+    result = run_command(*list_arguments(job_path, output, 1, *options))
+    assert "resuming after step 60" in result.stdout
+    check_results(job_path, output)
