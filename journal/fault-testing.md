@@ -276,3 +276,67 @@ process's sockets before it signals the children, and the signal reaches a worke
 worker that waited for `StartWorker` saw the closed connection first. No result was affected. The link's receiving
 thread handled that case, but the first two reads, every send and the zygote did not. All now exit without output.
 `tests/node/test_zygote.py` closes the connection at three points, and fails at each without the fix.
+
+### A search for the others
+
+Ordinary runs found nothing, so I read each process for what a peer's end can do to it, and forced each suspected
+timing. I also ran the process-level tests with pauses: a thread in every Python process, the tests' own included, held
+the GIL at exponential intervals, for a log-uniform time between 1% and 100% of a limit. The switch interval was 0.1 ms.
+
+| Tests | Mean interval, longest pause | Test processes / cores | Result |
+|---|---|---|---|
+| All, before these fixes | None | 7 / 18 | 2,037 passed; three logged bug 3 |
+| `faults` | 0.25 s, 0.3 s | 14 / 11 | 125 of 127; see "A wrong lead" |
+| Other process-level | 0.25 s, 0.3 s | 6 / 7 | 365 of 366: assumption 2 |
+| `faults`, on tmpfs | 1.5 s, 2.5 s | 11 / 8 | 125 of 127: bug 7 |
+| `faults`, on tmpfs | None | 6 / 6 | 127 passed |
+| Other process-level | 1 s, 1.2 s | 5 / 4 | 215 passed |
+| `faults`, after all fixes | 1 s, 1.5 s | 13 / 10 | 127 passed |
+| `faults`, on tmpfs | 0.1 s, 0.1 s | 7 / 6 | 127 passed |
+| Other process-level | 0.25 s, 0.3 s | 6 / 4 | 215 passed |
+| All | None | 8 / 10 | 2,055 passed |
+
+No bug gave a wrong digest or lost a step. Each has a deterministic test.
+
+| | Bug | Effect | Test |
+|---|---|---|---|
+| 1 | A client left before the controller read its request's body, as when the controller is frozen | Traceback | `control/test_server.py` |
+| 2 | A takeover lost etcd while it loaded the jobs, and nothing awaited the failed load | Traceback | `control/test_takeover.py` |
+| 3 | SIGTERM cancelled the handler of a node that had connected but not joined | Traceback | `control/test_server.py` |
+| 4 | A killed controller left half a request in its planner's pipe | Traceback | `control/test_planners.py` |
+| 5 | The fix above took an invalid message for a closed connection | A worker ended without a reason | `node/test_zygote.py` |
+| 6 | A start went to a dead standby that was still being reaped | One more recovery | `node/test_supervisor.py` |
+| 7 | A controller's start counted as a departure, so a node that left 5 to 10 s later was not waited for | Needless copies, which could finish between a test's kills of two holders | `protocol/test_decisions.py` |
+
+Four tests assumed a timing. Each failed when I forced the other one, and passes under it now.
+
+| | Test | Assumption | Forced by | Now |
+|---|---|---|---|---|
+| 1 | `node/test_agent.py` | Two workers stop at the same instant | 0.1 s after each message: 4 of 15 failed | Only a "peer" failure of a generation that the test has stopped is skipped |
+| 2 | The same | Both nodes get samples | One measured speed divided by 5 | Its plans use one profile for both |
+| 3 | `test_fault_at_each_phase`, at `copy` | A computing node holds chunks | A kill just after the node joined the plan: 4 of 4 waited for a copy until the timeout | It first waits for a commit of that generation |
+| 4 | `runtime/test_arena.py` | No garbage is freed while it measures the resident set | A collection of 32 MiB | It collects first |
+
+**A wrong lead.** Two frozen members ended without output at the same moment. That was when the shell that had started
+the run exited, and a stopped child of a plain script died of SIGHUP in the same way. I also suspected that the
+simulator depends on string hashes, but 160 schedules ended at the same times under three hash seeds.
+
+**Suspected from reading, but neither seen nor changed:**
+
+- At the phases `fence` and `plan`, a switch of plans may pass the breakpoint just before it is set. The test would
+  then kill only a standby, and wait for a recovery that never starts.
+- `test_restored_metadata_never_shows_an_earlier_step` may kill the controller in the milliseconds between its survey
+  and its `Retain`.
+- A frozen backup process keeps one of its node's four copy slots. The controller repeats the backup.
+- A killed speed probe, or a launcher that is killed just as a member starts or ends, leaves a traceback in the log of
+  a process that then ends.
+
+### Time and disk of the suite
+
+The engine tests run up to seven engines on the threads of one process, and passing the GIL between CPUs dominated
+them. Three groups of random strategies at once took 39, 43 and 29 s, against 19, 17 and 18 s with each process on one
+CPU, measured alternately. One CPU hides races between kernels, so a quarter of the groups and the named strategies
+still use all.
+
+pytest now deletes the directories of passed tests. It then gives a later test the same path, so the tests that name
+`memory://` URLs after it clear that file system.

@@ -1,5 +1,6 @@
 import contextlib
 import dataclasses
+import shutil
 import uuid
 
 import pytest
@@ -11,8 +12,11 @@ from tests.support.etcd import EtcdCluster
 
 @pytest.fixture(scope="module")
 def shared_etcd(tmp_path_factory):
-    with EtcdCluster(tmp_path_factory.mktemp("etcd")) as cluster:
+    directory = tmp_path_factory.mktemp("etcd")
+    with EtcdCluster(directory) as cluster:
         yield cluster
+    for path in directory.glob("etcd*/member"):  # Each preallocates 128 MB.
+        shutil.rmtree(path)
 
 
 @pytest.fixture
