@@ -61,6 +61,12 @@ def test_a_capped_uplink_bounds_the_step_only_with_contention():
     assert get_step_seconds(job, cluster, simulated.plan, contention=False) < uplink_seconds / 2
 
 
+@pytest.mark.parametrize(("gbit_s", "expected"), [(1.0, True), (None, False)])
+def test_a_plan_tells_its_workers_whether_uplinks_are_limited(gbit_s, expected):
+    cluster = describe_cluster(4, nodes_per_rack=2, uplink_gbit_s=gbit_s)
+    assert plan_job(describe_job(), cluster, "data").has_limited_uplinks == expected
+
+
 def test_rack_leaders_relieve_the_uplink():
     job, cluster = describe_job(), describe_cluster(12, nodes_per_rack=6, uplink_gbit_s=1.0)
     direct = plan_job(job, cluster, "data")

@@ -5,10 +5,10 @@ import numpy as np
 import pytest
 
 from soapstone.models.build import build_graph
-from soapstone.runtime import weight_exchange
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import Peers, WeightAck, WeightRequest
+from soapstone.runtime.weight_exchange import WeightExchange, Window
 from tests.support.jobs import build_tiny_job
 
 OWNER, WORKER_COUNT = 40, 100
@@ -22,16 +22,16 @@ class RecordingMesh:
         self.receivers.append(peer)
 
 
-@pytest.mark.parametrize(("window_chunks", "expected_count"), [(10, 10), (1, 2)])
+@pytest.mark.parametrize(("window_chunks", "expected_count"), [(10, 10), (1, 4)])
 def test_an_owner_serves_one_window_at_a_time_from_its_successor_on(
-    tmp_path, monkeypatch, window_chunks, expected_count
+    tmp_path, window_chunks, expected_count
 ):
     graph, monitor, mesh = build_graph(build_tiny_job(tmp_path)), Monitor(), RecordingMesh()
     region = graph.chunks[0].region
     weights = np.zeros((region.row_count, region.column_count), np.float32)
-    monkeypatch.setattr(weight_exchange, "WINDOW_BYTES", window_chunks * weights.nbytes)
+    window = Window(window_chunks * weights.nbytes, 4)
     peers, ownership = Peers(OWNER, monitor), Ownership(graph, [OWNER] * len(graph.chunks))
-    exchange = weight_exchange.WeightExchange(peers, monitor, ownership, None, {0: weights}, [])
+    exchange = WeightExchange(peers, monitor, ownership, None, {0: weights}, [], window)
     peers.connect(lambda _: mesh)
     expected_order = [*range(OWNER + 1, WORKER_COUNT), *range(OWNER)]
     for peer in sorted(expected_order):

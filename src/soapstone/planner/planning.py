@@ -203,4 +203,5 @@ def _build_plan(
         predicted=Prediction(step_seconds, max(assembly.memory_bytes), step_seconds * step_count),
         search_seconds=search_seconds,
         snapshot_interval=problem.snapshot_interval,
+        has_limited_uplinks=bool(problem.hardware.uplink_byte_seconds),
     )

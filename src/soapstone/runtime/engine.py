@@ -69,7 +69,14 @@ class Engine:
         self._monitor, self._peers = monitor, Peers(node_index, monitor)
         routes = ExchangeRoutes(self._lowerings[True])
         self._parameters = Parameters(
-            self.graph, owners, routes, arena, layout, self._peers, monitor
+            self.graph,
+            owners,
+            routes,
+            arena,
+            layout,
+            self._peers,
+            monitor,
+            plan.has_limited_uplinks,
         )
         channels = Channels(self._peers, monitor)
         self._executor = Executor(job.seed, arena, self._parameters, channels, monitor)

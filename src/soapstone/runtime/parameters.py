@@ -18,7 +18,7 @@ from soapstone.runtime.gradient_sender import GradientSender
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import Peers
-from soapstone.runtime.weight_exchange import Fetch, WeightExchange
+from soapstone.runtime.weight_exchange import DEFAULT_WINDOW, UPLINK_WINDOW, Fetch, WeightExchange
 
 
 class Parameters:
@@ -37,6 +37,7 @@ class Parameters:
         layout: ArenaLayout,
         peers: Peers,
         monitor: Monitor,
+        has_limited_uplinks: bool,
     ) -> None:
         self._arena, self._layout, self._step = arena, layout, 0
         self.locks: dict[ParameterShard | None, threading.Lock] = defaultdict(threading.Lock)
@@ -62,7 +63,8 @@ class Parameters:
         ownership = Ownership(graph, owners)
         shape = (layout.staging_elements,)
         staging = [arena.get_array(offset, shape, np.uint16) for offset in layout.staging_buffers]
-        self.exchange = WeightExchange(peers, monitor, ownership, routes, weights, staging)
+        window = UPLINK_WINDOW if has_limited_uplinks else DEFAULT_WINDOW
+        self.exchange = WeightExchange(peers, monitor, ownership, routes, weights, staging, window)
         self.collector = GradientCollector(peers, monitor, ownership, sums, receive_buffers)
         self.sender = GradientSender(
             peers, monitor, ownership, routes, self.collector, send_buffers

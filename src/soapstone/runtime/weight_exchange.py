@@ -17,13 +17,16 @@ from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.ownership import Ownership, Piece
 from soapstone.runtime.peers import Peers, WeightAck, WeightData, WeightRequest, get_byte_views
 
-WINDOW_BYTES = 1 << 20
-MIN_WINDOW_MESSAGES = 2
-"""A node has more unacknowledged bytes than WINDOW_BYTES only in this many messages.
 
-Larger windows overflow the queue of a saturated uplink, and TCP then waits for retransmission
-timeouts (journal/saturated-uplinks.md).
-"""
+class Window(NamedTuple):
+    """A node has more unacknowledged bytes than `byte_count` only in `message_count` messages."""
+
+    byte_count: int
+    message_count: int
+
+
+DEFAULT_WINDOW, UPLINK_WINDOW = Window(8 << 20, 4), Window(1 << 20, 2)
+"""The default overflows the queue of a saturated uplink (journal/saturated-uplinks.md)."""
 
 _PieceKey = tuple[int, tuple[int, ...]]
 """A chunk's number and a resident shard's region."""
@@ -81,6 +84,7 @@ class WeightExchange:
         routes: ExchangeRoutes,
         owned: dict[int, Matrix],
         staging: list[NDArray[np.uint16]],
+        window: Window,
     ) -> None:
         self._peers, self._monitor, self._ownership, self._owned = peers, monitor, ownership, owned
         self._routes, self._free_staging, self._request_ids = routes, staging, count()
@@ -92,7 +96,7 @@ class WeightExchange:
         self._unarrived: dict[_PieceKey, list[_Pending]] = defaultdict(list)
         self._ready: list[_Pending] = []
         self._unacknowledged_bytes: dict[tuple[int, int], int] = {}  # By peer and request.
-        self._window_bytes = 0
+        self._window, self._window_bytes = window, 0
         peers.register(WeightAck, self._handle_ack)
         peers.register(WeightRequest, self._handle_request)
         peers.register(WeightData, self._handle_data, self._get_buffers)
@@ -178,8 +182,8 @@ class WeightExchange:
         self._serve_requests()
 
     def _is_window_full(self) -> bool:
-        message_count = len(self._unacknowledged_bytes)
-        return self._window_bytes >= WINDOW_BYTES and message_count >= MIN_WINDOW_MESSAGES
+        byte_count, message_count = self._window
+        return self._window_bytes >= byte_count and len(self._unacknowledged_bytes) >= message_count
 
     def _serve_requests(self) -> None:
         unpublished, published = self._unpublished, self._published

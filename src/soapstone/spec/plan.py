@@ -125,6 +125,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     With `may_reassign`, replicas of one node may take each other's unstarted micro-batches. It is
     set unless the user gave a plan without it (journal/stragglers.md). `estimate_scale` is the
     simulated over the estimated step time of a searched plan, and corrects its repairs' estimates.
+    With `has_limited_uplinks`, owners keep fewer bytes of weights in the network.
     """
 
     version: Literal[1] = 1
@@ -138,6 +139,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     snapshot_interval: SnapshotInterval = 1
     may_reassign: bool = False
     estimate_scale: float = 1.0
+    has_limited_uplinks: bool = False
 
     def list_owners(self) -> list[int]:
         """Return the owner's node index for each chunk."""
