@@ -295,6 +295,8 @@ the GIL at exponential intervals, for a log-uniform time between 1% and 100% of 
 | `faults`, on tmpfs | 0.1 s, 0.1 s | 7 / 6 | 127 passed |
 | Other process-level | 0.25 s, 0.3 s | 6 / 4 | 215 passed |
 | All | None | 8 / 10 | 2,055 passed |
+| `faults`, on tmpfs | 1.5 s, 2.5 s | 8 / 7 | 127 passed |
+| Nodes and threaded tests, on tmpfs | 0.25 s, 0.3 s | 4 / 3 | 220 passed |
 
 No bug gave a wrong digest or lost a step. Each has a deterministic test.
 
