@@ -27,6 +27,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [simulator](simulator.md) | The contention model and its calibration |
 | [scheduler](scheduler.md) | The task order, micro-batches in flight and the assignment of owners |
 | [link-measurement](link-measurement.md) | Measuring link rates and their CPU cost when nodes join |
+| [saturated-uplinks](saturated-uplinks.md) | The window of weights behind a limited uplink |
 | [join-speeds](join-speeds.md) | Which measured differences in speed a plan relies on |
 | [stragglers](stragglers.md) | Following each node's speed: new schedules, reassignment and new plans |
 

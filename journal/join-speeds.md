@@ -35,8 +35,24 @@ schedule from the discounted speeds gave the next step 49.0 s on average, and on
 (simulated). So the discount gains nothing for schedules. It is there for new cuts, which cost a restart to undo, and
 for the first samples.
 
-The price is the prediction at join. It uses the lowered speeds and still adds the drift term for the probe's whole
-deviation, so searched plans of the 1.1B model were predicted 6% too fast to 33% too slow. That is open.
+## The prediction at join
+
+Searched plans of the 1.1B model were then predicted 6% too fast to 33% too slow. We blamed the lowered speeds, but their mean
+is within 5% of the median. The error followed the probe's deviation, which ranged from 0.10 to 0.25 between joins, while
+the real error of the shrunk speeds stayed at 0.12 to 0.17. Probably the start of the node disturbs some windows; alone, they gave
+0.09. The probe's deviation still decides the shrinking, but the drift term now gets at most 0.12.
+
+| Probe's deviation | Measured step | Predicted | With the limit |
+|---|---|---|---|
+| 0.10 | 57.1 s | 53.6 | 53.6 |
+| 0.13 | 73.8 | 83.4 | 82.2 |
+| 0.18 | 54.1 | 62.4 | 55.6 |
+| 0.20 | 54.0 | 66.0 | 56.8 |
+| 0.25 | 81.1 | 107.9 | 86.6 |
+
+That is -6 to +11%, on the runs from which the limit was chosen. One new run on 29 machines was predicted at 85.7 s and took
+82.5 and 81.7 s, with the reference's digests. Its probe gave 0.08, so it did not test the limit. Two errors cancel here: on these
+machines the probe is 6 to 15% slower than the steps, and the drift term is too small for deep pipelines.
 
 ## One machine
 

@@ -47,7 +47,7 @@ reported a limit, so the threshold was lowered. Racks that join in several batch
 
 Like machines measured 0.4 to 1.4 Gb/s, depending on their three peers, and the slowest figure set the
 predicted time of a whole collective: one data-parallel plan was 33% too slow. Like nodes now share their
-medians. On one core the limit is the CPU, which both directions share, so the rate is their sum.
+median rate, but [not their CPU cost](simulator.md#the-cost-of-traffic-node-by-node). On one core the limit is the CPU, which both directions share, so the rate is their sum.
 
 Counting stolen time raised the cost from 3.4 to 5.5 s per GB (on different minutes of the same machines).
 Jobs still cost 6.5 to 7 s per GB. We guessed that a saturated stream is batched better, and measured

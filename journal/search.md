@@ -110,3 +110,19 @@ the search then chose one stage in three of three runs. Alternating with `data`,
 two of the three pairs had the same shape and micro-batch size. The controller shared a worker's machine, so the background
 searches that only `search` makes are a suspect; not tested. In two later jobs, calibrated by a 1.1B job, it chose two and
 three stages, which took 5.37 and 5.36 s.
+
+We then guessed that the search still undervalued one stage, but all six plans had one. Their timelines differ in the micro-batch
+size, which the search had halved once and new schedules in three more runs. The 15 steps with 512 tokens took 5.51 s, and the 21 with
+1,024 took 5.29 s. From the median node's last backward task to the step's end, both took 1.8 s, where the model had 1.4 and 1.7 s: the
+slowest flush hides the half micro-batch. Three changes followed, which were measured only together:
+
+- A new schedule does not subdivide micro-batches that can be reassigned.
+- The simulated static shares are replaced by balanced work, plus the longer of half a micro-batch and the longest flush. Adding
+  both preferred 512 tokens by 3%. With unequal costs of traffic, static shares gave 5.6 to 6.1 s, and lost to pipelines.
+- Other shapes must win by half the deviation of speeds. Without that, pipelines won five of six simulated cases at a deviation of
+  0.06, by 4 to 8%, and `3d` plans are often predicted 10% too fast.
+
+On 29 other machines, with the controller on its own and after a 1.1B job, the search chose `data`'s shape and 1,024 tokens three times.
+Steps 2 to 7 took 7.09, 6.87 and 6.64 s, against 6.71, 6.78 and 6.67 s, and all digests equalled the reference's. That is 2.2% slower,
+and 5.7% in the first pair, which for equal plans is noise. Both ran with the [small window](saturated-uplinks.md), since withdrawn
+for such clusters. It may explain a part of the predictions' error of -9 to -18% (-30% in the first run). No other baseline was run.

@@ -124,7 +124,7 @@ the model's.
   values are ratios from the calibration set, but we added them after seeing this result, so we do not
   predict these plans again with them.
 - Data parallelism through the capped uplink took 16.8 s against 12.4 s, with steps from 12.7 to 18.0 s,
-  while the uplink needed 9 s. Credits may wait behind bulk data in the shaper's queue; not tested.
+  while the uplink needed 9 s. The cause was [packet loss](saturated-uplinks.md).
 - In the two worst random plans (-30%), one task had most of the error: a first fetch that ended at 2.8 s
   instead of 0.9 s, and a stage of 11 replicas of width 2 whose tasks took 0.7 s instead of 0.3 s.
   Both have one or two micro-batches, so the step is one chain of latencies. The cause was not found.
@@ -132,10 +132,56 @@ the model's.
 After the kernels changed, attention, weight gradients and rowwise kernels took 0.91, 0.95 and 0.83 of their
 modelled time, relative to matrix products (8 local plans). Their rates were refitted.
 
-### Open
+## The cost of traffic, node by node
 
-- Predictions at join are too slow since the speeds are [shrunk](join-speeds.md), because the drift term still has the
-  probe's whole deviation.
+Seeds 32 to 47 ran with instrumented workers on 32 one-core machines, in two racks with a capped uplink. The largest errors
+were [the runtime's](saturated-uplinks.md). The reports of 17 runs without those were replayed through the controller's estimators.
+
+| Finding | Change |
+|---|---|
+| The cost of a byte differs by 22% between nodes, and lasts: it correlates 0.5 to 0.9 between regular plans, and 0.6 to 0.8 with the figure at join. The earlier 0.2 was without stolen time. With each node's true cost, two `fsdp` plans went from -25 and -23% to -3% | It is not pooled, and is calibrated for each host |
+| An idle host is 5 to 9% busy, which was charged to its bytes | 6% is subtracted, and only hosts with traffic for a quarter of the step are sampled |
+| At join, a byte cost 4.2 to 4.6 s per GB within a rack and 7.5 through the uplink | The mean of both. The median error at join went from 11.5 to 7.8% |
+| The common compute rate was estimated at 108 to 162 GFLOP/s, for a true 120 to 145. It was too high when few nodes counted as measurable, and too low because traffic was taken to be spread evenly over the step | A rate is hidden only below half of the traffic's time, not 1.5 times it, and all traffic may explain preemption: 126 to 141 |
+
+Together these took the replay from a median of 6.8% (worst 26%) to 6.2% (23%). We tried about 40 variants, most of which
+differed by less than the noise. Sampling only nearly saturated hosts was clearly worse (worst 49 to 74%), because it selects
+the disturbed ones. Halving the measured variance of speeds, since an estimate's own noise already spreads them, gave 4.1%.
+
+That was overfitting. On 30 new plans (seeds 400 to 429, other machines) the median was 11.8% and the worst 26%, against 11.0% for the
+capped plans before. Only the prediction at join had improved, from 24% to 10%. Regular plans were too fast, and wide replicas too slow.
+The first 18 of them joined the calibration set, which then had 35 plans:
+
+| Change (each adds to the one above) | Median | Root mean square | Worst |
+|---|---|---|---|
+| None | 7.2% | 10.9% | 22% |
+| Bytes between ranks lack the factor 1.25, since they go back to back as in the link measurement | 6.7% | 8.6% | 17% |
+| Replicas without micro-batches fetch weights too. One plan had moved 168 MB a node against a simulated 93 | 6.2% | 7.9% | 16% |
+| The variance is not halved | 5.5% | 7.7% | 16% |
+
+The other 12 plans then had 9.5% and 17%. Their recorded deviations were multiplied by the square root of 2, which undoes the
+halving exactly. All 30 have 5.9% and 17%, but that includes the fitted ones. No further set was run.
+
+Locally, 30 plans (seeds 500 to 529) on a disk that other programs saturated had 10% and 85%, where step 2 itself had 14% and 135%.
+32 more (600 to 631) with their state in memory had 7.1% and 26%, against 7.4% and 26%. At join the first set had errors of -46 to +9%, and the
+second +1 to +77%: the local probe is too short for a busy machine. The digests of step 1 (first set) and of steps 1 and 2 were equal.
+
+## The prediction of a repair
+
+The 3.0B model's repair on 470 nodes was predicted at 61 s and took 38 s. The simulator gives 42 s, and the estimator had also given
+the intact plan 54 s for a simulated 40 s.
+
+| Change (each adds to the one above) | Prediction |
+|---|---|
+| A group pays its mean node's CPU time for traffic, not its worst node's, and drift is not charged twice for wide replicas | 53 s |
+| The estimate is scaled by the searched plan's simulated over its estimated time | 44 s |
+
+The mean alone put a plan with a straggler at 0.53 of its simulation, so the elapsed time of an exchange still follows the worst
+node. Scaling the previous prediction by the ratio of two estimates was as accurate, but ignores every speed measured since. Simulating
+the repair would add 0.9 to 3.2 s to a recovery on 470 nodes.
+
+## Open
+
 - A collective flow is slowed to its momentarily busiest node. One fetch of 3.7 s was simulated as 11 s
   beside other stages' activations, which is probably pessimistic.
 - The calibrated cost of a byte includes that of messages, which the simulator adds again. That may be why
