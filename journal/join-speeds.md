@@ -52,7 +52,7 @@ the real error of the shrunk speeds stayed at 0.12 to 0.17. Probably the start o
 
 That is -6 to +11%, on the runs from which the limit was chosen. One new run on 29 machines was predicted at 85.7 s and took
 82.5 and 81.7 s, with the reference's digests. Its probe gave 0.08, so it did not test the limit. Two errors cancel here: on these
-machines the probe is 6 to 15% slower than the steps, and the drift term is too small for deep pipelines.
+machines the probe is 6 to 18% slower than the steps, and the drift term is too small for deep pipelines.
 
 ## One machine
 

@@ -125,4 +125,4 @@ slowest flush hides the half micro-batch. Three changes followed, which were mea
 On 29 other machines, with the controller on its own and after a 1.1B job, the search chose `data`'s shape and 1,024 tokens three times.
 Steps 2 to 7 took 7.09, 6.87 and 6.64 s, against 6.71, 6.78 and 6.67 s, and all digests equalled the reference's. That is 2.2% slower,
 and 5.7% in the first pair, which for equal plans is noise. Both ran with the [small window](saturated-uplinks.md), since withdrawn
-for such clusters. It may explain a part of the predictions' error of -9 to -18% (-30% in the first run). No other baseline was run.
+for such clusters. It may explain a part of the predictions' error of -10 to -18% (-30% in the first run). No other baseline was run.
