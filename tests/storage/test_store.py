@@ -1,6 +1,7 @@
 """Writing, reading, fencing, deleting and reopening, through real sockets and files."""
 
 import os
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from pathlib import Path
@@ -39,6 +40,25 @@ def test_each_holder_alone_reproduces_the_state_after_a_restart(open_store, stat
         assert store.get_holdings() == {KEY: [0, 1, 2, 7]}
         assert store.store.list_job_ids() == (JOB_ID,)
         assert_readable([store], KEY, states)
+
+
+@pytest.mark.parametrize("deleted", [".", "jobs", f"jobs/{JOB_ID}/record"])
+def test_a_fence_recovers_from_a_deletion_under_the_open_store(open_store, states, deleted):
+    store = open_store("a", 2)
+    write_states([store], StateKey(1, 2), states)
+    path, expected = store.directory / deleted, {}
+    if path.is_dir():
+        shutil.rmtree(path)
+    else:
+        path.unlink()
+        expected = {StateKey(1, 2): sorted(states)}
+    assert store.apply_fence(1).store_generation == 2
+    assert store.apply_fence(3).store_generation == 3
+    assert store.get_holdings() == expected
+    write_states([store], StateKey(2, 3), states)
+    store = open_store("a")
+    assert store.apply_fence(2).store_generation == 3
+    assert_readable([store], StateKey(2, 3), states)
 
 
 @pytest.mark.parametrize("element_count", [1024, (4 << 20) // 12, (4 << 20) // 12 - 2, 1 << 20])

@@ -129,6 +129,7 @@ class ChunkStore:
         with suppress(DiskError):
             job = job or self._create_job(fence.job_id)
             if record := job.ledger.decide_fence(fence):
+                self._recover_from_deletion(job)
                 self._write_record(job, record)
         with self._lock:
             return (job.ledger if job else Ledger(StoreRecord())).build_inventory(fence)
@@ -276,6 +277,19 @@ class ChunkStore:
         with self._lock:
             self._jobs[job_id] = job
         return job
+
+    def _recover_from_deletion(self, job: _JobFiles) -> None:
+        """If another process has deleted the record, prepare a new one and drop missing chunks."""
+        with self.disk.track_write():
+            if not job.record_file.is_deleted():
+                return
+            create_directory(job.directory)
+            paths = set(job.directory.iterdir())
+        with self._lock:
+            for segment_id, numbers in job.ledger.valid_chunks.items():
+                if job.get_path(segment_id) not in paths:
+                    numbers.clear()
+        job.record_file = RecordFile(job.record_file.path)
 
     def _write_record(self, job: _JobFiles, record: StoreRecord) -> None:
         with self.disk.track_write():
