@@ -23,6 +23,7 @@ from tests.support.commands import (
     write_job_file,
 )
 from tests.support.commit_gate import block_commit
+from tests.support.engines import use_one_cpu
 
 SAMPLE_COUNT = 249
 EPOCH_COUNT = 4
@@ -202,6 +203,13 @@ def test_plan_file_is_used(tmp_path, output):
     run_command(*list_arguments(job_path, output, 3, "--plan", plan_path))
     assert read_json(output / "plan.json")["strategy"] == read_json(plan_path)["strategy"]
     check_equals_reference(output, run_reference(job_path))
+
+
+def test_the_default_node_count_satisfies_min_nodes(tmp_path, output):
+    arguments = write_job_file(tmp_path), "--set", "resources.min_nodes=2"
+    with use_one_cpu():
+        run_command("plan", *arguments)
+        assert "starting 2 nodes" in run_command("train", *arguments, "--output", output).stdout
 
 
 @BOTH_FORMATS

@@ -29,10 +29,19 @@ def test_default_node_count_follows_cores_and_memory(cpu_count, gibibytes, expec
     assert choose_node_count(cpu_count, gibibytes << 30) == expected
 
 
-@pytest.mark.parametrize(("strategy", "expected"), [("search", (1, 16)), ("pipeline", (2, 8))])
-def test_a_small_machine_is_divided_only_for_a_strategy(monkeypatch, strategy, expected):
+@pytest.mark.parametrize(
+    ("strategy", "min_nodes", "expected"),
+    [
+        ("search", None, (1, 16)),
+        ("pipeline", None, (2, 8)),
+        ("search", 4, (4, 4)),
+        ("search", 400, (16, 1)),
+    ],
+)
+def test_a_small_machine_is_divided_only_on_request(monkeypatch, strategy, min_nodes, expected):
     monkeypatch.setattr("os.sched_getaffinity", lambda _: set(range(16)))
-    shares = divide_machine(None, None, needs_several_nodes=Planning(strategy).needs_several_nodes)
+    required_count = Planning(strategy).count_required_nodes(min_nodes)
+    shares = divide_machine(None, None, required_count=required_count)
     assert (shares.node_count, shares.core_count) == expected
 
 

@@ -62,15 +62,16 @@ def run_plan(
     from soapstone.planner.timeline import build_predicted_trace
 
     planning = options.build_planning(strategy, search_seed, plan_path)
+    job = resolve_job(job_path, overrides or (), reads_data=not without_data)
     if node_count or core_count or memory_bytes or not (cluster_path or address):
+        required_count = planning.count_required_nodes(job.resources.min_nodes)
         cluster = _describe_machine(
-            cluster_path, node_count, core_count, memory_bytes, planning.needs_several_nodes
+            cluster_path, node_count, core_count, memory_bytes, required_count
         )
     elif cluster_path is not None:
         cluster = read_cluster(cluster_path)
     else:
         cluster = create_client(address, ca_file).get_cluster()
-    job = resolve_job(job_path, overrides or (), reads_data=not without_data)
     with prefix_errors(job_path):
         cluster = select_allowed_nodes(job, cluster)
         if planning.plan is None:
@@ -97,7 +98,7 @@ def _describe_machine(
     node_count: int | None,
     core_count: int | None,
     memory_bytes: int | None,
-    needs_several_nodes: bool,
+    required_count: int,
 ) -> Cluster:
     from soapstone.node.machine import divide_machine
 
@@ -105,5 +106,5 @@ def _describe_machine(
         raise InputError(
             f"--cluster {cluster_path} excludes --nodes, --cores-per-node and --memory-per-node"
         )
-    shares = divide_machine(None, node_count, core_count, memory_bytes, needs_several_nodes)
+    shares = divide_machine(None, node_count, core_count, memory_bytes, required_count)
     return shares.estimate_cluster()

@@ -1,5 +1,6 @@
 """`soapstone train`: one job on an embedded cluster, from start or resume to the export."""
 
+from functools import cache, partial
 from typing import Annotated
 
 import typer
@@ -39,15 +40,11 @@ def run_train(
     from soapstone.outputs.directory import OutputDirectory
 
     directory = OutputDirectory(output)
-    planning = options.build_planning(strategy, search_seed, plan_path)
-    shares = divide_machine(
-        directory.state_path, node_count, core_count, memory_bytes, planning.needs_several_nodes
-    )
     training = Training(
         job_path,
         directory,
-        shares,
-        planning,
+        cache(partial(divide_machine, directory.state_path, node_count, core_count, memory_bytes)),
+        options.build_planning(strategy, search_seed, plan_path),
         pause_timeout_seconds,
         accepts_timestamps,
     )

@@ -4,7 +4,7 @@ import contextlib
 import functools
 import sys
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -37,7 +37,7 @@ class Training:
 
     job_path: Path
     directory: OutputDirectory
-    shares: MachineShares
+    divide_machine: Callable[[int], MachineShares]
     planning: Planning
     pause_timeout_seconds: float
     accepts_timestamps: bool
@@ -56,7 +56,7 @@ class Training:
                 if self.directory.count_steps() < job.last_step - job.start_step:
                     self._check_fit(job)
                 stack.enter_context(self.directory)
-            cluster = stack.enter_context(EmbeddedCluster(self.directory, self.shares))
+            cluster = stack.enter_context(EmbeddedCluster(self.directory, self._get_shares(job)))
             try:
                 self._train_and_export(cluster, Specification(job, self.planning))
             except KeyboardInterrupt:
@@ -102,8 +102,11 @@ class Training:
         origin.write_backup(path)
         return read_backup(path)
 
+    def _get_shares(self, job: Job) -> MachineShares:
+        return self.divide_machine(self.planning.count_required_nodes(job.resources.min_nodes))
+
     def _check_fit(self, job: Job) -> None:
-        check_admission(self.job_path, job, self.shares.estimate_cluster(), self.planning)
+        check_admission(self.job_path, job, self._get_shares(job).estimate_cluster(), self.planning)
 
     def _check_unchanged(self, previous: Job, job: Job) -> None:
         if changes := list_changes(previous, job):
@@ -115,7 +118,7 @@ class Training:
 
     def _train_and_export(self, cluster: EmbeddedCluster, specification: Specification) -> None:
         print(
-            f"{specification.job.name}: starting {self.shares.describe()}. "
+            f"{specification.job.name}: starting {self._get_shares(specification.job).describe()}. "
             "Both copies of each step are on this machine's disk.",
             flush=True,
         )

@@ -109,19 +109,18 @@ def divide_machine(
     node_count: int | None,
     core_count: int | None = None,
     memory_bytes: int | None = None,
-    needs_several_nodes: bool = True,
+    required_count: int = 2,
 ) -> MachineShares:
     """Return each node's resources. None selects an equal share of what is available.
 
     The nodes' disk is the free space at `state_directory` plus what they already store there.
-    Without `needs_several_nodes`, the default may be one node, which exchanges nothing.
+    The default `node_count` is at least `required_count`, up to 2 or one node for each CPU.
     """
+    cpu_count = len(os.sched_getaffinity(0))
     if node_count is None:
         has_given_share = core_count or memory_bytes
-        totals = len(os.sched_getaffinity(0)), read_total_bytes()
-        node_count = (
-            2 if has_given_share else max(1 + needs_several_nodes, choose_node_count(*totals))
-        )
+        default_count = 2 if has_given_share else choose_node_count(cpu_count, read_total_bytes())
+        node_count = max(default_count, min(required_count, max(2, cpu_count)))
     directory = (state_directory or Path()).absolute()
     existing_parent = next(path for path in (directory, *directory.parents) if path.exists())
     stored_files = directory.rglob("*") if state_directory else ()
@@ -129,7 +128,7 @@ def divide_machine(
     disk_bytes = shutil.disk_usage(existing_parent).free + stored_bytes
     return MachineShares(
         node_count,
-        core_count or max(1, len(os.sched_getaffinity(0)) // node_count),
+        core_count or max(1, cpu_count // node_count),
         memory_bytes or int(read_available_bytes() * USABLE_FRACTION / node_count),
         int(disk_bytes * USABLE_FRACTION / node_count),
     )

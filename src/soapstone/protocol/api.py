@@ -34,10 +34,10 @@ class Planning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         """Whether the planner is free to choose any strategy."""
         return self.strategy == "search" and self.plan is None
 
-    @property
-    def needs_several_nodes(self) -> bool:
-        """Whether the user asked for a way to divide the work among nodes."""
-        return len(self.plan.nodes) > 1 if self.plan else self.strategy != "search"
+    def count_required_nodes(self, min_nodes: int | None) -> int:
+        """Return the nodes that these options and the job's `min_nodes` ask for."""
+        strategy_count = 1 if self.strategy == "search" else 2
+        return max(min_nodes or 1, len(self.plan.nodes) if self.plan else strategy_count)
 
 
 class Specification(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
