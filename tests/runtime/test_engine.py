@@ -1,9 +1,14 @@
+import threading
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from soapstone.planner.planning import plan_job
+from soapstone.runtime import parameters
 from soapstone.runtime.batches import BatchLoader
+from soapstone.runtime.gradient_collector import Payload
 from soapstone.spec.errors import GradientOverflowError
 from tests.support import engines
 from tests.support.engines import build_cluster, run_engines, run_reference
@@ -30,6 +35,31 @@ def test_relayed_weights_and_gradients_equal_the_reference(tmp_path, topology, b
     )
     job = replace(job, global_batch_size=batch_size)
     assert run_engines(job, replace(plan, strategy=strategy)) == run_reference(job)
+
+
+def test_received_gradients_are_added_under_an_accumulator_lock(tmp_path, monkeypatch):
+    """The race is too rare for the comparisons with the reference to notice a missing lock."""
+    holders, observations, add_to = set(), set(), Payload.add_to
+
+    class RecordingLock(threading.Semaphore):
+        def __enter__(self):
+            self.acquire()
+            holders.add(threading.get_ident())
+
+        def __exit__(self, *_):
+            holders.remove(threading.get_ident())
+            self.release()
+
+    def record_and_add(payload, piece):
+        observations.add(threading.get_ident() in holders)
+        add_to(payload, piece)
+
+    monkeypatch.setattr(parameters, "threading", SimpleNamespace(Lock=RecordingLock))
+    monkeypatch.setattr(Payload, "add_to", record_and_add)
+    job = build_tiny_job(tmp_path, last_step=1)
+    plan = plan_job(job, build_cluster(3), "data")
+    run_engines(job, replace(plan, strategy=replace(plan.strategy, gradient_exchange="ring")))
+    assert observations == {True}
 
 
 def test_sums_cross_two_levels_of_the_node_tree(tmp_path):
