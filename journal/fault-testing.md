@@ -342,3 +342,52 @@ still use all.
 
 pytest now deletes the directories of passed tests. It then gives a later test the same path, so the tests that name
 `memory://` URLs after it clear that file system.
+
+## The fourth check: tile locks and the single node
+
+The promises are those of [docs/promises.md](../docs/promises.md). No run gave a wrong digest or lost a committed step.
+
+| Campaign | Commit | Faults | Steps | Longest stall | Result |
+|---|---|---|---|---|---|
+| Seeds 510-515, 35 faults each | 0efafc9 | 213 | 1,575 | 18 s | Passed |
+| 520-522, shared, 30 each | 0efafc9 | 92 | 9,210 | 28 s | Passed |
+| 530-541 | 0efafc9 | 547 | 4,992 | 33 s | Passed |
+| 550-552, shared, 30 each | 6c405b1 | 92 | 1,800 | 28 s | Passed |
+| 560-565 | 6c405b1 | 278 | 2,063 | 47 s | Passed |
+| 33 separate machines, five jobs | 0efafc9, then 6c405b1 | 102 | 5,098 | 30 s | No violation |
+
+The separate machines changed to the fixed code at a power loss of all of them, after 9 of 15 minutes.
+
+**Tile locks.** I compared 9,760 accumulated products on 2 to 64 threads with one thread's, on 2, 6 and 16 busy cores.
+They had random shapes, blocks of 0 to 1,024 tokens, both precisions and some non-finite values; 3,870 used locks, and
+4,000 ran AVX2 code. All bits and overflow flags were equal. So were 268 steps of `train` with two to four threads to a
+core and micro-batches of 9,216 or 16,384 tokens. Blocks that span groups of steps never use locks.
+
+**One computing node.** `train` kept the reference's rows and model through kills and freezes of the worker, either
+node and the command, a wiped or corrupted directory, wiped metadata, and changes between 1, 2 and 4 nodes. It kept the
+digests on disks from 10% above the plan's peak, and on one that was full for 12 s. An overflow fails at the
+reference's step, after a pause of 1 s whose reason misleadingly begins with the number of stores.
+
+### Bugs found
+
+1. **A job directory that was deleted under a running node paused the job until that node restarted.** The store
+   overwrites its record in place, so every fence failed. A third store hides this, but the default has two. Creating
+   the record on any write would have let gradients extend deleted chains. So that write still fails, and the next fence
+   creates the directory, keeps the generation and drops the missing segments. Test: `storage/test_store.py`. A node whose
+   whole directory was deleted lacks its lock and identity files until it restarts.
+2. **`train` and `plan` refused `resources.min_nodes = 2`** once the default was one node, and refused a `--plan` for four
+   nodes. The default now follows both, up to one node for each CPU, so a job file for 400 servers is still refused.
+   Tests: `node/test_machine.py`, `end_to_end/test_train.py`.
+
+### The changed tests
+
+| Change | Verdict | Mutants that it fails on |
+|---|---|---|
+| `test_phases.py` waits for a commit before `copy` | As strict: the same faults, limits and checks, and the wait has a timeout | No copy is sent |
+| The simulated worker reads `groups` | A rename | |
+| The scripted controller skips "peer" failures of stopped generations; plans use one profile | As strict, except that such a failure may also follow the fence's answer | A stopped worker reports a crash; a live peer failure is dropped |
+| `test_arena.py` collects garbage first | As strict | Pages are not freed; pages are not moved |
+| Engine tests on one CPU | The same results as on eight CPUs for three mutants | No wait for a send, or for a flush: 24 of 24 groups |
+
+The third mutant adds received gradients without the accumulator's lock. It passed all 240 strategies, pinned or not.
+`test_engine.py` now checks that the lock is held, for owners and relays. The test of tile locks fails without them.
