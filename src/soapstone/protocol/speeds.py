@@ -43,7 +43,7 @@ class Speed(msgspec.Struct, frozen=True):
     cpu: float = 1.0
     link: float = 1.0
     disk: float = 1.0
-    calibration: Calibration = msgspec.field(default=Calibration(), name="common")
+    calibration: Calibration = msgspec.field(default=Calibration(), name="common")  # Stored key.
 
     def scale_node(self, node: Node) -> Node:
         """Return the profile `node` at this speed."""
