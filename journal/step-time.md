@@ -99,6 +99,10 @@ So one node gains up to 9% where a step has few tokens for each parameter, and l
 now the default of `train` and `plan` below 20 cores. Two nodes gave no availability in return: losing either paused the
 job. One node of 32 cores was not measured, so such machines keep two.
 
+With this default, the ratios to `durable` went from 1.95 / 1.79 to 2.05 / 1.73 for 135M (float32 / bfloat16), from
+1.27 / 1.39 to 1.38 / 1.49 for 1.1B, and from 1.90 / 1.97 to 2.02 / 1.96 for qwen2_350m. The two series ran hours
+apart and the 1.1B runs were longer, so these differences are not all gains of the code.
+
 The writer and the stores still take 3.9% of that model's core time. In a script, Unix sockets with `vmsplice` cut the
 cost of a hashed transfer from 0.55 to 0.23 to 0.33 CPU s/GB; Unix sockets alone gave 0.43 to 0.52, and TCP with
 `vmsplice` 0.40 to 0.56. The best would save under 2% of a step, only within one machine, and needs a second kind of
