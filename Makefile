@@ -46,5 +46,5 @@ system-packages:
 
 test: lint system-packages
 	$(BIN)/python -m compileall -q src
-	$(BIN)/python -c 'from soapstone.kernels.loading import load_kernels; load_kernels()'
+	$(BIN)/python -c 'from soapstone.kernels.jit.loading import load_kernels; load_kernels()'
 	$(BIN)/pytest --quiet --numprocesses $(TEST_PROCESSES) --dist worksteal

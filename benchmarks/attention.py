@@ -18,8 +18,8 @@ from soapstone.graph.operator import Matrix, Operator
 from soapstone.graph.operators.attention import Attention
 from soapstone.graph.operators.cross_entropy import LinearCrossEntropy
 from soapstone.graph.tensor import Parameter, Tensor
-from soapstone.kernels import pool
 from soapstone.kernels.peak import measure_fma_peak
+from soapstone.kernels.threadpool import pool
 
 # Name: (sample lengths, groups, heads per group, head size, sliding window, dropout).
 ATTENTION_SHAPES = {

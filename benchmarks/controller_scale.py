@@ -19,8 +19,8 @@ from pathlib import Path
 import psutil
 
 from soapstone.client import Client, find_channel_address
-from soapstone.control.options import ControllerOptions
-from soapstone.control.server import run_controller
+from soapstone.controller.options import ControllerOptions
+from soapstone.controller.server import run_controller
 from soapstone.models.config import get_default_blocks, read_model
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey

@@ -19,8 +19,8 @@ from types import SimpleNamespace
 import numpy as np
 
 from benchmarks.chunk_store import JOB_ID, SECRET, retain_step, serve_store
-from soapstone.kernels import pool
-from soapstone.kernels.adamw import Coefficients, apply_adamw
+from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
+from soapstone.kernels.threadpool import pool
 from soapstone.optimizer.state import ChunkState
 from soapstone.protocol.checkpoint import Shard, StateKey, StateLocation
 from soapstone.spec.job import Checkpoint

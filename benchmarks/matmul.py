@@ -14,9 +14,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from soapstone.kernels import pool
-from soapstone.kernels.matmul import accumulate_product, multiply
+from soapstone.kernels.matmul.products import accumulate_product, multiply
 from soapstone.kernels.peak import measure_fma_peak
+from soapstone.kernels.threadpool import pool
 
 COLD_BYTES = 2**30
 BLOCK_LENGTH = 512

@@ -14,8 +14,8 @@ from random import Random
 from msgspec.structs import replace
 
 from soapstone.jobs.resolve import resolve_job
-from soapstone.planner.explain import measure_time_fractions
 from soapstone.planner.planning import SimulatedPlan, find_plan, plan_job, simulate_plan
+from soapstone.planner.report.explain import measure_time_fractions
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.cluster_file import read_cluster
 from soapstone.spec.job import Job

@@ -14,13 +14,13 @@ from collections import Counter
 from math import comb
 from pathlib import Path
 
+from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.jobs.resolve import resolve_job
-from soapstone.planner.durability import get_written_bytes_per_element
+from soapstone.planner.cost.durability import get_written_bytes_per_element
+from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
 from soapstone.planner.planning import plan_job, simulate_plan
-from soapstone.planner.rates import STATE_BYTES_PER_ELEMENT
 from soapstone.planner.workload import get_step_tokens
 from soapstone.protocol.encoding import compress_broadcast
-from soapstone.protocol.placement import COPY_COUNT
 from soapstone.spec.cluster_file import read_cluster
 
 DAY_SECONDS = 86400

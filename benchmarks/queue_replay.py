@@ -14,10 +14,10 @@ from math import ceil
 
 from msgspec.structs import replace
 
-from soapstone.protocol.queue.allocation import Demand
-from soapstone.protocol.queue.forecast import ModelledJob, QueueModel
-from soapstone.protocol.queue.registry import Registry
-from soapstone.protocol.queue.scheduler import Grant, Scheduler
+from soapstone.controller.queue.allocation import Demand
+from soapstone.controller.queue.forecast import ModelledJob, QueueModel
+from soapstone.controller.queue.scheduler import Grant, Scheduler
+from soapstone.protocol.registry import Registry
 from soapstone.spec.job import Resources
 
 CLUSTER_SIZE = 480

@@ -11,18 +11,18 @@ from collections.abc import Callable
 import numpy as np
 
 from soapstone.graph.dimension import build_dimension
-from soapstone.kernels import pool
-from soapstone.kernels.activation import apply_activation, compute_activation_gradients
-from soapstone.kernels.adamw import Coefficients, apply_adamw
-from soapstone.kernels.bias import add_bias, compute_bias_gradients
-from soapstone.kernels.combine import combine_tree
 from soapstone.kernels.constants import get_max_packed_bytes
-from soapstone.kernels.dropout import apply_dropout
-from soapstone.kernels.elementwise import add_matrices, copy_matrix
-from soapstone.kernels.embedding import accumulate_rows, gather_rows
 from soapstone.kernels.integers import add_integers, add_packed_integers, pack_integers
-from soapstone.kernels.norm import compute_norm_gradients, normalize_rows
-from soapstone.kernels.normal import fill_normal
+from soapstone.kernels.rowwise.activation import apply_activation, compute_activation_gradients
+from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
+from soapstone.kernels.rowwise.bias import add_bias, compute_bias_gradients
+from soapstone.kernels.rowwise.combine import combine_tree
+from soapstone.kernels.rowwise.dropout import apply_dropout
+from soapstone.kernels.rowwise.elementwise import add_matrices, copy_matrix
+from soapstone.kernels.rowwise.embedding import accumulate_rows, gather_rows
+from soapstone.kernels.rowwise.norm import compute_norm_gradients, normalize_rows
+from soapstone.kernels.rowwise.normal import fill_normal
+from soapstone.kernels.threadpool import pool
 from soapstone.optimizer.adamw import convert_gradients
 
 TOKEN_BLOCK = 256

@@ -17,8 +17,10 @@ import numpy as np
 
 from soapstone.data.dataset import freeze_dataset
 from soapstone.graph.graph import Graph
-from soapstone.kernels import loading, peak, pool
+from soapstone.kernels import peak
 from soapstone.kernels.constants import ARITHMETIC_VERSION
+from soapstone.kernels.jit import loading
+from soapstone.kernels.threadpool import pool
 from soapstone.models.build import build_graph
 from soapstone.models.config import get_default_blocks
 from soapstone.models.weights import load_initial_weights

@@ -20,8 +20,8 @@ from statistics import mean
 from benchmarks.main_job import add_job_arguments, write_job
 from soapstone.atomic_files import write_json
 from soapstone.jobs.resolve import resolve_job
+from soapstone.local.machine import divide_machine
 from soapstone.models.build import build_graph
-from soapstone.node.machine import divide_machine
 from soapstone.planner.planning import build_plan
 from soapstone.spec.plan import Split, Stage, Strategy
 

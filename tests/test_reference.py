@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from soapstone import reference
-from soapstone.kernels import pool
+from soapstone.kernels.threadpool import pool
 from soapstone.models.build import build_graph
 from soapstone.models.config import read_model
 from soapstone.models.export import write_model

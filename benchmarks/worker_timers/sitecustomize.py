@@ -49,7 +49,7 @@ def name_instruction(_executor, _program, _binding, instruction, *_):
 
 def time_kernels(timers):
     """Time the pool's methods, in which the executor takes part in queued jobs."""
-    from soapstone.kernels.pool import Pool
+    from soapstone.kernels.threadpool.pool import Pool
 
     timers.wrap_method(Pool, "_complete_jobs", lambda *_: "kernels")
 

@@ -15,8 +15,8 @@ import msgspec
 from soapstone.protocol import api
 from soapstone.protocol.checkpoint import Address, HistoryRow
 from soapstone.protocol.identity import hash_token
-from soapstone.protocol.queue.registry import Account, Limits, Reservation
 from soapstone.protocol.record import Origin
+from soapstone.protocol.registry import Account, Limits, Reservation
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import Job

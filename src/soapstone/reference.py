@@ -19,9 +19,9 @@ from soapstone.graph.dimension import TreePath, count_merges
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.graph.operator import Access, Matrix, Operator, Pass
 from soapstone.graph.tensor import Parameter, Tensor
-from soapstone.kernels import pool
-from soapstone.kernels.combine import combine_tree
 from soapstone.kernels.constants import LANE_COUNT, SCRATCH_BYTES_PER_THREAD
+from soapstone.kernels.rowwise.combine import combine_tree
+from soapstone.kernels.threadpool import pool
 from soapstone.models.build import build_graph
 from soapstone.models.weights import load_initial_state
 from soapstone.optimizer import adamw

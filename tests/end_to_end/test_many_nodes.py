@@ -5,8 +5,8 @@ import os
 import signal
 
 from soapstone.client import Client
-from soapstone.control.metadata import Metadata
-from soapstone.control.sqlite_store import SqliteStore
+from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.protocol.checkpoint import Placement
 from soapstone.protocol.encoding import decompress_value
 from tests.support.commands import (

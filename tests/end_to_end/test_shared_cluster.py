@@ -14,8 +14,8 @@ from soapstone.jobs.resolve import resolve_job
 from soapstone.protocol import api
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.credentials import derive_credential
-from soapstone.protocol.queue.registry import Limits, Reservation
 from soapstone.protocol.record import Origin
+from soapstone.protocol.registry import Limits, Reservation
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
 from soapstone.storage import messages

@@ -10,8 +10,8 @@ import socket
 import psutil
 
 from soapstone.client import Client, find_channel_address
-from soapstone.control.options import ControllerOptions, EtcdOptions
-from soapstone.node.etcd import build_etcd_command, try_replace_member
+from soapstone.controller.options import ControllerOptions, EtcdOptions
+from soapstone.local.etcd import build_etcd_command, try_replace_member
 from soapstone.node.options import NodeOptions
 from tests.faults.launcher import run_patched_controller, run_patched_node, run_program
 from tests.support.commands import wait_until, wait_until_ended

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from soapstone.kernels.adamw import Coefficients, apply_adamw
+from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
 from soapstone.optimizer.state import format_digest, hash_chunk
 from soapstone.storage.errors import CorruptDataError
 from soapstone.storage.segment import ChunkEntry, read_index

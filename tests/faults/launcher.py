@@ -12,10 +12,10 @@ from pathlib import Path
 
 import psutil
 
-from soapstone.control.server import run_controller
+from soapstone.controller.server import run_controller
+from soapstone.local.roles import configure_logging
 from soapstone.node.agent import run_node
 from soapstone.node.processes import fork_child
-from soapstone.node.roles import configure_logging
 from soapstone.node.zygote import prepare_kernels
 from tests.faults import patches
 

@@ -5,10 +5,10 @@ import os
 
 from msgspec.structs import replace
 
-from soapstone.control import routes
-from soapstone.control.active import ActiveController
-from soapstone.control.etcd_store import EtcdStore
-from soapstone.protocol import recovery
+from soapstone.controller.active import ActiveController
+from soapstone.controller.http import routes
+from soapstone.controller.job import recovery
+from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.storage.ledger import Ledger
 from tests.faults.patches import wrap_function
 

@@ -12,11 +12,11 @@ import shutil
 import time
 from pathlib import Path
 
-from soapstone.control.metadata import Metadata
+from soapstone.controller.job.plans import PlanSelector
+from soapstone.controller.membership import Member
+from soapstone.controller.metadata.layout import Metadata
 from soapstone.node import session
 from soapstone.optimizer import adamw
-from soapstone.protocol.membership import Member
-from soapstone.protocol.plans import PlanSelector
 from soapstone.runtime.all_reduce import AllReduce
 from soapstone.runtime.executor import Executor
 from soapstone.storage.client import StateReader

@@ -6,9 +6,9 @@ from concurrent.futures import ThreadPoolExecutor
 
 from msgspec.structs import replace
 
-from soapstone.planner.moves import SetExchange
 from soapstone.planner.planning import build_plan, plan_job
 from soapstone.planner.problem import Problem
+from soapstone.planner.search.moves import SetExchange
 from soapstone.protocol.api import Planning
 from soapstone.spec.job import Checkpoint, Resources
 from tests.faults import checker

@@ -11,8 +11,8 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from soapstone.control.metadata import Metadata
-from soapstone.control.sqlite_store import SqliteStore
+from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.protocol.messages import Fence
 from soapstone.protocol.ranges import iterate_chunks
 from soapstone.spec.plan import Plan

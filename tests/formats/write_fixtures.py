@@ -10,9 +10,9 @@ import psutil
 
 from soapstone.atomic_files import write_json
 from soapstone.client import Client
-from soapstone.control.history import BLOCK_SUFFIX
-from soapstone.control.sqlite_store import SqliteStore
-from soapstone.protocol.queue.registry import Limits
+from soapstone.controller.metadata.history import BLOCK_SUFFIX
+from soapstone.controller.metadata.sqlite_store import SqliteStore
+from soapstone.protocol.registry import Limits
 from tests.formats import fixture_job
 from tests.support import commands
 from tests.support.commit_gate import block_commit, get_metadata_path

@@ -10,9 +10,9 @@ from soapstone.graph.dimension import build_uncut_dimension
 from soapstone.graph.operator import Cost, Operator, ParameterShard, Pass, build_access
 from soapstone.graph.tensor import Region, Tensor
 from soapstone.kernels import simd
-from soapstone.kernels.column_sums import accumulate_column_sums
-from soapstone.kernels.compiler import Float32Matrix, Int64Array
-from soapstone.kernels.pool import kernel
+from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array
+from soapstone.kernels.rowwise.column_sums import accumulate_column_sums
+from soapstone.kernels.threadpool.pool import kernel
 from soapstone.spec.plan import Phase
 
 ONE, ZERO = np.float32(1), np.float32(0)

@@ -5,7 +5,7 @@ import itertools
 import numpy as np
 import pytest
 
-from soapstone.kernels.activation import apply_activation, compute_activation_gradients
+from soapstone.kernels.rowwise.activation import apply_activation, compute_activation_gradients
 from tests.support.rowwise import generate_matrix
 
 SHAPE = (3, 37)

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from soapstone.graph.dimension import build_dimension
-from soapstone.kernels.combine import MAX_SOURCES, combine_tree
+from soapstone.kernels.rowwise.combine import MAX_SOURCES, combine_tree
 from tests.support.rowwise import generate_matrix
 
 

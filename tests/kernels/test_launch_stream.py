@@ -5,10 +5,10 @@ import os
 import numpy as np
 import pytest
 
-from soapstone.kernels import pool
-from soapstone.kernels.compiler import Int64Array
-from soapstone.kernels.launch_stream import LaunchStream
-from soapstone.kernels.matmul import accumulate_product, multiply
+from soapstone.kernels.jit.compiler import Int64Array
+from soapstone.kernels.matmul.products import accumulate_product, multiply
+from soapstone.kernels.threadpool import pool
+from soapstone.kernels.threadpool.launch_stream import LaunchStream
 
 
 @pool.kernel

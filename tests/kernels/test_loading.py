@@ -7,7 +7,7 @@ from tests.kernels.processes import run_python
 COPY_PROGRAM = """
 import numpy as np
 from numba.core import event
-from soapstone.kernels.elementwise import copy_matrix
+from soapstone.kernels.rowwise.elementwise import copy_matrix
 target = np.zeros((2, 3), np.float32)
 with event.install_recorder("numba:compile") as recorder:
     copy_matrix(np.ones((2, 3), np.float32), target)

@@ -6,9 +6,9 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from soapstone.kernels import pool
 from soapstone.kernels.constants import FIXED_POINT_BITS
-from soapstone.kernels.matmul import accumulate_product, multiply
+from soapstone.kernels.matmul.products import accumulate_product, multiply
+from soapstone.kernels.threadpool import pool
 
 LIMIT = 2.0**60
 SCALE = 2**FIXED_POINT_BITS

@@ -6,10 +6,11 @@ import mmap
 import numpy as np
 import pytest
 
-from soapstone.kernels import matmul_partition, pool
 from soapstone.kernels.constants import FIXED_POINT_BITS, SCRATCH_BYTES_PER_THREAD
-from soapstone.kernels.matmul import accumulate_product, multiply
+from soapstone.kernels.matmul import partition as matmul_partition
+from soapstone.kernels.matmul.products import accumulate_product, multiply
 from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
+from soapstone.kernels.threadpool import pool
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -4,7 +4,7 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from soapstone.kernels.narrowing import convert_matrix, get_upper_half
+from soapstone.kernels.rowwise.narrowing import convert_matrix, get_upper_half
 
 SHAPES = [(1, 1), (3, 16), (5, 37), (70, 300)]
 

@@ -7,10 +7,11 @@ import time
 import numpy as np
 import pytest
 
-from soapstone.kernels import pool, simd
-from soapstone.kernels.compiler import Float32Array, Int64Matrix
-from soapstone.kernels.pool import kernel
+from soapstone.kernels import simd
+from soapstone.kernels.jit.compiler import Float32Array, Int64Matrix
 from soapstone.kernels.simd import system
+from soapstone.kernels.threadpool import pool
+from soapstone.kernels.threadpool.pool import kernel
 
 
 @pytest.fixture(autouse=True)

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from soapstone.kernels import simd
-from soapstone.kernels.compiler import Int32Matrix, Int64Array
-from soapstone.kernels.pool import kernel
+from soapstone.kernels.jit.compiler import Int32Matrix, Int64Array
 from soapstone.kernels.random import derive_key, derive_stream_key, generate_bits
+from soapstone.kernels.threadpool.pool import kernel
 
 
 @kernel

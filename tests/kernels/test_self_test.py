@@ -4,7 +4,9 @@ import platform
 
 import pytest
 
-from soapstone.kernels import matmul, pool, self_test
+from soapstone.kernels import self_test
+from soapstone.kernels.matmul import products as matmul
+from soapstone.kernels.threadpool import pool
 from tests.kernels.processes import AVX2_ENVIRONMENT, run_python
 
 

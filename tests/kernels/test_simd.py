@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from soapstone.kernels import simd
-from soapstone.kernels.compiler import Float32Array, Float32Matrix, Int64Array, Int64Matrix
 from soapstone.kernels.constants import FIXED_POINT_BITS
-from soapstone.kernels.pool import kernel
+from soapstone.kernels.jit.compiler import Float32Array, Float32Matrix, Int64Array, Int64Matrix
+from soapstone.kernels.threadpool.pool import kernel
 from tests.kernels.processes import AVX2_ENVIRONMENT, run_python
 
 

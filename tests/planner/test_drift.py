@@ -1,7 +1,7 @@
 import numpy as np
 import pytest
 
-from soapstone.planner.drift import compute_expected_rise, get_reassigned_seconds
+from soapstone.planner.cost.drift import compute_expected_rise, get_reassigned_seconds
 from tests.support.adaptation import simulate_dispatch
 
 

@@ -3,7 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.planner.durability import get_disk_bytes_per_element, get_written_bytes_per_element
+from soapstone.planner.cost.durability import (
+    get_disk_bytes_per_element,
+    get_written_bytes_per_element,
+)
 from soapstone.planner.planning import adapt_plan, check_fit, plan_job
 from soapstone.planner.problem import Problem
 from soapstone.spec.errors import InputError

@@ -5,7 +5,7 @@ import random
 import numpy as np
 import pytest
 
-from soapstone.planner.events import ActivityGraph, Load, run_activities, solve_max_min
+from soapstone.planner.simulator.events import ActivityGraph, Load, run_activities, solve_max_min
 
 
 def test_a_flow_takes_what_a_flow_limited_elsewhere_leaves():

@@ -7,10 +7,10 @@ import msgspec
 import pytest
 from rich.console import Console
 
-from soapstone.planner.explain import explain_plan
 from soapstone.planner.planning import find_plan, plan_job, simulate_plan
-from soapstone.planner.rendering import render_explanation
-from soapstone.planner.timeline import build_predicted_trace
+from soapstone.planner.report.explain import explain_plan
+from soapstone.planner.report.rendering import render_explanation
+from soapstone.planner.report.timeline import build_predicted_trace
 from tests.support.planning import GIB, describe_cluster, describe_job
 
 

@@ -2,13 +2,13 @@
 
 import pytest
 
-from soapstone.planner.descent import Descent
-from soapstone.planner.enumeration import Enumerator
-from soapstone.planner.finalists import simulate_strategy
-from soapstone.planner.folding import FoldedStep
-from soapstone.planner.layouts import Layout
+from soapstone.planner.cost.folding import FoldedStep
 from soapstone.planner.problem import Problem
-from soapstone.planner.styles import Style
+from soapstone.planner.search.descent import Descent
+from soapstone.planner.search.enumeration import Enumerator
+from soapstone.planner.search.finalists import simulate_strategy
+from soapstone.planner.search.layouts import Layout
+from soapstone.planner.search.styles import Style
 from tests.support.planning import describe_cluster, describe_job
 
 PIPELINE = Layout(Style(), 256, (6,) * 4, defer_weight_gradients=True)

@@ -2,7 +2,7 @@
 
 import pytest
 
-from soapstone.planner.hardware import Hardware, create_usage
+from soapstone.planner.cost.hardware import Hardware, create_usage
 from tests.support.planning import describe_cluster
 
 

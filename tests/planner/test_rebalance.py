@@ -3,9 +3,10 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from soapstone.controller.stragglers.speeds import scale_cluster
 from soapstone.planner.planning import build_plan, plan_job, simulate_plan
-from soapstone.planner.rebalance import rebalance_plan, search_with_eviction
-from soapstone.protocol.speeds import Speed, scale_cluster
+from soapstone.planner.replan.rebalance import rebalance_plan, search_with_eviction
+from soapstone.protocol.speed import Speed
 from soapstone.spec.job import Resources
 from soapstone.spec.plan import Strategy
 from tests.support.planning import GIB, describe_cluster, describe_job

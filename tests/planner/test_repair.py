@@ -1,11 +1,13 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.planner import finalists, planning, repair
-from soapstone.planner.enumeration import Enumerator
+from soapstone.planner import planning
 from soapstone.planner.planning import build_plan, plan_job, simulate_plan
 from soapstone.planner.problem import Problem
-from soapstone.planner.regrouping import Regrouper
+from soapstone.planner.replan import repair
+from soapstone.planner.replan.regrouping import Regrouper
+from soapstone.planner.search import finalists
+from soapstone.planner.search.enumeration import Enumerator
 from tests.support.planning import describe_cluster, describe_job
 
 

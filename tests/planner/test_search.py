@@ -5,14 +5,14 @@ from random import Random
 
 import pytest
 
-from soapstone.planner.enumeration import BASELINE_NAMES, Enumerator, get_penalty
-from soapstone.planner.finalists import simulate_strategy
-from soapstone.planner.mcmc import search_mcmc
 from soapstone.planner.planning import plan_job
 from soapstone.planner.problem import Problem
-from soapstone.planner.proposer import Proposer
-from soapstone.planner.search import refine_candidate
-from soapstone.planner.styles import Style
+from soapstone.planner.search.enumeration import BASELINE_NAMES, Enumerator, get_penalty
+from soapstone.planner.search.finalists import simulate_strategy
+from soapstone.planner.search.mcmc import search_mcmc
+from soapstone.planner.search.proposer import Proposer
+from soapstone.planner.search.styles import Style
+from soapstone.planner.search.tiers import refine_candidate
 from soapstone.planner.workload import list_token_budgets
 from soapstone.program.checker import check_strategy
 from soapstone.spec.plan import Split, Stage, Strategy

@@ -3,8 +3,8 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.planner import rates
-from soapstone.planner.hardware import Resource
+from soapstone.planner.cost import rates
+from soapstone.planner.cost.hardware import Resource
 from soapstone.planner.planning import build_plan, find_plan, plan_job, simulate_plan
 from tests.support.planning import FULL_STATE, describe_cluster, describe_job
 

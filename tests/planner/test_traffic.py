@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.planner import rates
-from soapstone.planner.moves import SetExchange
+from soapstone.planner.cost import rates
 from soapstone.planner.planning import build_plan, find_plan, plan_job, simulate_plan
+from soapstone.planner.search.moves import SetExchange
 from tests.support.planning import FULL_STATE, describe_cluster, describe_job
 
 SLOW_NETWORK = {"network_gbit_s": 1.0, "network_cpu_seconds_per_gb": 4.0}

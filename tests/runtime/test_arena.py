@@ -6,7 +6,7 @@ import numpy as np
 import psutil
 import pytest
 
-from soapstone.kernels.pool import allocate_huge_pages
+from soapstone.kernels.threadpool.pool import allocate_huge_pages
 from soapstone.runtime.arena import Arena
 from soapstone.runtime.reservation import Reservation
 from tests.support.stores import wait_until

@@ -4,9 +4,10 @@ from random import Random
 import pytest
 from msgspec.structs import replace
 
+from soapstone.controller.stragglers.speeds import scale_cluster
 from soapstone.planner.planning import find_plan, plan_job
-from soapstone.planner.rebalance import rebalance_plan
-from soapstone.protocol.speeds import Speed, scale_cluster
+from soapstone.planner.replan.rebalance import rebalance_plan
+from soapstone.protocol.speed import Speed
 from soapstone.runtime import work_meter
 from soapstone.runtime.executor import TaskTiming
 from soapstone.spec.plan import Schedule

@@ -5,7 +5,7 @@ from contextlib import contextmanager
 
 from msgspec.msgpack import decode
 
-from soapstone.control.metadata import Metadata
+from soapstone.controller.metadata.layout import Metadata
 from soapstone.protocol.record import JobRecord
 from tests.simulation.disk import Gradient
 from tests.simulation.events import require

@@ -1,11 +1,12 @@
 """The real coordinator and metadata layer, on a simulated network and metadata store."""
 
-from soapstone.control.metadata import DeposedError, Metadata
-from soapstone.control.store import MetadataUnavailableError, Outcome
-from soapstone.protocol import messages, status
-from soapstone.protocol.coordinator import Coordinator
-from soapstone.protocol.environment import Rebalance
-from soapstone.protocol.membership import Membership
+from soapstone.controller import status
+from soapstone.controller.coordinator import Coordinator
+from soapstone.controller.environment import Rebalance
+from soapstone.controller.membership import Membership
+from soapstone.controller.metadata.layout import DeposedError, Metadata
+from soapstone.controller.metadata.store import MetadataUnavailableError, Outcome
+from soapstone.protocol import messages
 from soapstone.spec.cluster import Cluster
 from tests.simulation import training
 from tests.simulation.events import Process

@@ -3,7 +3,8 @@
 import contextlib
 from collections import Counter
 
-from soapstone.protocol import api, commands
+from soapstone.controller import commands
+from soapstone.protocol import api
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
 from tests.simulation.disk import CORRUPT

@@ -2,11 +2,12 @@
 
 import pytest
 
-from soapstone.protocol import api, commands
-from soapstone.protocol.queue import accounts, reports, reservations
-from soapstone.protocol.queue.deferred_admission import DeferredAdmission
-from soapstone.protocol.queue.registry import Account, Limits
+from soapstone.controller import commands
+from soapstone.controller.queue import accounts, reports, reservations
+from soapstone.controller.queue.deferred_admission import DeferredAdmission
+from soapstone.protocol import api
 from soapstone.protocol.record import Sizing
+from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Model, Resources
 from tests.simulation.schedules import Schedule

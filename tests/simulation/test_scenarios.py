@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.control.metadata import Metadata
-from soapstone.protocol import api, commands, messages
+from soapstone.controller import commands
+from soapstone.controller.metadata.layout import Metadata
+from soapstone.protocol import api, messages
 from soapstone.protocol.record import Origin
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.errors import InputError

@@ -6,11 +6,12 @@ import re
 import pytest
 from msgspec.structs import replace
 
-from soapstone.control.metadata import DeposedError, Metadata
-from soapstone.control.store import MetadataUnavailableError
-from soapstone.protocol import recovery, status
+from soapstone.controller import status
+from soapstone.controller.job import recovery
+from soapstone.controller.job.run import Run
+from soapstone.controller.metadata.layout import DeposedError, Metadata
+from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.protocol.messages import Retain
-from soapstone.protocol.run import Run
 from soapstone.storage.ledger import Ledger
 from soapstone.storage.snapshots import SnapshotSchedule
 from tests.simulation.controller import MemoryStore, SimulatedController

@@ -2,8 +2,9 @@
 
 from collections import Counter
 
-from soapstone.protocol import adaptation, messages
-from soapstone.protocol.plans import PlanSelector
+from soapstone.controller.job.plans import PlanSelector
+from soapstone.controller.stragglers import adaptation
+from soapstone.protocol import messages
 from tests.simulation.schedules import Schedule
 
 

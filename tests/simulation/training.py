@@ -2,12 +2,12 @@
 
 import functools
 
+from soapstone.controller.environment import PlanFailure, PlanOutline
 from soapstone.optimizer.state import format_digest
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import compress_value, decompress_value
-from soapstone.protocol.environment import PlanFailure, PlanOutline
 from soapstone.protocol.ranges import build_ranges
-from soapstone.protocol.speeds import Speed
+from soapstone.protocol.speed import Speed
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.job import Dataset, Job, Model
 

@@ -2,11 +2,12 @@
 
 import itertools
 
-from soapstone.control.metadata import Metadata
-from soapstone.control.store import MetadataUnavailableError
-from soapstone.protocol import api, commands
+from soapstone.controller import commands
+from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.metadata.store import MetadataUnavailableError
+from soapstone.controller.timeouts import Timeouts
+from soapstone.protocol import api
 from soapstone.protocol.identity import derive_job_id
-from soapstone.protocol.timeouts import Timeouts
 from soapstone.spec.cluster import Node
 from tests.simulation.agent import Agent
 from tests.simulation.checker import Checker

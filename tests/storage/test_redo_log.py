@@ -10,7 +10,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from soapstone.planner.durability import get_log_bytes_per_element
+from soapstone.planner.cost.durability import get_log_bytes_per_element
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.messages import CopyChunks
 from soapstone.storage.client import StateReader

@@ -4,17 +4,17 @@ import heapq
 from collections import Counter
 from types import SimpleNamespace
 
+from soapstone.controller.environment import PlanFailure, PlanOutline, Rebalance, RebalanceRequest
+from soapstone.controller.job.context import JobContext
+from soapstone.controller.job.plans import PlanSelector
+from soapstone.controller.job.run import StoredStep
+from soapstone.controller.membership import Membership
+from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol import messages
 from soapstone.protocol.api import Planning
-from soapstone.protocol.context import JobContext
 from soapstone.protocol.encoding import compress_value, decompress_value
-from soapstone.protocol.environment import PlanFailure, PlanOutline, Rebalance, RebalanceRequest
 from soapstone.protocol.identity import hash_bytes
-from soapstone.protocol.membership import Membership
-from soapstone.protocol.plans import PlanSelector
-from soapstone.protocol.run import StoredStep
-from soapstone.protocol.speeds import Speed
-from soapstone.protocol.timeouts import Timeouts
+from soapstone.protocol.speed import Speed
 from soapstone.runtime.dispatcher import Dispatcher
 from tests.support.planning import describe_cluster
 

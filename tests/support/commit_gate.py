@@ -4,8 +4,8 @@ import contextlib
 import sqlite3
 from pathlib import Path
 
-from soapstone.control.history import get_row_key
-from soapstone.control.sqlite_store import SqliteStore
+from soapstone.controller.metadata.history import get_row_key
+from soapstone.controller.metadata.sqlite_store import SqliteStore
 from tests.support.commands import TIMEOUT_SECONDS
 
 

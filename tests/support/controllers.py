@@ -5,9 +5,9 @@ import os
 import signal
 
 from soapstone.client import Client, find_channel_address
-from soapstone.control.options import ControllerOptions
-from soapstone.control.server import run_controller
-from soapstone.protocol.timeouts import Timeouts
+from soapstone.controller.options import ControllerOptions
+from soapstone.controller.server import run_controller
+from soapstone.controller.timeouts import Timeouts
 from tests.support.commands import wait_until
 
 SECRET = "secret"

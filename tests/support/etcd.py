@@ -6,10 +6,10 @@ import socket
 import subprocess
 from pathlib import Path
 
-from soapstone.control.etcd_store import EtcdStore
-from soapstone.control.options import EtcdOptions
-from soapstone.control.store import MetadataUnavailableError
-from soapstone.node.etcd import build_etcd_command, create_etcd_options
+from soapstone.controller.metadata.etcd_store import EtcdStore
+from soapstone.controller.metadata.store import MetadataUnavailableError
+from soapstone.controller.options import EtcdOptions
+from soapstone.local.etcd import build_etcd_command, create_etcd_options
 from tests.support.commands import wait_until
 
 

@@ -5,8 +5,8 @@ import random
 
 from msgspec.msgpack import encode
 
-from soapstone.control.history import get_row_key
-from soapstone.control.store import MAX_OPERATIONS, Transaction
+from soapstone.controller.metadata.history import get_row_key
+from soapstone.controller.metadata.store import MAX_OPERATIONS, Transaction
 from soapstone.optimizer.state import format_digest
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.metrics import StepMetrics

@@ -9,7 +9,7 @@ import numpy as np
 
 from soapstone.data.order import list_sample_ids
 from soapstone.jobs.resolve import resolve_job
-from soapstone.node.machine import divide_machine
+from soapstone.local.machine import divide_machine
 from soapstone.planner.planning import check_fit
 from soapstone.spec.errors import InputError
 from tests.support.commands import (

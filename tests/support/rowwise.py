@@ -16,7 +16,7 @@ from soapstone.graph.operators.dropout import Dropout
 from soapstone.graph.operators.embedding import Embedding
 from soapstone.graph.operators.norm import LayerNorm, RmsNorm
 from soapstone.graph.tensor import Parameter, Tensor
-from soapstone.kernels.combine import combine_tree
+from soapstone.kernels.rowwise.combine import combine_tree
 
 TOKEN_BLOCK = 32
 VOCABULARY_SIZE = 101

@@ -9,7 +9,7 @@ import numpy as np
 
 from soapstone.graph.batch import MicroBatch
 from soapstone.graph.operator import Shard
-from soapstone.kernels import pool
+from soapstone.kernels.threadpool import pool
 
 
 def build_batch(lengths, token_block=8, vocabulary_size=100):

@@ -5,7 +5,7 @@ import os
 
 import numpy as np
 
-from soapstone.kernels.adamw import Coefficients, apply_adamw
+from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, Shard, StateKey, StateLocation
 from soapstone.protocol.messages import Fence, Retain

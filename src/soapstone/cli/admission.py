@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from soapstone.planner.fit import select_allowed_nodes
+from soapstone.planner.memory.fit import select_allowed_nodes
 from soapstone.planner.planning import adapt_plan, check_fit
 from soapstone.protocol.api import Planning
 from soapstone.spec.cluster import Cluster

@@ -52,7 +52,7 @@ def open_job(
 @contextlib.contextmanager
 def _open_directory(directory: OutputDirectory) -> Iterator[Client]:
     """Use the directory's cluster if it runs, and otherwise start its stores without workers."""
-    from soapstone.node.launcher import EmbeddedCluster
+    from soapstone.local.launcher import EmbeddedCluster
 
     if directory.is_locked() and directory.cluster_path.exists():
         description = json.loads(directory.cluster_path.read_bytes())

@@ -15,10 +15,10 @@ from msgspec.structs import replace
 
 from soapstone.cli import options
 from soapstone.cli.connection import TOKEN_VARIABLE
-from soapstone.control.options import ControllerOptions, EtcdOptions
+from soapstone.controller.options import ControllerOptions, EtcdOptions
+from soapstone.controller.timeouts import Timeouts
 from soapstone.data.roots import parse_root
 from soapstone.node.options import DEFAULT_IO_TIMEOUT_SECONDS, NodeOptions
-from soapstone.protocol.timeouts import Timeouts
 from soapstone.spec.errors import InputError, SoapstoneError
 
 SECRET_VARIABLE = "SOAPSTONE_SECRET"
@@ -65,8 +65,8 @@ def run_local(
     data_roots: DataRoots = None,
 ) -> None:
     """Run a cluster on this machine until interrupted. DIR/cluster.json says how to reach it."""
-    from soapstone.node.launcher import EmbeddedCluster
-    from soapstone.node.machine import divide_machine
+    from soapstone.local.launcher import EmbeddedCluster
+    from soapstone.local.machine import divide_machine
     from soapstone.outputs.directory import OutputDirectory
 
     directory = OutputDirectory(directory_path)
@@ -125,8 +125,8 @@ def run_controller(
     ] = Timeouts().stall_seconds,
 ) -> None:
     """Run one controller of a real cluster."""
-    from soapstone.control import server
-    from soapstone.node.roles import configure_logging
+    from soapstone.controller import server
+    from soapstone.local.roles import configure_logging
 
     etcd_options = None
     if etcd is not None:
@@ -192,8 +192,9 @@ def run_node(
     ] = DEFAULT_IO_TIMEOUT_SECONDS,
 ) -> None:
     """Run one node of a real cluster, or several that share this host."""
-    from soapstone.node import agent, roles
-    from soapstone.node.machine import divide_machine
+    from soapstone.local import roles
+    from soapstone.local.machine import divide_machine
+    from soapstone.node import agent
     from soapstone.node.processes import describe_exit
 
     if not address:

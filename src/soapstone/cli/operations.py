@@ -7,7 +7,7 @@ import typer
 
 from soapstone.cli import options
 from soapstone.cli.connection import create_client
-from soapstone.control.options import EtcdOptions
+from soapstone.controller.options import EtcdOptions
 from soapstone.operations.site import Site
 from soapstone.spec.errors import InputError
 

@@ -12,7 +12,7 @@ from soapstone.cli import options
 from soapstone.cli.connection import create_client
 from soapstone.cli.reports import print_table
 from soapstone.client import Client
-from soapstone.protocol.queue.registry import Limits, Reservation
+from soapstone.protocol.registry import Limits, Reservation
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.units import format_bytes, parse_bytes, parse_seconds
 

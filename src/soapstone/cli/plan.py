@@ -53,13 +53,13 @@ def run_plan(
     """Search for a plan, and explain its stages, time, memory and traffic beside the baselines."""
     from rich.console import Console
 
-    from soapstone.control.dashboard.picture import draw_plan
+    from soapstone.controller.dashboard.picture import draw_plan
     from soapstone.jobs.resolve import resolve_job
-    from soapstone.planner.explain import explain_plan
-    from soapstone.planner.fit import select_allowed_nodes
+    from soapstone.planner.memory.fit import select_allowed_nodes
     from soapstone.planner.planning import adapt_plan, find_plan, simulate_plan
-    from soapstone.planner.rendering import render_explanation
-    from soapstone.planner.timeline import build_predicted_trace
+    from soapstone.planner.report.explain import explain_plan
+    from soapstone.planner.report.rendering import render_explanation
+    from soapstone.planner.report.timeline import build_predicted_trace
 
     planning = options.build_planning(strategy, search_seed, plan_path)
     job = resolve_job(job_path, overrides or (), reads_data=not without_data)
@@ -100,7 +100,7 @@ def _describe_machine(
     memory_bytes: int | None,
     required_count: int,
 ) -> Cluster:
-    from soapstone.node.machine import divide_machine
+    from soapstone.local.machine import divide_machine
 
     if cluster_path is not None:
         raise InputError(

@@ -10,7 +10,7 @@ import typer
 from soapstone.cli import options
 from soapstone.cli.connection import create_client, open_job
 from soapstone.protocol.api import JobStatus, NodeStatus
-from soapstone.protocol.speeds import Speed
+from soapstone.protocol.speed import Speed
 from soapstone.spec.cluster_file import format_cluster
 from soapstone.spec.errors import SoapstoneError
 from soapstone.spec.units import format_bytes, format_seconds

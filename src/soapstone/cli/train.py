@@ -36,7 +36,7 @@ def run_train(
     """Train on an embedded cluster on this machine, and export. The same command resumes."""
     from soapstone.cli.origin import OriginOptions
     from soapstone.cli.training import Training
-    from soapstone.node.machine import divide_machine
+    from soapstone.local.machine import divide_machine
     from soapstone.outputs.directory import OutputDirectory
 
     directory = OutputDirectory(output)

@@ -17,9 +17,9 @@ from soapstone.client import Client
 from soapstone.jobs.backup import Backup, read_backup
 from soapstone.jobs.compare import format_changes, list_changes
 from soapstone.jobs.resolve import resolve_job
+from soapstone.local.launcher import EmbeddedCluster
+from soapstone.local.machine import MachineShares
 from soapstone.models.export import remove_partial_exports
-from soapstone.node.launcher import EmbeddedCluster
-from soapstone.node.machine import MachineShares
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.export import PinnedStep
 from soapstone.outputs.follow import JobFollower, check_backup, check_finished

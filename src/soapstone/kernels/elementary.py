@@ -10,7 +10,7 @@ from typing import Any
 
 import numpy as np
 
-from soapstone.kernels.compiler import inline_function, native_function, shared_function
+from soapstone.kernels.jit.compiler import inline_function, native_function, shared_function
 from soapstone.kernels.simd import (
     bitcast,
     broadcast,

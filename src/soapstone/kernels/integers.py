@@ -12,9 +12,9 @@ import numpy as np
 from numba.cpython.unsafe.numbers import leading_zeros
 
 from soapstone.kernels import simd
-from soapstone.kernels.compiler import Int64Array, Int64Matrix, UInt8Array, inline_function
 from soapstone.kernels.constants import LANE_COUNT, PACKED_BLOCK_SIZE, get_max_packed_bytes
-from soapstone.kernels.pool import kernel
+from soapstone.kernels.jit.compiler import Int64Array, Int64Matrix, UInt8Array, inline_function
+from soapstone.kernels.threadpool.pool import kernel
 
 _FIRST_RUN_HEADER = 64
 _LAST_RUN_HEADER = 255

@@ -5,11 +5,12 @@ from collections.abc import Callable
 
 import numpy as np
 
-from soapstone.kernels import pool, simd
-from soapstone.kernels.matmul import multiply
-from soapstone.kernels.pool import kernel
+from soapstone.kernels import simd
+from soapstone.kernels.matmul.products import multiply
 from soapstone.kernels.simd import tile as tiles
 from soapstone.kernels.simd.bfloat16 import HAS_BFLOAT16_PAIRS
+from soapstone.kernels.threadpool import pool
+from soapstone.kernels.threadpool.pool import kernel
 
 _ITEM_REPEATS = 2**12
 _ITEMS_PER_THREAD = 64

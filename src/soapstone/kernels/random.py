@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 import xxhash
 
-from soapstone.kernels.compiler import inline_function
+from soapstone.kernels.jit.compiler import inline_function
 
 # The increment and multipliers of SplitMix64, and the multipliers of MurmurHash3's finalizer.
 _KEY_INCREMENT = np.uint64(0x9E3779B97F4A7C15)

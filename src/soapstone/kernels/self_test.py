@@ -5,21 +5,21 @@ from collections.abc import Callable
 import numpy as np
 import xxhash
 
-from soapstone.kernels import (
+from soapstone.kernels import integers
+from soapstone.kernels.attention import causal as attention
+from soapstone.kernels.constants import get_max_packed_bytes
+from soapstone.kernels.matmul import products as matmul
+from soapstone.kernels.rowwise import (
     activation,
     adamw,
-    attention,
     combine,
     cross_entropy,
     dropout,
     embedding,
-    integers,
-    matmul,
     norm,
     normal,
     rotary,
 )
-from soapstone.kernels.constants import get_max_packed_bytes
 
 _LIMIT = 2.0**50
 _BLOCKS = np.array([0, 3, 40])

@@ -1,4 +1,4 @@
-"""The node agent, its profiler and the local launcher."""
+"""The node agent and its profiler."""
 
 import os
 

@@ -54,7 +54,8 @@ def measure_sustained(thread_count: int) -> ComputeSpeed:
 
 
 def _measure_windows(thread_count: int) -> ComputeSpeed:
-    from soapstone.kernels import peak, pool
+    from soapstone.kernels import peak
+    from soapstone.kernels.threadpool import pool
 
     pool.start_threads(thread_count)
     rates, speedups = [], []

@@ -28,7 +28,8 @@ def prepare_kernels() -> ComputeSpeed:
     gc.disable()  # Collections would take a fifth of the import time.
     try:
         import soapstone.runtime.worker  # noqa: F401
-        from soapstone.kernels import loading, self_test
+        from soapstone.kernels import self_test
+        from soapstone.kernels.jit import loading
 
         loading.load_kernels()
         try:

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from soapstone.client import Client, ClusterUnavailableError, parse_address
-from soapstone.control.options import EtcdOptions
+from soapstone.controller.options import EtcdOptions
 from soapstone.operations.controller_checks import Probe, judge_controllers, probe_controllers
 from soapstone.operations.etcd_checks import check_etcd
 from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, report_items

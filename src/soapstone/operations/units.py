@@ -2,7 +2,7 @@
 
 from collections.abc import Mapping
 
-from soapstone.control.options import ETCD_QUOTA_BYTES
+from soapstone.controller.options import ETCD_QUOTA_BYTES
 from soapstone.operations.site import Site, format_url
 
 UNIT = """\

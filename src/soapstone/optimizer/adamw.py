@@ -8,10 +8,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.graph.graph import Chunk
-from soapstone.kernels.adamw import Coefficients, apply_adamw, convert_fixed_point
 from soapstone.kernels.constants import FIXED_POINT_BITS
 from soapstone.kernels.elementary import compute_power
-from soapstone.kernels.launch_stream import LaunchStream
+from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw, convert_fixed_point
+from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.optimizer.schedule import get_learning_rate
 from soapstone.optimizer.state import ChunkState
 from soapstone.spec.job import Job

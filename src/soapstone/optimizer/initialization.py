@@ -4,8 +4,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.graph.graph import Chunk
-from soapstone.kernels.normal import fill_normal
 from soapstone.kernels.random import derive_stream_key
+from soapstone.kernels.rowwise.normal import fill_normal
 
 
 def initialize_weights(weights: NDArray[np.float32], chunk: Chunk, seed: int) -> None:

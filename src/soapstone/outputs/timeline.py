@@ -5,9 +5,9 @@ from typing import Any
 
 from soapstone.atomic_files import write_json
 from soapstone.outputs.directory import OutputDirectory
-from soapstone.planner.fit import DoesNotFitError
+from soapstone.planner.memory.fit import DoesNotFitError
 from soapstone.planner.planning import simulate_plan
-from soapstone.planner.timeline import build_predicted_trace
+from soapstone.planner.report.timeline import build_predicted_trace
 from soapstone.protocol.api import MeasuredStep
 from soapstone.protocol.messages import Span
 from soapstone.spec.job import Job

@@ -6,11 +6,11 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.planner.fit import find_excess
-from soapstone.planner.memory_budget import MemoryBudget
+from soapstone.planner.cost.stage_profile import PhaseProfile
+from soapstone.planner.cost.task_times import list_stage_timings
+from soapstone.planner.memory.budget import MemoryBudget
+from soapstone.planner.memory.fit import find_excess
 from soapstone.planner.problem import Problem
-from soapstone.planner.stage_profile import PhaseProfile
-from soapstone.planner.task_times import list_stage_timings
 from soapstone.planner.workload import get_fill, get_micro_batch_count
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.node_program import NodeProgram, Program

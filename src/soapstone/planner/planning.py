@@ -10,19 +10,23 @@ from typing import NamedTuple
 import msgspec
 
 from soapstone.planner.assembly import Assembler, Assembly
-from soapstone.planner.enumeration import Enumerator
-from soapstone.planner.finalists import (
+from soapstone.planner.memory.fit import DoesNotFitError, build_fit_error, check_totals
+from soapstone.planner.problem import Problem
+from soapstone.planner.replan.repair import (
+    compute_estimate_scale,
+    list_remaining_owners,
+    repair_plan,
+)
+from soapstone.planner.search.enumeration import Enumerator
+from soapstone.planner.search.finalists import (
     Finalist,
     select_baseline,
     select_finalist,
     simulate_strategy,
 )
-from soapstone.planner.fit import DoesNotFitError, build_fit_error, check_totals
-from soapstone.planner.problem import Problem
-from soapstone.planner.random_strategy import draw_strategy
-from soapstone.planner.repair import compute_estimate_scale, list_remaining_owners, repair_plan
-from soapstone.planner.search import search_strategy
-from soapstone.planner.simulator import Simulation, simulate_step
+from soapstone.planner.search.random_strategy import draw_strategy
+from soapstone.planner.search.tiers import search_strategy
+from soapstone.planner.simulator.step import Simulation, simulate_step
 from soapstone.program.checker import check_schedule, check_strategy
 from soapstone.program.ownership import encode_runs
 from soapstone.spec.cluster import Cluster

@@ -3,10 +3,10 @@
 from functools import cached_property
 
 from soapstone.models.build import build_graph
-from soapstone.planner import durability
-from soapstone.planner.hardware import Hardware
-from soapstone.planner.operator_costs import OperatorCosts
-from soapstone.planner.structure import GraphStructure
+from soapstone.planner.cost import durability
+from soapstone.planner.cost.hardware import Hardware
+from soapstone.planner.cost.operator_costs import OperatorCosts
+from soapstone.planner.cost.structure import GraphStructure
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.job import Job
 

@@ -6,10 +6,10 @@ from soapstone.protocol.checkpoint import Address, Checkpoint, HistoryRow, State
 from soapstone.protocol.credentials import ReadCredential
 from soapstone.protocol.identity import OPERATOR
 from soapstone.protocol.messages import Span
-from soapstone.protocol.queue.registry import Limits, TokenHash
-from soapstone.protocol.queue.usage import Usage
 from soapstone.protocol.record import FINAL_STATES, JobState, Origin
-from soapstone.protocol.speeds import Speed
+from soapstone.protocol.registry import Limits, TokenHash
+from soapstone.protocol.speed import Speed
+from soapstone.protocol.usage import Usage
 from soapstone.protocol.versions import Versions
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.job import Job

@@ -374,6 +374,8 @@ class StopWorker(JobMessage, frozen=True, kw_only=True):
 
 FailureKind = Literal[
     "overflow",  # GradientOverflowError
+    "corruption",  # CorruptionError
+    "miscomputation",  # MiscomputationError
     "data_unavailable",  # DataUnavailableError
     "data_changed",  # DataChangedError
     "input",  # InputError

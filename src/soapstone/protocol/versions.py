@@ -4,7 +4,7 @@ import msgspec
 
 from soapstone.kernels.constants import ARITHMETIC_VERSION
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 STORAGE_VERSION = 1
 METADATA_VERSION = 1
 

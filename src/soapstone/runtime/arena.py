@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
 from soapstone.graph.tensor import Region
-from soapstone.kernels.pool import allocate_huge_pages, get_thread_count
+from soapstone.kernels.threadpool.pool import allocate_huge_pages, get_thread_count
 from soapstone.runtime.reservation import Reservation
 
 

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
 from soapstone.data.order import list_sample_ids
-from soapstone.kernels.launch_stream import LaunchStream
+from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.models.build import build_graph
 from soapstone.optimizer import adamw
 from soapstone.program.arena_layout import ArenaLayout

@@ -11,9 +11,9 @@ import numpy as np
 
 from soapstone.graph.batch import PassContext, get_block_limit
 from soapstone.graph.operator import Matrix
-from soapstone.kernels.combine import combine_tree
-from soapstone.kernels.launch_stream import LaunchStream
-from soapstone.kernels.pool import Launch, get_thread_count, record_launches
+from soapstone.kernels.rowwise.combine import combine_tree
+from soapstone.kernels.threadpool.launch_stream import LaunchStream
+from soapstone.kernels.threadpool.pool import Launch, get_thread_count, record_launches
 from soapstone.program.instructions import (
     Clear,
     Combine,

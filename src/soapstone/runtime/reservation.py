@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.kernels.pool import allocate_huge_pages
+from soapstone.kernels.threadpool.pool import allocate_huge_pages
 
 _HUGE_PAGE_BYTES = 2 << 20
 _PIECE_BYTES = 32 << 20

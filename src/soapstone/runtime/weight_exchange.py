@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.graph.operator import Matrix, ParameterShard
-from soapstone.kernels.narrowing import convert_matrix, get_upper_half
+from soapstone.kernels.rowwise.narrowing import convert_matrix, get_upper_half
 from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.ownership import Ownership, Piece

@@ -11,9 +11,10 @@ from typing import NamedTuple
 import psutil
 from msgspec.structs import replace
 
-from soapstone.kernels import peak, pool
-from soapstone.planner.rates import Work
-from soapstone.planner.stage_profile import PhaseProfile
+from soapstone.kernels import peak
+from soapstone.kernels.threadpool import pool
+from soapstone.planner.cost.rates import Work
+from soapstone.planner.cost.stage_profile import PhaseProfile
 from soapstone.program.instructions import Template
 from soapstone.protocol.messages import Span, StepWork
 from soapstone.runtime.executor import TaskTiming

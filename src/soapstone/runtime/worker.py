@@ -12,7 +12,7 @@ from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 import msgspec
 
 from soapstone.data.roots import restrict_process
-from soapstone.kernels import pool
+from soapstone.kernels.threadpool import pool
 from soapstone.models.weights import load_initial_state
 from soapstone.optimizer.adamw import build_update
 from soapstone.optimizer.state import format_digest, hash_chunk

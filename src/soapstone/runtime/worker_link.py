@@ -18,6 +18,8 @@ logger = logging.getLogger(__name__)
 
 _FAILURE_KINDS: dict[type[Exception], messages.FailureKind] = {
     errors.GradientOverflowError: "overflow",
+    errors.CorruptionError: "corruption",
+    errors.MiscomputationError: "miscomputation",
     errors.DataUnavailableError: "data_unavailable",
     errors.DataChangedError: "data_changed",
     errors.InputError: "input",

@@ -24,6 +24,14 @@ class GradientOverflowError(SoapstoneError):
     """A loss or gradient is non-finite or exceeds the fixed-point limit."""
 
 
+class CorruptionError(SoapstoneError):
+    """A checksum shows that data changed in memory or in transit. The step is repeated."""
+
+
+class MiscomputationError(SoapstoneError):
+    """A repeated computation on this node gave other bits. The node is quarantined."""
+
+
 @contextmanager
 def prefix_errors(prefix: object) -> Iterator[None]:
     """Start the message of any InputError in the body with `prefix`, such as a file's path."""

@@ -27,7 +27,7 @@ def replay_chain(state: ChunkState, links: Sequence[Link], fill: Callable[[Any],
 def _apply_gradient(state: ChunkState, update: LoggedUpdate, fill: Callable[[Any], None]) -> None:
     """AdamW is elementwise, so applying a gradient in pieces gives the same bits."""
     # This imports Numba, which a process that reads only snapshots or copies chains never needs.
-    from soapstone.kernels.adamw import Coefficients, apply_adamw
+    from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
 
     buffer = np.empty(PIECE_BYTES // state.weights.itemsize, np.float32)
     for start in range(0, len(state.weights), len(buffer)):

@@ -4,7 +4,7 @@ from collections.abc import Mapping
 
 from soapstone.protocol.messages import StartWorker
 from soapstone.protocol.ranges import iterate_chunks
-from soapstone.protocol.retention import is_lasting_step
+from soapstone.spec.checkpoint_steps import is_checkpoint_step
 from soapstone.spec.job import Job
 
 
@@ -56,7 +56,7 @@ class SnapshotSchedule:
 
     def list_logged_chunks(self, step: int) -> list[int]:
         """Return the chunks for which `step` stores a gradient. Steps that stay keep no log."""
-        if is_lasting_step(self._job, step):
+        if is_checkpoint_step(self._job, step):
             return []
         return [number for number in self._phases if not self._needs_snapshot(number, step)]
 

@@ -11,10 +11,10 @@ import numpy as np
 import pytest
 import xxhash
 
-from soapstone.kernels.adamw import Coefficients, apply_adamw, convert_fixed_point
 from soapstone.kernels.constants import get_max_packed_bytes
 from soapstone.kernels.integers import add_packed_integers, pack_integers
-from soapstone.kernels.normal import fill_normal
+from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw, convert_fixed_point
+from soapstone.kernels.rowwise.normal import fill_normal
 from tests.support.rowwise import CASE_NAMES, build_case, generate_matrix, run_case
 
 # A change of these digests requires a new ARITHMETIC_VERSION.

@@ -53,12 +53,12 @@ class Activation(Operator):
         ]
 
     def _run_forward(self, _: PassContext, *arrays: Matrix) -> None:
-        from soapstone.kernels.activation import apply_activation
+        from soapstone.kernels.rowwise.activation import apply_activation
 
         apply_activation(self._function, arrays[-1], arrays[:-1])
 
     def _run_backward(self, _: PassContext, gradient: Matrix, *arrays: Matrix) -> None:
-        from soapstone.kernels.activation import compute_activation_gradients
+        from soapstone.kernels.rowwise.activation import compute_activation_gradients
 
         count = len(self.inputs)
         compute_activation_gradients(self._function, arrays[count:], gradient, arrays[:count])

@@ -43,12 +43,12 @@ class Add(Operator):
 
 
 def _add(_: PassContext, left: Matrix, right: Matrix, output: Matrix) -> None:
-    from soapstone.kernels.elementwise import add_matrices
+    from soapstone.kernels.rowwise.elementwise import add_matrices
 
     add_matrices(output, left, right)
 
 
 def _copy_gradient(_: PassContext, gradient: Matrix, left: Matrix, right: Matrix) -> None:
-    from soapstone.kernels.elementwise import copy_matrix
+    from soapstone.kernels.rowwise.elementwise import copy_matrix
 
     copy_matrix(gradient, left, right)

@@ -9,7 +9,7 @@ from soapstone.graph.tensor import Region, Tensor
 from soapstone.spec.plan import Phase
 
 if TYPE_CHECKING:
-    from soapstone.kernels.attention import AttentionProblem
+    from soapstone.kernels.attention.causal import AttentionProblem
 
 _TILE_PADDING_KEYS = 32
 """The mean number of masked keys per query that a tile on the edge of the mask still computes."""
@@ -66,7 +66,7 @@ class Attention(Operator):
         (query, key, value), (heads,), tokens = self.inputs, shard.features, shard.tokens
 
         def run(context: PassContext, *arrays: Matrix) -> None:
-            from soapstone.kernels.attention import compute_attention
+            from soapstone.kernels.attention.causal import compute_attention
 
             compute_attention(self._build_problem(context, shard), *arrays)
 
@@ -89,7 +89,7 @@ class Attention(Operator):
         (heads,), tokens = shard.features, shard.tokens
 
         def run(_: PassContext, output: Matrix, gradient: Matrix, deltas: Matrix) -> None:
-            from soapstone.kernels.attention import compute_deltas
+            from soapstone.kernels.attention.causal import compute_deltas
 
             compute_deltas(output, gradient, deltas, bfloat16=self._bfloat16)
 
@@ -112,7 +112,7 @@ class Attention(Operator):
         path = self._get_path_in_group(heads)
 
         def run(context: PassContext, *arrays: Matrix) -> None:
-            from soapstone.kernels.attention import compute_attention_gradients
+            from soapstone.kernels.attention.causal import compute_attention_gradients
 
             problem = self._build_problem(context, shard)
             head_count = min(heads.size, self._group_size) // self._head_size
@@ -145,8 +145,8 @@ class Attention(Operator):
         )
 
     def _build_problem(self, context: PassContext, shard: Shard) -> "AttentionProblem":
-        from soapstone.kernels.attention import AttentionProblem
-        from soapstone.kernels.attention_dropout import NO_DROPOUT, build_dropout
+        from soapstone.kernels.attention.causal import AttentionProblem
+        from soapstone.kernels.attention.dropout import NO_DROPOUT, build_dropout
         from soapstone.kernels.random import derive_stream_key
 
         batch, rows, dropout = context.batch, context.batch.get_rows(shard.tokens), NO_DROPOUT

@@ -25,7 +25,7 @@ class Bias(Operator):
         def run_backward(
             context: PassContext, gradient: Matrix, source_gradient: Matrix, sums: Accumulator
         ) -> None:
-            from soapstone.kernels.bias import compute_bias_gradients
+            from soapstone.kernels.rowwise.bias import compute_bias_gradients
 
             blocks = context.batch.get_block_boundaries(tokens)
             context.overflow |= compute_bias_gradients(
@@ -57,6 +57,6 @@ class Bias(Operator):
 
 
 def _run_forward(_: PassContext, source: Matrix, bias: Matrix, output: Matrix) -> None:
-    from soapstone.kernels.bias import add_bias
+    from soapstone.kernels.rowwise.bias import add_bias
 
     add_bias(output, source, bias)

@@ -59,18 +59,18 @@ class LinearCrossEntropy(Operator):
             return context.batch.targets[context.batch.get_rows(tokens)] - vocabulary.start
 
         def run_maxima(_: PassContext, logits: Matrix, maxima: Matrix) -> None:
-            from soapstone.kernels.cross_entropy import compute_row_maxima
+            from soapstone.kernels.rowwise.cross_entropy import compute_row_maxima
 
             compute_row_maxima(maxima, logits)
 
         def run_sums(context: PassContext, logits: Matrix, maxima: Matrix, sums: Matrix) -> None:
-            from soapstone.kernels.cross_entropy import sum_exponentials
+            from soapstone.kernels.rowwise.cross_entropy import sum_exponentials
 
             sum_exponentials(sums, logits, maxima, get_targets(context), *tree)
 
         def run_loss(context: PassContext, maxima: Matrix, sums: Matrix) -> None:
-            from soapstone.kernels.cross_entropy import sum_losses
-            from soapstone.kernels.pool import submit_launch
+            from soapstone.kernels.rowwise.cross_entropy import sum_losses
+            from soapstone.kernels.threadpool.pool import submit_launch
 
             def add_loss() -> bool:
                 blocks = context.batch.get_block_boundaries(tokens)
@@ -84,12 +84,12 @@ class LinearCrossEntropy(Operator):
         def run_gradient(
             context: PassContext, logits: Matrix, maxima: Matrix, sums: Matrix
         ) -> None:
-            from soapstone.kernels.cross_entropy import convert_logits_to_gradient
+            from soapstone.kernels.rowwise.cross_entropy import convert_logits_to_gradient
 
             convert_logits_to_gradient(logits, maxima, sums, get_targets(context))
 
         def run_fused(context: PassContext, logits: Matrix, maxima: Matrix, sums: Matrix) -> None:
-            from soapstone.kernels.cross_entropy import compute_softmax
+            from soapstone.kernels.rowwise.cross_entropy import compute_softmax
 
             targets = get_targets(context)
             compute_softmax(maxima, sums, logits, targets, *tree, convert=context.training)

@@ -28,9 +28,9 @@ class Dropout(Operator):
         (source,), (features,), tokens = self.inputs, shard.features, shard.tokens
 
         def run(context: PassContext, values: Matrix, output: Matrix) -> None:
-            from soapstone.kernels.dropout import apply_dropout
-            from soapstone.kernels.elementwise import copy_matrix
             from soapstone.kernels.random import derive_stream_key
+            from soapstone.kernels.rowwise.dropout import apply_dropout
+            from soapstone.kernels.rowwise.elementwise import copy_matrix
 
             if not context.training:
                 copy_matrix(values, output)

@@ -56,12 +56,12 @@ class Embedding(Operator):
             return indices[batch.get_rows(tokens)]
 
         def run_forward(context: PassContext, table: Matrix, output: Matrix) -> None:
-            from soapstone.kernels.embedding import gather_rows
+            from soapstone.kernels.rowwise.embedding import gather_rows
 
             gather_rows(output, table, get_indices(context), rows.start)
 
         def run_backward(context: PassContext, gradient: Matrix, sums: Accumulator) -> None:
-            from soapstone.kernels.embedding import accumulate_rows
+            from soapstone.kernels.rowwise.embedding import accumulate_rows
 
             token_limit = context.block_limit / self._token_block
             context.overflow |= accumulate_rows(

@@ -51,7 +51,7 @@ class Linear(Operator):
             kept = outputs if summed is inputs else inputs
 
             def run(_: PassContext, operand: Matrix, weights: Matrix, product: Matrix) -> None:
-                from soapstone.kernels.matmul import multiply
+                from soapstone.kernels.matmul.products import multiply
 
                 multiply(
                     product,
@@ -76,7 +76,7 @@ class Linear(Operator):
         def accumulate(
             context: PassContext, left: Matrix, right: Matrix, sums: Accumulator
         ) -> None:
-            from soapstone.kernels.matmul import accumulate_product
+            from soapstone.kernels.matmul.products import accumulate_product
 
             blocks = context.batch.get_block_boundaries(tokens)
             context.overflow |= accumulate_product(

@@ -29,7 +29,7 @@ class _Norm(Operator):
         tree = (features.boundaries, features.merge_counts)
 
         def run_forward(_: PassContext, values: Matrix, *arrays: Matrix) -> None:
-            from soapstone.kernels.norm import normalize_rows
+            from soapstone.kernels.rowwise.norm import normalize_rows
 
             normalize_rows(arrays[-1], values, arrays[:-1], tree, self._epsilon)
 
@@ -41,7 +41,7 @@ class _Norm(Operator):
             source_gradient: Matrix,
             *sums: Accumulator,
         ) -> None:
-            from soapstone.kernels.norm import compute_norm_gradients
+            from soapstone.kernels.rowwise.norm import compute_norm_gradients
 
             blocks = context.batch.get_block_boundaries(tokens)
             context.overflow |= compute_norm_gradients(

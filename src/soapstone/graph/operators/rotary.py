@@ -52,7 +52,7 @@ def compute_frequencies(settings: RotarySettings, head_size: int) -> Matrix:
 @lru_cache(maxsize=4)
 def _get_table(settings: RotarySettings, head_size: int) -> Matrix:
     """Return the cosines and sines of every position, which all layers share."""
-    from soapstone.kernels.rotary import build_rotation_table
+    from soapstone.kernels.rowwise.rotary import build_rotation_table
 
     frequencies = compute_frequencies(settings, head_size)
     return build_rotation_table(frequencies, settings.max_position_count)
@@ -82,7 +82,7 @@ class Rotary(Operator):
             is_gradient = phase != Phase.FORWARD
 
             def run(context: PassContext, values: Matrix, rotated: Matrix) -> None:
-                from soapstone.kernels.rotary import rotate_heads
+                from soapstone.kernels.rowwise.rotary import rotate_heads
 
                 positions = context.batch.positions[context.batch.get_rows(tokens)]
                 table = _get_table(self._settings, self._head_size)

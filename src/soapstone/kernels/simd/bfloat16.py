@@ -10,8 +10,8 @@ from typing import Any
 from llvmlite import ir
 from numba.extending import intrinsic
 
-from soapstone.kernels.cache import has_cpu_feature
 from soapstone.kernels.constants import LANE_COUNT
+from soapstone.kernels.jit.cache import has_cpu_feature
 from soapstone.kernels.simd.codegen import (
     FLOAT32_VECTOR,
     INT32,

@@ -1,1 +1,0 @@
-"""The controller: membership, queue, metadata stores and HTTP API."""

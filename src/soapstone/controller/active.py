@@ -1,0 +1,350 @@
+"""One term of the active controller: connects the coordinator to sockets, metadata and planners."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable, Coroutine, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+from typing import Any, TypeVar
+
+from soapstone.controller.coordinator import Coordinator
+from soapstone.controller.environment import PlanFailure, PlanRequest, RebalanceRequest, RecordWrite
+from soapstone.controller.job.writer import RecordWriter
+from soapstone.controller.membership import Membership
+from soapstone.controller.metadata.history import BLOCK_STEPS, pack_block
+from soapstone.controller.metadata.layout import DeposedError, Metadata, Term
+from soapstone.controller.metadata.store import MetadataUnavailableError
+from soapstone.controller.options import ControllerOptions
+from soapstone.controller.planning.estimates import Estimates
+from soapstone.controller.planning.planners import Planners
+from soapstone.protocol import messages
+from soapstone.protocol.record import JobRecord
+from soapstone.protocol.registry import Registry
+from soapstone.spec.cluster import Cluster, Node
+from soapstone.transport.channel import Channel
+from soapstone.transport.outbox import Outbox
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+TICK_SECONDS = 0.05
+MIN_ADVANCE_INTERVAL_SECONDS = 0.002
+METADATA_RETRY_SECONDS = 0.1
+COMPACTION_SECONDS = 60.0
+PACKING_SECONDS = 2.0
+USAGE_WRITE_SECONDS = 2.0
+WRITER_THREAD_COUNT = 8
+
+
+class ActiveController:
+    """The `Environment` of the coordinator in a controller process.
+
+    Nothing outlives the term: a controller that becomes active again starts from the metadata.
+    Writes have threads of their own, so that clients' reads cannot delay a commit.
+    """
+
+    def __init__(
+        self,
+        options: ControllerOptions,
+        metadata: Metadata,
+        planners: Planners,
+        term: Term,
+        nodes: list[Node],
+        registry: Registry,
+        is_failover: bool,
+    ) -> None:
+        self.metadata = metadata
+        self.options = options
+        self._planners = planners
+        self._term = term
+        self._stored_nodes = {node.name: node for node in nodes}
+        self._channels: dict[str, Channel] = {}
+        self._outbox = Outbox()
+        self._logged_generations: dict[tuple[str, messages.FailureKind], int] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._plan_tasks: dict[tuple[str, bool], asyncio.Task[None]] = {}
+        self._ended: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
+        self._has_event = asyncio.Event()
+        self._has_advanced = asyncio.Event()
+        self._executor = ThreadPoolExecutor(WRITER_THREAD_COUNT, "metadata")
+        membership = Membership(
+            self, options.timeouts, nodes, options.expected_node_count, is_failover
+        )
+        network = Cluster((), options.rack_uplink_gbit_s, options.round_trip_ms)
+        self.coordinator = Coordinator(
+            term.controller,
+            self,
+            options.timeouts,
+            membership,
+            network,
+            registry,
+            options.data_roots,
+        )
+        self.estimates = Estimates(self.coordinator, planners)
+        self._registry_sequence = registry.sequence
+
+    def add_jobs(self, jobs: list[tuple[JobRecord, dict[str, bytes]]]) -> None:
+        """Decode the stored `jobs`, before `run`. This does no I/O, so any thread may call it."""
+        for record, blobs in jobs:
+            self.coordinator.add_job(record, blobs, is_new=False)
+        self.coordinator.membership.start_timers()
+
+    async def run(self) -> None:
+        """Drive the jobs until the term ends with `DeposedError` or an unexpected exception."""
+        self._start_task(self._outbox.send_forever())
+        self._start_task(self._advance_forever())
+        self._start_task(self._store_nodes_forever())
+        self._start_task(self._store_registry_forever())
+        self._start_task(self._compact_forever())
+        self._start_task(self._pack_history_forever())
+        self._start_task(self._pulse_forever())
+        self._start_task(self.estimates.size_deferred_jobs_forever())
+        try:
+            raise await asyncio.shield(self._ended)
+        finally:
+            self._end_term(DeposedError("the controller is stopping"))
+            await asyncio.gather(*self._tasks, return_exceptions=True)
+            self._executor.shutdown(wait=False, cancel_futures=True)
+
+    async def serve_node(self, channel: Channel) -> None:
+        """Run the session of the node on `channel`."""
+        async with asyncio.timeout(self.options.timeouts.silence_seconds):
+            join = await channel.receive()
+        if not isinstance(join, messages.Join) or self._ended.done():
+            return
+        if (refusal := self.coordinator.check_join(join)) is not None:
+            logger.warning("refused a node: %s", refusal.reason)
+            channel.send(refusal)
+            return
+        name = join.node.name
+        with self._guard_coordinator():
+            self._end_session(name)
+            self._channels[name] = channel
+            self.coordinator.handle_join(join)
+        logger.info("node %s joined", name)
+        self._has_event.set()
+        try:
+            await self._receive_messages(name, channel)
+        finally:
+            if self._channels.get(name) is channel:
+                with self._guard_coordinator():
+                    self._end_session(name)
+
+    async def confirm_changes(self, writer: RecordWriter) -> None:
+        """Return once the changes that a command has made through `writer` are durable."""
+        sequence = writer.desired.sequence
+        self._check_term()
+        writer.flush()
+        await self.wait_until(lambda: writer.is_confirmed(sequence))
+
+    async def confirm_registry(self) -> None:
+        """Return once the registry's changes so far are durable, and this term has not ended."""
+        sequence = self.coordinator.queue.registry.sequence
+        await self.wait_until(lambda: self._registry_sequence >= sequence)
+        await self.verify_term()
+
+    async def verify_term(self) -> None:
+        """Raise `DeposedError` unless this controller is still the active one."""
+        if await asyncio.to_thread(self.metadata.read_term) != self._term:
+            self._end_term(DeposedError(f"another controller has ended term {self._term.number}"))
+        self._check_term()
+
+    async def wait_until(self, condition: Callable[[], bool]) -> None:
+        """Return once `condition` holds. Raise `DeposedError` if the term ends first."""
+        while not condition():
+            self._check_term()
+            await self._has_advanced.wait()
+
+    def get_time(self) -> float:
+        return time.monotonic()
+
+    def get_unix_time(self) -> float:
+        return time.time()
+
+    def send(self, names: Iterable[str], message: messages.ToAgent) -> None:
+        channels = [self._channels[name] for name in names if name in self._channels]
+        self._outbox.add_message(channels, message)
+
+    def disconnect(self, name: str) -> None:
+        logger.warning("node %s disconnected", name)
+        self._channels.pop(name).close()
+
+    def write_record(self, write: RecordWrite) -> None:
+        self._start_task(self._settle_write(write))
+
+    def request_plan(self, request: PlanRequest) -> None:
+        key = (request.job_id, request.is_background)
+        if key in self._plan_tasks:
+            self._plan_tasks[key].cancel()
+        self._plan_tasks[key] = self._start_task(self._plan(request))
+
+    def request_rebalance(self, request: RebalanceRequest) -> None:
+        self._start_task(self._rebalance(request))
+
+    async def _receive_messages(self, name: str, channel: Channel) -> None:
+        while True:
+            message = await channel.receive()
+            if self._channels.get(name) is not channel:
+                return
+            with self._guard_coordinator():
+                self.coordinator.handle_message(name, message)
+            if isinstance(message, messages.WorkerFailed):
+                self._log_failure(name, message)
+            if not isinstance(message, messages.Heartbeat | messages.StepStored):
+                self._has_event.set()
+
+    def _log_failure(self, name: str, failure: messages.WorkerFailed) -> None:
+        """Log a generation's first failure of each kind. Every peer reports a lost worker."""
+        key = failure.job_id, failure.kind
+        if self._logged_generations.get(key, 0) < failure.generation:
+            self._logged_generations[key] = failure.generation
+            logger.warning("job %s, node %s: %s", failure.job_id, name, failure.reason)
+
+    def _end_session(self, name: str) -> None:
+        if name in self._channels:
+            self.disconnect(name)
+            self.coordinator.handle_disconnect(name)
+            self._has_event.set()
+
+    async def _advance_forever(self) -> None:
+        """Advance after events and on a timer, using at most about a quarter of the time."""
+        while True:
+            self._has_event.clear()
+            started_at = time.monotonic()
+            self.coordinator.advance()
+            self._wake_waiters()
+            busy_seconds = time.monotonic() - started_at
+            await asyncio.sleep(
+                max(MIN_ADVANCE_INTERVAL_SECONDS, min(3 * busy_seconds, TICK_SECONDS))
+            )
+            with suppress(TimeoutError):
+                async with asyncio.timeout(TICK_SECONDS):
+                    await self._has_event.wait()
+
+    async def _settle_write(self, write: RecordWrite) -> None:
+        await self._repeat_call(self.metadata.write_record, self._term, write)
+        record, expected = write.record, write.expected
+        if expected is None or (record.state, record.reason) != (expected.state, expected.reason):
+            suffix = f": {record.reason}" if record.reason else ""
+            logger.info(
+                "job %s is %s at step %d%s", record.job_id, record.state, record.step, suffix
+            )
+        self.coordinator.handle_written(record.job_id)
+        self._has_event.set()
+
+    async def _plan(self, request: PlanRequest) -> None:
+        result = await self._planners.plan(request)
+        if isinstance(result, PlanFailure):
+            logger.warning("job %s has no plan: %s", request.job_id, result.reason)
+        self.coordinator.handle_plan(request, result)
+        self._has_event.set()
+
+    async def _rebalance(self, request: RebalanceRequest) -> None:
+        result = await self._planners.rebalance(request)
+        if isinstance(result, PlanFailure):
+            logger.warning("job %s has no new schedule: %s", request.job_id, result.reason)
+        else:
+            logger.info("job %s: rebalancing gains %.3f", request.job_id, result.relative_gain)
+        self.coordinator.handle_rebalance(request, result)
+
+    async def _pulse_forever(self) -> None:
+        """Keep the term. A controller without metadata releases its nodes to one that has it."""
+        timeouts = self.options.timeouts
+        while True:
+            try:
+                async with asyncio.timeout(
+                    2 * timeouts.silence_seconds if self.options.etcd else None
+                ):
+                    await self._repeat_call(self.metadata.write_pulse, self._term)
+            except TimeoutError:
+                raise DeposedError("the metadata store is unreachable") from None
+            await asyncio.sleep(2 * timeouts.heartbeat_seconds)
+
+    async def _store_nodes_forever(self) -> None:
+        while True:
+            await asyncio.sleep(self.options.timeouts.heartbeat_seconds)
+            known = self.coordinator.membership.known
+            changed = [
+                node for name, node in known.items() if self._stored_nodes.get(name) is not node
+            ]
+            if changed:
+                await self._repeat_call(self.metadata.write_nodes, self._term, changed)
+                self._stored_nodes |= {node.name: node for node in changed}
+
+    async def _store_registry_forever(self) -> None:
+        """Write an operator's change at once, and usage periodically while jobs hold nodes."""
+        queue, written_at = self.coordinator.queue, time.monotonic()
+        while True:
+            await self._has_advanced.wait()
+            is_due = time.monotonic() - written_at > USAGE_WRITE_SECONDS
+            if is_due and queue.has_unrecorded_usage():
+                queue.update_registry()
+            if (registry := queue.registry).sequence > self._registry_sequence:
+                await self._repeat_call(self.metadata.write_registry, self._term, registry)
+                self._registry_sequence, written_at = registry.sequence, time.monotonic()
+
+    async def _compact_forever(self) -> None:
+        while True:
+            await asyncio.sleep(COMPACTION_SECONDS)
+            await self._repeat_call(self.metadata.store.compact)
+
+    async def _pack_history_forever(self) -> None:
+        block_counts: dict[str, int] = {}
+        while True:
+            await asyncio.sleep(PACKING_SECONDS)
+            for job_id, job in list(self.coordinator.jobs.items()):
+                step = job.writer.confirmed.step if job.writer.confirmed else 0
+                if (block_count := (step + 1) // BLOCK_STEPS) > block_counts.get(job_id, 0):
+                    while await self._repeat_call(pack_block, self.metadata.store, job_id, step):
+                        pass
+                    block_counts[job_id] = block_count
+
+    async def _repeat_call(self, function: Callable[..., T], *arguments: object) -> T:
+        loop = asyncio.get_running_loop()
+        while True:
+            try:
+                return await loop.run_in_executor(self._executor, function, *arguments)
+            except MetadataUnavailableError as error:
+                logger.warning("repeating %s: %s", function.__name__, error)
+                await asyncio.sleep(METADATA_RETRY_SECONDS)
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._finish_task)
+        if self._ended.done():
+            task.cancel()
+        return task
+
+    def _finish_task(self, task: asyncio.Task[None]) -> None:
+        self._tasks.remove(task)
+        if not task.cancelled() and (error := task.exception()) is not None:
+            self._end_term(error)
+
+    @contextmanager
+    def _guard_coordinator(self) -> Iterator[None]:
+        """End the term if the coordinator raises, because its state is then undefined."""
+        try:
+            yield
+        except Exception as error:
+            self._end_term(error)
+
+    def _end_term(self, error: BaseException) -> None:
+        if self._ended.done():
+            return
+        self._ended.set_result(error)
+        for task in self._tasks:
+            task.cancel()
+        while self._channels:
+            self._channels.popitem()[1].close()
+        self._wake_waiters()
+
+    def _check_term(self) -> None:
+        if self._ended.done():
+            raise DeposedError(f"term {self._term.number} has ended")
+
+    def _wake_waiters(self) -> None:
+        self._has_advanced.set()
+        self._has_advanced.clear()

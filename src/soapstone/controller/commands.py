@@ -1,0 +1,221 @@
+"""What users can ask of the coordinator. Every command is idempotent.
+
+A command changes the desired record. It has taken effect once the returned writer confirms it.
+"""
+
+import msgspec
+
+from soapstone.controller.coordinator import ORIGIN_PIN_PREFIX, Coordinator
+from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.job.writer import RecordWriter
+from soapstone.controller.queue import admission
+from soapstone.controller.replication import retention
+from soapstone.protocol import api
+from soapstone.protocol.encoding import compress_value
+from soapstone.protocol.identity import OPERATOR, derive_job_id, hash_bytes
+from soapstone.protocol.record import FINAL_STATES, JobRecord, Origin, Sizing
+from soapstone.protocol.versions import VERSIONS
+from soapstone.spec.errors import InputError
+from soapstone.spec.fingerprint import compute_job_fingerprint
+from soapstone.spec.job import Job
+
+MAX_NAME_LENGTH = 200
+
+
+class UnknownJobError(InputError):
+    """No job has the requested id."""
+
+
+def find_job(coordinator: Coordinator, job_id: str) -> JobMachine:
+    """Return the job `job_id`, or raise `UnknownJobError`."""
+    if job_id not in coordinator.jobs:
+        raise UnknownJobError(f"there is no job with the id {job_id!r}")
+    return coordinator.jobs[job_id]
+
+
+def submit_job(
+    coordinator: Coordinator,
+    submission: api.Submission,
+    user: str = OPERATOR,
+    sizing: Sizing | None = None,
+) -> JobMachine:
+    """Create the job of `submission`, unless `user` has used its idempotency key before."""
+    job_id, job = derive_job_id(submission.idempotency_key, user), submission.specification.job
+    if job_id in coordinator.deleted:
+        raise InputError(f"the job with idempotency_key {submission.idempotency_key!r} was deleted")
+    if job_id not in coordinator.jobs:
+        check_specification(submission.specification)
+        check_limits(coordinator, job_id, job, user, sizing)
+        if submission.origin is not None:
+            _pin_origin(coordinator, job_id, job, submission.origin)
+        elif job.start_step > 0 and job.initial_state is None:
+            raise InputError(f"start_step is {job.start_step}, but there is no state to start from")
+        blob = compress_value(submission.specification)
+        record = JobRecord(
+            job_id=job_id,
+            name=job.name,
+            submitted_at=coordinator.environment.get_unix_time(),
+            start_step=job.start_step,
+            last_step=job.last_step,
+            specification_id=hash_bytes(blob),
+            user=user,
+            sizing=sizing,
+            origin=submission.origin,
+            reason="waiting for nodes",
+        )
+        coordinator.add_job(record, {record.specification_id: blob}, is_new=True)
+    elif (record := coordinator.jobs[job_id].record).origin and record.latest is None:
+        # The first submission's controller may have written the job, and failed before the pin.
+        _pin_origin(coordinator, job_id, coordinator.jobs[job_id].job, record.origin)
+    return coordinator.jobs[job_id]
+
+
+def check_limits(
+    coordinator: Coordinator, job_id: str, job: Job, user: str, sizing: Sizing | None
+) -> None:
+    """Raise InputError if `job`, as the job `job_id` of `user`, exceeds a quota."""
+    jobs = coordinator.jobs.items()
+    others = [machine for key, machine in jobs if machine.record.user == user and key != job_id]
+    admission.check_limits(job, sizing, user, coordinator.queue.registry.get_limits(user), others)
+
+
+def update_job(
+    machine: JobMachine, specification: api.Specification, sizing: Sizing | None = None
+) -> None:
+    """Replace the specification by one with the same mathematics, and re-plan if it differs."""
+    check_specification(specification)
+    if compute_job_fingerprint(specification.job) != machine.job_hash:
+        raise InputError(
+            f"job {machine.record.job_id}: only the name, resources, checkpoint settings, planning "
+            "options and locations of files can change"
+        )
+    if specification == machine.specification:
+        return
+    specification_id = machine.writer.add_blob(compress_value(specification))
+    machine.writer.update(
+        specification_id=specification_id, name=specification.job.name, sizing=sizing
+    )
+    machine.load_specification()
+    if machine.is_active:
+        machine.restart("queued", "the job was updated")
+
+
+def pause_job(machine: JobMachine) -> None:
+    """Stop training until `resume_job`."""
+    if machine.is_active:
+        machine.restart("paused", "paused by a user")
+        machine.writer.update(is_held=True)
+
+
+def resume_job(machine: JobMachine) -> None:
+    """Continue a job that a user has paused, or that has failed or been cancelled."""
+    if not machine.is_active and machine.record.state != "finished":
+        _queue_again(machine, "resumed by a user")
+
+
+def cancel_job(machine: JobMachine) -> None:
+    """End the job at its last committed step."""
+    if machine.record.state not in FINAL_STATES:
+        machine.restart("cancelled", "cancelled by a user")
+
+
+def rebuild_job(machine: JobMachine) -> None:
+    """Recompute the committed step from the newest earlier state that is complete."""
+    record, survey = machine.record, machine.replicas.survey
+    if record.is_rebuilding and machine.is_active:
+        return
+    if record.latest is None or (
+        survey.is_complete and survey.is_available(record.latest.checkpoint)
+    ):
+        raise InputError(f"job {record.job_id} has lost no chunk of its committed step")
+    machine.writer.update(is_rebuilding=True)
+    _queue_again(machine, f"rebuilding step {record.step}")
+
+
+def delete_job(coordinator: Coordinator, job_id: str) -> RecordWriter:
+    """Remove a job that has ended."""
+    if job_id not in coordinator.deleted:
+        record = find_job(coordinator, job_id).record
+        if record.state not in FINAL_STATES:
+            raise InputError(f"job {job_id} is {record.state}; cancel it before deleting it")
+        for pin in record.pins:
+            if pin.name.startswith(ORIGIN_PIN_PREFIX):
+                child_id = pin.name.removeprefix(ORIGIN_PIN_PREFIX)
+                raise InputError(f"job {child_id} still needs step {pin.stored.step} of {job_id}")
+        writer = coordinator.deleted[job_id] = coordinator.jobs.pop(job_id).writer
+        writer.update(is_deleted=True, latest=None, pins=(), plan_id=None)
+    return coordinator.deleted[job_id]
+
+
+def pin_step(machine: JobMachine, name: str, request: api.PinRequest) -> None:
+    """Keep a stored step under the pin `name`."""
+    _check_pin_name(name)
+    _check_prefixes(name, retention.KEPT_PREFIX, retention.BACKUP_PREFIX)
+    lifetime_seconds = request.lifetime_seconds
+    if lifetime_seconds is not None and lifetime_seconds <= 0:
+        raise InputError(f"lifetime_seconds must be positive, not {lifetime_seconds}")
+    pins = retention.add_pin(machine.record, name, request.step, lifetime_seconds)
+    machine.writer.update(pins=pins)
+    machine.pin_timers.renew_pin(name, machine.context.environment.get_time())
+
+
+def unpin_step(machine: JobMachine, name: str) -> None:
+    """Remove the pin `name`, which may be that of a kept checkpoint or a pending backup."""
+    _check_pin_name(name)
+    machine.writer.update(pins=tuple(pin for pin in machine.record.pins if pin.name != name))
+
+
+def _check_pin_name(name: str) -> None:
+    if len(name) > MAX_NAME_LENGTH:
+        raise InputError(f"a pin name has {len(name)} characters; the limit is {MAX_NAME_LENGTH}")
+    _check_prefixes(name, ORIGIN_PIN_PREFIX)
+
+
+def _check_prefixes(name: str, *reserved_prefixes: str) -> None:
+    for prefix in reserved_prefixes:
+        if name.startswith(prefix):
+            raise InputError(f"pin name {name!r} starts with the reserved {prefix!r}")
+
+
+def _queue_again(machine: JobMachine, reason: str) -> None:
+    machine.policy.reset()
+    machine.plans.forget_failure()
+    machine.plans.max_unfit_count = 0
+    machine.restart("queued", reason)
+    machine.writer.update(is_held=False, is_input_error=False, used_seconds=0.0)
+
+
+def check_specification(specification: api.Specification) -> None:
+    """Raise InputError if `specification` is invalid on any cluster."""
+    job = specification.job
+    resources = job.resources
+    try:
+        msgspec.msgpack.encode(specification)
+    except OverflowError:
+        raise InputError("the job has an integer that does not fit in 64 bits") from None
+    if job.arithmetic_version != VERSIONS.arithmetic:
+        raise InputError(
+            f"the job has arithmetic_version {job.arithmetic_version}, but the cluster computes "
+            f"version {VERSIONS.arithmetic}"
+        )
+    if not 0 <= job.start_step < job.last_step:
+        raise InputError(f"last_step {job.last_step} is not after start_step {job.start_step}")
+    if len(job.name) > MAX_NAME_LENGTH:
+        raise InputError(f"name has {len(job.name)} characters; the limit is {MAX_NAME_LENGTH}")
+    for key in ("min_nodes", "max_nodes", "time_limit_seconds"):
+        if (value := getattr(resources, key)) is not None and value <= 0:
+            raise InputError(f"resources.{key} must be positive, not {value}")
+    if resources.max_nodes is not None and resources.max_nodes < (resources.min_nodes or 1):
+        raise InputError(
+            f"max_nodes {resources.max_nodes} is less than min_nodes {resources.min_nodes or 1}"
+        )
+
+
+def _pin_origin(coordinator: Coordinator, job_id: str, job: Job, origin: Origin) -> None:
+    parent = find_job(coordinator, origin.job_id)
+    if job.start_step != origin.step:
+        raise InputError(f"start_step {job.start_step} differs from origin step {origin.step}")
+    if (job.model.config, job.feature_block) != (parent.job.model.config, parent.job.feature_block):
+        raise InputError(f"the model config or feature_block differs from job {origin.job_id}'s")
+    pins = retention.add_pin(parent.record, ORIGIN_PIN_PREFIX + job_id, origin.step, None)
+    parent.writer.update(pins=pins)

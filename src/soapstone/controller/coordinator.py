@@ -1,0 +1,189 @@
+"""The active controller's state machine: the nodes, the jobs, and which job gets which nodes."""
+
+from soapstone.controller.environment import (
+    Environment,
+    PlanFailure,
+    PlanOutline,
+    PlanRequest,
+    Rebalance,
+    RebalanceRequest,
+)
+from soapstone.controller.job.context import JobContext
+from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.job.writer import RecordWriter
+from soapstone.controller.membership import Membership
+from soapstone.controller.queue.job_queue import JobQueue
+from soapstone.controller.stragglers.links import request_link_measurements
+from soapstone.controller.timeouts import Timeouts
+from soapstone.protocol import messages
+from soapstone.protocol.record import JobRecord
+from soapstone.protocol.registry import Registry
+from soapstone.protocol.versions import VERSIONS
+from soapstone.spec.cluster import Cluster
+
+ORIGIN_PIN_PREFIX = "origin-"
+
+
+class Coordinator:
+    """Routes events to the jobs' state machines during one term of one controller.
+
+    A heartbeat or a step report costs constant time. `advance` costs time in proportion to the
+    nodes and jobs; call it periodically, and soon after any other event. `network` is a cluster
+    without nodes that describes the links between them.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        environment: Environment,
+        timeouts: Timeouts,
+        membership: Membership,
+        network: Cluster,
+        registry: Registry,
+        data_roots: tuple[str, ...] = (),
+    ) -> None:
+        self.environment = environment
+        self.membership = membership
+        self.jobs: dict[str, JobMachine] = {}
+        self.deleted: dict[str, RecordWriter] = {}
+        self.queue = JobQueue(environment, membership, network, registry)
+        self._data_roots = data_roots
+        self._name = name
+        self._timeouts = timeouts
+        self._network = network
+        self._running_jobs: list[JobMachine] = []
+        self._rejoined: set[str] = set()
+        self._departed: set[str] = set()
+
+    def add_job(self, record: JobRecord, blobs: dict[str, bytes], is_new: bool) -> None:
+        """Take over a job from its stored record, or create it. Add jobs in submission order."""
+        writer = RecordWriter(self.environment, record, blobs, is_new)
+        if record.is_deleted:
+            self.deleted[record.job_id] = writer
+            return
+        context = JobContext(
+            record.job_id, self.environment, self._timeouts, self.membership, writer
+        )
+        self.jobs[record.job_id] = JobMachine(context, self._name, self.jobs.get)
+
+    def get_cluster(self) -> Cluster:
+        """Return the nodes that can run workers."""
+        return self._network.select_nodes(self.membership.list_usable())
+
+    def get_known_cluster(self) -> Cluster:
+        """Return the nodes that have run workers, also disconnected and drained ones."""
+        members, known = self.membership.members, self.membership.known
+        names = [name for name in known if name not in members or not members[name].join.draining]
+        nodes = [known[name] for name in sorted(names) if known[name].gflops_per_core > 0]
+        return self._network.select_nodes(nodes)
+
+    def check_join(self, join: messages.Join) -> messages.Refusal | None:
+        """Return why the node of `join` may not join, or None."""
+        name = join.node.name
+        if differences := join.versions.describe_differences(VERSIONS):
+            reason = f"node {name} is incompatible: {'; '.join(differences)}"
+            return messages.Refusal(reason=reason, is_permanent=True)
+        disk_user = self.membership.find_disk_user(join.disk_id)
+        if disk_user == (name if name in self.membership.members else None):
+            return None
+        shared = f"disk id {join.disk_id}" if disk_user else "name"
+        reason = f"node {name} has the same {shared} as the connected node {disk_user or name}"
+        return messages.Refusal(reason=reason, is_permanent=False)
+
+    def handle_join(self, join: messages.Join) -> None:
+        """Begin a session. `check_join` has passed, and any earlier session has ended."""
+        name, timeouts = join.node.name, self._timeouts
+        if name in self._departed:
+            self._rejoined.add(name)
+        self.membership.add_member(join)
+        welcome = messages.Welcome(
+            heartbeat_seconds=timeouts.heartbeat_seconds,
+            timeout_seconds=timeouts.silence_seconds,
+            data_roots=self._data_roots,
+        )
+        self.environment.send([name], welcome)
+        for job_id in join.job_ids:
+            self._delete_stored_job(job_id, [name])
+
+    def handle_disconnect(self, name: str) -> None:
+        """End the session of node `name`. A node that keeps disconnecting is avoided."""
+        session_seconds = self.environment.get_time() - self.membership.members[name].joined_at
+        if name in self._rejoined and session_seconds < self._timeouts.exclusion_seconds:
+            self.membership.exclude(name, "it disconnected repeatedly")
+        self._departed.add(name)
+        self.membership.remove_member(name)
+        for job in self.jobs.values():
+            job.handle_disconnect(name)
+            job.writer.flush()
+
+    def handle_message(self, name: str, message: messages.ToController) -> None:
+        """Process a message from the connected node `name`."""
+        if isinstance(message, messages.Heartbeat):
+            self.membership.record_heartbeat(name, message)
+            self.environment.send([name], messages.Ping(unix_time=self.environment.get_unix_time()))
+            for job in self._running_jobs:
+                if job.run is not None and name in job.run.nodes:
+                    job.run.handle_heartbeat(name, message)
+        elif isinstance(message, messages.LinksMeasured):
+            self.membership.record_links(name, message)
+        elif not isinstance(message, messages.Join) and message.job_id in self.jobs:
+            job = self.jobs[message.job_id]
+            job.handle_message(name, message)
+            job.writer.flush()
+
+    def handle_written(self, job_id: str) -> None:
+        """Continue after the write of the record of `job_id` has been applied."""
+        if job_id in self.jobs:
+            self.jobs[job_id].handle_written()
+            self.jobs[job_id].writer.flush()
+            return
+        self.deleted[job_id].confirm()
+        self.deleted[job_id].flush()
+        members = self.membership.members
+        self._delete_stored_job(job_id, [n for n in members if job_id in members[n].job_ids])
+
+    def handle_plan(self, request: PlanRequest, result: PlanOutline | PlanFailure) -> None:
+        """Pass the planner's `result` to the job that asked for it."""
+        if request.job_id in self.jobs:
+            self.jobs[request.job_id].plans.handle_plan(request, result)
+
+    def handle_rebalance(self, request: RebalanceRequest, result: Rebalance | PlanFailure) -> None:
+        """Pass the planner's `result` to the job that asked for it, if it is still running."""
+        job = self.jobs.get(request.job_id)
+        if job is not None and job.plans.rebalancer and job.plans.rebalancer.run is job.run:
+            job.plans.rebalancer.handle_rebalance(request, result)
+
+    def advance(self) -> None:
+        """Apply timeouts, divide the nodes among the jobs, and let every job proceed."""
+        for name in self.membership.find_silent_members():
+            self.environment.disconnect(name)
+            self.handle_disconnect(name)
+        self.membership.end_exclusions()
+        request_link_measurements(self.environment, self.membership)
+        self.queue.grant_nodes(self.jobs.values())
+        # Jobs with workers go first, so that they leave a node before another job takes it.
+        for job in sorted(self.jobs.values(), key=lambda job: job.run is None):
+            self._release_origins(job)
+            job.advance()
+            job.writer.flush()
+        self._running_jobs = [job for job in self.jobs.values() if job.run is not None]
+
+    def _release_origins(self, parent: JobMachine) -> None:
+        """Unpin the steps that other jobs started from, once these have a step of their own."""
+        pins = tuple(
+            pin
+            for pin in parent.record.pins
+            if not pin.name.startswith(ORIGIN_PIN_PREFIX)
+            or self._needs_origin(pin.name.removeprefix(ORIGIN_PIN_PREFIX))
+        )
+        parent.writer.update(pins=pins)
+
+    def _needs_origin(self, job_id: str) -> bool:
+        if job_id not in self.jobs:
+            return job_id in self.deleted and not self.deleted[job_id].is_idle
+        confirmed = self.jobs[job_id].writer.confirmed
+        return confirmed is None or confirmed.latest is None
+
+    def _delete_stored_job(self, job_id: str, names: list[str]) -> None:
+        if job_id in self.deleted and self.deleted[job_id].is_idle:
+            self.environment.send(names, messages.DeleteJob(job_id=job_id))

@@ -1,0 +1,108 @@
+"""A controller's life: stand by, take over when the active one falls silent, and stand by again."""
+
+import asyncio
+import logging
+import time
+from collections.abc import Callable
+from typing import TypeVar
+
+from soapstone.controller.active import ActiveController
+from soapstone.controller.metadata.layout import DeposedError, Leadership, Metadata, Term
+from soapstone.controller.metadata.store import MetadataUnavailableError
+from soapstone.controller.options import ControllerOptions
+from soapstone.controller.planning.planners import Planners
+from soapstone.transport.channel import Channel
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+STANDBY_REASON = "this controller is standing by"
+
+
+class Controller:
+    """Holds the `active` controller during a term, and None while it stands by.
+
+    `standby_reason` tells clients why it does not serve them.
+
+    The election only avoids duplicate work. Two controllers that both believe they are active
+    cannot both write, because the term is a condition of every write.
+    """
+
+    def __init__(
+        self, name: str, options: ControllerOptions, metadata: Metadata, planners: Planners
+    ) -> None:
+        self.name = name
+        self.options = options
+        self.active: ActiveController | None = None
+        self.standby_reason = STANDBY_REASON
+        self._metadata = metadata
+        self._planners = planners
+        self._has_seen_active = False
+
+    async def run(self) -> None:
+        """Alternate between standby and active until cancelled."""
+        while True:
+            try:
+                await asyncio.to_thread(self._metadata.check_version)
+                await self._serve_term(await self._win_election())
+            except (DeposedError, MetadataUnavailableError) as error:
+                logger.warning("standing by: %s", error)
+                self.standby_reason = f"{STANDBY_REASON}: {error}"
+            await asyncio.sleep(self.options.timeouts.heartbeat_seconds)
+
+    async def serve_node(self, channel: Channel) -> None:
+        """Run a node's session. A standby closes the channel, and the node tries again."""
+        if self.active is not None:
+            await self.active.serve_node(channel)
+
+    async def _win_election(self) -> Term:
+        """Take over once the pulse has stopped, or at once from this controller's own last term."""
+        timeouts = self.options.timeouts
+        observed: Leadership | None = None
+        changed_at = 0.0
+        while True:
+            leadership = await asyncio.to_thread(self._metadata.read_leadership)
+            self.standby_reason = STANDBY_REASON
+            if leadership != observed:
+                self._has_seen_active |= observed is not None
+                observed, changed_at = leadership, time.monotonic()
+            is_vacant = leadership.term is None or leadership.term.controller == self.name
+            is_silent = time.monotonic() - changed_at > timeouts.silence_seconds
+            if is_vacant or is_silent or self.options.etcd is None:
+                term = await asyncio.to_thread(self._metadata.begin_term, leadership, self.name)
+                if term is not None:
+                    return term
+            await asyncio.sleep(timeouts.heartbeat_seconds / 2)
+
+    async def _serve_term(self, term: Term) -> None:
+        nodes = await asyncio.to_thread(self._metadata.read_nodes)
+        registry = await asyncio.to_thread(self._metadata.load_registry)
+        jobs = await self._call_with_pulse(term, self._metadata.load_jobs)
+        active = ActiveController(
+            self.options,
+            self._metadata,
+            self._planners,
+            term,
+            nodes,
+            registry,
+            self._has_seen_active,
+        )
+        await self._call_with_pulse(term, lambda: active.add_jobs(jobs))
+        logger.info("controller %s is active in term %d", self.name, term.number)
+        self.active, self._has_seen_active = active, True
+        try:
+            await active.run()
+        finally:
+            self.active = None
+
+    async def _call_with_pulse(self, term: Term, function: Callable[[], T]) -> T:
+        """Call `function` in a thread, and keep the standby controllers from ending `term`."""
+        call = asyncio.ensure_future(asyncio.to_thread(function))
+        interval_seconds = self.options.timeouts.heartbeat_seconds
+        try:
+            while not (await asyncio.wait([call], timeout=interval_seconds))[0]:
+                await asyncio.to_thread(self._metadata.write_pulse, term)
+            return call.result()
+        finally:
+            call.cancel()

@@ -1,0 +1,129 @@
+"""Everything that the controller's state machines need from the outside.
+
+The controller process implements `Environment` with sockets, a metadata store and planner
+processes. The fault simulator implements it with a seeded event queue.
+"""
+
+from collections.abc import Iterable
+from typing import Protocol
+
+import msgspec
+
+from soapstone.controller.stragglers.speeds import Speeds
+from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.protocol.messages import ToAgent
+from soapstone.protocol.ranges import ChunkRanges
+from soapstone.protocol.record import JobRecord
+from soapstone.spec.cluster import Cluster
+
+
+class RecordWrite(msgspec.Struct, frozen=True, kw_only=True):
+    """Replace `expected` (None: no record) by `record`, and append `rows`, atomically.
+
+    `blobs` are those that only `record` refers to. They are written first.
+    """
+
+    expected: JobRecord | None
+    record: JobRecord
+    rows: tuple[HistoryRow, ...] = ()
+    blobs: dict[str, bytes] = {}
+
+
+class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
+    """Plan the compressed `Specification` for `cluster`, by repair if there is a `previous` plan.
+
+    A request in the background must not delay the others. It is to replace the `running` plan.
+    `speeds` correct the profiles in `cluster`.
+    """
+
+    job_id: str
+    specification: bytes
+    cluster: Cluster
+    previous: bytes | None
+    is_background: bool
+    speeds: Speeds = {}
+    running: bytes | None = None
+
+
+class RebalanceRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
+    """Find a schedule at `speeds` for the workers of `plan`, which run `schedule` or its own."""
+
+    job_id: str
+    specification: bytes
+    cluster: Cluster
+    speeds: Speeds
+    plan: bytes
+    schedule: bytes | None
+
+
+class Rebalance(msgspec.Struct, frozen=True, tag=True):
+    """A compressed `Schedule`, and the part of the running one's step time that it saves."""
+
+    schedule: bytes
+    relative_gain: float
+
+
+class SizingRequest(msgspec.Struct, frozen=True, tag=True):
+    """Find the `Sizing` of the compressed `Specification` on `cluster`."""
+
+    specification: bytes
+    cluster: Cluster
+
+
+Request = PlanRequest | RebalanceRequest | SizingRequest
+
+
+class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
+    """A compressed `Plan`, and the few facts about it that the controller needs.
+
+    `owned_chunks` is indexed like `nodes`. `state_bytes` is the size of one copy of one step, to
+    which the redo log adds at most `log_bytes`. `running_step_seconds` is that of the request's
+    `running` plan, rebalanced for the same speeds, and `unbalanced_step_seconds` is that of the
+    same plan with its first schedule.
+    """
+
+    plan: bytes
+    nodes: tuple[str, ...]
+    node_count: int
+    owned_chunks: tuple[ChunkRanges, ...]
+    chunk_count: int
+    state_bytes: int
+    log_bytes: int = 0
+    step_seconds: float
+    running_step_seconds: float | None = None
+    unbalanced_step_seconds: float | None = None
+
+
+class PlanFailure(msgspec.Struct, frozen=True, tag=True):
+    """Why there is no plan: the request cannot be met (`is_input_error`), or the planner failed."""
+
+    reason: str
+    is_input_error: bool
+
+
+class Environment(Protocol):
+    """The effects of the state machines. No method blocks, or calls back before it returns."""
+
+    def get_time(self) -> float:
+        """Return monotonic seconds, for timeouts."""
+
+    def get_unix_time(self) -> float:
+        """Return Unix seconds, for history rows."""
+
+    def send(self, names: Iterable[str], message: ToAgent) -> None:
+        """Send `message` to each of the nodes `names` that is connected."""
+
+    def disconnect(self, name: str) -> None:
+        """Close the channel of node `name`, and deliver none of its further messages."""
+
+    def write_record(self, write: RecordWrite) -> None:
+        """Repeat `write` until it is settled; then call `handle_written`, or end the term."""
+
+    def request_plan(self, request: PlanRequest) -> None:
+        """Start planning, and later call `handle_plan` with `request` and its result.
+
+        The job's previous request with the same `is_background` may be cancelled.
+        """
+
+    def request_rebalance(self, request: RebalanceRequest) -> None:
+        """Start planning, and later call `handle_rebalance` with `request` and its result."""

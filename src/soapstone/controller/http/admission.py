@@ -1,0 +1,54 @@
+"""The checks of a submitted or updated job that need files, metadata or the planner."""
+
+import asyncio
+
+from soapstone.controller.active import ActiveController
+from soapstone.controller.commands import check_specification
+from soapstone.controller.environment import PlanFailure, SizingRequest
+from soapstone.controller.queue import accounts
+from soapstone.data.roots import check_job_urls
+from soapstone.protocol.api import Specification
+from soapstone.protocol.encoding import compress_value
+from soapstone.protocol.record import Sizing
+from soapstone.spec.errors import InputError, SoapstoneError
+
+# The rest of the quota is left to the commits of accepted jobs. See journal/history-blocks.md.
+MAX_METADATA_FRACTION = 0.8
+
+
+async def check_metadata_space(active: ActiveController) -> None:
+    """Raise InputError if the metadata store has no room for a new job."""
+    fraction = await asyncio.to_thread(active.metadata.store.read_used_fraction)
+    if fraction > MAX_METADATA_FRACTION:
+        raise InputError(
+            f"the jobs' metadata takes {fraction:.0%} of etcd's quota, and no job is accepted "
+            f"above {MAX_METADATA_FRACTION:.0%}; save old jobs with `logs --output` and `export`, "
+            "and `delete` them"
+        )
+
+
+async def admit_job(
+    active: ActiveController, specification: Specification, user: str
+) -> Sizing | None:
+    """Return the job's sizing, or raise InputError if it may not or cannot run.
+
+    Without `data_roots`, only operators name files. A job that is submitted before the nodes have
+    joined has no sizing yet, and `DeferredAdmission` checks it later.
+    """
+    check_specification(specification)
+    coordinator, roots = active.coordinator, active.options.data_roots
+    membership = coordinator.membership
+    is_operator = accounts.is_operator(coordinator.queue.registry, user)
+    if roots or not is_operator:
+        await asyncio.to_thread(check_job_urls, specification.job, roots)
+    if membership.known and not is_operator:
+        await active.wait_until(membership.has_started)
+    if not membership.known or not membership.has_started():
+        return None
+    cluster = coordinator.get_known_cluster()
+    if not cluster.nodes:
+        return None
+    result = await active.estimates.size_job(SizingRequest(compress_value(specification), cluster))
+    if isinstance(result, PlanFailure):
+        raise (InputError if result.is_input_error else SoapstoneError)(result.reason)
+    return result

@@ -1,0 +1,105 @@
+"""Serves the API's routes: authentication, limits, and the translation of errors."""
+
+import asyncio
+import logging
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler as RequestHandler
+
+from soapstone.controller.active import ActiveController
+from soapstone.controller.commands import UnknownJobError
+from soapstone.controller.dashboard import routes as dashboard
+from soapstone.controller.election import Controller
+from soapstone.controller.http.authorization import authorize_request
+from soapstone.controller.http.queue_routes import QUEUE_ROUTES
+from soapstone.controller.http.routes import ROUTES, Handler, StepUnavailableError
+from soapstone.controller.metadata.layout import DeposedError
+from soapstone.controller.metadata.store import MetadataUnavailableError
+from soapstone.controller.planning.estimates import SizingInProgressError
+from soapstone.protocol import api
+from soapstone.protocol.versions import VERSIONS
+from soapstone.spec.errors import InputError
+
+logger = logging.getLogger(__name__)
+
+# Shorter than the client's timeout, so that the client learns why it has to repeat a request.
+RESPONSE_TIMEOUT_SECONDS = 2.5
+JOB_PATHS = ("/jobs", "/jobs/{job_id}/specification")
+
+
+def build_application(controller: Controller, channel_port: int) -> web.Application:
+    """Return the API of `controller`, which nodes join at `channel_port`."""
+
+    async def describe_controller(request: web.Request) -> web.Response:
+        is_active = controller.active is not None
+        return _respond(api.ControllerStatus(controller.name, is_active, channel_port, VERSIONS))
+
+    application = web.Application(
+        client_max_size=api.MAX_REQUEST_BYTES, middlewares=[_translate_errors]
+    )
+    application.router.add_get(api.API_PREFIX + "/controller", describe_controller)
+    for method, path, handler in ROUTES + QUEUE_ROUTES + dashboard.ROUTES:
+        bound = _bind(controller, path, handler)
+        application.router.add_route(method, api.API_PREFIX + path, bound)
+    application.router.add_get("/metrics", _bind(controller, "/metrics", dashboard.get_metrics))
+    dashboard.add_page_routes(application.router)
+    return application
+
+
+def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler:
+    max_bytes = api.MAX_REQUEST_BYTES if path in JOB_PATHS else api.MAX_SMALL_REQUEST_BYTES
+
+    async def handle_request(request: web.Request) -> web.Response:
+        """No body is read before its sender and its size are accepted."""
+        active = _get_active(controller)
+        async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS):
+            await authorize_request(active, request, path)
+        if (request.content_length or 0) > max_bytes:
+            raise web.HTTPRequestEntityTooLarge(max_bytes, request.content_length or 0)
+        request = request.clone(client_max_size=max_bytes + 1)
+        try:
+            await request.read()
+        except OSError as error:
+            raise InputError(f"the request's connection failed: {error}") from error
+        async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS):
+            return _respond(await handler(_get_active(controller), request))
+
+    return handle_request
+
+
+def _get_active(controller: Controller) -> ActiveController:
+    if controller.active is None:
+        raise DeposedError(controller.standby_reason)
+    return controller.active
+
+
+@web.middleware
+async def _translate_errors(request: web.Request, handler: RequestHandler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except web.HTTPException as error:
+        return _respond_with_error(error.status, error.text or error.reason)
+    except InputError as error:
+        return _respond_with_error(404 if isinstance(error, UnknownJobError) else 400, str(error))
+    except (DeposedError, MetadataUnavailableError, StepUnavailableError) as error:
+        return _respond_with_error(503, str(error))
+    except SizingInProgressError as error:
+        return _respond_with_error(202, str(error))
+    except TimeoutError:
+        return _respond_with_error(503, "waiting for the metadata store, the planner or the nodes")
+    except Exception as error:
+        logger.exception("%s %s failed", request.method, request.path)
+        return _respond_with_error(500, f"the controller failed: {error!r}")
+
+
+def _respond(body: object, status: int = 200) -> web.Response:
+    if isinstance(body, web.Response):
+        return body
+    return web.Response(
+        body=msgspec.json.encode(body), status=status, content_type="application/json"
+    )
+
+
+def _respond_with_error(status: int, message: str) -> web.Response:
+    return _respond(api.ErrorResponse(message), status)

@@ -1,0 +1,212 @@
+"""The routes of the HTTP API, which docs/api.md describes."""
+
+import asyncio
+import time
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
+
+import msgspec
+from aiohttp import web
+
+from soapstone.controller import commands, status
+from soapstone.controller.active import ActiveController
+from soapstone.controller.http.admission import admit_job, check_metadata_space
+from soapstone.controller.http.authorization import authenticate_user, check_owner
+from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.stragglers.speeds import scale_cluster
+from soapstone.protocol import api
+from soapstone.protocol.credentials import CREDENTIAL_SECONDS, derive_credential
+from soapstone.protocol.encoding import decompress_broadcast
+from soapstone.protocol.identity import derive_job_id
+from soapstone.protocol.record import JobRecord
+from soapstone.spec.errors import InputError
+from soapstone.spec.plan import Plan
+
+T = TypeVar("T")
+Handler = Callable[[ActiveController, web.Request], Awaitable[object]]
+
+MAX_STEP = 10**12 - 1
+JOB_COMMANDS = {
+    "pause": commands.pause_job,
+    "resume": commands.resume_job,
+    "cancel": commands.cancel_job,
+    "rebuild": commands.rebuild_job,
+}
+
+
+class StepUnavailableError(Exception):
+    """A pinned step cannot be read until its holders return."""
+
+
+async def read_body(request: web.Request, body_type: type[T]) -> T:
+    """Decode the request's JSON body as `body_type`."""
+    try:
+        return msgspec.json.decode(await request.read(), type=body_type)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InputError(f"invalid request body: {error}") from error
+
+
+async def find_served_job(active: ActiveController, request: web.Request) -> JobMachine:
+    """Return the job that the path names, once its record may be shown."""
+    job_id = request.match_info["job_id"]
+    if job_id not in active.coordinator.jobs:
+        await active.verify_term()
+    machine = commands.find_job(active.coordinator, job_id)
+    await active.wait_until(lambda: status.is_served(machine))
+    return machine
+
+
+async def read_record(active: ActiveController, machine: JobMachine) -> JobRecord:
+    """Read the job's record from the metadata store, never from memory."""
+    job_id = machine.record.job_id
+    record = await asyncio.to_thread(active.metadata.read_record, job_id)
+    if record is None or record.is_deleted:
+        raise commands.UnknownJobError(f"there is no job with the id {job_id!r}")
+    return record
+
+
+async def confirm_and_report(active: ActiveController, machine: JobMachine) -> api.JobStatus:
+    """Wait until a command is durable, and return the job's status.
+
+    The term is verified for a command that changed nothing in a memory that may be stale.
+    """
+    await active.confirm_changes(machine.writer)
+    await active.verify_term()
+    return status.build_job_status(await read_record(active, machine), machine)
+
+
+async def submit_job(active: ActiveController, request: web.Request) -> api.JobStatus:
+    submission = await read_body(request, api.Submission)
+    user, sizing = await authenticate_user(active, request), None
+    if derive_job_id(submission.idempotency_key, user) not in active.coordinator.jobs:
+        if submission.origin is not None:
+            await check_owner(active, user, submission.origin.job_id)
+        await check_metadata_space(active)
+        sizing = await admit_job(active, submission.specification, user)
+    machine = commands.submit_job(active.coordinator, submission, user, sizing)
+    if submission.origin is not None and submission.origin.job_id in active.coordinator.jobs:
+        await active.confirm_changes(active.coordinator.jobs[submission.origin.job_id].writer)
+    await active.wait_until(lambda: status.is_served(machine))
+    return await confirm_and_report(active, machine)
+
+
+async def list_jobs(active: ActiveController, request: web.Request) -> list[api.JobStatus]:
+    jobs = active.coordinator.jobs
+    await active.wait_until(lambda: all(map(status.is_served, jobs.values())))
+    records = await asyncio.to_thread(active.metadata.read_records)
+    await active.verify_term()
+    return [status.build_job_status(r, jobs[r.job_id]) for r in records if r.job_id in jobs]
+
+
+async def get_status(active: ActiveController, request: web.Request) -> api.JobStatus:
+    machine = await find_served_job(active, request)
+    return status.build_job_status(await read_record(active, machine), machine)
+
+
+async def get_specification(active: ActiveController, request: web.Request) -> api.Specification:
+    return (await find_served_job(active, request)).specification
+
+
+async def update_job(active: ActiveController, request: web.Request) -> api.JobStatus:
+    specification = await read_body(request, api.Specification)
+    machine = await find_served_job(active, request)
+    if specification != machine.specification:
+        job_id, owner = machine.record.job_id, machine.record.user
+        sizing = await admit_job(active, specification, await authenticate_user(active, request))
+        machine = commands.find_job(active.coordinator, job_id)
+        commands.check_limits(active.coordinator, job_id, specification.job, owner, sizing)
+        commands.update_job(machine, specification, sizing)
+    return await confirm_and_report(active, machine)
+
+
+async def get_plan(active: ActiveController, request: web.Request) -> Plan | None:
+    plan = (await find_served_job(active, request)).plans.current
+    return await asyncio.to_thread(decompress_broadcast, plan.outline.plan, Plan) if plan else None
+
+
+async def get_timeline(active: ActiveController, request: web.Request) -> api.MeasuredStep | None:
+    if (traced := (await find_served_job(active, request)).plans.traced) is None:
+        return None
+    plan = await asyncio.to_thread(decompress_broadcast, traced.plan.outline.plan, Plan)
+    spans = [traced.step.reports[name].work.spans for name in plan.nodes]
+    cluster = scale_cluster(traced.cluster, traced.plan.speeds)
+    calibrated = scale_cluster(traced.cluster, traced.speeds)
+    return api.MeasuredStep(traced.step.metrics.step, plan, cluster, spans, calibrated)
+
+
+async def get_history(active: ActiveController, request: web.Request) -> object:
+    text = request.query.get("after_step", "0")
+    if not (text.isascii() and text.isdigit() and len(text) <= len(str(MAX_STEP))):
+        raise InputError(f"after_step must be an integer from 0 to {MAX_STEP}, not {text!r}")
+    job_id = (await find_served_job(active, request)).record.job_id
+    read_history = active.metadata.read_history
+    return await asyncio.to_thread(read_history, job_id, int(text), api.MAX_HISTORY_ROWS)
+
+
+async def list_checkpoints(active: ActiveController, request: web.Request) -> object:
+    machine = await find_served_job(active, request)
+    return status.list_checkpoints(await read_record(active, machine))
+
+
+async def run_command(active: ActiveController, request: web.Request) -> api.JobStatus:
+    machine = await find_served_job(active, request)
+    JOB_COMMANDS[request.match_info["command"]](machine)
+    return await confirm_and_report(active, machine)
+
+
+async def delete_job(active: ActiveController, request: web.Request) -> None:
+    job_id = request.match_info["job_id"]
+    await active.verify_term()
+    await active.confirm_changes(commands.delete_job(active.coordinator, job_id))
+
+
+async def pin_step(active: ActiveController, request: web.Request) -> api.PinnedState:
+    pin_request, name = await read_body(request, api.PinRequest), request.match_info["name"]
+    machine = await find_served_job(active, request)
+    commands.pin_step(machine, name, pin_request)
+    await confirm_and_report(active, machine)
+    await active.wait_until(lambda: machine.replicas.survey.is_complete)
+    survey = machine.replicas.survey
+    stored = next((pin.stored for pin in machine.record.pins if pin.name == name), None)
+    if stored is None:
+        raise InputError(f"pin {name!r} expired or was removed before it could be used")
+    checkpoint = stored.checkpoint
+    if not survey.is_available(checkpoint):
+        raise StepUnavailableError(survey.describe_missing(stored))
+    location = survey.build_location(checkpoint.key, survey.get_placement(checkpoint))
+    expires_at = int(time.time()) + CREDENTIAL_SECONDS
+    credential = derive_credential(active.options.secret, machine.record.job_id, expires_at)
+    return api.PinnedState(checkpoint, location, credential)
+
+
+async def unpin_step(active: ActiveController, request: web.Request) -> api.JobStatus:
+    machine = await find_served_job(active, request)
+    commands.unpin_step(machine, request.match_info["name"])
+    return await confirm_and_report(active, machine)
+
+
+async def list_nodes(active: ActiveController, request: web.Request) -> object:
+    return status.list_nodes(active.coordinator)
+
+
+async def get_cluster(active: ActiveController, request: web.Request) -> object:
+    return active.coordinator.get_cluster()
+
+
+ROUTES: tuple[tuple[str, str, Handler], ...] = (
+    ("POST", "/jobs", submit_job),
+    ("GET", "/jobs", list_jobs),
+    ("GET", "/jobs/{job_id}", get_status),
+    ("DELETE", "/jobs/{job_id}", delete_job),
+    ("GET", "/jobs/{job_id}/specification", get_specification),
+    ("PUT", "/jobs/{job_id}/specification", update_job),
+    ("GET", "/jobs/{job_id}/plan", get_plan),
+    ("GET", "/jobs/{job_id}/timeline", get_timeline),
+    ("GET", "/jobs/{job_id}/history", get_history),
+    ("GET", "/jobs/{job_id}/checkpoints", list_checkpoints),
+    ("PUT", "/jobs/{job_id}/pins/{name}", pin_step),
+    ("DELETE", "/jobs/{job_id}/pins/{name}", unpin_step),
+    ("POST", "/jobs/{job_id}/{command:" + "|".join(JOB_COMMANDS) + "}", run_command),
+    ("GET", "/nodes", list_nodes),
+    ("GET", "/cluster", get_cluster),
+)

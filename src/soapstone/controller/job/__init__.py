@@ -1,0 +1,1 @@
+"""One job's start, commits and recovery, as state machines without I/O."""

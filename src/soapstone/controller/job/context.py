@@ -1,0 +1,22 @@
+"""What the state machines of one job share."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import count
+
+from soapstone.controller.environment import Environment
+from soapstone.controller.job.writer import RecordWriter
+from soapstone.controller.membership import Membership
+from soapstone.controller.timeouts import Timeouts
+
+
+@dataclass(frozen=True)
+class JobContext:
+    """The controller's environment and membership, and the writer of the job's record."""
+
+    job_id: str
+    environment: Environment
+    timeouts: Timeouts
+    membership: Membership
+    writer: RecordWriter
+    copy_ids: Iterator[int] = field(default_factory=count)

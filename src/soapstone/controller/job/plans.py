@@ -1,0 +1,287 @@
+"""Decides when a job needs a new plan, and whether by repair or by search."""
+
+from collections import deque
+from collections.abc import Sequence
+from statistics import median_low
+
+import msgspec
+
+from soapstone.controller.environment import PlanFailure, PlanOutline, PlanRequest
+from soapstone.controller.job.context import JobContext
+from soapstone.controller.job.run import Run, StoredStep
+from soapstone.controller.stragglers.adaptation import (
+    MIN_RELATIVE_GAIN,
+    Rebalancer,
+    SearchTrigger,
+    compute_min_gain,
+    have_stragglers_recovered,
+)
+from soapstone.controller.stragglers.speeds import (
+    MIN_SAMPLE_SECONDS,
+    Speeds,
+    SpeedSampler,
+)
+from soapstone.protocol.api import Planning
+from soapstone.protocol.encoding import compress_value, decompress_value
+from soapstone.protocol.identity import hash_bytes
+from soapstone.spec.cluster import Cluster
+
+# The nodes that the planner could choose from, as (name, cores, memory bytes).
+Offer = frozenset[tuple[str, int, int]]
+
+MAX_PLANNER_FAILURES = 3
+LONG_STEP_STARTS = 2
+RECENT_STEP_COUNT = 3
+
+
+class StoredPlan(msgspec.Struct, frozen=True):
+    """A plan, and the specification, nodes and speeds that it was made for."""
+
+    outline: PlanOutline
+    specification_id: str
+    offer: Offer
+    is_repair: bool
+    speeds: Speeds = {}
+
+
+class TracedStep(msgspec.Struct, frozen=True):
+    """A step whose reports have spans, its plan, and that plan's nodes: profiles and `speeds`."""
+
+    step: StoredStep
+    plan: StoredPlan
+    cluster: Cluster
+    speeds: Speeds
+
+
+def build_offer(cluster: Cluster) -> Offer:
+    """Return what identifies `cluster` for planning. Measured speeds vary from join to join."""
+    return frozenset((node.name, node.cores, node.memory_bytes) for node in cluster.nodes)
+
+
+class PlanSelector:
+    """Holds a job's `current` plan, and a `candidate` that a background search has found.
+
+    No plan fitted on `max_unfit_count` nodes. If the job `has_declined_growth`, the last larger
+    candidate was not worth a restart. `rebalancer` belongs to the last run that began a step.
+    `traced` is the last step with spans.
+    """
+
+    def __init__(self, context: JobContext) -> None:
+        self._context = context
+        writer = context.writer
+        plan_id = writer.desired.plan_id
+        self.current = decompress_value(writer.blobs[plan_id], StoredPlan) if plan_id else None
+        self.candidate: StoredPlan | None = None
+        self._awaited: dict[bool, PlanRequest] = {}
+        self._requested_at = 0.0
+        self._failure: tuple[Offer, str, PlanFailure] | None = None
+        self._planner_failure_count = 0
+        self.max_unfit_count = 0
+        self.has_declined_growth = False
+        self._searched_offer: Offer | None = None
+        self._searched_speeds = self.current.speeds if self.current else {}
+        self._search_trigger = SearchTrigger(context.environment.get_time())
+        self._sampler, self._has_long_steps = SpeedSampler(), False
+        self._step_seconds: deque[float] = deque(maxlen=RECENT_STEP_COUNT)
+        self.rebalancer: Rebalancer | None = None
+        self.traced: TracedStep | None = None
+
+    def find_plan(self, cluster: Cluster, is_urgent: bool) -> PlanOutline | PlanFailure | None:
+        """Return a plan for `cluster` or why there is none, or None while it is being planned.
+
+        If `is_urgent`, new nodes are left to a later background search.
+        """
+        offer, current = build_offer(cluster), self._get_valid_plan()
+        if current is not None and not is_urgent and not offer <= current.offer:
+            current = None
+        if current is not None and _can_run(current, offer):
+            return current.outline
+        specification_id = self._context.writer.desired.specification_id
+        if self._failure is not None and self._failure[:2] == (offer, specification_id):
+            return self._failure[2]
+        self._abandon_stale_repair(offer)
+        self._request_plan(cluster, current.outline.plan if current else None, False)
+        return None
+
+    def search_in_background(self, cluster: Cluster, is_searching: bool) -> None:
+        """Plan for new nodes, and if the strategy `is_searching`, also improve on a repair."""
+        offer, current = build_offer(cluster), self.current
+        if current is None or offer == self._searched_offer:
+            return
+        if not offer <= current.offer or (current.is_repair and is_searching):
+            self._request_plan(cluster, None, True)
+
+    def observe_progress(self, run: Run, cluster: Cluster, planning: Planning) -> None:
+        """Ask for the schedule that the speeds in the unfinished step of `run` call for."""
+        if planning.plan is None:
+            rebalancer = self._get_rebalancer(run)
+            rebalancer.check_progress(
+                cluster, min(self._step_seconds or [run.outline.step_seconds])
+            )
+
+    def observe_step(
+        self, run: Run, step: StoredStep, cluster: Cluster, planning: Planning
+    ) -> None:
+        """Update the nodes' speeds, and ask for the schedule or the search that they call for.
+
+        A plan that the user has given runs as it is, and a fixed strategy keeps its shape.
+        """
+        membership, now = self._context.membership, self._context.environment.get_time()
+        rebalancer = self._get_rebalancer(run)
+        self._step_seconds.append(step.seconds)
+        self._sampler.add_step(step.reports, step.seconds)
+        names, tracker = [node.name for node in cluster.nodes], membership.speeds
+        workers, sampler = run.outline.nodes, self._sampler
+        if sampler.seconds >= MIN_SAMPLE_SECONDS:
+            self._sampler = SpeedSampler()
+            sample = sampler.compute_sample(membership.known, tracker)
+            tracker.add_sample(sample, workers, now, sampler.compute_idle_limits())
+            tracker.expire_estimates(set(names).difference(workers), now, sampler.seconds)
+        if self.current is not None and step.reports[workers[0]].work.spans:
+            nodes = cluster.select_nodes([membership.known[name] for name in workers])
+            speeds = tracker.apply_calibration(tracker.get_recent(workers), workers)
+            self.traced = TracedStep(step, self.current, nodes, speeds)
+        if sampler.seconds < MIN_SAMPLE_SECONDS:
+            return
+        self._has_long_steps = step.seconds > LONG_STEP_STARTS * run.start_seconds
+        if planning.plan is not None:
+            return
+        rebalancer.check_speeds(cluster, tracker.get_recent(workers))
+        may_search = planning.is_searching and True not in self._awaited
+        if may_search and self._search_trigger.check_departure(
+            self._searched_speeds, self._get_speeds(names), names, now, run
+        ):
+            self._request_plan(cluster, None, True)
+
+    def handle_plan(self, request: PlanRequest, result: PlanOutline | PlanFailure) -> None:
+        """Take the planner's `result`."""
+        if self._awaited.get(request.is_background) is not request:
+            return
+        del self._awaited[request.is_background]
+        specification_id = hash_bytes(request.specification)
+        offer = build_offer(request.cluster)
+        if request.is_background:
+            self._searched_offer, self._searched_speeds = offer, request.speeds
+        if isinstance(result, PlanOutline):
+            if self.current is None or request.running != self.current.outline.plan:
+                result = msgspec.structs.replace(
+                    result, running_step_seconds=None, unbalanced_step_seconds=None
+                )
+            is_repair = request.previous is not None
+            plan = StoredPlan(result, specification_id, offer, is_repair, request.speeds)
+            if request.is_background:
+                self.candidate = plan
+            else:
+                self._set_current(plan)
+        elif not request.is_background:
+            self._planner_failure_count += 1
+            if (
+                result.is_input_error
+                and specification_id == self._context.writer.desired.specification_id
+            ):
+                self.max_unfit_count = max(self.max_unfit_count, len(offer))
+            if result.is_input_error or self._planner_failure_count >= MAX_PLANNER_FAILURES:
+                self._failure = (offer, specification_id, result)
+
+    def switch_to_candidate(
+        self, cluster: Cluster, step_count: int, cost_seconds: float, is_searching: bool
+    ) -> bool:
+        """Take the candidate if that saves more than `cost_seconds` over `step_count` steps.
+
+        A strategy that the user has fixed always takes more nodes.
+        """
+        candidate, current, self.candidate = self.candidate, self.current, None
+        if candidate is None or current is None:
+            return False
+        if candidate.specification_id != current.specification_id:
+            return False
+        if not _can_run(candidate, build_offer(cluster)):
+            self._searched_offer = None
+            return False
+        running_seconds = candidate.outline.running_step_seconds or current.outline.step_seconds
+        gain_seconds = running_seconds - candidate.outline.step_seconds
+        if is_searching:
+            min_gain_seconds = self._get_min_gain(candidate, current) * running_seconds
+            is_better = gain_seconds > min_gain_seconds and gain_seconds * step_count > cost_seconds
+            speeds = self._context.membership.speeds.get_recent(candidate.speeds)
+            if is_better and have_stragglers_recovered(candidate.speeds, speeds):
+                self._searched_speeds = current.speeds
+                return False
+        else:
+            is_better = len(candidate.outline.nodes) > len(current.outline.nodes)
+        if is_better:
+            self._set_current(candidate)
+        elif len(candidate.offer) > len(current.offer):
+            self.has_declined_growth = True
+        return is_better
+
+    def forget_failure(self) -> None:
+        """Let the planner try again for a cluster that it has failed on."""
+        self._failure, self._planner_failure_count = None, 0
+
+    def _get_rebalancer(self, run: Run) -> Rebalancer:
+        if self.rebalancer is None or self.rebalancer.run is not run:
+            speeds = self.current.speeds if self.current else {}
+            self.rebalancer, self._sampler = Rebalancer(self._context, run, speeds), SpeedSampler()
+            self._step_seconds.clear()
+        return self.rebalancer
+
+    def _get_min_gain(self, candidate: StoredPlan, current: StoredPlan) -> float:
+        """The part of a gain that added nodes explain needs no margin for prediction errors."""
+        outline, tracker = candidate.outline, self._context.membership.speeds
+        predicted = [outline.running_step_seconds or current.outline.step_seconds]
+        predicted.append(outline.unbalanced_step_seconds or predicted[0])
+        jitter = median_low(map(tracker.get_jitter, current.outline.nodes))
+        min_gain = compute_min_gain(predicted, median_low(self._step_seconds or predicted), jitter)
+        added_fraction = max(0.0, 1 - current.outline.node_count / outline.node_count)
+        return max(MIN_RELATIVE_GAIN, min_gain - added_fraction)
+
+    def _get_speeds(self, names: Sequence[str]) -> Speeds:
+        """Waiting for lasting speeds is not worth it if one step costs more than a restart."""
+        tracker = self._context.membership.speeds
+        speeds = tracker.get_recent(names) if self._has_long_steps else tracker.get_lasting(names)
+        return tracker.apply_calibration(tracker.discount_speeds(speeds), names)
+
+    def _get_valid_plan(self) -> StoredPlan | None:
+        specification_id = self._context.writer.desired.specification_id
+        if self.current is not None and self.current.specification_id == specification_id:
+            return self.current
+        return None
+
+    def _set_current(self, plan: StoredPlan) -> None:
+        self.current, self.candidate, self._searched_offer = plan, None, None
+        self.has_declined_growth, self._searched_speeds = False, plan.speeds
+        self.forget_failure()
+        writer = self._context.writer
+        writer.update(plan_id=writer.add_blob(compress_value(plan)))
+
+    def _abandon_stale_repair(self, offer: Offer) -> None:
+        """Drop a slow repair that may use lost nodes. A first search can still be repaired."""
+        request, context = self._awaited.get(False), self._context
+        if request is None or request.previous is None or build_offer(request.cluster) <= offer:
+            return
+        if context.environment.get_time() - self._requested_at > context.timeouts.retry_seconds:
+            del self._awaited[False]
+
+    def _request_plan(self, cluster: Cluster, previous: bytes | None, is_background: bool) -> None:
+        if is_background in self._awaited:
+            return
+        writer = self._context.writer
+        specification_id = writer.desired.specification_id
+        request = PlanRequest(
+            job_id=self._context.job_id,
+            specification=writer.blobs[specification_id],
+            cluster=cluster,
+            previous=previous,
+            is_background=is_background,
+            speeds=self._get_speeds([node.name for node in cluster.nodes]),
+            running=self.current.outline.plan if is_background and self.current else None,
+        )
+        self._awaited[is_background] = request
+        if not is_background:
+            self._requested_at = self._context.environment.get_time()
+        self._context.environment.request_plan(request)
+
+
+def _can_run(plan: StoredPlan, offer: Offer) -> bool:
+    return {name for name, _, _ in plan.offer & offer}.issuperset(plan.outline.nodes)

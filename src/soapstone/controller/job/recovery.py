@@ -1,0 +1,146 @@
+"""Decides whether a job can start its workers, and from which state."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+import msgspec
+
+from soapstone.controller.environment import PlanFailure, PlanOutline
+from soapstone.controller.job.context import JobContext
+from soapstone.controller.job.run import Run, Start
+from soapstone.controller.replication.placement import (
+    COPY_COUNT,
+    choose_partners,
+    count_hosts,
+    split_placement,
+)
+from soapstone.controller.replication.replicas import Replicas
+from soapstone.controller.replication.survey import Survey
+from soapstone.protocol.record import JobState, StoredCheckpoint
+from soapstone.spec.cluster import Cluster
+from soapstone.spec.job import Job
+
+
+class Obstacle(msgspec.Struct, frozen=True):
+    """Why a job cannot start, and the `state` that this puts it in."""
+
+    state: JobState
+    reason: str
+    is_input_error: bool = False
+    is_missing_chunks: bool = False
+
+
+@dataclass(frozen=True)
+class Source:
+    """A checkpoint to start from, and the survey of the job that stores it."""
+
+    survey: Survey
+    stored: StoredCheckpoint
+
+    @property
+    def is_available(self) -> bool:
+        """Whether the survey is complete and has found every chunk."""
+        return self.survey.is_complete and self.survey.is_available(self.stored.checkpoint)
+
+
+@dataclass(frozen=True)
+class Recovery:
+    """One evaluation of the conditions for a start. Planning, fencing and the survey overlap.
+
+    `source` is None if the job starts from its initial weights or a backup. `waiting` is the
+    queue's explanation of a `cluster` without nodes.
+    """
+
+    context: JobContext
+    job: Job
+    replicas: Replicas
+    source: Source | None
+    previous_partners: dict[str, str]
+    cluster: Cluster
+    waiting: Obstacle
+    find_plan: Callable[[], PlanOutline | PlanFailure | None]
+
+    def try_start(self) -> tuple[Run, Start] | Obstacle | None:
+        """Return a run to start, an obstacle, or None while an answer is awaited."""
+        source = self.source
+        is_loadable = source is None or source.is_available
+        if source is not None and source.survey.is_complete and not is_loadable:
+            reason = source.survey.describe_missing(source.stored)
+            return Obstacle("paused", reason, is_missing_chunks=True)
+        if not is_loadable and self.context.writer.desired.state == "paused":
+            return None
+        outline = self._check_nodes() or self.find_plan()
+        if outline is None:
+            return Obstacle("starting", f"planning for {len(self.cluster.nodes)} nodes")
+        if isinstance(outline, PlanFailure):
+            return self._explain_plan_failure(outline)
+        if isinstance(outline, Obstacle):
+            return outline
+        if not (is_loadable and self.replicas.is_generation_confirmed):
+            return None
+        return self._prepare_run(outline)
+
+    def _check_nodes(self) -> Obstacle | None:
+        membership = self.context.membership
+        host_count = count_hosts(member.node for member in membership.list_writable())
+        usable_count = len(membership.list_usable())
+        min_nodes = self.job.resources.min_nodes or 1
+        if host_count < COPY_COUNT:
+            reason = f"each step is stored on {COPY_COUNT} hosts, but {host_count} can store"
+        elif usable_count < min_nodes:
+            reason = f"{usable_count} nodes can compute, but the job needs {min_nodes}"
+        elif not self.cluster.nodes:
+            return self.waiting
+        else:
+            return None
+        return self._wait_for_nodes(reason)
+
+    def _explain_plan_failure(self, failure: PlanFailure) -> Obstacle:
+        membership = self.context.membership
+        node_count = len(self.cluster.nodes)
+        if not failure.is_input_error or self._has_best_nodes():
+            return Obstacle("failed", failure.reason, failure.is_input_error)
+        if node_count < len(membership.list_usable()):
+            return Obstacle("queued", f"no plan fits the {node_count} free nodes")
+        if membership.is_complete() and not membership.describe_unavailable():
+            return Obstacle("failed", failure.reason, is_input_error=True)
+        return self._wait_for_nodes(failure.reason)
+
+    def _has_best_nodes(self) -> bool:
+        """Return whether the job has its `max_nodes`, and no other node has more memory."""
+        offered = {node.name: node.memory_bytes for node in self.cluster.nodes}
+        others = (n for name, n in self.context.membership.known.items() if name not in offered)
+        return len(offered) == self.job.resources.max_nodes and all(
+            node.memory_bytes <= min(offered.values()) for node in others
+        )
+
+    def _wait_for_nodes(self, reason: str) -> Obstacle:
+        """Pause for `reason`. A suspected node is better than none, so exclusions end early."""
+        membership = self.context.membership
+        obstacle = Obstacle("paused", reason + membership.describe_unavailable())
+        membership.end_exclusions(is_urgent=True)
+        return obstacle
+
+    def _prepare_run(self, outline: PlanOutline) -> tuple[Run, Start] | Obstacle | None:
+        membership, survey = self.context.membership, self.replicas.survey
+        owned_chunks = zip(outline.nodes, outline.owned_chunks, strict=True)
+        owners = [membership.known[name] for name, chunks in owned_chunks if chunks]
+        partners = choose_partners(owners, membership.list_writable(), self.previous_partners)
+        if partners is None:
+            return self._wait_for_nodes("no other host can store a second copy")
+        is_fenced = survey.fence(sorted({*outline.nodes, *partners.values()}))
+        if not (is_fenced and self.replicas.is_verified):
+            return None
+        return Run(self.context, survey.generation, outline, partners), self._build_start(outline)
+
+    def _build_start(self, outline: PlanOutline) -> Start:
+        if self.source is None:
+            backup = self.job.initial_state
+            return Start(self.job.start_step, backup.digest if backup else None)
+        survey, checkpoint = self.source.survey, self.source.stored.checkpoint
+        parts = split_placement(survey.get_placement(checkpoint), outline.owned_chunks)
+        sources = [
+            survey.build_location(checkpoint.key, shards, reader=name)
+            for name, shards in zip(outline.nodes, parts, strict=True)
+        ]
+        return Start(checkpoint.key.step, checkpoint.row.digest, sources)

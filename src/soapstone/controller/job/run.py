@@ -1,0 +1,269 @@
+"""The workers of one generation: their start, and the reports that allow a step to commit."""
+
+from collections import defaultdict
+from typing import Literal
+
+import msgspec
+
+from soapstone.controller.environment import PlanOutline
+from soapstone.controller.job.context import JobContext
+from soapstone.controller.replication.placement import build_placement
+from soapstone.optimizer.state import sum_digests
+from soapstone.protocol import messages
+from soapstone.protocol.checkpoint import Address, StateKey, StateLocation
+from soapstone.protocol.encoding import compress_value
+from soapstone.protocol.ranges import merge_ranges
+from soapstone.protocol.record import JobRecord
+from soapstone.spec.metrics import StepMetrics
+
+
+class Fault(msgspec.Struct, frozen=True):
+    """Why a run cannot continue, and the nodes that may have caused it."""
+
+    kind: messages.FailureKind | Literal["disconnect", "silence", "stall"]
+    reason: str
+    suspects: tuple[str, ...] = ()
+
+
+class StoredStep(msgspec.Struct, frozen=True):
+    """A step of which every chunk is fsynced on both of its holders."""
+
+    metrics: StepMetrics
+    digest: str
+    seconds: float
+    reports: dict[str, messages.StepStored]
+
+
+class Start(msgspec.Struct, frozen=True):
+    """The state that a run begins with: `sources` by node index, or None to initialize it."""
+
+    step: int
+    digest: str | None = None
+    sources: list[StateLocation] | None = None
+
+
+BUSY_WEIGHT = 0.25
+REPRODUCIBLE_KINDS = ("overflow", "data_unavailable", "data_changed", "input")
+
+
+class Run:
+    """Starts the workers of `generation`, and collects their reports one step at a time.
+
+    `step` is the last step that the workers were told to build on. `nodes` are the workers and
+    the holders. `start_seconds` is the time that the workers took to load. `busy_seconds` is a
+    moving average of each worker's compute time in a step. The first fault ends the run; the
+    job then raises its generation.
+    """
+
+    def __init__(
+        self, context: JobContext, generation: int, outline: PlanOutline, partners: dict[str, str]
+    ) -> None:
+        self.generation = generation
+        self.outline = outline
+        self.partners = partners
+        self.nodes = {*outline.nodes, *partners.values()}
+        self.is_running = False
+        self.step = self.start_step = 0
+        self.running_at: float | None = None
+        self.drained_at_start = context.membership.drained
+        self.peak_memory_bytes = 0
+        self.start_seconds = 0.0
+        self.busy_seconds: dict[str, float] = {}
+        self._context = context
+        self._holders = {
+            name: (name, partners[name]) if name in partners else () for name in outline.nodes
+        }
+        spans: dict[str, list[tuple[int, int]]] = defaultdict(list)
+        for name, chunks in zip(outline.nodes, outline.owned_chunks, strict=True):
+            for holder in self._holders[name]:
+                spans[holder] += chunks
+        self.holdings = {name: merge_ranges(ranges) for name, ranges in spans.items()}
+        self.placement = build_placement(self.holdings, outline.chunk_count)
+        self.encoded_placement = compress_value(self.placement)
+        self._start = Start(0)
+        self._addresses: dict[str, Address] = {}
+        self._loaded: dict[str, str] = {}
+        self._reports: dict[str, messages.StepStored] = {}
+        self._progress: dict[str, messages.WorkerProgress] = {}
+        self._progressed_at = self._phase_started_at = context.environment.get_time()
+        self._fault: Fault | None = None
+        self._fault_step: int | None = None
+        self._failed_at = 0.0
+
+    def start(self, job: bytes, start: Start) -> None:
+        """Start a worker on every node of the plan."""
+        self.step = self.start_step = start.step
+        self._start = start
+        for index, name in enumerate(self.outline.nodes):
+            message = messages.StartWorker(
+                job_id=self._context.job_id,
+                generation=self.generation,
+                job=job,
+                plan=self.outline.plan,
+                node_index=index,
+                step=start.step,
+                source=start.sources[index] if start.sources else None,
+                holders=self._context.membership.get_addresses(self._holders[name]),
+            )
+            self._context.environment.send([name], message)
+
+    def stop(self, is_restarting: bool) -> None:
+        """Kill the workers."""
+        self._broadcast(messages.StopWorker, is_restarting=is_restarting)
+
+    def handle_message(self, name: str, message: messages.FromWorker) -> StoredStep | None:
+        """Process a message from the worker of node `name`. Return a step that it completes."""
+        if message.generation != self.generation or name not in self._holders:
+            return None
+        self.note_progress()
+        match message:
+            case messages.StepStored():
+                return self._handle_stored(name, message)
+            case messages.WorkerListening():
+                self._handle_listening(name, message.address)
+            case messages.WorkerLoaded():
+                self._handle_loaded(name, message.partial_digest)
+            case messages.WorkerFailed():
+                self._handle_failure(name, message)
+        return None
+
+    def handle_heartbeat(self, name: str, heartbeat: messages.Heartbeat) -> None:
+        """Track the progress of the worker of node `name`."""
+        worker = heartbeat.worker
+        if worker is None or worker.job_id != self._context.job_id:
+            return
+        if worker.generation != self.generation:
+            return
+        last = self._progress.get(name)
+        if last is None or last.progress_count != worker.progress_count:
+            self.note_progress()
+        self._progress[name] = worker
+        self.peak_memory_bytes = max(self.peak_memory_bytes, heartbeat.peak_memory_bytes)
+
+    def is_awaiting_commit(self, record: JobRecord) -> bool:
+        """Return whether `record` commits the step that the workers are waiting to build on."""
+        key = StateKey(self.step + 1, self.generation)
+        return record.latest is not None and record.latest.checkpoint.key == key
+
+    def release_step(self) -> None:
+        """Let the workers build on the step that `handle_message` returned last."""
+        self.step += 1
+        self._reports = {}
+        self.note_progress()
+        self._broadcast(messages.StepCommitted, step=self.step)
+
+    def note_progress(self) -> None:
+        """Restart the stall timeout."""
+        self._progressed_at = self._context.environment.get_time()
+
+    def report_fault(self, fault: Fault) -> None:
+        """End the run with `fault`, unless it already has one."""
+        if self._fault is None:
+            self._fault, self._fault_step = fault, None
+
+    def find_fault(self, silence_seconds: float, stall_seconds: float) -> Fault | None:
+        """Return the fault that ends the run now, if any.
+
+        An error that any retry would repeat waits for the commit of the step before it. A
+        broken connection waits briefly for the report of the worker that broke it.
+        """
+        now, fault = self._context.environment.get_time(), self._fault
+        if fault is not None and fault.kind == "peer":
+            is_due = now - self._failed_at >= self._context.timeouts.heartbeat_seconds
+            return fault if is_due else None
+        if fault is not None and self._fault_step != self.step + 1:
+            return fault
+        for name, worker in self._progress.items():
+            if worker.silent_seconds > silence_seconds:
+                reason = f"the worker of {name} is silent for {worker.silent_seconds:.1f} s"
+                return fault or Fault("silence", reason, (name,))
+        if now - self._progressed_at <= stall_seconds:
+            return None
+        suspects = self._find_stall_suspects()
+        reason = f"no worker made progress for {stall_seconds:.0f} s after step {self.step}"
+        return self._fault or Fault("stall", reason, suspects)
+
+    def find_failed_store(self) -> str | None:
+        """Return a holder whose disk is full, failing or stuck, if there is one."""
+        members = self._context.membership.members
+        return next((name for name in self.holdings if members[name].heartbeat.store_error), None)
+
+    def get_step_fraction(self, step: int) -> float:
+        """Return the mean part of `step` that the workers have computed."""
+        total = sum(
+            1.0 if worker.step > step else worker.step_fraction
+            for worker in self._progress.values()
+            if worker.step >= step
+        )
+        return total / len(self.outline.nodes)
+
+    def _handle_listening(self, name: str, address: Address) -> None:
+        if name not in self._addresses:
+            self._addresses[name] = address
+            if len(self._addresses) == len(self._holders):
+                addresses = tuple(self._addresses[node] for node in self.outline.nodes)
+                self._broadcast(messages.ConnectMesh, addresses=addresses)
+
+    def _handle_loaded(self, name: str, partial_digest: str) -> None:
+        self._loaded[name] = partial_digest
+        if self.is_running or len(self._loaded) < len(self._holders):
+            return
+        digest = sum_digests(self._loaded.values())
+        if self._start.digest not in (None, digest):
+            kind, source = ("internal", "stored") if self._start.sources else ("input", "backed-up")
+            reason = f"{source} step {self.step} has digest {digest}, expected {self._start.digest}"
+            self.report_fault(Fault(kind, reason))  # type: ignore[arg-type]
+            return
+        self.is_running = True
+        self.start_seconds = self._end_phase()
+        self.running_at = self._phase_started_at
+        self._broadcast(messages.RunSteps)
+
+    def _handle_stored(self, name: str, report: messages.StepStored) -> StoredStep | None:
+        if not self.is_running or report.metrics.step != self.step + 1 or name in self._reports:
+            return None
+        if set(report.holders) != set(self._holders[name]):
+            reason = f"{name} stored on {report.holders}, expected {self._holders[name]}"
+            self.report_fault(Fault("store", reason, (name,)))
+            return None
+        self._reports[name] = report
+        average = self.busy_seconds.get(name, report.work.busy_seconds)
+        self.busy_seconds[name] = average + BUSY_WEIGHT * (report.work.busy_seconds - average)
+        if len(self._reports) < len(self._holders):
+            return None
+        # Encoded values are compared, so that a NaN validation loss equals itself.
+        if len({msgspec.msgpack.encode(item.metrics) for item in self._reports.values()}) > 1:
+            reason = f"the workers disagree on the metrics of step {self.step + 1}"
+            self.report_fault(Fault("internal", reason))
+            return None
+        digest = sum_digests(item.partial_digest for item in self._reports.values())
+        return StoredStep(report.metrics, digest, self._end_phase(), self._reports)
+
+    def _end_phase(self) -> float:
+        now = self._context.environment.get_time()
+        seconds, self._phase_started_at = now - self._phase_started_at, now
+        return seconds
+
+    def _handle_failure(self, name: str, failure: messages.WorkerFailed) -> None:
+        is_reproducible = failure.kind in REPRODUCIBLE_KINDS
+        if self._fault is not None and (self._fault.kind != "peer" or failure.kind == "peer"):
+            return
+        reason = failure.reason if is_reproducible else f"{name}: {failure.reason}"
+        suspects = (name,) if failure.peer is None else (failure.peer, name)
+        self._fault = Fault(failure.kind, reason, suspects)
+        self._failed_at = self._context.environment.get_time()
+        self._fault_step = self.step + 1 if is_reproducible and name in self._reports else None
+
+    def _find_stall_suspects(self) -> tuple[str, ...]:
+        names = self.outline.nodes
+        unreported = [name for name in names if name not in self._progress]
+        busy = [name for name, worker in self._progress.items() if not worker.is_waiting]
+        if unreported or busy:
+            return tuple(unreported or busy)
+        return (
+            min(names, key=lambda n: (self._progress[n].step, self._progress[n].step_fraction)),
+        )
+
+    def _broadcast(self, message_type: type[messages.JobMessage], **fields: object) -> None:
+        message = message_type(job_id=self._context.job_id, generation=self.generation, **fields)
+        self._context.environment.send(self.outline.nodes, message)  # type: ignore[arg-type]

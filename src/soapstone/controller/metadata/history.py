@@ -1,0 +1,87 @@
+"""A job's history in the metadata store: recent rows, and older ones packed into blocks.
+
+==========================  ========================================================
+`history/ID/-packed`        the number of the first block that is not packed yet
+`history/ID/STEP`           one row, written by its commit
+`history/ID/BLOCK~`         the rows of the steps whose leading digits are `BLOCK`
+==========================  ========================================================
+
+A block sorts where its rows did, and one transaction replaces them by it. Every range read
+therefore contains each row exactly once. See journal/history-blocks.md.
+"""
+
+from string import digits
+
+from msgspec.msgpack import decode
+
+from soapstone.controller.metadata.store import MetadataStore, Transaction
+from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.protocol.encoding import compress_value, decompress_value
+
+BLOCK_DIGITS = 2
+BLOCK_STEPS = 10**BLOCK_DIGITS
+BLOCK_SUFFIX = "~"
+BLOCK_PAGE_SIZE = 12
+ROW_PAGE_SIZE = 256
+
+
+def get_row_key(job_id: str, step: int) -> str:
+    """Return the key of the unpacked row of `step`."""
+    return f"history/{job_id}/{step:012}"
+
+
+def read_rows(store: MetadataStore, job_id: str, after_step: int, limit: int) -> list[HistoryRow]:
+    """Return the first `limit` rows after `after_step`, also while blocks are being packed."""
+    rows: list[HistoryRow] = []
+    page_size = BLOCK_PAGE_SIZE
+    while len(rows) < limit:
+        entries = store.read_range(f"history/{job_id}/", _get_cursor(job_id, after_step), page_size)
+        for key, value in entries:
+            rows += [row for row in _decode_entry(key, value) if row.metrics.step > after_step]
+        if len(entries) < page_size:
+            break
+        after_step = rows[-1].metrics.step
+        page_size = BLOCK_PAGE_SIZE if key.endswith(BLOCK_SUFFIX) else ROW_PAGE_SIZE
+    return rows[:limit]
+
+
+def pack_block(store: MetadataStore, job_id: str, committed_step: int) -> bool:
+    """Pack the oldest unpacked rows if their block ends by `committed_step`; else return False.
+
+    Rows are immutable, and none is added at or before a committed step. So the call needs no
+    term, and may be repeated, applied late, or run by two controllers at once. The condition on
+    a row keeps it from restoring the history of a deleted job.
+    """
+    packed_key = f"history/{job_id}/-packed"
+    packed = store.read_value(packed_key)
+    after = _get_cursor(job_id, int(packed) * BLOCK_STEPS - 1 if packed else 0)
+    entries = store.read_range(f"history/{job_id}/", after, BLOCK_STEPS)
+    if not entries:
+        return False
+    first_key, first_value = entries[0]
+    if first_key.endswith(BLOCK_SUFFIX):
+        return True  # Another call has advanced `packed_key` since it was read.
+    prefix = first_key[:-BLOCK_DIGITS]
+    next_block = int(prefix.rpartition("/")[2]) + 1
+    if next_block * BLOCK_STEPS - 1 > committed_step:
+        return False
+    rows = [decode(value, type=HistoryRow) for key, value in entries if key.startswith(prefix)]
+    transaction = Transaction(
+        conditions={packed_key: packed, first_key: first_value},
+        puts={packed_key: str(next_block).encode(), prefix + BLOCK_SUFFIX: compress_value(rows)},
+        deleted_prefixes=tuple(prefix + digit for digit in digits),
+    )
+    store.apply(transaction)
+    return True
+
+
+def _get_cursor(job_id: str, step: int) -> str:
+    """Return the key after which the entries with later steps than `step` begin."""
+    key = get_row_key(job_id, step)
+    return key[:-BLOCK_DIGITS] + BLOCK_SUFFIX if (step + 1) % BLOCK_STEPS == 0 else key
+
+
+def _decode_entry(key: str, value: bytes) -> list[HistoryRow]:
+    if key.endswith(BLOCK_SUFFIX):
+        return decompress_value(value, list[HistoryRow])
+    return [decode(value, type=HistoryRow)]

@@ -1,0 +1,200 @@
+"""How the controllers lay out their decisions in a metadata store.
+
+=========================  =====================================================
+`version`                  the metadata version
+`term`                     the active controller; a condition of every write
+`pulse`                    a counter that the active controller keeps raising
+`nodes/NAME`               the profile of each node that has joined
+`registry`                 accounts, reservations, drained nodes and usage
+`jobs/ID`                  the job record
+`history/ID/STEP`          one row per committed step, packed later (`history`)
+`blobs/ID/BLOB_ID/PART`    specifications, plans and placements, split into parts
+=========================  =====================================================
+"""
+
+from collections.abc import Iterator, Sequence
+from itertools import count
+
+import msgspec
+from msgspec.msgpack import decode, encode
+
+from soapstone.controller.environment import RecordWrite
+from soapstone.controller.metadata.history import get_row_key, read_rows
+from soapstone.controller.metadata.store import (
+    MAX_OPERATIONS,
+    MAX_VALUE_BYTES,
+    MetadataStore,
+    Transaction,
+)
+from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.protocol.identity import hash_bytes
+from soapstone.protocol.record import JobRecord
+from soapstone.protocol.registry import Registry
+from soapstone.protocol.versions import METADATA_VERSION
+from soapstone.spec.cluster import Node
+from soapstone.spec.errors import InputError, SoapstoneError
+
+PAGE_SIZE = 256
+BLOB_PAGE_SIZE = 4  # The JSON gateway of some etcd 3.4 releases limits a response to 4 MiB.
+
+
+class DeposedError(SoapstoneError):
+    """Another controller has taken over, or has changed a record."""
+
+
+class Term(msgspec.Struct, frozen=True):
+    """The period in which `controller` is the active one. No two terms are equal."""
+
+    number: int
+    controller: str
+
+
+class Leadership(msgspec.Struct, frozen=True):
+    """The stored term and pulse. While neither changes, the active controller may have failed."""
+
+    term: Term | None
+    pulse: bytes | None
+
+
+class Metadata:
+    """Typed access to a store. Every method may be repeated after `MetadataUnavailableError`."""
+
+    def __init__(self, store: MetadataStore) -> None:
+        self.store = store
+        self._pulse_counts = count()
+        self._stored_records: dict[str, tuple[JobRecord, bytes]] = {}
+        self._stored_registry: bytes | None = None
+
+    def check_version(self) -> None:
+        """Mark an empty store with the metadata version, and refuse any other version."""
+        expected = str(METADATA_VERSION).encode()
+        outcome = self.store.apply(Transaction({"version": None}, {"version": expected}))
+        found = outcome.values.get("version") or expected
+        if found != expected:
+            raise InputError(
+                f"the metadata has version {found.decode()}, expected version {METADATA_VERSION}"
+            )
+
+    def read_term(self) -> Term | None:
+        """Return the current term, or None before the first."""
+        value = self.store.read_value("term")
+        return None if value is None else decode(value, type=Term)
+
+    def read_leadership(self) -> Leadership:
+        """Return the current term and pulse."""
+        return Leadership(self.read_term(), self.store.read_value("pulse"))
+
+    def begin_term(self, observed: Leadership, controller: str) -> Term | None:
+        """Make `controller` active if the leadership is still `observed`, or else return None."""
+        term = Term(observed.term.number + 1 if observed.term else 1, controller)
+        conditions = {
+            "term": encode(observed.term) if observed.term else None,
+            "pulse": observed.pulse,
+        }
+        outcome = self.store.apply(Transaction(conditions, {"term": encode(term)}))
+        return term if outcome.is_applied or outcome.values["term"] == encode(term) else None
+
+    def write_pulse(self, term: Term) -> None:
+        """Show the standby controllers that `term` continues."""
+        self._apply_in_term(term, {"pulse": encode((term.number, next(self._pulse_counts)))})
+
+    def write_nodes(self, term: Term, nodes: Sequence[Node]) -> None:
+        """Store the profiles of `nodes`."""
+        for start in range(0, len(nodes), MAX_OPERATIONS):
+            batch = nodes[start : start + MAX_OPERATIONS]
+            self._apply_in_term(term, {f"nodes/{node.name}": encode(node) for node in batch})
+
+    def read_nodes(self) -> list[Node]:
+        """Return the profile of every node that has joined."""
+        return [decode(value, type=Node) for _, value in self._scan("nodes/", PAGE_SIZE)]
+
+    def load_registry(self) -> Registry:
+        """Return the registry at the start of a term."""
+        value = self._stored_registry = self.store.read_value("registry")
+        return Registry() if value is None else decode(value, type=Registry)
+
+    def write_registry(self, term: Term, registry: Registry) -> None:
+        """Replace the registry that was last loaded or written. It settles like `write_record`."""
+        value = encode(registry)
+        conditions = {"term": encode(term), "registry": self._stored_registry}
+        outcome = self.store.apply(Transaction(conditions, {"registry": value}))
+        if not outcome.is_applied and outcome.values["registry"] != value:
+            raise DeposedError(f"another controller has ended term {term.number}")
+        self._stored_registry = value
+
+    def write_record(self, term: Term, write: RecordWrite) -> None:
+        """Apply `write`, or raise `DeposedError`.
+
+        A write that timed out is settled by this same call: either the repetition applies, or it
+        fails against the value that the first attempt wrote. Then no late copy can apply.
+        """
+        record, expected = write.record, write.expected
+        job_id, key = record.job_id, f"jobs/{record.job_id}"
+        conditions = {
+            "term": encode(term),
+            key: self._encode_record(expected) if expected else None,
+        }
+        for blob_id, data in write.blobs.items():
+            for part, start in enumerate(range(0, len(data), MAX_VALUE_BYTES)):
+                puts = {
+                    f"blobs/{job_id}/{blob_id}/{part:06}": data[start : start + MAX_VALUE_BYTES]
+                }
+                self.store.apply(Transaction(conditions, puts))
+        puts = {key: encode(record)}
+        if record.is_deleted:
+            deleted_prefixes = [f"blobs/{job_id}/", f"history/{job_id}/"]
+        else:
+            puts |= {get_row_key(job_id, row.metrics.step): encode(row) for row in write.rows}
+            unused_ids = expected.get_blob_ids() - record.get_blob_ids() if expected else set()
+            deleted_prefixes = [f"blobs/{job_id}/{blob_id}/" for blob_id in sorted(unused_ids)]
+        outcome = self.store.apply(Transaction(conditions, puts, tuple(deleted_prefixes)))
+        if not outcome.is_applied and outcome.values[key] != puts[key]:
+            raise DeposedError(f"another controller has taken over job {job_id}")
+
+    def read_record(self, job_id: str) -> JobRecord | None:
+        """Return the record of `job_id`, or None."""
+        value = self.store.read_value(f"jobs/{job_id}")
+        return None if value is None else decode(value, type=JobRecord)
+
+    def read_records(self) -> list[JobRecord]:
+        """Return all job records, in order of submission."""
+        records = [decode(value, type=JobRecord) for _, value in self._scan("jobs/", PAGE_SIZE)]
+        return sorted(records, key=lambda record: record.submitted_at)
+
+    def load_jobs(self) -> list[tuple[JobRecord, dict[str, bytes]]]:
+        """Return every record with its blobs, in order of submission, at the start of a term."""
+        jobs = []
+        for _, value in self._scan("jobs/", PAGE_SIZE):
+            record = decode(value, type=JobRecord)
+            self._stored_records[record.job_id] = (record, value)
+            blobs = {key: self._read_blob(record.job_id, key) for key in record.get_blob_ids()}
+            jobs.append((record, blobs))
+        return sorted(jobs, key=lambda job: job[0].submitted_at)
+
+    def read_history(self, job_id: str, after_step: int, limit: int) -> list[HistoryRow]:
+        """Return the first `limit` rows after `after_step`."""
+        return read_rows(self.store, job_id, after_step, limit)
+
+    def _encode_record(self, record: JobRecord) -> bytes:
+        """Return the stored bytes of `record`, which an older release may have written."""
+        loaded, value = self._stored_records.get(record.job_id, (None, b""))
+        return value if record is loaded else encode(record)
+
+    def _read_blob(self, job_id: str, blob_id: str) -> bytes:
+        data = b"".join(v for _, v in self._scan(f"blobs/{job_id}/{blob_id}/", BLOB_PAGE_SIZE))
+        if hash_bytes(data) != blob_id:
+            raise DeposedError(f"blob {blob_id} of job {job_id} was replaced or is corrupt")
+        return data
+
+    def _apply_in_term(self, term: Term, puts: dict[str, bytes]) -> None:
+        if not self.store.apply(Transaction({"term": encode(term)}, puts)).is_applied:
+            raise DeposedError(f"another controller has ended term {term.number}")
+
+    def _scan(self, prefix: str, page_size: int) -> Iterator[tuple[str, bytes]]:
+        after = ""
+        while True:
+            page = self.store.read_range(prefix, after, page_size)
+            yield from page
+            if len(page) < page_size:
+                return
+            after = page[-1][0]

@@ -1,0 +1,1 @@
+"""The planner's processes, and the controller's requests to them."""

@@ -1,0 +1,86 @@
+"""Tokens, and the operator's commands on accounts. Every command is idempotent."""
+
+import hmac
+import re
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from soapstone.controller.coordinator import Coordinator
+from soapstone.protocol.identity import OPERATOR, hash_token
+from soapstone.protocol.record import FINAL_STATES
+from soapstone.protocol.registry import (
+    MAX_ACCOUNT_COUNT,
+    Account,
+    Limits,
+    Registry,
+)
+from soapstone.spec.errors import InputError
+
+_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}")
+
+
+def find_user(registry: Registry, operator_token: str, token: str) -> str | None:
+    """Return the user whose token is `token`, or None."""
+    hashes = {name: account.token_hash for name, account in registry.accounts.items()}
+    hashes[OPERATOR] = hash_token(operator_token)
+    token_hash = hash_token(token)
+    return next((name for name in hashes if hmac.compare_digest(hashes[name], token_hash)), None)
+
+
+def is_operator(registry: Registry, user: str) -> bool:
+    """Return whether `user` may change other users' jobs and the registry."""
+    return user == OPERATOR or registry.get_limits(user).is_operator
+
+
+def add_account(coordinator: Coordinator, name: str, account: Account) -> None:
+    """Create the user `name`."""
+    accounts = coordinator.queue.registry.accounts
+    if name == OPERATOR or accounts.get(name, account) != account:
+        raise InputError(f"user {name} exists")
+    check_new_entry("user", name, accounts, MAX_ACCOUNT_COUNT)
+    _store_account(coordinator, name, account)
+
+
+def set_limits(coordinator: Coordinator, name: str, limits: Limits) -> None:
+    """Replace the quotas and the role of user `name`."""
+    _store_account(coordinator, name, replace(find_account(coordinator, name), limits=limits))
+
+
+def set_token_hash(coordinator: Coordinator, name: str, token_hash: str) -> None:
+    """Replace the token of user `name`."""
+    account = find_account(coordinator, name)
+    _store_account(coordinator, name, replace(account, token_hash=token_hash))
+
+
+def remove_account(coordinator: Coordinator, name: str) -> None:
+    """Remove a user whose jobs have all ended. They stay stored, for an operator to delete."""
+    if name == OPERATOR:
+        raise InputError(f"user {OPERATOR} is defined by the controllers' token")
+    for job_id, machine in coordinator.jobs.items():
+        if machine.record.user == name and machine.record.state not in FINAL_STATES:
+            raise InputError(f"job {job_id} of user {name} has not ended; cancel it first")
+    accounts = coordinator.queue.registry.accounts
+    coordinator.queue.update_registry(accounts={k: v for k, v in accounts.items() if k != name})
+
+
+def find_account(coordinator: Coordinator, name: str) -> Account:
+    """Return the account of user `name`, or raise InputError."""
+    if name not in coordinator.queue.registry.accounts:
+        raise InputError(f"there is no account named {name!r}")
+    return coordinator.queue.registry.accounts[name]
+
+
+def _store_account(coordinator: Coordinator, name: str, account: Account) -> None:
+    accounts = coordinator.queue.registry.accounts
+    if any(item.token_hash == account.token_hash for k, item in accounts.items() if k != name):
+        raise InputError("another account has the same token")
+    coordinator.queue.update_registry(accounts=accounts | {name: account})
+
+
+def check_new_entry(kind: str, name: str, names: Collection[str], max_count: int) -> None:
+    """Raise InputError if `name` is invalid, or would be one too many beside `names`."""
+    if not _NAME.fullmatch(name):
+        raise InputError(f"{kind} name {name!r} does not match {_NAME.pattern}")
+    if name not in names and len(names) >= max_count:
+        raise InputError(f"the cluster has the maximum of {max_count} {kind}s")

@@ -1,0 +1,127 @@
+"""Storage quotas, the disk check, and the refusal of jobs that can never run."""
+
+from collections import Counter
+from collections.abc import Iterable, Sequence
+
+from soapstone.controller.environment import PlanOutline
+from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.membership import Member
+from soapstone.controller.replication import retention
+from soapstone.controller.replication.placement import COPY_COUNT
+from soapstone.protocol.record import FINAL_STATES, Sizing
+from soapstone.protocol.registry import Limits, Registry
+from soapstone.spec import checkpoint_steps
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Job
+from soapstone.spec.units import format_bytes
+
+# The committed step, and the one that is being written.
+LIVE_STEP_COUNT = 2
+MAX_UNFINISHED_JOBS = 1000
+
+
+def count_stored_bytes(machine: JobMachine) -> int:
+    """Return the disk space of both copies of the job's committed and pinned steps.
+
+    A redo log counts at its longest. Lasting steps are full snapshots, and have none.
+    """
+    sizes, checkpoints = _get_sizes(machine), machine.record.list_checkpoints()
+    log_count = sum(
+        not checkpoint_steps.is_checkpoint_step(machine.job, item.step) for item in checkpoints
+    )
+    return COPY_COUNT * (len(checkpoints) * sizes.state_bytes + log_count * sizes.log_bytes)
+
+
+def count_peak_bytes(job: Job, sizes: Sizing | PlanOutline) -> int:
+    """Return the disk space that `job` needs with its log and all checkpoints that it keeps."""
+    settings, interval = job.checkpoint, checkpoint_steps.get_kept_interval(job)
+    limit = retention.MAX_KEPT_COUNT if settings.keep_every else checkpoint_steps.DEFAULT_KEPT_COUNT
+    if settings.keep_latest is not None:
+        limit = min(settings.keep_latest, retention.MAX_KEPT_COUNT)
+    kept_count = min(limit, (job.last_step - 1) // interval - job.start_step // interval)
+    return _count_running_bytes(sizes, kept_count)
+
+
+def check_limits(
+    job: Job, sizing: Sizing | None, user: str, limits: Limits, others: Sequence[JobMachine]
+) -> None:
+    """Raise InputError if `job` exceeds a quota of `user`, whose other jobs are `others`."""
+    min_nodes = max(job.resources.min_nodes or 1, sizing.min_nodes if sizing else 1)
+    if limits.node_quota is not None and min_nodes > limits.node_quota:
+        raise InputError(
+            f"job {job.name!r} needs {min_nodes} nodes, but the node quota of user {user} is "
+            f"{limits.node_quota}"
+        )
+    if sum(other.record.state not in FINAL_STATES for other in others) >= MAX_UNFINISHED_JOBS:
+        raise InputError(f"user {user} has the maximum of {MAX_UNFINISHED_JOBS} unfinished jobs")
+    if limits.storage_quota_bytes is None or sizing is None:
+        return
+    needed_bytes = count_peak_bytes(job, sizing)
+    used_bytes = sum(map(_count_claimed_bytes, others))
+    if used_bytes + needed_bytes > limits.storage_quota_bytes:
+        raise InputError(
+            f"job {job.name!r} needs {format_bytes(needed_bytes)} of storage, and the other jobs "
+            f"of user {user} take {format_bytes(used_bytes)} of the quota of "
+            f"{format_bytes(limits.storage_quota_bytes)}; delete jobs, or lower "
+            "checkpoint.keep_latest"
+        )
+
+
+def find_exceeded_quotas(machines: Iterable[JobMachine], registry: Registry) -> dict[str, str]:
+    """Return, by user, why no job of a user who stores more than the quota may run."""
+    stored_bytes: Counter[str] = Counter()
+    for machine in machines:
+        if registry.get_limits(machine.record.user).storage_quota_bytes is not None:
+            stored_bytes[machine.record.user] += count_stored_bytes(machine)
+    return {
+        user: f"user {user} stores more than the quota of {format_bytes(quota)}; delete jobs"
+        for user, byte_count in stored_bytes.items()
+        if byte_count > (quota := registry.get_limits(user).storage_quota_bytes or 0)
+    }
+
+
+def find_disk_shortages(active: Sequence[JobMachine], members: Sequence[Member]) -> dict[str, str]:
+    """Return, by job id, why the disks have no room for an `active` job that has not started.
+
+    Space that started jobs are yet to write does not count as free.
+    """
+    disks = {
+        member.disk_name: member.heartbeat.free_disk_bytes or member.node.disk_bytes
+        for member in members
+    }
+    free_bytes, shortages = sum(disks.values()), {}
+    for machine in sorted(active, key=lambda job: (not _has_started(job), not job.held_nodes)):
+        job, sizes = machine.job, _get_sizes(machine)
+        needed_bytes = min(
+            _count_running_bytes(sizes, job.checkpoint.keep_latest or 0),
+            count_peak_bytes(job, sizes),
+        )
+        if _has_started(machine):
+            free_bytes -= max(0, needed_bytes - count_stored_bytes(machine))
+        elif disks and needed_bytes > max(0, free_bytes):
+            reason = f"waiting for {format_bytes(needed_bytes)} of free disk space"
+            shortages[machine.record.job_id] = reason
+        elif machine.held_nodes:
+            free_bytes -= needed_bytes
+    return shortages
+
+
+def _has_started(machine: JobMachine) -> bool:
+    return machine.run is not None or machine.record.latest is not None
+
+
+def _count_running_bytes(sizes: Sizing | PlanOutline, kept_count: int) -> int:
+    return COPY_COUNT * (sizes.state_bytes * (LIVE_STEP_COUNT + kept_count) + sizes.log_bytes)
+
+
+def _get_sizes(machine: JobMachine) -> Sizing | PlanOutline:
+    if machine.plans.current is not None:
+        return machine.plans.current.outline
+    return machine.record.sizing or Sizing(1, None, state_bytes=0, step_node_seconds=0.0)
+
+
+def _count_claimed_bytes(machine: JobMachine) -> int:
+    if machine.record.state in FINAL_STATES:
+        return count_stored_bytes(machine)
+    peak_bytes = count_peak_bytes(machine.job, _get_sizes(machine))
+    return max(peak_bytes, count_stored_bytes(machine))

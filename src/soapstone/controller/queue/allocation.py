@@ -1,0 +1,101 @@
+"""What a job asks of the queue, and which nodes it gets. All functions are pure."""
+
+from collections.abc import Mapping, Sequence
+from itertools import islice
+
+import msgspec
+
+from soapstone.controller.queue.division import Claim
+from soapstone.protocol.identity import OPERATOR
+from soapstone.spec.job import Resources
+
+MIN_QUANTUM_SECONDS = 10.0
+QUANTUM_PER_RESTART = 10
+
+
+class Demand(msgspec.Struct, frozen=True):
+    """A job that needs nodes.
+
+    If `is_running`, the job holds `plan_nodes`; otherwise it held them last. It `is_protected`
+    during the first `quantum_seconds` of a run, and then neither grows nor yields to fair share.
+    Unless it `can_grow`, it is offered only nodes that no other job can use. A job `is_new` until
+    its first commit.
+    """
+
+    job_id: str
+    resources: Resources
+    plan_nodes: frozenset[str] = frozenset()
+    is_running: bool = False
+    user: str = OPERATOR
+    is_protected: bool = False
+    can_grow: bool = False
+    is_new: bool = False
+    quantum_seconds: float = MIN_QUANTUM_SECONDS
+
+    @property
+    def min_nodes(self) -> int:
+        """The least number of nodes that the job can run on."""
+        return self.resources.min_nodes or 1
+
+    @property
+    def held_nodes(self) -> frozenset[str]:
+        """The nodes that the job holds now."""
+        return self.plan_nodes if self.is_running else frozenset()
+
+
+def compute_quantum(start_seconds: float, step_seconds: float) -> float:
+    """Return how long a run is protected. A handover costs a start, and at most one idle step."""
+    return max(MIN_QUANTUM_SECONDS, QUANTUM_PER_RESTART * (start_seconds + step_seconds))
+
+
+def build_claims(
+    demands: Sequence[Demand], node_count: int, previous_counts: Mapping[str, int]
+) -> list[Claim]:
+    """Reduce `demands` to numbers. A job that was told to shrink remains the one that shrinks."""
+    claims = []
+    for demand in demands:
+        max_nodes = max(demand.min_nodes, demand.resources.max_nodes or node_count)
+        held_count = min(max(len(demand.held_nodes), demand.min_nodes), max_nodes)
+        held_count = held_count if demand.is_running else 0
+        claim = Claim(
+            job_id=demand.job_id,
+            user=demand.user,
+            priority=demand.resources.priority,
+            min_nodes=demand.min_nodes,
+            max_nodes=max_nodes,
+            held_count=held_count,
+            kept_count=min(held_count, previous_counts.get(demand.job_id, held_count)),
+            is_protected=demand.is_protected,
+            can_grow=demand.can_grow,
+        )
+        claims.append(claim)
+    return claims
+
+
+def select_nodes(
+    demands: Sequence[Demand], names: Sequence[str], counts: Mapping[str, int]
+) -> dict[str, frozenset[str]]:
+    """Return `counts[job_id]` of the nodes `names` for each job, moving as few as possible.
+
+    A job takes the nodes that it holds, then idle ones that it held last, then other idle ones,
+    and only then those that a running job must release. Waiting jobs choose first.
+    """
+    granted = [demand for demand in demands if counts[demand.job_id]]
+    held = frozenset().union(*(demand.held_nodes for demand in demands))
+    free = dict.fromkeys(sorted(names, key=held.__contains__))
+    selected: dict[str, list[str]] = {demand.job_id: [] for demand in demands}
+
+    def take_nodes(demand: Demand, candidates: Sequence[str] | Mapping[str, None]) -> None:
+        missing_count = counts[demand.job_id] - len(selected[demand.job_id])
+        taken = list(islice((name for name in candidates if name in free), missing_count))
+        selected[demand.job_id] += taken
+        for name in taken:
+            del free[name]
+
+    for demand in granted:
+        take_nodes(demand, sorted(demand.held_nodes))
+    for demand in granted:
+        take_nodes(demand, sorted(demand.plan_nodes - held))
+    for demand in sorted(granted, key=lambda demand: (demand.is_running, not demand.is_new)):
+        take_nodes(demand, free)
+    return {job_id: frozenset(names) for job_id, names in selected.items()}

@@ -1,0 +1,93 @@
+"""The checks of a job that was submitted before the nodes had joined, and so has no sizing."""
+
+from soapstone.controller.coordinator import Coordinator
+from soapstone.controller.environment import PlanFailure, SizingRequest
+from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.queue.admission import check_limits
+from soapstone.protocol.identity import hash_bytes
+from soapstone.protocol.record import Sizing
+from soapstone.spec.errors import InputError
+
+
+class DeferredAdmission:
+    """Selects jobs to size, and stops those that would have been refused at submission."""
+
+    def __init__(self, coordinator: Coordinator) -> None:
+        self._coordinator = coordinator
+        self._inconclusive: set[tuple[str, int]] = set()
+
+    def find_unsized_job(self) -> tuple[JobMachine, SizingRequest] | None:
+        """Return the earliest job to size now.
+
+        The only job of a cluster needs no sizing unless it has a quota: it is offered every node,
+        so its first plan is the check.
+        """
+        coordinator, membership = self._coordinator, self._coordinator.membership
+        active = [machine for machine in coordinator.jobs.values() if machine.is_active]
+        unsized = [
+            machine
+            for machine in active
+            if machine.record.sizing is None and (len(active) > 1 or self._has_quota(machine))
+        ]
+        if not (unsized and membership.has_started() and membership.is_settled()):
+            return None
+        cluster = coordinator.get_known_cluster()
+        for machine in unsized if cluster.nodes else ():
+            specification_id = machine.record.specification_id
+            if (specification_id, len(cluster.nodes)) not in self._inconclusive:
+                return machine, SizingRequest(machine.writer.blobs[specification_id], cluster)
+        return None
+
+    def handle_sizing(
+        self, machine: JobMachine, request: SizingRequest, result: Sizing | PlanFailure
+    ) -> None:
+        """Record the planner's `result`, or stop the job, unless it has changed meanwhile."""
+        specification_id = hash_bytes(request.specification)
+        if not machine.is_active or specification_id != machine.record.specification_id:
+            return
+        if isinstance(result, Sizing) and machine.record.latest is not None:
+            machine.writer.update(sizing=result)  # After a commit, a quota only holds a job.
+        elif isinstance(result, Sizing):
+            self._apply_limits(machine, result)
+        elif result.is_input_error and self._is_conclusive(machine, request):
+            _refuse_job(machine, result.reason)
+        else:
+            self._inconclusive.add((specification_id, len(request.cluster.nodes)))
+
+    def _has_quota(self, machine: JobMachine) -> bool:
+        limits = self._coordinator.queue.registry.get_limits(machine.record.user)
+        return limits.node_quota is not None or limits.storage_quota_bytes is not None
+
+    def _is_conclusive(self, machine: JobMachine, request: SizingRequest) -> bool:
+        """A job that has started does fit. One with `min_nodes` waits for that many to join."""
+        coordinator, membership = self._coordinator, self._coordinator.membership
+        least_count = max(
+            len(coordinator.get_known_cluster().nodes), machine.job.resources.min_nodes or 1
+        )
+        has_started = machine.run is not None or machine.record.latest is not None
+        return (
+            not has_started
+            and len(request.cluster.nodes) >= least_count
+            and membership.is_complete()
+        )
+
+    def _apply_limits(self, machine: JobMachine, sizing: Sizing) -> None:
+        """Active jobs that are still unsized do not count, because they were submitted later."""
+        user = machine.record.user
+        others = [
+            other
+            for other in self._coordinator.jobs.values()
+            if other.record.user == user and (other.record.sizing or not other.is_active)
+        ]
+        limits = self._coordinator.queue.registry.get_limits(user)
+        try:
+            check_limits(machine.job, sizing, user, limits, others)
+        except InputError as error:
+            _refuse_job(machine, str(error))
+        else:
+            machine.writer.update(sizing=sizing)
+
+
+def _refuse_job(machine: JobMachine, reason: str) -> None:
+    machine.restart("failed", reason)
+    machine.writer.update(is_input_error=True)

@@ -1,0 +1,127 @@
+"""Connects the jobs' state machines to the scheduler."""
+
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from soapstone.controller.environment import Environment
+from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.membership import Membership
+from soapstone.controller.queue import admission
+from soapstone.controller.queue.allocation import Demand
+from soapstone.controller.queue.scheduler import Grant, Scheduler
+from soapstone.protocol.registry import Registry
+from soapstone.spec.cluster import Cluster
+from soapstone.spec.job import Resources
+
+# While no job or node changes, only the passing of time can change a decision.
+DECISION_SECONDS = 0.5
+
+
+class JobQueue:
+    """Gives every job its `Grant`. `registry` has all changes so far, stored or not.
+
+    `demands` and `grants` are those of the last decision.
+    """
+
+    def __init__(
+        self, environment: Environment, membership: Membership, network: Cluster, registry: Registry
+    ) -> None:
+        self.registry = registry
+        self.scheduler = Scheduler(registry)
+        self.demands: list[Demand] = []
+        self.grants: dict[str, Grant] = {}
+        self._environment = environment
+        self._membership = membership
+        self._network = network
+        self._inputs: tuple[object, ...] = ()
+        self._decided_at = 0.0
+        self._clock_offset_seconds: float | None = None
+        membership.set_drained(registry.drained_nodes)
+
+    def update_registry(self, **changes: object) -> None:
+        """Change fields of the registry, and bring its usage figures up to date."""
+        scheduler, sequence = self.scheduler, self.registry.sequence + 1
+        changes = {"usages": scheduler.usages, "charged_at": scheduler.charged_at} | changes
+        self.registry = replace(self.registry, sequence=sequence, **changes)
+        self._membership.set_drained(self.registry.drained_nodes)
+
+    def has_unrecorded_usage(self) -> bool:
+        """Return whether jobs have held nodes since the registry's usage was brought up to date."""
+        recorded = {user: usage.total for user, usage in self.registry.usages.items()}
+        return recorded != {user: usage.total for user, usage in self.scheduler.usages.items()}
+
+    def grant_nodes(self, machines: Collection[JobMachine]) -> None:
+        """Divide the usable nodes among `machines`, which are in order of submission."""
+        membership, now = self._membership, self._environment.get_time()
+        if not membership.has_started():
+            return
+        usable = membership.list_usable()
+        active = [machine for machine in machines if machine.needs_nodes]
+        obstacles = self._find_obstacles(machines, active)
+        admitted = [machine for machine in active if machine.record.job_id not in obstacles]
+        demands = [_build_demand(machine, len(usable), len(active) == 1) for machine in admitted]
+        inputs = (demands, obstacles, usable, self.registry.sequence)
+        if inputs == self._inputs and now - self._decided_at < DECISION_SECONDS:
+            return
+        self._inputs, self._decided_at, self.demands = inputs, now, demands
+        stopping = {name for m in active if m.record.job_id in obstacles for name in m.held_nodes}
+        # A job's sizing assumes that it gets the largest nodes.
+        largest_first = sorted(usable, key=lambda node: -node.memory_bytes)
+        names = [node.name for node in largest_first if node.name not in stopping]
+        unix_time = self._read_unix_time()
+        self.grants = self.scheduler.schedule_jobs(demands, names, self.registry, unix_time)
+        nodes = {node.name: node for node in usable}
+        for machine in machines:
+            job_id = machine.record.job_id
+            grant = self.grants.get(job_id) or Grant(reason=obstacles.get(job_id, Grant().reason))
+            cluster = self._network.select_nodes([nodes[name] for name in sorted(grant.available)])
+            machine.accept_grant(grant, cluster)
+
+    def _read_unix_time(self) -> float:
+        """Keep a change of the system clock from counting as time in which jobs held nodes."""
+        unix_time = self._environment.get_unix_time()
+        offset_seconds = unix_time - self._environment.get_time()
+        if self._clock_offset_seconds is not None:
+            self.scheduler.shift_clock(offset_seconds - self._clock_offset_seconds)
+        self._clock_offset_seconds = offset_seconds
+        return unix_time
+
+    def _find_obstacles(
+        self, machines: Collection[JobMachine], active: list[JobMachine]
+    ) -> dict[str, str]:
+        obstacles = admission.find_disk_shortages(active, self._membership.list_writable())
+        exceeded = admission.find_exceeded_quotas(machines, self.registry)
+        for machine in active:
+            if machine.record.user in exceeded:
+                obstacles[machine.record.job_id] = exceeded[machine.record.user]
+        return obstacles
+
+
+def _build_demand(machine: JobMachine, usable_count: int, is_alone: bool) -> Demand:
+    record, plan, held = machine.record, machine.plans.current, machine.held_nodes
+    return Demand(
+        record.job_id,
+        _resolve_resources(machine, usable_count, is_alone),
+        plan_nodes=held or frozenset(plan.outline.nodes if plan else ()),
+        is_running=bool(held),
+        user=record.user,
+        is_protected=bool(held) and not is_alone and machine.is_protected,
+        can_grow=not machine.plans.has_declined_growth,
+        is_new=record.latest is None,
+        quantum_seconds=machine.quantum_seconds,
+    )
+
+
+def _resolve_resources(machine: JobMachine, usable_count: int, is_alone: bool) -> Resources:
+    """Fill in the planner's limits. The only job of a cluster is offered every node.
+
+    A job that needs more nodes than it can have is offered those, so that the planner says why.
+    """
+    resources, sizing = machine.job.resources, machine.record.sizing
+    needed_count = max(sizing.min_nodes if sizing else 1, machine.plans.max_unfit_count + 1)
+    needed_count = min(needed_count, usable_count, resources.max_nodes or usable_count)
+    min_nodes, max_nodes = max(resources.min_nodes or 1, needed_count), resources.max_nodes
+    if max_nodes is None and sizing is not None and sizing.max_nodes is not None and not is_alone:
+        max_nodes = max(min_nodes, sizing.max_nodes)
+    return replace(resources, min_nodes=min_nodes, max_nodes=max_nodes)

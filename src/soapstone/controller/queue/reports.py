@@ -1,0 +1,106 @@
+"""What the queue reports: usage, drained nodes, and the model that estimates start times."""
+
+from collections import Counter
+from copy import deepcopy
+
+from soapstone.controller.coordinator import Coordinator
+from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.queue.admission import count_stored_bytes
+from soapstone.controller.queue.allocation import Demand
+from soapstone.controller.queue.forecast import ModelledJob, QueueModel
+from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
+from soapstone.protocol import api
+from soapstone.protocol.usage import Usage
+
+TYPICAL_START_SECONDS = 1.0
+
+
+def list_usage(coordinator: Coordinator) -> list[api.UserUsage]:
+    """Describe every user who has an account or a job, by name."""
+    scheduler, registry = coordinator.queue.scheduler, coordinator.queue.registry
+    stored_bytes = Counter(dict.fromkeys(registry.accounts, 0))
+    job_counts: Counter[str] = Counter()
+    for machine in coordinator.jobs.values():
+        stored_bytes[machine.record.user] += count_stored_bytes(machine)
+        job_counts[machine.record.user] += machine.is_active
+    return [
+        api.UserUsage(
+            user=user,
+            limits=registry.get_limits(user),
+            active_job_count=job_counts[user],
+            node_count=scheduler.held_counts[user],
+            fair_share_nodes=scheduler.fair_shares.get(user, 0.0),
+            node_seconds=scheduler.usages.get(user, Usage()),
+            stored_bytes=stored_bytes[user],
+        )
+        for user in sorted(stored_bytes)
+    ]
+
+
+def is_drained(coordinator: Coordinator, name: str) -> bool:
+    """Return whether node `name` can be switched off without leaving a chunk short of copies.
+
+    What a disconnected node holds is unknown, so then every chunk needs two copies elsewhere.
+    """
+    members = coordinator.membership.members
+    if name not in coordinator.queue.registry.drained_nodes:
+        return False
+    for machine in coordinator.jobs.values():
+        survey = machine.replicas.survey
+        if name in members and machine.record.job_id not in members[name].job_ids:
+            continue
+        if (machine.run is not None and name in machine.run.nodes) or not survey.is_complete:
+            return False
+        for stored in machine.record.list_checkpoints():
+            for shard in survey.get_placement(stored.checkpoint):
+                holders = [members[n].node for n in shard.holders if members[n].is_reliable_holder]
+                is_concerned = name in shard.holders or name not in members
+                if is_concerned and count_hosts(holders) < COPY_COUNT:
+                    return False
+    return coordinator.membership.has_started()
+
+
+def build_queue_model(coordinator: Coordinator) -> QueueModel:
+    """Return a copy of the queue. It leaves out jobs of unknown speed that hold no nodes."""
+    queue, now = coordinator.queue, coordinator.environment.get_unix_time()
+    machines = [(demand, coordinator.jobs.get(demand.job_id)) for demand in queue.demands]
+    jobs = [_model_job(demand, machine, now) for demand, machine in machines if machine]
+    names = [node.name for node in coordinator.membership.list_usable()]
+    return QueueModel(deepcopy(queue.scheduler), queue.registry, names, now, filter(None, jobs))
+
+
+def _model_job(demand: Demand, machine: JobMachine, now: float) -> ModelledJob | None:
+    """Scale the last measured step, or else the predicted one, linearly with the node count."""
+    record, plan, run = machine.record, machine.plans.current, machine.run
+    row = record.latest.checkpoint.row if record.latest else None
+    if row is not None and plan is not None:
+        node_seconds = row.step_seconds * len(plan.outline.nodes)
+    elif plan is not None:
+        node_seconds = plan.outline.step_seconds * len(plan.outline.nodes)
+    elif record.sizing is not None:
+        node_seconds = record.sizing.step_node_seconds
+    else:
+        return None
+    node_seconds = max(node_seconds, 1e-3)
+    step_count = record.last_step - record.step
+    running_at = now
+    if run is not None and row is not None and row.generation == run.generation:
+        run_step_count = record.step - run.start_step
+        running_at = row.committed_at - run_step_count * node_seconds / len(run.outline.nodes)
+        step_count += run_step_count
+    job = ModelledJob(
+        job_id=demand.job_id,
+        user=demand.user,
+        resources=demand.resources,
+        step_count=step_count,
+        get_step_seconds=lambda node_count: node_seconds / node_count,
+        start_seconds=run.start_seconds if run else TYPICAL_START_SECONDS,
+        nodes=demand.held_nodes,
+        running_at=running_at,
+        is_new=demand.is_new,
+        can_grow=demand.can_grow,
+    )
+    if (limit_seconds := demand.resources.time_limit_seconds) is not None:
+        allowed_count = max(0.0, limit_seconds - record.used_seconds) // job.step_seconds + 1
+        job.step_count -= max(0, record.last_step - record.step - int(allowed_count))
+    return job

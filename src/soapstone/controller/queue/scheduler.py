@@ -1,0 +1,179 @@
+"""The queue policy over time: charges usage, and decides which job has which nodes."""
+
+from collections import Counter
+from collections.abc import Sequence
+from statistics import fmean
+
+import msgspec
+from msgspec.structs import replace
+
+from soapstone.controller.queue.allocation import (
+    MIN_QUANTUM_SECONDS,
+    Demand,
+    build_claims,
+    select_nodes,
+)
+from soapstone.controller.queue.division import Claim, Division, Rules
+from soapstone.protocol.registry import Registry
+from soapstone.protocol.usage import Usage, charge_usage, compute_fair_shares
+
+# A light user has at most this fraction of the mean usage of the users with jobs.
+LIGHT_USAGE_FRACTION = 0.5
+# A job that only other jobs' protection keeps waiting overrides it after this many quanta.
+OVERDUE_QUANTA = 2
+
+
+class Grant(msgspec.Struct, frozen=True):
+    """The nodes that a job should have, and those of them that it can take now (`available`).
+
+    A running job releases its other nodes at its next commit. `reason` says why a job waits.
+    """
+
+    nodes: frozenset[str] = frozenset()
+    available: frozenset[str] = frozenset()
+    reason: str = "waiting for nodes"
+
+
+class Scheduler:
+    """Keeps each user's `usages` up to `charged_at`, starting from those in `registry`.
+
+    `held_counts` and `fair_shares` are by user, as of the last decision.
+    """
+
+    def __init__(self, registry: Registry) -> None:
+        self.usages, self.charged_at = registry.usages, registry.charged_at
+        self.held_counts: Counter[str] = Counter()
+        self.fair_shares: dict[str, float] = {}
+        self._excess_counts: dict[str, float] = {}
+        self._counts: dict[str, int] = {}
+        self._blocked_at: dict[str, float] = {}
+
+    def schedule_jobs(
+        self, demands: Sequence[Demand], names: Sequence[str], registry: Registry, unix_time: float
+    ) -> dict[str, Grant]:
+        """Divide the nodes `names` among `demands`, which are in order of submission."""
+        if self.charged_at is not None:
+            seconds = max(0.0, unix_time - self.charged_at)
+            self.usages = charge_usage(self.usages, self.held_counts, self._excess_counts, seconds)
+        self.charged_at = unix_time
+        quanta = [demand.quantum_seconds for demand in demands if demand.is_running]
+        rules = self._build_rules(demands, len(names), registry, quanta or [MIN_QUANTUM_SECONDS])
+        claims = build_claims(demands, len(names), self._counts)
+        division = Division(claims, len(names), rules)
+        self._counts = division.counts
+        self._note_blocked_jobs(claims, len(names), rules, unix_time)
+        self._measure_shares(claims, division.reserved_counts, rules)
+        selected = select_nodes(demands, names, division.counts)
+        return self._build_grants(demands, selected, rules, division.reserved_counts)
+
+    def shift_clock(self, seconds: float) -> None:
+        """Move the recorded times by `seconds`, by which the system clock has been changed."""
+        if self.charged_at is not None:
+            self.charged_at += seconds
+        self._blocked_at = {key: time + seconds for key, time in self._blocked_at.items()}
+
+    def _build_rules(
+        self, demands: Sequence[Demand], node_count: int, registry: Registry, quanta: list[float]
+    ) -> Rules:
+        now, mean_quantum = self.charged_at or 0.0, fmean(quanta)
+        usages = {demand.user: self.usages.get(demand.user, Usage()) for demand in demands}
+        quotas = {user: registry.get_limits(user).node_quota for user in usages}
+        deadline = now - OVERDUE_QUANTA * max(quanta)
+        overdue_ids = {key for key, time in self._blocked_at.items() if time < deadline}
+        return Rules(
+            excess_nodes={user: usage.excess / mean_quantum for user, usage in usages.items()},
+            user_order={user: usage.decayed for user, usage in usages.items()},
+            node_quotas={user: quota for user, quota in quotas.items() if quota is not None},
+            reservations=[
+                (item.users, item.node_count)
+                for item in registry.reservations.values()
+                if item.is_active(now)
+            ],
+            urgent_job_ids=overdue_ids | _find_light_jobs(demands, usages, node_count),
+        )
+
+    def _note_blocked_jobs(
+        self, claims: list[Claim], node_count: int, rules: Rules, now: float
+    ) -> None:
+        """Track the waiting jobs that would have nodes if no job were protected."""
+        waiting = [claim.job_id for claim in claims if not claim.held_count]
+        counts = self._counts
+        if any(claim.is_protected for claim in claims) and not all(map(counts.get, waiting)):
+            unprotected = [replace(claim, is_protected=False) for claim in claims]
+            counts = Division(unprotected, node_count, rules).counts
+        self._blocked_at = {key: self._blocked_at.get(key, now) for key in waiting if counts[key]}
+
+    def _measure_shares(self, claims: list[Claim], reserved: Counter[str], rules: Rules) -> None:
+        """Compare what users hold with equal shares of it. Reserved nodes do not count."""
+        held: Counter[str] = Counter()
+        limits: Counter[str] = Counter()
+        for claim in claims:
+            quota = rules.node_quotas.get(claim.user)
+            held[claim.user] += claim.held_count
+            if quota is None or claim.min_nodes <= quota:
+                limit = claim.max_nodes if claim.can_grow else claim.held_count or claim.max_nodes
+                total = limits[claim.user] + limit
+                limits[claim.user] = total if quota is None else min(total, quota)
+        shared = held - reserved
+        self.held_counts = held
+        self.fair_shares = compute_fair_shares(limits - reserved, shared.total())
+        self._excess_counts = {
+            user: shared[user] - self.fair_shares.get(user, 0.0) for user in held
+        }
+
+    def _build_grants(
+        self,
+        demands: Sequence[Demand],
+        selected: dict[str, frozenset[str]],
+        rules: Rules,
+        reserved: Counter[str],
+    ) -> dict[str, Grant]:
+        """A job starts on the idle part of its nodes if that is at least half of them."""
+        held = frozenset().union(*(demand.held_nodes for demand in demands))
+        counts: Counter[str] = Counter()
+        for demand in demands:
+            counts[demand.user] += len(selected[demand.job_id])
+        grants = {}
+        for demand in demands:
+            nodes = selected[demand.job_id]
+            available = nodes - held | nodes & demand.held_nodes
+            least_count = max(demand.min_nodes, 0 if demand.is_running else len(nodes) / 2)
+            if len(available) < least_count:
+                available = frozenset()
+            reason = _explain_wait(demand, bool(nodes), counts, rules, reserved)
+            grants[demand.job_id] = Grant(nodes, available, reason)
+        return grants
+
+
+def _find_light_jobs(
+    demands: Sequence[Demand], usages: dict[str, Usage], node_count: int
+) -> set[str]:
+    """Return one small new job of each light user whose other jobs hold no nodes.
+
+    It stays urgent until its first commit, so that two such jobs cannot keep displacing each other.
+    """
+    if not usages:
+        return set()
+    limit = LIGHT_USAGE_FRACTION * fmean(usage.decayed for usage in usages.values())
+    users = {user for user, usage in usages.items() if usage.decayed < limit}
+    users -= {demand.user for demand in demands if demand.is_running and not demand.is_new}
+    small = [d for d in demands if d.user in users and d.is_new and 2 * d.min_nodes <= node_count]
+    small.sort(key=lambda demand: (not demand.is_running, -demand.resources.priority))
+    return set({demand.user: demand.job_id for demand in reversed(small)}.values())
+
+
+def _explain_wait(
+    demand: Demand, has_nodes: bool, counts: Counter[str], rules: Rules, reserved: Counter[str]
+) -> str:
+    user, quota = demand.user, rules.node_quotas.get(demand.user)
+    if has_nodes:
+        return "other jobs release its nodes at their next commit"
+    if quota is not None and counts[user] + demand.min_nodes > quota:
+        return f"it would exceed the node quota of user {user}, which is {quota}"
+    if counts[user] == counts.total():
+        return "earlier jobs are using the nodes"
+    if counts[user]:
+        return f"earlier jobs of user {user} are using that user's fair share"
+    if reserved.total() == counts.total():
+        return "the nodes are reserved for other users"
+    return "other users' jobs have their turn under fair share"

@@ -1,0 +1,98 @@
+"""Has nodes write the backups that commits have pinned, one at a time for each job."""
+
+from soapstone.controller.job.context import JobContext
+from soapstone.controller.replication.repair import Transfer
+from soapstone.controller.replication.retention import find_backup_pin
+from soapstone.controller.replication.survey import Survey
+from soapstone.protocol.encoding import compress_value
+from soapstone.protocol.messages import CopyFinished, WriteBackup
+from soapstone.protocol.record import Pin
+from soapstone.spec.job import Job
+
+MAX_RETRY_DOUBLINGS = 6
+
+
+class Backups:
+    """A backup is repeated until it succeeds, and never stops the job.
+
+    Its pin is the durable note that it is pending. `error` says why the last attempt failed.
+    """
+
+    def __init__(self, context: JobContext) -> None:
+        self.error: str | None = None
+        self._context = context
+        self._active: tuple[int, Transfer, Pin] | None = None
+        self._url = ""
+        self._attempted_backup_url: str | None = None
+        self._failure_count = 0
+        self._retry_at = 0.0
+
+    def advance(self, job: Job, survey: Survey) -> None:
+        """Start the oldest pending backup, unless one is being written."""
+        context, url = self._context, job.checkpoint.backup_url
+        if url != self._attempted_backup_url:  # Failures at an earlier URL no longer count.
+            self.error, self._failure_count, self._retry_at = None, 0, 0.0
+        if self._active is not None:
+            transfer = self._active[1]
+            if transfer.has_stalled(context):
+                self._note_failure(f"node {transfer.target} made no progress")
+            return
+        pin = find_backup_pin(context.writer.desired.pins)
+        if pin is None:
+            self.error = None
+        elif url is None:
+            self._remove_pin(pin)
+        elif survey.is_complete and context.environment.get_time() >= self._retry_at:
+            self._start_backup(job, url, pin, survey)
+
+    def handle_copy_finished(self, message: CopyFinished) -> None:
+        """Release the pin of a backup that has been written."""
+        if self._active is None or message.copy_id != self._active[0]:
+            return
+        if message.error is None:
+            self._remove_pin(self._active[2])
+            self._active, self.error, self._failure_count = None, None, 0
+        else:
+            self._note_failure(f"{self._url}: {message.error}")
+
+    def forget_node(self, name: str) -> None:
+        """Let another node write the backup of node `name`, whose session has ended."""
+        if self._active is not None and self._active[1].target == name:
+            self._active = None
+
+    def _start_backup(self, job: Job, url: str, pin: Pin, survey: Survey) -> None:
+        context, checkpoint = self._context, pin.stored.checkpoint
+        record, members = context.writer.confirmed, context.membership.list_writable()
+        if record is None or pin not in record.pins or not members:
+            return
+        self._attempted_backup_url = url
+        if not survey.is_available(checkpoint):
+            self._note_failure(survey.describe_missing(pin.stored))
+            return
+        members.sort(key=lambda member: member.heartbeat.worker is not None)
+        target = members[self._failure_count % len(members)].node.name
+        message = WriteBackup(
+            job_id=context.job_id,
+            generation=survey.generation,
+            copy_id=next(context.copy_ids),
+            source=survey.build_location(checkpoint.key, survey.get_placement(checkpoint), target),
+            job=compress_value(job),
+            digest=checkpoint.row.digest,
+            url=f"{url.rstrip('/')}/{context.job_id}/step-{pin.stored.step}",
+        )
+        self._url = message.url
+        self._active = (message.copy_id, Transfer(context, target), pin)
+        context.environment.send([target], message)
+
+    def _note_failure(self, error: str) -> None:
+        context = self._context
+        seconds = context.timeouts.retry_seconds * 2 ** min(
+            self._failure_count, MAX_RETRY_DOUBLINGS
+        )
+        self._retry_at = context.environment.get_time() + seconds
+        self._active, self.error = None, error
+        self._failure_count += 1
+
+    def _remove_pin(self, removed: Pin) -> None:
+        writer = self._context.writer
+        writer.update(pins=tuple(pin for pin in writer.desired.pins if pin.name != removed.name))

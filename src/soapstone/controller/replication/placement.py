@@ -1,0 +1,160 @@
+"""Where copies of chunks are, and where new ones should go. All functions are pure."""
+
+from collections import Counter, defaultdict
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from itertools import pairwise
+
+from soapstone.controller.membership import Member
+from soapstone.protocol.checkpoint import Placement, Shard
+from soapstone.protocol.ranges import (
+    ChunkRanges,
+    build_ranges,
+    count_chunks,
+    iterate_chunks,
+    merge_ranges,
+)
+from soapstone.spec.cluster import Node
+
+COPY_COUNT = 2
+
+
+def build_placement(holdings: Mapping[str, ChunkRanges], chunk_count: int) -> Placement:
+    """Group chunks 0 to `chunk_count - 1` by their holders. Missing chunks have no holders."""
+    boundaries: dict[int, list[str]] = defaultdict(list, {0: [], chunk_count: []})
+    for name, ranges in holdings.items():
+        for start, stop in ranges:
+            boundaries[min(start, chunk_count)].append(name)
+            boundaries[min(stop, chunk_count)].append(name)
+    groups: dict[tuple[str, ...], list[tuple[int, int]]] = defaultdict(list)
+    holders: set[str] = set()
+    positions = sorted(boundaries)
+    for start, stop in pairwise(positions):
+        for name in boundaries[start]:
+            holders ^= {name}
+        groups[tuple(sorted(holders))].append((start, stop))
+    return tuple(Shard(merge_ranges(ranges), names) for names, ranges in groups.items())
+
+
+def get_missing_chunks(placement: Placement) -> ChunkRanges:
+    """Return the chunks that have no holder."""
+    return next((shard.chunks for shard in placement if not shard.holders), ())
+
+
+def split_placement(placement: Placement, parts: Iterable[ChunkRanges]) -> list[Placement]:
+    """Return `placement` restricted to each of the chunk sets `parts`."""
+    shard_indices = {
+        chunk: index
+        for index, shard in enumerate(placement)
+        for chunk in iterate_chunks(shard.chunks)
+    }
+    placements = []
+    for part in parts:
+        groups = defaultdict(list)
+        for chunk in iterate_chunks(part):
+            groups[shard_indices[chunk]].append(chunk)
+        placements.append(
+            tuple(Shard(build_ranges(chunks), placement[i].holders) for i, chunks in groups.items())
+        )
+    return placements
+
+
+def choose_partners(
+    owners: Sequence[Node], candidates: Sequence[Member], previous: Mapping[str, str] = {}
+) -> dict[str, str] | None:
+    """Return the second holder for each owner, or None if an owner has none on another host.
+
+    Owners hold each other's chunks in pairs, which keeps the number of node sets whose loss
+    destroys a chunk at its minimum. An odd owner joins a pair in a cycle of three.
+
+    Unless there are new owners, `previous` pairs stay, so that their stores can extend their
+    chains. Only as many are dissolved as it takes for every owner to hold one other's chunks.
+    """
+    racks = {member.node.rack for member in candidates if not member.is_draining}
+
+    def are_separate(first: Node, second: Node) -> bool:
+        return first.host != second.host and (len(racks) < 2 or first.rack != second.rack)
+
+    nodes = {node.name: node for node in owners}
+    pairs = [
+        (first, second)
+        for first, second in (previous.items() if nodes.keys() <= previous.keys() else ())
+        if first < second and previous.get(second) == first and first in nodes and second in nodes
+        if are_separate(nodes[first], nodes[second])
+    ]
+    single_racks = {node.rack for node in owners if previous.get(node.name) not in nodes}
+    pairs.sort(key=lambda pair: any(nodes[name].rack in single_racks for name in pair))
+    dissolved_count = 0
+    while True:
+        kept = {name: previous[name] for pair in pairs[dissolved_count:] for name in pair}
+        partners = _pair_owners([n for n in owners if n.name not in kept], candidates, are_separate)
+        if not kept or (partners is not None and partners.keys() == set(partners.values())):
+            return None if partners is None else kept | partners
+        dissolved_count = 2 * dissolved_count or 1
+
+
+def _pair_owners(
+    owners: Sequence[Node], candidates: Sequence[Member], are_separate: Callable[[Node, Node], bool]
+) -> dict[str, str] | None:
+    ordered = sorted(owners, key=lambda node: (node.rack or "", node.host, node.name))
+    pairs = list(zip(ordered, ordered[(len(ordered) + 1) // 2 :], strict=False))
+    pairs = [(first, second) for first, second in pairs if are_separate(first, second)]
+    partners = {first.name: second.name for first, second in pairs}
+    partners |= {second.name: first.name for first, second in pairs}
+    owner_names = {node.name for node in owners}
+    loads = Counter(owner_names) + Counter(partners.values())
+    for owner in [node for node in ordered if node.name not in partners]:
+        pair = next((p for p in pairs if all(are_separate(owner, node) for node in p)), None)
+        if pair is not None:
+            pairs.remove(pair)
+            partners[pair[1].name], partners[owner.name] = owner.name, pair[0].name
+            loads[owner.name] += 1
+        elif (target := _choose_target([owner], candidates, loads)) is not None:
+            partners[owner.name] = target.node.name
+            loads[target.node.name] += 1
+        else:
+            return None
+    return partners
+
+
+def plan_copies(
+    placement: Placement, members: Mapping[str, Member], candidates: Sequence[Member]
+) -> dict[str, list[Shard]]:
+    """Return, by target node, one more copy of each shard that has too few reliable ones."""
+    loads: Counter[str] = Counter()
+    for shard in placement:
+        loads.update(dict.fromkeys(shard.holders, count_chunks(shard.chunks)))
+    copies = defaultdict(list)
+    for shard in placement:
+        holders = [members[name] for name in shard.holders]
+        reliable = [member.node for member in holders if member.is_reliable_holder]
+        if not holders or count_hosts(reliable) >= COPY_COUNT:
+            continue
+        others = [member for member in candidates if member.node.name not in shard.holders]
+        target = _choose_target(reliable, [m for m in others if m.is_reliable_holder], loads)
+        nodes = [member.node for member in holders]
+        if target is None and count_hosts(nodes) < COPY_COUNT:
+            target = _choose_target(nodes, others, loads)
+        if target is not None:
+            copies[target.node.name].append(shard)
+            loads[target.node.name] += count_chunks(shard.chunks)
+    return copies
+
+
+def count_hosts(nodes: Iterable[Node]) -> int:
+    """Return the number of distinct hosts of `nodes`."""
+    return len({node.host for node in nodes})
+
+
+def _choose_target(
+    holders: Sequence[Node], candidates: Sequence[Member], loads: Counter[str]
+) -> Member | None:
+    hosts, racks = {node.host for node in holders}, {node.rack for node in holders}
+    return min(
+        (member for member in candidates if member.node.host not in hosts),
+        key=lambda member: (
+            member.is_draining,
+            member.node.rack in racks,
+            loads[member.node.name],
+        ),
+        default=None,
+    )

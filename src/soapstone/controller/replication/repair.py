@@ -1,0 +1,148 @@
+"""Restores two copies of every chunk of a job's committed and pinned steps."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from soapstone.controller.job.context import JobContext
+from soapstone.controller.membership import Member
+from soapstone.controller.replication.placement import COPY_COUNT, plan_copies
+from soapstone.controller.replication.survey import Survey
+from soapstone.protocol.encoding import compress_value
+from soapstone.protocol.messages import CopyChunks, CopyFinished, Holding
+from soapstone.protocol.ranges import merge_ranges
+from soapstone.protocol.record import StoredCheckpoint
+
+
+class Transfer:
+    """A copy or a backup that node `target` is working on."""
+
+    def __init__(self, context: JobContext, target: str) -> None:
+        self.target = target
+        self._progress_count = context.membership.members[target].heartbeat.store_progress_count
+        self._progressed_at = context.environment.get_time()
+
+    def has_stalled(self, context: JobContext) -> bool:
+        """Return whether the target's store has made no progress for `repair_seconds`."""
+        now = context.environment.get_time()
+        count = context.membership.members[self.target].heartbeat.store_progress_count
+        if count != self._progress_count:
+            self._progress_count, self._progressed_at = count, now
+        return now - self._progressed_at > context.timeouts.stall_seconds
+
+
+class Copy(NamedTuple):
+    """A transfer, and what its target will hold after it."""
+
+    transfer: Transfer
+    holding: Holding
+
+
+class Repair:
+    """Copies chunks from store to store in rounds, and then records the new placement.
+
+    A target keeps `count_reserved_bytes` of its disk free. What does not fit goes to other targets,
+    and the full one gets no copy for the stall timeout.
+    """
+
+    def __init__(
+        self, context: JobContext, survey: Survey, count_reserved_bytes: Callable[[Member], int]
+    ) -> None:
+        self._context = context
+        self._survey = survey
+        self._count_reserved_bytes = count_reserved_bytes
+        self._full_targets: set[str] = set()
+        self._full_until = 0.0
+        self._copies: dict[int, Copy] = {}
+        self._checked_versions: tuple[int, int] | None = None
+        self._retry_at = 0.0
+
+    def advance(self) -> None:
+        """Start a round of copies if the last one has ended and the holders have changed."""
+        self._expire_copies()
+        self._expire_full_targets()
+        versions = (self._survey.version, self._context.membership.version)
+        if self._copies or versions == self._checked_versions or not self._survey.is_complete:
+            return
+        if self._context.environment.get_time() < self._retry_at:
+            return
+        self._checked_versions = versions
+        for stored in self._context.writer.desired.list_checkpoints():
+            self._start_copies(stored)
+            if self._survey.count_copies(stored.checkpoint) >= COPY_COUNT:
+                self._record_placement(stored)
+
+    def handle_copy_finished(self, name: str, message: CopyFinished) -> None:
+        """Count a successful copy, or schedule another attempt."""
+        copy = self._copies.get(message.copy_id)
+        if copy is None:
+            return
+        if message.error is None:
+            del self._copies[message.copy_id]
+            self._survey.add_holding(name, copy.holding)
+        elif message.stored_chunks is not None:
+            del self._copies[message.copy_id]
+            now = self._context.environment.get_time()
+            self._full_targets.add(name)
+            self._full_until = now + self._context.timeouts.repair_seconds
+            self._checked_versions = None
+            if message.stored_chunks:
+                self._survey.add_holding(name, Holding(copy.holding.key, message.stored_chunks))
+        else:
+            self._abandon_copy(message.copy_id)
+
+    def forget_node(self, name: str) -> None:
+        """Abandon the copies to node `name`, whose session has ended."""
+        self._copies = {
+            key: copy for key, copy in self._copies.items() if copy.transfer.target != name
+        }
+
+    def _start_copies(self, stored: StoredCheckpoint) -> None:
+        context, key = self._context, stored.checkpoint.key
+        members = context.membership.members
+        placement = self._survey.get_placement(stored.checkpoint)
+        writable = context.membership.list_writable()
+        candidates = [member for member in writable if member.node.name not in self._full_targets]
+        copies = plan_copies(placement, members, candidates)
+        if not self._survey.fence(copies):
+            return
+        for target, shards in copies.items():
+            copy_id = next(context.copy_ids)
+            chunks = merge_ranges(span for shard in shards for span in shard.chunks)
+            self._copies[copy_id] = Copy(Transfer(context, target), Holding(key, chunks))
+            message = CopyChunks(
+                job_id=context.job_id,
+                generation=self._survey.generation,
+                copy_id=copy_id,
+                source=self._survey.build_location(key, shards),
+                reserved_bytes=self._count_reserved_bytes(members[target]),
+            )
+            context.environment.send([target], message)
+
+    def _expire_copies(self) -> None:
+        for copy_id, copy in list(self._copies.items()):
+            if copy.transfer.has_stalled(self._context):
+                self._abandon_copy(copy_id)
+
+    def _expire_full_targets(self) -> None:
+        """All expire together, so that each other target has been tried in between."""
+        if self._full_targets and self._context.environment.get_time() > self._full_until:
+            self._full_targets, self._checked_versions = set(), None
+
+    def _abandon_copy(self, copy_id: int) -> None:
+        del self._copies[copy_id]
+        self._checked_versions = None
+        self._retry_at = self._context.environment.get_time() + self._context.timeouts.retry_seconds
+
+    def _record_placement(self, stored: StoredCheckpoint) -> None:
+        writer = self._context.writer
+        placement = self._survey.get_placement(stored.checkpoint)
+        updated = replace(stored, placement_id=writer.add_blob(compress_value(placement)))
+        record = writer.desired
+        writer.update(
+            latest=updated if record.latest == stored else record.latest,
+            pins=tuple(
+                replace(pin, stored=updated) if pin.stored == stored else pin for pin in record.pins
+            ),
+        )

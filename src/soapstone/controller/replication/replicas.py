@@ -1,0 +1,122 @@
+"""The stored state of one job: its generation, its copies, and what stores may delete."""
+
+from collections.abc import Callable
+
+from soapstone.controller.job.context import JobContext
+from soapstone.controller.membership import Member
+from soapstone.controller.replication.repair import Repair
+from soapstone.controller.replication.survey import Survey
+from soapstone.protocol.checkpoint import Checkpoint, Shard
+from soapstone.protocol.encoding import compress_value
+from soapstone.protocol.messages import Inventory, Retain
+from soapstone.protocol.record import StoredCheckpoint
+
+
+class Replicas:
+    """Keeps the stores of a job fenced, replicated and free of obsolete states.
+
+    `is_verified` becomes true once the stores have shown that the record is not behind them.
+    While `is_adopting`, it was behind and is being corrected.
+    """
+
+    survey: Survey
+    repair: Repair
+
+    def __init__(self, context: JobContext, count_reserved_bytes: Callable[[Member], int]) -> None:
+        self.is_verified = False
+        self.is_adopting = False
+        self._context = context
+        self._count_reserved_bytes = count_reserved_bytes
+        self._is_new = context.writer.confirmed is None
+        self.raise_generation()
+
+    @property
+    def is_generation_confirmed(self) -> bool:
+        """Whether the metadata store has acknowledged the current generation."""
+        confirmed = self._context.writer.confirmed
+        return confirmed is not None and confirmed.generation == self.survey.generation
+
+    def raise_generation(self, floor: int = 0) -> None:
+        """Begin a generation above both the current one and `floor`, and forget all inventories."""
+        writer = self._context.writer
+        writer.update(generation=max(writer.desired.generation, floor) + 1)
+        self.survey = Survey(self._context, writer.desired.generation)
+        self.repair = Repair(self._context, self.survey, self._count_reserved_bytes)
+        self._retain: Retain | None = None
+        self._informed: set[str] = set()
+
+    def advance(self, may_repair: bool) -> None:
+        """Fence the stores, tell them what to keep, and if `may_repair`, restore lost copies."""
+        if not self.is_generation_confirmed:
+            return
+        self.survey.advance()
+        has_started = self._context.membership.has_started()
+        if self.survey.is_complete and (has_started or self._is_new):
+            self.is_verified, self.is_adopting = True, False
+        self.send_retain()
+        if may_repair and has_started:
+            self.repair.advance()
+
+    def send_retain(self, is_repeat: bool = False) -> None:
+        """Send the confirmed record's checkpoints to each fenced store that has not had them.
+
+        Nothing is deleted while the record's own step has not been found: the record may have
+        been restored from a backup, and be behind the stores.
+        """
+        record = self._context.writer.confirmed
+        if record is None or record.latest is None or not self.is_verified:
+            return
+        if not self.is_generation_confirmed:
+            return
+        checkpoint = record.latest.checkpoint
+        if self._retain is None and not self._is_found(checkpoint) and not record.is_rebuilding:
+            return
+        retain = Retain(
+            job_id=record.job_id,
+            generation=record.generation,
+            confirmed=checkpoint,
+            pinned=tuple(sorted({pin.stored.checkpoint.key for pin in record.pins})),
+        )
+        if is_repeat or not _name_same_states(retain, self._retain):
+            self._retain, self._informed = retain, set()
+        if len(self._informed) < len(self.survey.fenced):
+            self._context.environment.send(sorted(self.survey.fenced - self._informed), retain)
+            self._informed |= self.survey.fenced
+
+    def forget_node(self, name: str) -> None:
+        """Drop what is known about node `name`, whose session has ended."""
+        self.survey.forget_node(name)
+        self.repair.forget_node(name)
+        self._informed.discard(name)
+
+    def is_behind(self, inventory: Inventory) -> bool:
+        """Return whether a store has seen a generation or a commit that the record lacks."""
+        is_stale = inventory.store_generation > self.survey.generation
+        return is_stale or self._is_ahead(inventory.confirmed)
+
+    def adopt_checkpoint(self, checkpoint: Checkpoint | None) -> None:
+        """Make a store's confirmed `checkpoint` the record's latest, if it is ahead of that."""
+        if checkpoint is None or not self._is_ahead(checkpoint):
+            return
+        writer = self._context.writer
+        unknown_holders = (Shard(((0, checkpoint.chunk_count),), ()),)
+        placement_id = writer.add_blob(compress_value(unknown_holders))
+        writer.update(latest=StoredCheckpoint(checkpoint, placement_id))
+        writer.append_row(checkpoint.row)
+        self.is_verified, self.is_adopting = False, True
+
+    def _is_ahead(self, checkpoint: Checkpoint | None) -> bool:
+        latest = self._context.writer.desired.latest
+        return checkpoint is not None and (latest is None or checkpoint.key > latest.checkpoint.key)
+
+    def _is_found(self, checkpoint: Checkpoint) -> bool:
+        if checkpoint.key.generation == self.survey.generation:
+            return True
+        return self.survey.is_complete and self.survey.is_available(checkpoint)
+
+
+def _name_same_states(first: Retain, second: Retain | None) -> bool:
+    return second is not None and (first.confirmed.key, first.pinned) == (
+        second.confirmed.key,
+        second.pinned,
+    )

@@ -1,0 +1,121 @@
+"""Which committed steps stay stored. All functions are pure."""
+
+from collections.abc import Sequence
+
+from soapstone.controller.environment import PlanOutline
+from soapstone.controller.membership import Member
+from soapstone.controller.replication.placement import COPY_COUNT
+from soapstone.protocol.record import JobRecord, Pin, StoredCheckpoint
+from soapstone.spec.checkpoint_steps import (
+    DEFAULT_KEPT_COUNT,
+    get_backup_interval,
+)
+from soapstone.spec.cluster import Node
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Job
+
+KEPT_PREFIX = "kept-"
+BACKUP_PREFIX = "backup-"
+MAX_KEPT_COUNT = 64
+MAX_PIN_COUNT = 100
+# Free disk that a default checkpoint needs, in steps: itself, the next step, and one of slack.
+REQUIRED_FREE_STEPS = 3
+# A node's share of the next step over the present mean: owners differ, and nodes get lost.
+MAX_SHARE_RATIO = 1.5
+
+
+def has_disk_for_checkpoint(holders: Sequence[Member], state_bytes: int) -> bool:
+    """Return whether `holders` can keep one more state of `state_bytes` and still train."""
+    disk_count = len({member.disk_name for member in holders})
+    required_bytes = REQUIRED_FREE_STEPS * COPY_COUNT * state_bytes / disk_count
+    return all(member.heartbeat.free_disk_bytes >= required_bytes for member in holders)
+
+
+def count_next_step_bytes(job: Job, outline: PlanOutline, nodes: Sequence[Node]) -> int:
+    """Return the space that the next step may take on the disk that `nodes` share.
+
+    No plan fits a node unless the step, the one before, its log and the kept ones do.
+    """
+    share_bytes = MAX_SHARE_RATIO * COPY_COUNT * outline.state_bytes / len(outline.nodes)
+    peak_bytes = (2 + (job.checkpoint.keep_latest or 0)) * outline.state_bytes + outline.log_bytes
+    max_fraction = outline.state_bytes / max(1, peak_bytes)
+    limits = sorted(min(share_bytes, max_fraction * node.disk_bytes) for node in nodes)
+    return int(sum(limits[-len(outline.nodes) :]))
+
+
+def keep_checkpoint(
+    job: Job, pins: tuple[Pin, ...], stored: StoredCheckpoint, has_disk: bool
+) -> tuple[Pin, ...]:
+    """Return `pins` with `stored` as the newest kept checkpoint, and without the surplus ones.
+
+    Unless the job asks for checkpoints, their number does not grow while disk is short.
+    """
+    kept = [pin for pin in pins if pin.name.startswith(KEPT_PREFIX)]
+    settings = job.checkpoint
+    if settings.keep_latest is not None:
+        count = min(settings.keep_latest, MAX_KEPT_COUNT)
+    elif settings.keep_every is not None:
+        count = MAX_KEPT_COUNT if has_disk else max(len(kept), 1)
+    else:
+        count = DEFAULT_KEPT_COUNT if has_disk else len(kept)
+    kept.append(Pin(f"{KEPT_PREFIX}{stored.step}", stored))
+    others = [pin for pin in pins if not pin.name.startswith(KEPT_PREFIX)]
+    return (*others, *kept[max(0, len(kept) - count) :])
+
+
+def add_backup_pin(job: Job, pins: tuple[Pin, ...], stored: StoredCheckpoint) -> tuple[Pin, ...]:
+    """Return `pins` with one that keeps `stored` until it is backed up, if a backup is due.
+
+    A periodic backup is skipped while an earlier one is pending. The last step's never is.
+    """
+    is_due = stored.step % get_backup_interval(job) == 0 and find_backup_pin(pins) is None
+    if job.checkpoint.backup_url is None or not (is_due or stored.step == job.last_step):
+        return pins
+    return (*pins, Pin(f"{BACKUP_PREFIX}{stored.step}", stored))
+
+
+def find_backup_pin(pins: tuple[Pin, ...]) -> Pin | None:
+    """Return the pin of the oldest pending backup, if there is one."""
+    return next((pin for pin in pins if pin.name.startswith(BACKUP_PREFIX)), None)
+
+
+def add_pin(
+    record: JobRecord, name: str, step: int | None, lifetime_seconds: float | None
+) -> tuple[Pin, ...]:
+    """Return the record's pins with `name` on `step`.
+
+    Without a `step`, an existing pin keeps its step and a new one takes the latest.
+    """
+    others = tuple(pin for pin in record.pins if pin.name != name)
+    if len(others) >= MAX_PIN_COUNT:
+        raise InputError(f"job {record.job_id} has the maximum of {MAX_PIN_COUNT} pins")
+    if step is None:
+        step = next((pin.stored.step for pin in record.pins if pin.name == name), record.step)
+    checkpoints = record.list_checkpoints()
+    stored = next((item for item in checkpoints if item.step == step), None)
+    if not checkpoints:
+        raise InputError(f"job {record.job_id} has no committed step")
+    if stored is None:
+        steps = sorted({item.step for item in checkpoints})
+        raise InputError(f"step {step} of job {record.job_id} is not stored; stored steps: {steps}")
+    return (*others, Pin(name, stored, lifetime_seconds))
+
+
+class PinTimers:
+    """Times pins on the monotonic clock. A new controller gives each pin its whole lifetime."""
+
+    def __init__(self) -> None:
+        self._renewed_at: dict[str, float] = {}
+
+    def renew_pin(self, name: str, now: float) -> None:
+        """Start the lifetime of the pin `name` again."""
+        self._renewed_at[name] = now
+
+    def remove_expired_pins(self, pins: tuple[Pin, ...], now: float) -> tuple[Pin, ...]:
+        """Return the pins that have not expired at `now`."""
+        renewed_at = self._renewed_at = {p.name: self._renewed_at.get(p.name, now) for p in pins}
+        return tuple(
+            pin
+            for pin in pins
+            if pin.lifetime_seconds is None or now - renewed_at[pin.name] < pin.lifetime_seconds
+        )

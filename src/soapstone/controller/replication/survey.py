@@ -1,0 +1,180 @@
+"""Fences the stores for one generation of a job, and tracks which chunks they hold."""
+
+from collections import defaultdict
+from collections.abc import Iterable, Mapping
+
+from soapstone.controller.job.context import JobContext
+from soapstone.controller.membership import abbreviate_list
+from soapstone.controller.replication.placement import (
+    build_placement,
+    count_hosts,
+    get_missing_chunks,
+    split_placement,
+)
+from soapstone.protocol.checkpoint import Checkpoint, Placement, Shard, StateKey, StateLocation
+from soapstone.protocol.encoding import decompress_value
+from soapstone.protocol.messages import Fence, Holding, Inventory
+from soapstone.protocol.ranges import ChunkRanges, format_ranges, merge_ranges, subtract_ranges
+from soapstone.protocol.record import StoredCheckpoint
+
+UNFENCED_REASON = "its store has not recorded the job's generation"
+
+
+class Survey:
+    """The copies that connected nodes have reported or acknowledged in `generation`.
+
+    `fenced` are the nodes whose stores have fsynced the generation. `version` rises whenever
+    an inventory or a loss changes what is known.
+    """
+
+    def __init__(self, context: JobContext, generation: int) -> None:
+        self.generation = generation
+        self.fenced: set[str] = set()
+        self.version = 0
+        self._context = context
+        self._fence_sent_at: dict[str, float] = {}
+        self._awaited: set[str] = set()
+        self._membership_version: int | None = None
+        self._holdings: dict[StateKey, dict[str, ChunkRanges]] = defaultdict(dict)
+        self._placements: dict[StateKey, Placement] = {}
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether every node that may hold chunks has answered, or has timed out."""
+        is_current = self._membership_version == self._context.membership.version
+        return is_current and not self._awaited
+
+    def advance(self) -> None:
+        """Fence the members that hold the job, and repeat the fences that have not succeeded."""
+        membership, job_id = self._context.membership, self._context.job_id
+        if self._membership_version != membership.version:
+            self._membership_version = membership.version
+            self.fence(name for name, item in membership.members.items() if job_id in item.job_ids)
+        deadline = self._context.environment.get_time() - self._context.timeouts.silence_seconds
+        overdue = [name for name, sent_at in self._fence_sent_at.items() if sent_at < deadline]
+        for name in overdue:
+            membership.exclude(name, UNFENCED_REASON)
+        self._awaited.difference_update(overdue)
+        self._send_fences(overdue)
+
+    def fence(self, names: Iterable[str]) -> bool:
+        """Fence those of the nodes `names` that are not yet, and return whether all are fenced."""
+        unfenced = [name for name in names if name not in self.fenced]
+        unasked = [name for name in unfenced if name not in self._fence_sent_at]
+        self._awaited.update(unasked)
+        self._send_fences(unasked)
+        return not unfenced
+
+    def handle_inventory(self, name: str, inventory: Inventory) -> bool:
+        """Replace the holdings of node `name`. Return False for an inventory that is a repeat."""
+        if inventory.generation != self.generation or name not in self._fence_sent_at:
+            return False
+        self._awaited.discard(name)
+        if inventory.store_generation == self.generation:
+            del self._fence_sent_at[name]
+            self.fenced.add(name)
+            self._context.membership.end_exclusion(name, UNFENCED_REASON)
+        else:
+            self._context.membership.exclude(name, UNFENCED_REASON)
+        self._remove_holdings(name)
+        for holding in inventory.holdings:
+            self.add_holding(name, holding)
+        return True
+
+    def forget_node(self, name: str) -> None:
+        """Drop what is known about node `name`, whose session has ended."""
+        self.fenced.discard(name)
+        self._awaited.discard(name)
+        self._fence_sent_at.pop(name, None)
+        self._remove_holdings(name)
+
+    def add_holding(self, name: str, holding: Holding) -> None:
+        """Note that node `name` has fsynced `holding`."""
+        holdings = self._holdings[holding.key]
+        holdings[name] = merge_ranges(holdings.get(name, ()) + holding.chunks)
+        self._invalidate(holding.key)
+
+    def remove_holding(self, name: str, holding: Holding) -> None:
+        """Note that node `name` has lost `holding`."""
+        holdings = self._holdings[holding.key]
+        holdings[name] = subtract_ranges(holdings.get(name, ()), holding.chunks)
+        self._invalidate(holding.key)
+
+    def add_step(
+        self, key: StateKey, holdings: Mapping[str, ChunkRanges], placement: Placement
+    ) -> None:
+        """Note the acknowledged copies of a new step, and forget the states that were dropped."""
+        kept = {item.checkpoint.key for item in self._context.writer.desired.list_checkpoints()}
+        for dropped in self._holdings.keys() - kept:
+            del self._holdings[dropped]
+            self._placements.pop(dropped, None)
+        self._holdings[key] = dict(holdings)
+        self._placements[key] = placement
+
+    def get_placement(self, checkpoint: Checkpoint) -> Placement:
+        """Return the connected holders of every chunk of `checkpoint`."""
+        key = checkpoint.key
+        if key not in self._placements:
+            self._placements[key] = build_placement(self._holdings[key], checkpoint.chunk_count)
+        return self._placements[key]
+
+    def is_available(self, checkpoint: Checkpoint) -> bool:
+        """Return whether every chunk of `checkpoint` has a connected holder."""
+        return not get_missing_chunks(self.get_placement(checkpoint))
+
+    def count_copies(self, checkpoint: Checkpoint) -> int:
+        """Return the least number of connected hosts that hold a chunk of `checkpoint`."""
+        known = self._context.membership.known
+        return min(
+            count_hosts(known[name] for name in shard.holders)
+            for shard in self.get_placement(checkpoint)
+        )
+
+    def build_location(
+        self, key: StateKey, shards: Iterable[Shard], reader: str | None = None
+    ) -> StateLocation:
+        """Return where to read `shards`: from node `reader` itself first, suspected nodes last."""
+        membership = self._context.membership
+
+        def rank_holder(name: str) -> tuple[bool, bool]:
+            return membership.get_problem(name) is not None, name != reader
+
+        ordered = tuple(Shard(s.chunks, tuple(sorted(s.holders, key=rank_holder))) for s in shards)
+        stores = membership.get_addresses(name for shard in ordered for name in shard.holders)
+        return StateLocation(job_id=self._context.job_id, key=key, shards=ordered, stores=stores)
+
+    def describe_missing(self, stored: StoredCheckpoint) -> str:
+        """Name the chunks of `stored` that have no connected holder, and their recorded holders."""
+        missing = get_missing_chunks(self.get_placement(stored.checkpoint))
+        recorded = decompress_value(self._context.writer.blobs[stored.placement_id], Placement)
+        (shards,) = split_placement(recorded, [missing])
+        names = sorted({name for shard in shards for name in shard.holders})
+        holders = [f"{name} ({self._describe_holder(name)})" for name in names]
+        return (
+            f"chunks {format_ranges(missing)} of step {stored.step} have no reachable valid copy; "
+            f"they were stored on {abbreviate_list(holders) or 'unknown nodes'}"
+        )
+
+    def _describe_holder(self, name: str) -> str:
+        if name not in self._context.membership.members:
+            return "disconnected"
+        return "not answering" if name in self._fence_sent_at else "copy lost or corrupt"
+
+    def _send_fences(self, names: list[str]) -> None:
+        if not names:
+            return
+        context = self._context
+        for name in names:
+            self._fence_sent_at[name] = context.environment.get_time()
+            context.membership.members[name].job_ids.add(context.job_id)
+        context.environment.send(names, Fence(job_id=context.job_id, generation=self.generation))
+
+    def _remove_holdings(self, name: str) -> None:
+        self.version += 1
+        for key, holdings in self._holdings.items():
+            if holdings.pop(name, None) is not None:
+                self._invalidate(key)
+
+    def _invalidate(self, key: StateKey) -> None:
+        self._placements.pop(key, None)
+        self.version += 1

@@ -1,0 +1,143 @@
+"""Starts a controller process: its directory, metadata store, sockets and planner."""
+
+import asyncio
+import fcntl
+import gc
+import ipaddress
+import resource
+import signal
+import socket
+import ssl
+import uuid
+from collections.abc import Iterator
+from contextlib import AsyncExitStack, contextmanager, suppress
+from pathlib import Path
+
+from aiohttp import web
+
+from soapstone.atomic_files import create_directory, write_atomically
+from soapstone.controller.election import Controller
+from soapstone.controller.http.application import build_application
+from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.metadata.sqlite_store import SqliteStore
+from soapstone.controller.metadata.store import MetadataStore
+from soapstone.controller.options import ControllerOptions
+from soapstone.controller.planning.planners import Planners
+from soapstone.protocol.messages import CHANNEL_LABEL, ToController
+from soapstone.spec.errors import InputError
+from soapstone.transport.address import get_listener_address, open_listener
+from soapstone.transport.channel import serve_channels
+
+
+def run_controller(options: ControllerOptions) -> None:
+    """Run a controller until SIGTERM or SIGINT."""
+    _, max_files = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_files, max_files))
+    gc.freeze()  # A full collection blocks the event loop, and would traverse every module.
+    asyncio.run(_serve_until_signal(options))
+
+
+async def serve_controller(options: ControllerOptions) -> None:
+    """Run a controller until the task is cancelled."""
+    _check_options(options)
+    tls_context = _build_tls_context(options)
+    async with AsyncExitStack() as stack:
+        name = stack.enter_context(_claim_directory(options.directory))
+        http_listener = stack.enter_context(_listen(options.host, options.port))
+        channel_listener = stack.enter_context(_listen(options.host, options.channel_port))
+        store = _open_store(options)
+        stack.callback(store.close)
+        planners = Planners()
+        stack.push_async_callback(planners.close)
+        await planners.start()
+        controller = Controller(name, options, Metadata(store), planners)
+        channel_server = await serve_channels(
+            channel_listener, options.secret, CHANNEL_LABEL, ToController, controller.serve_node
+        )
+        stack.callback(channel_server.close)
+        application = build_application(controller, get_listener_address(channel_listener)[1])
+        runner = web.AppRunner(application, access_log=None, shutdown_timeout=1.0)
+        await runner.setup()
+        stack.push_async_callback(runner.cleanup)
+        site = web.SockSite(
+            runner, http_listener, ssl_context=tls_context, backlog=socket.SOMAXCONN
+        )
+        await site.start()
+        write_atomically(options.directory / "address", site.name.encode())
+        await controller.run()
+
+
+async def _serve_until_signal(options: ControllerOptions) -> None:
+    task = asyncio.create_task(serve_controller(options))
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+    with suppress(asyncio.CancelledError):
+        await task
+
+
+def _open_store(options: ControllerOptions) -> MetadataStore:
+    if options.etcd is None:
+        return SqliteStore(options.directory / "metadata.sqlite")
+    # Its HTTP client takes 0.1 s to import, which would delay every embedded cluster.
+    from soapstone.controller.metadata.etcd_store import EtcdStore
+
+    return EtcdStore(options.etcd)
+
+
+def _check_options(options: ControllerOptions) -> None:
+    if not options.secret or not options.token:
+        raise InputError("a controller needs a secret and a token that are not empty")
+    if (options.certificate_file is None) != (options.key_file is None):
+        raise InputError("certificate_file and key_file must be given together")
+    if _is_loopback(options.host):
+        return
+    if options.etcd is None:
+        raise InputError(
+            f"a controller on host {options.host} serves other machines and needs etcd"
+        )
+    if options.certificate_file is None:
+        raise InputError(f"a controller on host {options.host} needs a TLS certificate and key")
+
+
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
+def _build_tls_context(options: ControllerOptions) -> ssl.SSLContext | None:
+    if options.certificate_file is None:
+        return None
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(options.certificate_file, options.key_file)
+    except OSError as error:
+        files = f"{options.certificate_file} and {options.key_file}"
+        raise InputError(f"cannot load the TLS certificate and key {files}: {error}") from error
+    return context
+
+
+def _listen(host: str, port: int) -> socket.socket:
+    try:
+        return open_listener(host, port)
+    except OSError as error:
+        raise InputError(f"cannot listen on {host}:{port}: {error}") from error
+
+
+@contextmanager
+def _claim_directory(directory: Path) -> Iterator[str]:
+    """Lock `directory` for this process, and yield the controller's name, which it keeps."""
+    create_directory(directory)
+    with (directory / "name").open("a+") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise InputError(f"another controller is using the directory {directory}") from None
+        file.seek(0)
+        name = file.read()
+        if not name:
+            name = f"{socket.gethostname()}-{uuid.uuid4().hex[:8]}"
+            file.write(name)
+            file.flush()
+        yield name

@@ -1,0 +1,121 @@
+"""What the coordinator reports to users."""
+
+from statistics import median
+
+from soapstone.controller.coordinator import Coordinator
+from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.replication.retention import find_backup_pin
+from soapstone.protocol import api
+from soapstone.protocol.record import JobRecord
+
+
+def is_served(machine: JobMachine) -> bool:
+    """Return whether the job's record may be shown.
+
+    A record that was restored from a backup is behind the stores, so a new controller first
+    gives the nodes time to report.
+    """
+    context = machine.context
+    started_at = max(machine.created_at, context.membership.started_at)
+    elapsed_seconds = context.environment.get_time() - started_at
+    is_overdue = elapsed_seconds > context.timeouts.silence_seconds
+    return machine.replicas.is_verified or (is_overdue and not machine.replicas.is_adopting)
+
+
+def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
+    """Describe a job from a `record` that was just read from the metadata store.
+
+    The controller's memory (`machine`) supplies only figures that promise nothing.
+    """
+    row = record.latest.checkpoint.row if record.latest else None
+    run, survey, latest = machine.run, machine.replicas.survey, machine.record.latest
+    has_rate = row is not None and row.step_seconds > 0
+    backup_pin = find_backup_pin(record.pins)
+    return api.JobStatus(
+        job_id=record.job_id,
+        name=record.name,
+        user=record.user,
+        priority=machine.job.resources.priority,
+        state=record.state,
+        reason=record.reason,
+        is_input_error=record.is_input_error,
+        submitted_at=record.submitted_at,
+        generation=record.generation,
+        start_step=record.start_step,
+        step=record.step,
+        last_step=record.last_step,
+        step_fraction=run.get_step_fraction(record.step + 1) if run else 0.0,
+        latest=row,
+        loss=row.metrics.loss if row else None,
+        tokens_per_second=row.metrics.target_tokens / row.step_seconds
+        if row and has_rate
+        else None,
+        plan_id=record.plan_id,
+        nodes=run.outline.nodes if run else (),
+        pending_backup_step=backup_pin.stored.step if backup_pin else None,
+        backup_error=machine.backups.error,
+        recovery_count=record.recovery_count,
+        moved_bytes=machine.moved_bytes,
+        peak_memory_bytes=max(record.peak_memory_bytes, run.peak_memory_bytes if run else 0),
+        copy_count=survey.count_copies(latest.checkpoint)
+        if latest and survey.is_complete
+        else None,
+    )
+
+
+def list_checkpoints(record: JobRecord) -> list[api.CheckpointStatus]:
+    """Describe the stored steps of a job, oldest first."""
+    return [
+        api.CheckpointStatus(
+            stored.checkpoint.row,
+            tuple(pin.name for pin in record.pins if pin.stored.step == stored.step),
+        )
+        for stored in reversed(record.list_checkpoints())
+    ]
+
+
+def compare_compute_times(coordinator: Coordinator) -> dict[str, float]:
+    """Return each computing node's time in a step, relative to the median of its job."""
+    ratios: dict[str, float] = {}
+    for run in filter(None, (job.run for job in coordinator.jobs.values())):
+        if times := {name: seconds for name, seconds in run.busy_seconds.items() if seconds > 0}:
+            median_seconds = median(times.values())
+            ratios |= {name: seconds / median_seconds for name, seconds in times.items()}
+    return ratios
+
+
+def list_nodes(coordinator: Coordinator) -> list[api.NodeStatus]:
+    """Describe every node that has ever joined, by name."""
+    membership = coordinator.membership
+    job_ids = {
+        name: job_id
+        for job_id, job in coordinator.jobs.items()
+        if job.run is not None
+        for name in job.run.outline.nodes
+    }
+    compute_times = compare_compute_times(coordinator)
+    speeds = membership.speeds.get_recent(membership.members)
+    statuses = []
+    for name, node in sorted(membership.known.items()):
+        member = membership.members.get(name)
+        if member is None:
+            statuses.append(
+                api.NodeStatus(
+                    node=node, is_connected=False, is_draining=name in membership.drained
+                )
+            )
+            continue
+        status = api.NodeStatus(
+            node=node,
+            is_connected=True,
+            is_draining=member.is_draining,
+            problem=membership.get_problem(name),
+            job_id=job_ids.get(name),
+            memory_bytes=member.heartbeat.memory_bytes,
+            free_disk_bytes=member.heartbeat.free_disk_bytes,
+            store_address=member.join.store_address,
+            relative_compute_time=compute_times.get(name),
+            speed=speeds.get(name),
+        )
+        statuses.append(status)
+    return statuses

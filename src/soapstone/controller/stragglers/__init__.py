@@ -1,0 +1,1 @@
+"""Measured speeds of nodes and links, and the reactions to them, without I/O."""

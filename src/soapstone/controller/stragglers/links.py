@@ -1,0 +1,86 @@
+"""Has new nodes measure their links, all at the same time, before any plan uses them."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from itertools import cycle, islice
+from statistics import median
+
+from msgspec.structs import replace
+
+from soapstone.controller.environment import Environment
+from soapstone.controller.membership import Member, Membership
+from soapstone.controller.stragglers.calibration import MAX_JOIN_DEVIATION, shrink_join_speed
+from soapstone.protocol.messages import MeasureLinks
+
+PEER_COUNT = 3
+MEASUREMENT_SECONDS = 2.0
+MAX_NOISE_FACTOR = 2.5
+
+
+def request_link_measurements(environment: Environment, membership: Membership) -> None:
+    """Send `MeasureLinks` to each member that asked for it and has a peer on another host."""
+    members = list(membership.members.values())
+    _pool_measurements(membership)
+    waiting = [member for member in members if member.needs_link_measurement]
+    if not waiting or not membership.has_started() or not membership.have_joins_settled():
+        return
+    hosts = {(member.node.rack, member.node.host) for member in waiting}
+    host_counts = Counter(rack for rack, _ in hosts)
+    cross_rack_peers = _choose_cross_rack_peers(waiting)
+    for position, member in enumerate(waiting):
+        # Cyclic offsets give each node as many flows out as in. Other new nodes are idle.
+        candidates = waiting[position + 1 :] + waiting[:position]
+        if peers := _choose_peers(member, candidates) or _choose_peers(member, members):
+            remote = cross_rack_peers[position]
+            request = MeasureLinks(
+                addresses=tuple(peer.join.store_address for peer in peers),
+                seconds=MEASUREMENT_SECONDS,
+                cross_rack_addresses=tuple(peer.join.store_address for peer in remote),
+                rack_host_count=host_counts[member.node.rack],
+            )
+            environment.send([member.node.name], request)
+            membership.await_links(member.node.name, MEASUREMENT_SECONDS * (1 + bool(remote)))
+
+
+def _pool_measurements(membership: Membership) -> None:
+    """Give like nodes their median figures, unless a node's differ by more than noise does.
+
+    A link rate depends on the node's few peers as much as on the node. Its CPU time per byte is
+    the node's own, and is not pooled.
+    """
+    measured = [m for m in membership.members.values() if m.node.round_trip_ms is not None]
+    if all(member.has_pooled_links for member in measured) or not membership.is_settled():
+        return
+    groups: dict[int, list[Member]] = defaultdict(list)
+    for member in measured:
+        groups[member.node.cores].append(member)
+    for group in groups.values():
+        gbit_s = median(member.node.network_gbit_s for member in group)
+        gflops = median(member.node.gflops_per_core for member in group)
+        deviation = median(member.node.speed_deviation for member in group)
+        for member in (member for member in group if not member.has_pooled_links):
+            figures = {"speed_deviation": min(deviation, MAX_JOIN_DEVIATION)}
+            if gbit_s / MAX_NOISE_FACTOR < member.node.network_gbit_s < gbit_s * MAX_NOISE_FACTOR:
+                figures["network_gbit_s"] = gbit_s
+            if gflops and (own_gflops := member.node.gflops_per_core):
+                figures["gflops_per_core"] = shrink_join_speed(own_gflops, gflops, deviation)
+            membership.set_profile(replace(member.node, **figures))
+            member.has_pooled_links = True
+
+
+def _choose_cross_rack_peers(members: list[Member]) -> list[list[Member]]:
+    """Return each member's peers in other racks, which are taken in turn to even out the flows."""
+    ordered = sorted(members, key=lambda member: member.node.rack or "")
+    sources: dict[str | None, Iterator[Member]] = {}
+    for rack in {member.node.rack for member in members}:
+        start = next(index for index, member in enumerate(ordered) if member.node.rack == rack)
+        others = [peer for peer in ordered[start:] + ordered[:start] if peer.node.rack != rack]
+        sources[rack] = cycle(others)
+    return [list(islice(sources[member.node.rack], PEER_COUNT)) for member in members]
+
+
+def _choose_peers(member: Member, candidates: list[Member]) -> list[Member]:
+    """Prefer the member's own rack, so that an uplink is not mistaken for its interface."""
+    remote = [peer for peer in candidates if peer.node.host != member.node.host]
+    peers = [peer for peer in remote if peer.node.rack == member.node.rack] or remote
+    return peers[:: max(1, len(peers) // PEER_COUNT)][:PEER_COUNT]

@@ -1,0 +1,1 @@
+"""Tiled causal attention."""

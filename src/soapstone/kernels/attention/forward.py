@@ -1,0 +1,201 @@
+"""The forward pass of attention: an online softmax over key tiles, in base 2.
+
+Panels have one column per query, so the softmax needs no operation across lanes. A key tile that is
+masked for a query leaves that query's state unchanged, so tiles can be skipped or shortened and
+queries can be grouped in any way without changing a bit.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from soapstone.kernels import simd
+from soapstone.kernels.attention.dropout import (
+    STREAM_BYTES,
+    WeightDropout,
+    get_dropped_queries,
+    store_streams,
+)
+from soapstone.kernels.attention.tiles import (
+    PANEL_ROW_BYTES,
+    SCORE_BYTES,
+    TILE_SIZE,
+    VECTOR_BYTES,
+    copy_rows,
+    fill_vectors,
+    get_head_stride,
+    get_rows,
+    mask_scores,
+    multiply_tiles,
+    pair_columns,
+    pair_rows,
+    skip_rows,
+    transpose_rows,
+)
+from soapstone.kernels.elementary import LOG2_E, exp2, log
+from soapstone.kernels.jit.compiler import (
+    Float32Matrix,
+    Int64Array,
+    Int64Matrix,
+    inline_function,
+    native_function,
+)
+from soapstone.kernels.threadpool.pool import kernel
+
+# Finite, so that a query whose keys were all masked so far has no NaN in score - maximum.
+_INITIAL_MAXIMUM = float(np.finfo(np.float32).min)
+
+
+class _Panel(NamedTuple):
+    """The addresses of the state of `TILE_SIZE` queries."""
+
+    maxima: int
+    sums: int
+    streams: int
+    queries: int
+    outputs: int
+
+
+@inline_function
+def _get_panel(address: int, index: int, head_size: int) -> _Panel:
+    panel_bytes = -(-head_size // simd.LANE_COUNT) * simd.LANE_COUNT * PANEL_ROW_BYTES
+    maxima = address + index * (2 * PANEL_ROW_BYTES + STREAM_BYTES + 2 * panel_bytes)
+    streams = maxima + 2 * PANEL_ROW_BYTES
+    queries = streams + STREAM_BYTES
+    return _Panel(maxima, maxima + PANEL_ROW_BYTES, streams, queries, queries + panel_bytes)
+
+
+@native_function
+def _update_softmax(panel: _Panel, scores: int, key_count: int, head_size: int) -> None:
+    """Replace scores by 2 ** (score - new maximum), and rescale the sums and outputs to match."""
+    for column in range(0, PANEL_ROW_BYTES, VECTOR_BYTES):
+        previous = maximum = simd.load(np.float32, panel.maxima + column)
+        addresses = range(scores + column, scores + key_count * PANEL_ROW_BYTES, PANEL_ROW_BYTES)
+        for address in addresses:
+            maximum = simd.maximum(maximum, simd.load(np.float32, address))
+        simd.store(panel.maxima + column, maximum)
+        total = simd.broadcast(np.float32, 0.0)
+        for address in addresses:
+            weights = exp2(simd.load(np.float32, address) - maximum)
+            simd.store(address, weights)
+            total += weights
+        correction, sums = exp2(previous - maximum), simd.load(np.float32, panel.sums + column)
+        simd.store(panel.sums + column, simd.fma(sums, correction, total))
+        for feature in range(head_size):
+            address = panel.outputs + feature * PANEL_ROW_BYTES + column
+            simd.store(address, simd.load(np.float32, address) * correction)
+
+
+@native_function
+def _drop_weights(
+    panel: _Panel, scores: int, key_count: int, key_position: int, dropout: WeightDropout
+) -> None:
+    for column in range(0, PANEL_ROW_BYTES, VECTOR_BYTES):
+        for key in range(key_count):
+            address = scores + key * PANEL_ROW_BYTES + column
+            mask = get_dropped_queries(
+                panel.streams + column, key_position + key, dropout.threshold
+            )
+            weights = simd.load(np.float32, address) * dropout.factor
+            simd.store(address, simd.select(mask, 0.0, weights))
+
+
+@native_function
+def _finish_softmax(panel: _Panel, head_size: int) -> None:
+    """Divide the outputs by the sums, and replace the sums by log2(sum of 2 ** score)."""
+    for column in range(0, PANEL_ROW_BYTES, VECTOR_BYTES):
+        sums = simd.load(np.float32, panel.sums + column)
+        for feature in range(head_size):
+            address = panel.outputs + feature * PANEL_ROW_BYTES + column
+            simd.store(address, simd.load(np.float32, address) / sums)
+        maxima = simd.load(np.float32, panel.maxima + column)
+        simd.store(panel.sums + column, simd.fma(log(sums), LOG2_E, maxima))
+
+
+@kernel
+def attend_query_block(
+    item: int,
+    scratch: int,
+    blocks: Int64Matrix,
+    first_row: int,
+    window: int,
+    scale: float,
+    bfloat16: bool,
+    token_keys: Int64Array,
+    first_head: int,
+    drop_threshold: int,
+    kept_factor: float,
+    query: Float32Matrix,
+    key: Float32Matrix,
+    value: Float32Matrix,
+    output: Float32Matrix,
+    log_sums: Float32Matrix,
+) -> None:
+    """Compute one head of a block, which is (the sample's first row, first query, query stop)."""
+    head_count = log_sums.shape[1]
+    head_size, block, head = query.shape[1] // head_count, item // head_count, item % head_count
+    key_column = head // (query.shape[1] // key.shape[1]) * head_size
+    sample_start, start, stop = blocks[block, 0], blocks[block, 1], blocks[block, 2]
+    stride, scores = get_head_stride(head_size), scratch
+    weights, keys = (scores, PANEL_ROW_BYTES), (scores + SCORE_BYTES, stride)
+    values, panels = skip_rows(keys, TILE_SIZE), skip_rows(keys, 2 * TILE_SIZE)[0]
+    dropout = WeightDropout(token_keys, first_head, drop_threshold, kept_factor)
+
+    for row in range(start, stop, TILE_SIZE):
+        panel = _get_panel(panels, (row - start) // TILE_SIZE, head_size)
+        source = get_rows(query, row - first_row, head * head_size)
+        query_count = min(TILE_SIZE, stop - row)
+        transpose_rows((panel.queries, PANEL_ROW_BYTES), source, query_count, head_size)
+        if bfloat16:
+            pair_rows((panel.queries, PANEL_ROW_BYTES), head_size, TILE_SIZE)
+        store_streams(panel.streams, dropout, row - first_row, query_count, head)
+        fill_vectors(panel.maxima, PANEL_ROW_BYTES, _INITIAL_MAXIMUM)
+        fill_vectors(panel.sums, PANEL_ROW_BYTES, 0.0)
+        fill_vectors(panel.outputs, head_size * PANEL_ROW_BYTES, 0.0)
+
+    skipped_tiles = max(0, start - window + 1 - sample_start) // TILE_SIZE
+    for key_row in range(sample_start + skipped_tiles * TILE_SIZE, stop, TILE_SIZE):
+        key_count = min(TILE_SIZE, stop - key_row)
+        key_rows, value_rows = (
+            get_rows(key, key_row, key_column),
+            get_rows(value, key_row, key_column),
+        )
+        copy_rows(keys, key_rows, key_count, head_size, scale * LOG2_E)
+        copy_rows(values, value_rows, key_count, head_size, 1.0)
+        if bfloat16:
+            pair_columns(keys, keys, key_count, head_size)
+            pair_rows(values, key_count, head_size)
+        upcoming_bytes = 4 * head_size  # The first panel prefetches the next key tile.
+        for row in range(start, min(stop, key_row + key_count - 1 + window), TILE_SIZE):
+            count = min(key_count, row + TILE_SIZE - key_row)
+            if count <= 0:
+                continue
+            panel = _get_panel(panels, (row - start) // TILE_SIZE, head_size)
+            queries, outputs = (panel.queries, PANEL_ROW_BYTES), (panel.outputs, PANEL_ROW_BYTES)
+            shape, upcoming = (count, head_size), skip_rows(key_rows, TILE_SIZE)
+            multiply_tiles(
+                weights, keys, 4, queries, shape, False, upcoming, upcoming_bytes, bfloat16
+            )
+            mask_scores(scores, count, key_row - row, window)
+            _update_softmax(panel, scores, count, head_size)
+            if drop_threshold:
+                _drop_weights(panel, scores, count, key_row - sample_start, dropout)
+            if bfloat16:
+                pair_rows(weights, count, TILE_SIZE)
+            shape, upcoming = (head_size, count), skip_rows(value_rows, TILE_SIZE)
+            left = values[0], 4
+            multiply_tiles(
+                outputs, left, stride, weights, shape, True, upcoming, upcoming_bytes, bfloat16
+            )
+            upcoming_bytes = 0
+
+    for row in range(start, stop, TILE_SIZE):
+        panel = _get_panel(panels, (row - start) // TILE_SIZE, head_size)
+        query_count = min(TILE_SIZE, stop - row)
+        _finish_softmax(panel, head_size)
+        transpose_rows(keys, (panel.outputs, PANEL_ROW_BYTES), head_size, query_count)
+        target = get_rows(output, row - first_row, head * head_size)
+        copy_rows(target, keys, query_count, head_size, 1.0)
+        for index in range(query_count):
+            log_sum = simd.load_scalar(np.float32, panel.sums + 4 * index)
+            log_sums[row - first_row + index, head] = log_sum

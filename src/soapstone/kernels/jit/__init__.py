@@ -1,0 +1,1 @@
+"""Compilation of kernels, and its disk cache."""

@@ -1,0 +1,127 @@
+"""Matrix products whose bits depend only on their operands and on the boundaries of their sums.
+
+All matrices are 2-D with unit column stride and any row stride. The output must not overlap an
+operand. With `bfloat16`, operands are rounded to bfloat16 (nearest even), and a chain takes its
+terms in pairs from its own start: the odd term, then the even one. An odd length is padded with +0.
+"""
+
+import numpy as np
+
+from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matrix
+from soapstone.kernels.matmul.kernel import multiply_queues
+from soapstone.kernels.matmul.partition import FIRST_UNIT, build_partition
+from soapstone.kernels.matmul.schedule import Schedule, build_schedule
+from soapstone.kernels.matmul.tile import LOCK_TABLE_BYTES
+from soapstone.kernels.threadpool import pool
+
+_NO_OUTPUT = np.empty((0, 0), np.float32)
+_NO_ACCUMULATOR = np.empty((0, 0), np.int64)
+_TILE_LOCKS = np.zeros(LOCK_TABLE_BYTES, np.uint8)
+
+
+def multiply(
+    output: Float32Matrix,
+    left: Float32Matrix,
+    right: Float32Matrix,
+    boundaries: Int64Array,
+    merge_counts: Int64Array,
+    *,
+    transpose_right: bool,
+    bfloat16: bool = False,
+) -> None:
+    """Set `output[M, N]` to `left[M, K] @ (right[N, K].T if transpose_right else right[K, N])`.
+
+    Leaf i of the sum is one FMA chain from +0 over `boundaries[i]..boundaries[i + 1]`, in
+    increasing order. It is pushed on a stack, whose top two entries are then added
+    `merge_counts[i]` times.
+    """
+    sum_length, column_count = right.shape[::-1] if transpose_right else right.shape
+    _check_output(output, np.float32, (len(left), column_count))
+    _check_boundaries(boundaries, left.shape[1], sum_length)
+    if not 0 < len(merge_counts) == len(boundaries) - 1:
+        raise ValueError(f"got {len(merge_counts)} merge_counts for {len(boundaries)} boundaries")
+    schedule = build_schedule(_get_bytes(boundaries), _get_bytes(merge_counts), bfloat16)
+    _run_schedule(schedule, output, left, right, sum_length, transpose_right, False, 0.0, bfloat16)
+
+
+def accumulate_product(
+    accumulator: Int64Matrix,
+    left: Float32Matrix,
+    right: Float32Matrix,
+    block_boundaries: Int64Array,
+    limit: float,
+    *,
+    bfloat16: bool = False,
+) -> bool:
+    """Add `left[block].T @ right[block]` in fixed point, rounded half to even, for each row block.
+
+    Each block's sum is one FMA chain from +0 in increasing row order. Return True if any scaled
+    value is not finite or has a magnitude of at least `limit`; such a value adds zero.
+    """
+    _check_output(accumulator, np.int64, (left.shape[1], right.shape[1]))
+    _check_boundaries(block_boundaries, len(left), len(right))
+    if len(left) == 0:
+        return False
+    schedule = build_schedule(_get_bytes(block_boundaries), None, bfloat16)
+    return _run_schedule(
+        schedule, accumulator, left, right, len(left), False, True, limit, bfloat16
+    )
+
+
+def _get_bytes(values: Int64Array) -> bytes:
+    return np.asarray(values, np.int64).tobytes()
+
+
+def _check_output(output: np.ndarray, dtype: type, shape: tuple[int, int]) -> None:
+    has_unit_stride = output.strides[-1] == output.itemsize or output.shape[-1] == 1
+    if output.dtype != dtype or output.shape != shape or not (has_unit_stride or 0 in shape):
+        raise ValueError(
+            f"the output must be {np.dtype(dtype)} with shape {shape} and unit column stride, "
+            f"got {output.dtype} with shape {output.shape} and strides {output.strides}"
+        )
+
+
+def _check_boundaries(boundaries: Int64Array, left_length: int, right_length: int) -> None:
+    if boundaries[0] != 0 or not boundaries[-1] == left_length == right_length:
+        raise ValueError(
+            f"boundaries run from {boundaries[0]} to {boundaries[-1]}, but the summed dimension "
+            f"has {left_length} indices in left and {right_length} in right"
+        )
+
+
+def _run_schedule(
+    schedule: Schedule,
+    output: np.ndarray,
+    left: Float32Matrix,
+    right: Float32Matrix,
+    sum_length: int,
+    transpose_right: bool,
+    accumulate: bool,
+    limit: float,
+    bfloat16: bool,
+) -> bool:
+    if output.size == 0:
+        return False
+    threads = pool.get_pool()
+    partition = build_partition(
+        (*output.shape, sum_length),
+        (len(schedule.groups), schedule.group_words, schedule.block_stack_depth),
+        threads.thread_count,
+        accumulate,
+    )
+    arguments = (
+        _NO_OUTPUT if accumulate else output,
+        output if accumulate else _NO_ACCUMULATOR,
+        left,
+        right,
+        transpose_right,
+        limit,
+        bfloat16,
+        *schedule,
+        partition.segments,
+        partition.queues.copy(),
+        np.zeros(partition.segments[-1, FIRST_UNIT], np.int64),
+        _TILE_LOCKS.ctypes.data if partition.part_count > 1 else 0,
+        threads.control,
+    )
+    return multiply_queues.run_on(threads, len(partition.queues), arguments)

@@ -1,0 +1,221 @@
+"""The register tiles of a strip of a matrix product: FMA chains, stacks and epilogues."""
+
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from soapstone.kernels import simd
+from soapstone.kernels.constants import FIXED_POINT_BITS
+from soapstone.kernels.jit.compiler import inline_function, native_function
+from soapstone.kernels.matmul.packing import (
+    PANEL_ROW_BYTES,
+    PATCH_BYTES,
+    Region,
+    run_patch,
+    run_patches,
+)
+from soapstone.kernels.matmul.partition import LOCAL_STACK, PACKED_LEFT_STRIDE
+from soapstone.kernels.matmul.schedule import (
+    DESTINATION,
+    IS_RESUMED,
+    LEVEL,
+    LOCAL_LEVEL,
+    MERGE_COUNT,
+    TO_BLOCK_STACK,
+    TO_OUTPUT,
+    WORD_COUNT,
+    WORD_START,
+)
+from soapstone.kernels.simd import system
+from soapstone.kernels.simd import tile as tiles
+from soapstone.kernels.simd.bfloat16 import HAS_BFLOAT16_PAIRS
+from soapstone.kernels.simd.tile import TILE_BYTES, TILE_COLUMNS, TILE_ROWS
+
+_ITERATION_WORDS = 4 if tiles.HAS_WIDE_VECTORS else 8
+"""The words of one iteration of the inner loop, which takes 48 cycles either way."""
+
+_LOCK_INDEX_BITS = 11
+LOCK_TABLE_BYTES = 64 << _LOCK_INDEX_BITS
+"""The lock table has a spin lock in each cache line. A tile's address is hashed to one of them."""
+
+
+class _Patches(NamedTuple):
+    """The patches left to pack: one after `countdown` iterations, then one each `interval`."""
+
+    entry: int
+    end: int
+    countdown: int
+    interval: int
+
+
+@inline_function
+def _run_chain(
+    tile: Any, left: int, right: int, word_count: int, patches: _Patches, bfloat16: bool
+) -> tuple[Any, _Patches]:
+    """Add `word_count` outer products to `tile`; return it and the advanced `patches`."""
+    entry, end, countdown, interval = patches
+    stop = left + 4 * word_count
+    for _ in range(word_count // _ITERATION_WORDS):
+        countdown -= 1
+        if countdown == 0 and entry < end:
+            run_patch(entry, bfloat16)
+            entry, countdown = entry + PATCH_BYTES, interval
+        tile = tiles.update_tile(tile, left, PACKED_LEFT_STRIDE, right, _ITERATION_WORDS, bfloat16)
+        left, right = left + 4 * _ITERATION_WORDS, right + _ITERATION_WORDS * PANEL_ROW_BYTES
+    while left < stop:
+        tile = tiles.update_tile(tile, left, PACKED_LEFT_STRIDE, right, 1, bfloat16)
+        left, right = left + 4, right + PANEL_ROW_BYTES
+    return tile, _Patches(entry, end, countdown, interval)
+
+
+@inline_function
+def _prefetch_output(output: Region) -> None:
+    for row in range(output.row_count):
+        for offset in range(0, output.row_bytes, 64):
+            simd.prefetch_for_write(output.address + row * output.stride + offset)
+
+
+@inline_function
+def _write_output(output: Region, source: int, accumulate: bool, limit: float) -> bool:
+    """Copy a stored tile to the output, or add it in fixed point; return the overflow flag."""
+    is_flagged = False
+    column_count = output.row_bytes >> (3 if accumulate else 2)
+    for row in range(output.row_count):
+        address = output.address + row * output.stride
+        for column in range(0, TILE_COLUMNS, 16):
+            values = simd.load(np.float32, source + row * PANEL_ROW_BYTES + 4 * column)
+            count = column_count - column
+            if accumulate:
+                is_flagged |= simd.accumulate_fixed_point(
+                    address + 8 * column, values, limit, count
+                )
+            else:
+                simd.store_masked(address + 4 * column, values, count)
+    return is_flagged
+
+
+@inline_function
+def _get_tile_lock(tile_locks: int, output: Region) -> int:
+    index = (output.address * 0x1E3779B97F4A7C15 >> 48) & ((1 << _LOCK_INDEX_BITS) - 1)
+    return tile_locks + 64 * index
+
+
+@inline_function
+def _multiply_tile(
+    local_stack: int,
+    steps: Any,
+    left: int,
+    panel: int,
+    block_stack: int,
+    output: Region,
+    patches: _Patches,
+    options: Any,
+) -> tuple[bool, _Patches]:
+    """Run one group's steps for one tile; return the overflow flag and the advanced `patches`."""
+    accumulate, limit, bfloat16, tile_locks = options
+    is_whole = output.row_count == TILE_ROWS and output.row_bytes == PANEL_ROW_BYTES << accumulate
+    # A tile whose norm is below half the limit needs no check of each value.
+    square_bound = np.float32((min(limit, 2.0**63) * 0.5 ** (FIXED_POINT_BITS + 1)) ** 2)
+    is_flagged, lock = False, _get_tile_lock(tile_locks, output)
+    if tile_locks:
+        simd.prefetch_for_write(lock)
+    for index in range(len(steps)):
+        level, local_level = steps[index, LEVEL], steps[index, LOCAL_LEVEL]
+        top = level + steps[index, MERGE_COUNT]
+        if steps[index, IS_RESUMED]:
+            stack = block_stack if top < local_level else local_stack
+            tile = tiles.load_tile(stack + top * TILE_BYTES)
+        else:
+            tile = tiles.get_zero_tile()
+        word, word_count = steps[index, WORD_START], steps[index, WORD_COUNT]
+        words, right = left + 4 * word, panel + word * PANEL_ROW_BYTES
+        if bfloat16 and HAS_BFLOAT16_PAIRS:
+            tile, patches = _run_chain(tile, words, right, word_count, patches, True)
+        else:
+            tile, patches = _run_chain(tile, words, right, word_count, patches, False)
+        while top > level:
+            top -= 1
+            stack = block_stack if top < local_level else local_stack
+            tile = tiles.add_tile(stack + top * TILE_BYTES, tile)
+        destination = steps[index, DESTINATION]
+        stack = block_stack if destination == TO_BLOCK_STACK else local_stack
+        is_direct = destination == TO_OUTPUT and is_whole
+        while tile_locks and system.atomic_exchange(lock, 1):
+            system.pause_cpu()  # A call, such as `yield_cpu`, would make LLVM spill every tile.
+        if is_direct and not accumulate:
+            tiles.store_tile(output.address, output.stride, tile)
+        elif is_direct and tiles.is_tile_below(tile, square_bound):
+            tiles.accumulate_tile(output.address, output.stride, tile)
+        else:
+            tiles.store_tile(stack + level * TILE_BYTES, PANEL_ROW_BYTES, tile)
+            if destination == TO_OUTPUT:
+                is_flagged |= _write_output(output, stack + level * TILE_BYTES, accumulate, limit)
+        if tile_locks:
+            system.atomic_store(lock, 0)
+    return is_flagged, patches
+
+
+class Stacks(NamedTuple):
+    """The tiles' block stacks, `stride` bytes apart, and the bytes that a group accesses."""
+
+    address: int
+    stride: int
+    first_byte: int
+    stop_byte: int
+
+
+@native_function
+def multiply_strip(
+    scratch: int,
+    steps: Any,
+    left: int,
+    panels: Region,
+    stacks: Stacks,
+    output: Region,
+    has_output: bool,
+    patch_list: tuple[int, int],
+    options: Any,
+) -> bool:
+    """Run one group's steps for the tiles of `output`, and pack the patches of `patch_list`.
+
+    The rows of `panels` are the right operand's panels. The patches are spread over the whole time.
+    """
+    system.prevent_inlining()
+    (entry, end), (accumulate, _, bfloat16, _), last_step = patch_list, options, len(steps) - 1
+    tile_count = panels.row_count * -(-output.row_count // TILE_ROWS)
+    word_count = tile_count * (steps[last_step, WORD_START] + steps[last_step, WORD_COUNT])
+    patch_count = (end - entry) // PATCH_BYTES
+    # Emulated rounding needs too many registers for the inner loop, so it runs between tiles.
+    is_emulated = bfloat16 and not HAS_BFLOAT16_PAIRS
+    interval = max(1, word_count // (_ITERATION_WORDS * (patch_count + 1)))
+    patches = _Patches(entry, entry if is_emulated else end, interval, interval)
+    is_flagged, stack, row_bytes = False, stacks.address, PANEL_ROW_BYTES << accumulate
+    for row in range(0, output.row_count, TILE_ROWS):
+        for index in range(panels.row_count):
+            tile_output = Region(
+                output.address + row * output.stride + index * row_bytes,
+                output.stride,
+                min(TILE_ROWS, output.row_count - row),
+                min(row_bytes, output.row_bytes - index * row_bytes),
+            )
+            if has_output:
+                _prefetch_output(tile_output)
+            for offset in range(stacks.first_byte, stacks.stop_byte, 64):
+                simd.prefetch_for_write(stack + stacks.stride + offset)
+            flag, patches = _multiply_tile(
+                scratch + LOCAL_STACK,
+                steps,
+                left + row * PACKED_LEFT_STRIDE,
+                panels.address + index * panels.stride,
+                stack,
+                tile_output,
+                patches,
+                options,
+            )
+            is_flagged, stack = is_flagged | flag, stack + stacks.stride
+            if is_emulated:
+                stop = min(patches.entry + (patch_count // tile_count + 1) * PATCH_BYTES, end)
+                run_patches(patches.entry, stop, bfloat16)
+                patches = _Patches(stop, stop, interval, interval)
+    run_patches(patches.entry, end, bfloat16)
+    return is_flagged

@@ -1,0 +1,1 @@
+"""Kernels whose work items are whole rows."""

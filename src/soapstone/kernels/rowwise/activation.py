@@ -1,0 +1,123 @@
+"""Activation functions, plain or gated, and their gradients."""
+
+import math
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+from soapstone.kernels import simd
+from soapstone.kernels.constants import LANE_COUNT
+from soapstone.kernels.elementary import erf, exp
+from soapstone.kernels.jit.compiler import Float32Matrix, inline_function
+from soapstone.kernels.rowwise.rows import (
+    count_row_items,
+    get_item_rows,
+    load_columns,
+    store_columns,
+)
+from soapstone.kernels.threadpool.pool import kernel
+
+_SILU, _GELU, _GELU_TANH, _RELU = range(4)
+_FUNCTION_CODES = {"silu": _SILU, "gelu": _GELU, "gelu_tanh": _GELU_TANH, "relu": _RELU}
+
+# (1 + tanh(u)) / 2 = sigmoid(2 * u), and GELU's 2 * u is this linear and cubic polynomial.
+_GELU_LINEAR = 2 * math.sqrt(2 / math.pi)
+_GELU_CUBIC = 0.044715 * _GELU_LINEAR
+_INVERSE_SQRT_2 = math.sqrt(0.5)
+_INVERSE_SQRT_2_PI = math.sqrt(0.5 / math.pi)
+
+
+@inline_function
+def _evaluate_function(code: int, x: Any) -> tuple[Any, Any]:
+    """Return the function's value and its derivative."""
+    if code == _RELU:
+        ones = simd.broadcast(np.float32, 1.0)
+        return simd.select(x <= 0.0, 0.0, x), simd.select(x <= 0.0, 0.0, ones)
+    if code == _GELU:
+        factor = simd.fma(erf(x * _INVERSE_SQRT_2), 0.5, 0.5)
+        return x * factor, simd.fma(exp(x * x * -0.5), x * _INVERSE_SQRT_2_PI, factor)
+    # The other two are x * sigmoid(argument); `slope` is x times the argument's derivative.
+    argument = slope = x
+    if code == _GELU_TANH:
+        argument = x * simd.fma(x * x, _GELU_CUBIC, _GELU_LINEAR)
+        slope = x * simd.fma(x * x, 3 * _GELU_CUBIC, _GELU_LINEAR)
+    odds = exp(-argument)
+    factor = 1.0 / (1.0 + odds)
+    # This is 1 - factor without cancellation. The minimum replaces the NaN of inf * 0.
+    complement = simd.minimum(odds * factor, 1.0)
+    return x * factor, simd.fma(slope * factor, complement, factor)
+
+
+@kernel
+def _activate_rows(
+    item: int,
+    scratch: int,
+    code: int,
+    output: Float32Matrix,
+    source: Float32Matrix,
+    up: Float32Matrix,
+    is_gated: bool,
+) -> None:
+    width = output.shape[1]
+    for row in get_item_rows(item, output.shape):
+        for column in range(0, width, LANE_COUNT):
+            x = load_columns(simd.get_row_address(source, row), column, width)
+            values, _ = _evaluate_function(code, x)
+            if is_gated:
+                values *= load_columns(simd.get_row_address(up, row), column, width)
+            store_columns(simd.get_row_address(output, row), column, width, values)
+
+
+@kernel
+def _differentiate_rows(
+    item: int,
+    scratch: int,
+    code: int,
+    source_gradient: Float32Matrix,
+    up_gradient: Float32Matrix,
+    gradient: Float32Matrix,
+    source: Float32Matrix,
+    up: Float32Matrix,
+    is_gated: bool,
+) -> None:
+    width = gradient.shape[1]
+    for row in get_item_rows(item, gradient.shape):
+        for column in range(0, width, LANE_COUNT):
+            x = load_columns(simd.get_row_address(source, row), column, width)
+            values, derivatives = _evaluate_function(code, x)
+            terms = load_columns(simd.get_row_address(gradient, row), column, width)
+            if is_gated:
+                factors = load_columns(simd.get_row_address(up, row), column, width)
+                store_columns(simd.get_row_address(up_gradient, row), column, width, terms * values)
+                terms *= factors
+            terms *= derivatives
+            store_columns(simd.get_row_address(source_gradient, row), column, width, terms)
+
+
+def apply_activation(function: str, output: Float32Matrix, inputs: Sequence[Float32Matrix]) -> None:
+    """Write `function(x)` for `inputs` = (x,), or `function(gate) * up` for (gate, up).
+
+    `output` may be one of `inputs`.
+    """
+    item_count, code = count_row_items(output, *inputs), _FUNCTION_CODES[function]
+    _activate_rows.run(item_count, code, output, inputs[0], inputs[-1], len(inputs) == 2)
+
+
+def compute_activation_gradients(
+    function: str,
+    input_gradients: Sequence[Float32Matrix],
+    gradient: Float32Matrix,
+    inputs: Sequence[Float32Matrix],
+) -> None:
+    """Write the gradients of the `inputs` of `apply_activation`. Each may replace an operand."""
+    _differentiate_rows.run(
+        count_row_items(*input_gradients, gradient, *inputs),
+        _FUNCTION_CODES[function],
+        input_gradients[0],
+        input_gradients[-1],
+        gradient,
+        inputs[0],
+        inputs[-1],
+        len(inputs) == 2,
+    )

@@ -1,0 +1,26 @@
+"""The addition of a vector to each row, and its gradients."""
+
+import numpy as np
+
+from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matrix
+from soapstone.kernels.rowwise.column_sums import accumulate_column_sums
+from soapstone.kernels.rowwise.elementwise import add_matrices, copy_matrix
+from soapstone.kernels.rowwise.rows import get_vector
+
+
+def add_bias(output: Float32Matrix, source: Float32Matrix, bias: Float32Matrix) -> None:
+    """Write `source` plus `bias`, of shape (columns, 1), to `output`."""
+    vector = get_vector(bias, source.shape[1])
+    add_matrices(output, source, np.broadcast_to(vector, source.shape))
+
+
+def compute_bias_gradients(
+    source_gradient: Float32Matrix,
+    sums: Int64Matrix,
+    gradient: Float32Matrix,
+    boundaries: Int64Array,
+    limit: float,
+) -> bool:
+    """Write `source_gradient` and add to the bias's `sums`; return whether a block overflowed."""
+    copy_matrix(gradient, source_gradient)
+    return accumulate_column_sums(sums, gradient, boundaries, limit)

@@ -1,0 +1,102 @@
+"""Gradients of vector parameters: a float32 sum over each token block, added in fixed point.
+
+Each column's sum takes the block's rows in order. A work item is a strip of columns of a range of
+blocks, so that a thread mostly reads the rows that it wrote in the preceding kernel.
+"""
+
+import numpy as np
+
+from soapstone.kernels import simd
+from soapstone.kernels.constants import LANE_COUNT
+from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matrix
+from soapstone.kernels.rowwise.rows import get_vector, load_columns
+from soapstone.kernels.simd import system
+from soapstone.kernels.threadpool.pool import get_thread_count, kernel
+
+_MAX_STRIP_COLUMNS = 4096
+_MIN_ITEM_ELEMENTS = 8192
+_PREFETCH_COLUMNS = 1024
+"""The prefetch distance, in elements of the strip."""
+
+
+@kernel
+def _accumulate_strip(
+    item: int,
+    scratch: int,
+    sums: Int64Array,
+    gradient: Float32Matrix,
+    source: Float32Matrix,
+    statistics: Float32Matrix,
+    is_weighted: bool,
+    boundaries: Int64Array,
+    limit: float,
+    strip_columns: int,
+    item_blocks: int,
+) -> bool:
+    block_range, strip = divmod(item, -(-len(sums) // strip_columns))
+    start, first_block = strip * strip_columns, block_range * item_blocks
+    width = min(strip_columns, len(sums) - start)
+    overflow, rows_ahead = False, _PREFETCH_COLUMNS // width + 1
+    integers = scratch + 4 * _MAX_STRIP_COLUMNS
+    for column in range(0, width, LANE_COUNT):
+        simd.store(integers + 8 * column, simd.broadcast(np.int64, 0))
+    for block in range(first_block, min(first_block + item_blocks, len(boundaries) - 1)):
+        for column in range(0, width, LANE_COUNT):
+            simd.store(scratch + 4 * column, simd.broadcast(np.float32, 0.0))
+        for row in range(boundaries[block], boundaries[block + 1]):
+            gradient_row = simd.get_row_address(gradient, row) + 4 * start
+            source_row = simd.get_row_address(source, row) + 4 * start
+            for column in range(0, width, LANE_COUNT):
+                simd.prefetch(gradient_row + rows_ahead * gradient.strides[0] + 4 * column)
+                simd.prefetch(source_row + rows_ahead * source.strides[0] + 4 * column)
+                total = simd.load(np.float32, scratch + 4 * column)
+                terms = load_columns(gradient_row, column, width)
+                if is_weighted:
+                    centered = load_columns(source_row, column, width) - statistics[row, 0]
+                    total = simd.fma(terms, centered * statistics[row, 1], total)
+                else:
+                    total += terms
+                simd.store(scratch + 4 * column, total)
+        for column in range(0, width, LANE_COUNT):
+            total = simd.load(np.float32, scratch + 4 * column)
+            address = integers + 8 * column
+            overflow |= simd.accumulate_fixed_point(address, total, limit, width - column)
+    for column in range(width):
+        integer = simd.load_scalar(np.int64, integers + 8 * column)
+        system.atomic_add(simd.get_address(sums) + 8 * (start + column), integer)
+    return overflow
+
+
+def accumulate_column_sums(
+    sums: Int64Matrix,
+    gradient: Float32Matrix,
+    boundaries: Int64Array,
+    limit: float,
+    normalization: tuple[Float32Matrix, Float32Matrix] | None = None,
+) -> bool:
+    """Add the column sums of each block of `gradient` to `sums`; return whether one overflowed.
+
+    With `normalization` = (source, statistics), each element is first multiplied by
+    `(source - mean) * scale`, where a row of `statistics` is (mean, scale).
+    """
+    row_count, column_count = gradient.shape
+    if boundaries[0] != 0 or boundaries[-1] != row_count:
+        raise ValueError(f"boundaries={boundaries.tolist()} do not cover {row_count} rows")
+    item_count = max(1, min(get_thread_count(), gradient.size // _MIN_ITEM_ELEMENTS))
+    block_count = max(1, len(boundaries) - 1)
+    item_blocks = -(-block_count // item_count)
+    range_count = -(-block_count // item_blocks)
+    strip_count = item_count // range_count
+    strip_vectors = -(-column_count // (LANE_COUNT * strip_count))
+    strip_columns = min(_MAX_STRIP_COLUMNS, LANE_COUNT * strip_vectors)
+    return _accumulate_strip.run(
+        range_count * -(-column_count // strip_columns),
+        get_vector(sums, column_count),
+        gradient,
+        *(normalization or (gradient, gradient)),
+        normalization is not None,
+        boundaries,
+        limit,
+        strip_columns,
+        item_blocks,
+    )

@@ -1,0 +1,184 @@
+"""The softmax cross-entropy of rows of logits, in passes that work on any part of the vocabulary.
+
+`maxima` has one column. `sums` has two: the sum of exp(logit - maximum), and the target's logit.
+`targets` are relative to the first column of `logits`, and may lie outside it.
+"""
+
+import math
+
+import numpy as np
+
+from soapstone.kernels import simd
+from soapstone.kernels.elementary import exp, log
+from soapstone.kernels.jit.compiler import (
+    Float32Matrix,
+    Int64Array,
+    inline_function,
+    native_function,
+)
+from soapstone.kernels.threadpool.pool import kernel
+
+
+def compute_row_maxima(maxima: Float32Matrix, logits: Float32Matrix) -> None:
+    """Write the largest logit of each row. NaN is ignored here and reaches the sums instead."""
+    _find_row_maximum.run(len(logits), maxima, logits)
+
+
+def sum_exponentials(
+    sums: Float32Matrix,
+    logits: Float32Matrix,
+    maxima: Float32Matrix,
+    targets: Int64Array,
+    boundaries: Int64Array,
+    merge_counts: Int64Array,
+) -> None:
+    """Write `sums` for the subtree with these leaves. A target outside `logits` gives +0."""
+    _sum_row.run(len(logits), sums, logits, maxima, targets, boundaries, merge_counts)
+
+
+def sum_losses(
+    maxima: Float32Matrix, sums: Float32Matrix, block_boundaries: Int64Array, block_limit: float
+) -> tuple[int, bool]:
+    """Return the sum of the token blocks' fixed-point losses, and whether one was out of range."""
+    loss_sum, block_count = np.zeros(1, np.int64), len(block_boundaries) - 1
+    overflow = _add_block_loss.run_serial(
+        block_count, loss_sum, maxima, sums, block_boundaries, block_limit
+    )
+    return int(loss_sum[0]), overflow
+
+
+def convert_logits_to_gradient(
+    logits: Float32Matrix, maxima: Float32Matrix, sums: Float32Matrix, targets: Int64Array
+) -> None:
+    """Replace `logits` by the gradient of the summed loss: the softmax, minus 1 at the target."""
+    _convert_row.run(len(logits), logits, maxima, sums, targets)
+
+
+def compute_softmax(
+    maxima: Float32Matrix,
+    sums: Float32Matrix,
+    logits: Float32Matrix,
+    targets: Int64Array,
+    boundaries: Int64Array,
+    merge_counts: Int64Array,
+    *,
+    convert: bool,
+) -> None:
+    """Run the passes above for the whole vocabulary, on each row while it is in the cache.
+
+    With `convert`, this includes `convert_logits_to_gradient`.
+    """
+    tree = boundaries, merge_counts
+    _run_fused_row.run(len(logits), maxima, sums, logits, targets, *tree, convert)
+
+
+@kernel
+def _find_row_maximum(row: int, scratch: int, maxima: Float32Matrix, logits: Float32Matrix) -> None:
+    address, count = simd.get_row_address(logits, row), logits.shape[1]
+    whole_count = count - count % simd.LANE_COUNT
+    vector = simd.broadcast(np.float32, -math.inf)
+    for column in range(0, whole_count, simd.LANE_COUNT):
+        vector = simd.maximum(simd.load(np.float32, address + 4 * column), vector)
+    maximum = simd.max_lanes(vector)
+    for column in range(whole_count, count):
+        maximum = simd.maximum(logits[row, column], maximum)
+    maxima[row, 0] = maximum + np.float32(0)
+
+
+@inline_function
+def _sum_leaf(address: int, count: int, maximum: np.float32) -> np.float32:
+    remainder = count % simd.LANE_COUNT
+    total = simd.broadcast(np.float32, 0.0)
+    for column in range(0, count - remainder, simd.LANE_COUNT):
+        total += exp(simd.load(np.float32, address + 4 * column) - maximum)
+    if remainder:
+        values = simd.load_masked(np.float32, address + 4 * (count - remainder), remainder)
+        is_valid = simd.get_lane_indices(np.int32) < remainder
+        total = simd.select(is_valid, total + exp(values - maximum), total)
+    return simd.sum_lanes(total)
+
+
+@kernel
+def _sum_row(
+    row: int,
+    scratch: int,
+    sums: Float32Matrix,
+    logits: Float32Matrix,
+    maxima: Float32Matrix,
+    targets: Int64Array,
+    boundaries: Int64Array,
+    merge_counts: Int64Array,
+) -> None:
+    address, stack_top = simd.get_row_address(logits, row), scratch
+    for leaf in range(len(merge_counts)):
+        start, stop = boundaries[leaf], boundaries[leaf + 1]
+        total = _sum_leaf(address + 4 * start, stop - start, maxima[row, 0])
+        for _ in range(merge_counts[leaf]):
+            stack_top -= 4
+            total = simd.load_scalar(np.float32, stack_top) + total
+        simd.store(stack_top, total)
+        stack_top += 4
+    sums[row, 0], sums[row, 1] = simd.load_scalar(np.float32, scratch), 0
+    if 0 <= targets[row] < logits.shape[1]:
+        sums[row, 1] += logits[row, targets[row]]
+
+
+@kernel
+def _add_block_loss(
+    block: int,
+    scratch: int,
+    loss_sum: Int64Array,
+    maxima: Float32Matrix,
+    sums: Float32Matrix,
+    block_boundaries: Int64Array,
+    block_limit: float,
+) -> bool:
+    loss = simd.broadcast(np.float32, 0.0)
+    for row in range(block_boundaries[block], block_boundaries[block + 1]):
+        loss += log(simd.broadcast(np.float32, sums[row, 0])) + (maxima[row, 0] - sums[row, 1])
+    return simd.accumulate_fixed_point(simd.get_address(loss_sum), loss, block_limit, 1)
+
+
+@kernel
+def _convert_row(
+    row: int,
+    scratch: int,
+    logits: Float32Matrix,
+    maxima: Float32Matrix,
+    sums: Float32Matrix,
+    targets: Int64Array,
+) -> None:
+    start, count = simd.get_row_address(logits, row), logits.shape[1]
+    maximum, factor = maxima[row, 0], np.float32(1) / sums[row, 0]
+    remainder = count % simd.LANE_COUNT
+    stop = start + 4 * (count - remainder)
+    for address in range(start, stop, 4 * simd.LANE_COUNT):
+        simd.store(address, exp(simd.load(np.float32, address) - maximum) * factor)
+    values = simd.load_masked(np.float32, stop, remainder)
+    simd.store_masked(stop, exp(values - maximum) * factor, remainder)
+    if 0 <= targets[row] < count:
+        logits[row, targets[row]] -= np.float32(1)
+
+
+_find_maximum, _sum_exponentials, _convert_logits = (
+    native_function(row_kernel.function)
+    for row_kernel in (_find_row_maximum, _sum_row, _convert_row)
+)
+
+
+@kernel
+def _run_fused_row(
+    row: int,
+    scratch: int,
+    maxima: Float32Matrix,
+    sums: Float32Matrix,
+    logits: Float32Matrix,
+    targets: Int64Array,
+    boundaries: Int64Array,
+    merge_counts: Int64Array,
+    convert: bool,
+) -> None:
+    _find_maximum(row, scratch, maxima, logits)
+    _sum_exponentials(row, scratch, sums, logits, maxima, targets, boundaries, merge_counts)
+    if convert:
+        _convert_logits(row, scratch, logits, maxima, sums, targets)

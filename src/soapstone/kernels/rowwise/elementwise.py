@@ -1,0 +1,55 @@
+"""Copies and sums of matrices."""
+
+from soapstone.kernels import simd
+from soapstone.kernels.constants import LANE_COUNT
+from soapstone.kernels.jit.compiler import Float32Matrix
+from soapstone.kernels.rowwise.rows import (
+    count_row_items,
+    get_item_rows,
+    load_columns,
+    store_columns,
+)
+from soapstone.kernels.threadpool.pool import kernel
+
+
+@kernel
+def _copy_rows(
+    item: int,
+    scratch: int,
+    source: Float32Matrix,
+    first: Float32Matrix,
+    second: Float32Matrix,
+    has_second: bool,
+) -> None:
+    width = source.shape[1]
+    for row in get_item_rows(item, source.shape):
+        for column in range(0, width, LANE_COUNT):
+            values = load_columns(simd.get_row_address(source, row), column, width)
+            store_columns(simd.get_row_address(first, row), column, width, values)
+            if has_second:
+                store_columns(simd.get_row_address(second, row), column, width, values)
+
+
+def copy_matrix(
+    source: Float32Matrix, first: Float32Matrix, second: Float32Matrix | None = None
+) -> None:
+    """Copy the bits of `source` to `first`, and to `second` if it is given."""
+    last = first if second is None else second
+    _copy_rows.run(count_row_items(source, first, last), source, first, last, second is not None)
+
+
+@kernel
+def _add_rows(
+    item: int, scratch: int, output: Float32Matrix, left: Float32Matrix, right: Float32Matrix
+) -> None:
+    width = output.shape[1]
+    for row in get_item_rows(item, output.shape):
+        for column in range(0, width, LANE_COUNT):
+            total = load_columns(simd.get_row_address(left, row), column, width)
+            total += load_columns(simd.get_row_address(right, row), column, width)
+            store_columns(simd.get_row_address(output, row), column, width, total)
+
+
+def add_matrices(output: Float32Matrix, left: Float32Matrix, right: Float32Matrix) -> None:
+    """Write `left + right` to `output`, which may be either of them."""
+    _add_rows.run(count_row_items(output, left, right), output, left, right)

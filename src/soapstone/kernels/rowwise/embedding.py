@@ -1,0 +1,98 @@
+"""The look-up of table rows by index, and its gradient."""
+
+import numpy as np
+
+from soapstone.kernels import simd
+from soapstone.kernels.constants import LANE_COUNT
+from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matrix
+from soapstone.kernels.rowwise.rows import (
+    count_row_items,
+    get_item_rows,
+    load_columns,
+    store_columns,
+)
+from soapstone.kernels.threadpool.pool import get_thread_count, kernel
+
+
+@kernel
+def _gather_rows(
+    item: int,
+    scratch: int,
+    output: Float32Matrix,
+    table: Float32Matrix,
+    indices: Int64Array,
+    first_index: int,
+) -> None:
+    width = output.shape[1]
+    for row in get_item_rows(item, output.shape):
+        table_row = indices[row] - first_index
+        for column in range(0, width, LANE_COUNT):
+            # The addition turns -0 and denormals into +0, as other shards' zeros would.
+            values = simd.broadcast(np.float32, 0.0)
+            if 0 <= table_row < table.shape[0]:
+                values += load_columns(simd.get_row_address(table, table_row), column, width)
+            store_columns(simd.get_row_address(output, row), column, width, values)
+
+
+@kernel
+def _accumulate_rows(
+    item: int,
+    scratch: int,
+    sums: Int64Matrix,
+    gradient: Float32Matrix,
+    indices: Int64Array,
+    first_index: int,
+    limit: float,
+    has_padding: bool,
+    padding_index: int,
+    item_count: int,
+) -> bool:
+    width = gradient.shape[1]
+    overflow = False
+    for row in range(len(indices)):
+        table_row = indices[row] - first_index
+        if table_row & (item_count - 1) != item or not 0 <= table_row < sums.shape[0]:
+            continue
+        if has_padding and indices[row] == padding_index:
+            continue
+        for column in range(0, width, LANE_COUNT):
+            values = load_columns(simd.get_row_address(gradient, row), column, width)
+            address = simd.get_row_address(sums, table_row) + 8 * column
+            overflow |= simd.accumulate_fixed_point(address, values, limit, width - column)
+    return overflow
+
+
+def _check_shapes(tokens: Float32Matrix, indices: Int64Array, table_width: int) -> None:
+    if tokens.shape != (len(indices), table_width):
+        raise ValueError(
+            f"expected {len(indices)} rows of {table_width} columns, got shape {tokens.shape}"
+        )
+
+
+def gather_rows(
+    output: Float32Matrix, table: Float32Matrix, indices: Int64Array, first_index: int
+) -> None:
+    """Write row `indices[i] - first_index` of `table` to `output[i]`, or +0 if there is none."""
+    _check_shapes(output, indices, table.shape[1])
+    _gather_rows.run(count_row_items(output), output, table, indices, first_index)
+
+
+def accumulate_rows(
+    sums: Int64Matrix,
+    gradient: Float32Matrix,
+    indices: Int64Array,
+    first_index: int,
+    limit: float,
+    padding_index: int | None = None,
+) -> bool:
+    """Add `gradient[i]` in fixed point to row `indices[i] - first_index` of `sums`, if it exists.
+
+    Tokens with `padding_index` are skipped. Return whether a scaled value reached `limit`.
+    """
+    _check_shapes(gradient, indices, sums.shape[1])
+    # Each item owns the rows of one residue modulo a power of two, so no two write the same row.
+    item_count = 1 << (min(2 * get_thread_count() - 1, count_row_items(gradient)) - 1).bit_length()
+    padding = (padding_index is not None, padding_index or 0)
+    return _accumulate_rows.run(
+        item_count, sums, gradient, indices, first_index, limit, *padding, item_count
+    )

@@ -1,0 +1,196 @@
+"""RMSNorm and LayerNorm. LayerNorm is RMSNorm of the centered row, plus a bias."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+from soapstone.kernels import simd
+from soapstone.kernels.constants import LANE_COUNT, SCRATCH_BYTES_PER_THREAD
+from soapstone.kernels.jit.compiler import (
+    Float32Array,
+    Float32Matrix,
+    Int64Array,
+    Int64Matrix,
+    inline_function,
+)
+from soapstone.kernels.rowwise.column_sums import accumulate_column_sums
+from soapstone.kernels.rowwise.rows import (
+    count_row_items,
+    get_item_rows,
+    get_vector,
+    load_columns,
+    store_columns,
+)
+from soapstone.kernels.threadpool.pool import kernel
+
+SumTree = tuple[Int64Array, Int64Array]
+"""The leaf boundaries and merge counts of the feature dimension."""
+
+# Scratch memory holds the stack of the sum tree, the centered row and the weighted gradient's row.
+_STACK_BYTES = 1024
+_MAX_COLUMNS = (SCRATCH_BYTES_PER_THREAD - _STACK_BYTES) // 8 - LANE_COUNT
+
+
+@inline_function
+def _compute_mean(left: int, right: int, is_product: bool, tree: SumTree, scratch: int) -> Any:
+    """Return the mean of the row `left`, or of its products with the row `right`."""
+    boundaries, merge_counts = tree
+    stack_top, total = scratch, np.float32(0.0)
+    for leaf in range(len(merge_counts)):
+        lanes, stop = simd.broadcast(np.float32, 0.0), boundaries[leaf + 1]
+        for column in range(boundaries[leaf], stop, LANE_COUNT):
+            terms = load_columns(left, column, stop)
+            if is_product:
+                lanes = simd.fma(terms, load_columns(right, column, stop), lanes)
+            else:
+                lanes += terms
+        total = simd.sum_lanes(lanes)
+        for _ in range(merge_counts[leaf]):
+            stack_top -= 4
+            total = simd.load_scalar(np.float32, stack_top) + total
+        simd.store(stack_top, total)
+        stack_top += 4
+    return total / np.float32(boundaries[len(merge_counts)])
+
+
+@inline_function
+def _compute_statistics(
+    row: int, width: int, is_centered: bool, tree: SumTree, epsilon: np.float32, scratch: int
+) -> tuple[int, Any, Any]:
+    """Return the address of the centered row, the mean and 1 / sqrt(variance + epsilon)."""
+    centered, mean = row, np.float32(0.0)
+    if is_centered:
+        centered, mean = scratch + _STACK_BYTES, _compute_mean(row, row, False, tree, scratch)
+        for column in range(0, width, LANE_COUNT):
+            simd.store(centered + 4 * column, load_columns(row, column, width) - mean)
+    variance = _compute_mean(centered, centered, True, tree, scratch)
+    return centered, mean, np.float32(1.0) / simd.sqrt(variance + epsilon)
+
+
+@kernel
+def _normalize_rows(
+    item: int,
+    scratch: int,
+    output: Float32Matrix,
+    source: Float32Matrix,
+    weight: Float32Array,
+    bias: Float32Array,
+    is_centered: bool,
+    boundaries: Int64Array,
+    merge_counts: Int64Array,
+    epsilon: np.float32,
+) -> None:
+    width, tree = source.shape[1], (boundaries, merge_counts)
+    for row in get_item_rows(item, source.shape):
+        address = simd.get_row_address(source, row)
+        centered, _, scale = _compute_statistics(
+            address, width, is_centered, tree, epsilon, scratch
+        )
+        for column in range(0, width, LANE_COUNT):
+            # The sums only read and this loop only writes memory: prefetching overlaps the two.
+            simd.prefetch(simd.get_row_address(source, row + 1) + 4 * column)
+            values = load_columns(centered, column, width) * scale
+            values *= load_columns(simd.get_address(weight), column, width)
+            if is_centered:
+                values += load_columns(simd.get_address(bias), column, width)
+            store_columns(simd.get_row_address(output, row), column, width, values)
+
+
+@kernel
+def _differentiate_rows(
+    item: int,
+    scratch: int,
+    source_gradient: Float32Matrix,
+    statistics: Float32Matrix,
+    gradient: Float32Matrix,
+    source: Float32Matrix,
+    weight: Float32Array,
+    is_centered: bool,
+    boundaries: Int64Array,
+    merge_counts: Int64Array,
+    epsilon: np.float32,
+) -> None:
+    width, tree = source.shape[1], (boundaries, merge_counts)
+    weighted = scratch + _STACK_BYTES + 4 * LANE_COUNT * ((width + LANE_COUNT - 1) // LANE_COUNT)
+    for row in get_item_rows(item, source.shape):
+        for column in range(0, width, LANE_COUNT):
+            values = load_columns(simd.get_row_address(gradient, row), column, width)
+            values *= load_columns(simd.get_address(weight), column, width)
+            simd.store(weighted + 4 * column, values)
+        centered, mean, scale = _compute_statistics(
+            simd.get_row_address(source, row), width, is_centered, tree, epsilon, scratch
+        )
+        statistics[row, 0], statistics[row, 1] = mean, scale
+        slope = _compute_mean(weighted, centered, True, tree, scratch) * scale * scale
+        offset = np.float32(0.0)
+        if is_centered:
+            offset = _compute_mean(weighted, weighted, False, tree, scratch)
+        for column in range(0, width, LANE_COUNT):
+            simd.prefetch(simd.get_row_address(source, row + 1) + 4 * column)
+            simd.prefetch(simd.get_row_address(gradient, row + 1) + 4 * column)
+            values = simd.load(np.float32, weighted + 4 * column) - offset
+            values = simd.fma(load_columns(centered, column, width), -slope, values) * scale
+            store_columns(simd.get_row_address(source_gradient, row), column, width, values)
+
+
+def _check_tree(tree: SumTree, width: int) -> None:
+    if not tree[0][-1] == width <= _MAX_COLUMNS:
+        raise ValueError(
+            f"rows of {width} columns differ from the sum tree's {tree[0][-1]}, "
+            f"or exceed {_MAX_COLUMNS}"
+        )
+
+
+def normalize_rows(
+    output: Float32Matrix,
+    source: Float32Matrix,
+    parameters: Sequence[Float32Matrix],
+    tree: SumTree,
+    epsilon: float,
+) -> None:
+    """Write RMSNorm for `parameters` = (weight,), or LayerNorm for (weight, bias)."""
+    width = source.shape[1]
+    _check_tree(tree, width)
+    weight, bias = get_vector(parameters[0], width), get_vector(parameters[-1], width)
+    item_count = count_row_items(output, source)
+    _normalize_rows.run(
+        item_count, output, source, weight, bias, len(parameters) == 2, *tree, epsilon
+    )
+
+
+def compute_norm_gradients(
+    source_gradient: Float32Matrix,
+    sums: Sequence[Int64Matrix],
+    gradient: Float32Matrix,
+    source: Float32Matrix,
+    weight: Float32Matrix,
+    tree: SumTree,
+    epsilon: float,
+    boundaries: Int64Array,
+    limit: float,
+) -> bool:
+    """Write `source_gradient` and add to `sums`; return whether a token block overflowed.
+
+    `sums` holds the accumulators of (weight,) for RMSNorm, or of (weight, bias) for LayerNorm.
+    `source_gradient` must not share memory with `gradient` or `source`.
+    """
+    row_count, width = source.shape
+    _check_tree(tree, width)
+    is_centered = len(sums) == 2
+    statistics = np.empty((row_count, 2), np.float32)
+    _differentiate_rows.run(
+        count_row_items(source_gradient, gradient, source),
+        source_gradient,
+        statistics,
+        gradient,
+        source,
+        get_vector(weight, width),
+        is_centered,
+        *tree,
+        epsilon,
+    )
+    overflow = accumulate_column_sums(sums[0], gradient, boundaries, limit, (source, statistics))
+    if is_centered:
+        overflow |= accumulate_column_sums(sums[1], gradient, boundaries, limit)
+    return overflow

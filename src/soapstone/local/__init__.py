@@ -1,0 +1,1 @@
+"""The embedded cluster of `train` and `local`: its launcher, members and etcd."""

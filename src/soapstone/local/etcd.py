@@ -1,0 +1,94 @@
+"""A local etcd cluster: its credentials, its command lines, and the replacement of a member."""
+
+from collections.abc import Collection, Sequence
+from contextlib import closing
+from pathlib import Path
+
+from soapstone.atomic_files import write_atomically
+from soapstone.controller.metadata.store import MetadataUnavailableError
+from soapstone.controller.options import ETCD_QUOTA_BYTES, EtcdOptions
+from soapstone.spec.errors import InputError
+
+
+def create_etcd_options(directory: Path, endpoints: tuple[str, ...]) -> EtcdOptions:
+    """Write new TLS files to `directory`, so that other users cannot use the loopback ports.
+
+    The members and their clients share one certificate. Its authority's key is discarded.
+    """
+    from soapstone.transport.certificates import create_authority, issue_certificate
+
+    authority = create_authority()
+    host = issue_certificate(authority, "127.0.0.1", ())
+    contents = {"ca.crt": authority.certificate, "host.crt": host.certificate, "host.key": host.key}
+    for name, content in contents.items():
+        write_atomically(directory / name, content, mode=0o600)
+    return EtcdOptions(
+        endpoints=endpoints,
+        ca_file=directory / "ca.crt",
+        certificate_file=directory / "host.crt",
+        key_file=directory / "host.key",
+    )
+
+
+def build_etcd_command(
+    name: str, names: Sequence[str], options: EtcdOptions, is_replacement: bool = False
+) -> tuple[str, ...]:
+    """Return the command of member `name`. The members `names` serve `options.endpoints`.
+
+    Data and peer sockets are in the working directory. Peers use Unix sockets, because etcd
+    stores its peer URLs and free ports differ from one start to the next.
+    """
+    peers = ",".join(f"{member}={_get_peer_url(member)}" for member in names)
+    client_url = options.endpoints[names.index(name)]
+    tls_arguments = (
+        f"--cert-file={options.certificate_file}",
+        f"--key-file={options.key_file}",
+        f"--trusted-ca-file={options.ca_file}",
+        "--client-cert-auth",
+    )
+    return (
+        "etcd",
+        f"--name={name}",
+        f"--data-dir={name}",
+        f"--listen-peer-urls={_get_peer_url(name)}",
+        f"--initial-advertise-peer-urls={_get_peer_url(name)}",
+        f"--listen-client-urls={client_url}",
+        f"--advertise-client-urls={client_url}",
+        f"--initial-cluster={peers}",
+        f"--initial-cluster-state={'existing' if is_replacement else 'new'}",
+        f"--quota-backend-bytes={ETCD_QUOTA_BYTES}",
+        *(tls_arguments if options.certificate_file else ()),
+    )
+
+
+def list_wiped_members(directory: Path, names: Collection[str], has_jobs: bool) -> list[str]:
+    """Return the members of an existing cluster that have no log in `directory`.
+
+    Under its old identity, such a member would vote for a leader that lacks committed writes.
+    Without `has_jobs`, a missing majority only means that the first start was interrupted.
+    """
+    wiped = [name for name in names if not (directory / name / "member/wal").exists()]
+    if 2 * len(wiped) < len(names):
+        return wiped
+    if has_jobs and len(wiped) < len(names):
+        raise InputError(
+            f"{directory}: {' and '.join(wiped)} have no data, so etcd has lost its majority and "
+            "the remaining member may lack committed steps; restore one of the directories"
+        )
+    return []
+
+
+def try_replace_member(name: str, options: EtcdOptions) -> bool:
+    """Remove the stopped member `name` and add it anew. Return False if etcd is not ready."""
+    from soapstone.controller.metadata.etcd_store import EtcdStore
+
+    with closing(EtcdStore(options)) as store:
+        try:
+            store.replace_member(_get_peer_url(name))
+        except MetadataUnavailableError:
+            return False
+    return True
+
+
+def _get_peer_url(name: str) -> str:
+    return f"unix://{name}.socket:0"

@@ -1,0 +1,256 @@
+"""The embedded cluster: controllers and nodes as child processes on this machine."""
+
+import contextlib
+import functools
+import secrets
+import shutil
+import socket
+import time
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import Self
+
+from msgspec.structs import replace
+
+from soapstone.atomic_files import write_atomically, write_json
+from soapstone.client import Client, find_channel_address
+from soapstone.controller.options import ControllerOptions, EtcdOptions
+from soapstone.controller.timeouts import Timeouts
+from soapstone.local.etcd import (
+    build_etcd_command,
+    create_etcd_options,
+    list_wiped_members,
+    try_replace_member,
+)
+from soapstone.local.machine import MachineShares
+from soapstone.local.member import ChildMember, Member, NodeGroup, stop_members
+from soapstone.local.roles import ControllerRole, LocalNode, ProgramRole, Role
+from soapstone.node.options import NodeOptions
+from soapstone.outputs.directory import OutputDirectory
+from soapstone.spec.errors import InputError, SoapstoneError
+
+ETCD_NAMES = ("etcd0", "etcd1", "etcd2")
+START_TIMEOUT_SECONDS = 600
+SLOW_START_SECONDS = 6
+JOIN_TIMEOUT_SECONDS = 30
+LOOPBACK_HOST = "127.0.0.1"
+
+
+class EmbeddedCluster:
+    """A context manager that runs a cluster whose state is in the locked `directory`.
+
+    Every node counts as its own host. Node directories beyond `shares.node_count` (all of them
+    without `shares`) may hold the only copies of a chunk, so their stores are started too. Several
+    controllers share an etcd cluster; a single one uses SQLite. No member is restarted.
+    """
+
+    def __init__(
+        self,
+        directory: OutputDirectory,
+        shares: MachineShares | None,
+        controller_count: int = 1,
+        port: int = 0,
+        data_roots: tuple[str, ...] = (),
+    ) -> None:
+        self._directory = directory
+        self._shares = shares
+        self._node_count = shares.node_count if shares else 0
+        self._timeout_factor = shares.timeout_factor if shares else 1.0
+        self._controller_count = controller_count
+        self._first_port = port
+        self._data_roots = data_roots
+        self._controllers: list[ChildMember] = []
+        self._etcd_members: list[ChildMember] = []
+        self.exited_members: list[Member] = []
+        self.token_path = directory.state_path / "token"
+
+    def __enter__(self) -> Self:
+        with contextlib.ExitStack() as self._cleanup:
+            self._start_members()
+            self._cleanup = self._cleanup.pop_all()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._cleanup.close()
+
+    def create_client(self, timeout_seconds: float = 30.0) -> Client:
+        """Return a client of the controllers."""
+        return Client(self.address, self._token, timeout_seconds)
+
+    def wait_for_controller(self) -> None:
+        """Return once a controller is active."""
+        self._wait_until(lambda: find_channel_address(self.address.split(",")) is not None)
+
+    def wait_for_nodes(self, report: Callable[[str], object] = lambda message: None) -> None:
+        """Return once every node has joined, exited or timed out, and write `cluster.json`."""
+        self.wait_for_controller()
+        client, nodes = self.create_client(), self._group.members
+
+        def has_all_nodes() -> bool:
+            names = {status.node.name for status in client.list_nodes() if status.is_connected}
+            return all(node.name in names or node.has_exited for node in nodes)
+
+        slow_at = time.monotonic() + SLOW_START_SECONDS
+        self._wait_until(lambda: nodes[0].pid is not None or time.monotonic() > slow_at)
+        if nodes[0].pid is None:
+            report("loading kernels; the first start on a machine compiles them")
+        self._wait_until(lambda: all(node.pid for node in nodes))
+        join_deadline = time.monotonic() + JOIN_TIMEOUT_SECONDS * self._timeout_factor
+        self._wait_until(lambda: has_all_nodes() or time.monotonic() > join_deadline)
+        self._write_description()
+
+    def list_new_exits(self) -> list[str]:
+        """Describe the members that exited since the last call, and add to `exited_members`."""
+        members = (*self._etcd_members, *self._controllers, *self._group.members)
+        exited = [m for m in members if m.has_exited and m not in self.exited_members]
+        self.exited_members += exited
+        return [f"{member.describe_exit()}; it is not restarted" for member in exited]
+
+    def check_running(self) -> None:
+        """Raise SoapstoneError if all controllers or all nodes have exited."""
+        for members in (self._controllers, self._group.members, [self._group]):
+            if all(member.has_exited for member in members):
+                exits = "; ".join(member.describe_exit() for member in members)
+                raise SoapstoneError(f"{exits}. The same command starts the cluster again.")
+
+    def _wait_until(self, condition: Callable[[], bool]) -> None:
+        deadline = time.monotonic() + START_TIMEOUT_SECONDS
+        while not condition():
+            self.check_running()
+            if time.monotonic() > deadline:
+                raise SoapstoneError(
+                    f"the cluster did not start within {START_TIMEOUT_SECONDS} s; "
+                    f"see {self._directory.logs_path}"
+                )
+            time.sleep(0.03)
+
+    def _start_members(self) -> None:
+        """Controllers stop first, so that they do not record the shutdown as a failure."""
+        directory = self._directory
+        directory.cluster_path.unlink(missing_ok=True)
+        self._check_metadata_store()
+        directory.create_state_directory()
+        directory.logs_path.mkdir(exist_ok=True)
+        secret = _get_or_create_secret(directory.state_path / "secret")
+        self._token = _get_or_create_secret(self.token_path)
+        ports = [
+            self._reserve_port(self._first_port and self._first_port + index)
+            for index in range(self._controller_count)
+        ]
+        self.address = ",".join(f"http://{LOOPBACK_HOST}:{port}" for port in ports)
+        nodes = [self._build_node(index, secret) for index in self._list_node_indices()]
+        self._group = NodeGroup(self._get_log_path("nodes"), nodes, [directory.lock_descriptor])
+        self._cleanup.callback(self._group.wait_for_descendants)
+        self._cleanup.callback(stop_members, [self._group])
+        self._cleanup.callback(stop_members, self._etcd_members)
+        self._cleanup.callback(stop_members, self._controllers)
+        self._cleanup.callback(directory.cluster_path.unlink, missing_ok=True)
+        etcd = self._start_etcd() if self._controller_count > 1 else None
+        for index, port in enumerate(ports):
+            name = f"controller{index}"
+            options = ControllerOptions(
+                directory=directory.state_path / name,
+                secret=secret,
+                token=self._token,
+                port=port,
+                etcd=etcd,
+                data_roots=self._data_roots,
+                expected_node_count=len(nodes),
+                timeouts=Timeouts().scale_detection(self._timeout_factor),
+            )
+            self._controllers.append(self._start_member(name, ControllerRole(options)))
+        if etcd is not None:
+            self._replace_wiped_etcd_members(etcd)
+
+    def _list_node_indices(self) -> list[int]:
+        """A single node gets a second store, which computes nothing, for its second copies."""
+        suffixes = (path.name[4:] for path in self._directory.state_path.glob("node*"))
+        stored_indices = [int(suffix) for suffix in suffixes if suffix.isdecimal()]
+        return sorted({*range(max(2, self._node_count)), *stored_indices})
+
+    def _build_node(self, index: int, secret: str) -> LocalNode:
+        name = f"node{index}"
+        options = NodeOptions(
+            directory=str(self._directory.state_path / name),
+            controllers=tuple(self.address.split(",")),
+            secret=secret,
+            name=name,
+            host=name,
+            bind_host=LOOPBACK_HOST,
+            store_only=index >= self._node_count,
+        )
+        node = self._shares.build_node(index, options) if self._shares else LocalNode(options)
+        return replace(node, log_path=self._get_log_path(name))
+
+    def _start_etcd(self) -> EtcdOptions:
+        """Start every member but those that have lost their data."""
+        state_path = self._directory.state_path
+        endpoints = tuple(f"https://{LOOPBACK_HOST}:{self._reserve_port(0)}" for _ in ETCD_NAMES)
+        options = create_etcd_options(state_path, endpoints)
+        has_jobs = any(state_path.glob("node*/jobs/*"))
+        wiped_names = list_wiped_members(state_path, ETCD_NAMES, has_jobs)
+        for name in ETCD_NAMES:
+            if name not in wiped_names:
+                self._start_etcd_member(name, options, is_replacement=False)
+        return options
+
+    def _replace_wiped_etcd_members(self, options: EtcdOptions) -> None:
+        for name in set(ETCD_NAMES) - {member.name for member in self._etcd_members}:
+            self._wait_until(functools.partial(try_replace_member, name, options))
+            self._start_etcd_member(name, options, is_replacement=True)
+        self._etcd_members.sort(key=lambda member: member.name)
+
+    def _start_etcd_member(self, name: str, options: EtcdOptions, is_replacement: bool) -> None:
+        command = build_etcd_command(name, ETCD_NAMES, options, is_replacement)
+        role = ProgramRole(command, self._directory.state_path)
+        self._etcd_members.append(self._start_member(name, role))
+
+    def _start_member(self, name: str, role: Role) -> ChildMember:
+        return ChildMember(name, self._get_log_path(name), role, [self._directory.lock_descriptor])
+
+    def _get_log_path(self, name: str) -> Path:
+        return self._directory.logs_path / f"{name}.log"
+
+    def _reserve_port(self, port: int) -> int:
+        """Bind `port` (0: any) without listening, which keeps it free for a member to listen on."""
+        reservation = self._cleanup.enter_context(socket.socket())
+        reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        try:
+            reservation.bind((LOOPBACK_HOST, port))
+        except (OSError, OverflowError) as error:
+            raise InputError(f"--port {port}: {error}") from None
+        return int(reservation.getsockname()[1])
+
+    def _check_metadata_store(self) -> None:
+        state_path, uses_etcd = self._directory.state_path, self._controller_count > 1
+        option = f"--controllers {self._controller_count}"
+        if uses_etcd and shutil.which("etcd") is None:
+            raise InputError(f"{option} requires etcd on PATH (Debian package etcd-server)")
+        had_etcd = any(state_path.glob("etcd*"))
+        if any(state_path.glob("controller*")) and had_etcd != uses_etcd:
+            previous = "several controllers on etcd" if had_etcd else "one controller on SQLite"
+            raise InputError(f"{option}: the metadata in {state_path} was written by {previous}")
+
+    def _write_description(self) -> None:
+        def describe_members(members: Sequence[Member]) -> list[dict[str, object]]:
+            state_path = self._directory.state_path
+            return [
+                {"name": member.name, "pid": member.pid, "directory": str(state_path / member.name)}
+                for member in members
+            ]
+
+        description = {
+            "address": self.address,
+            "token": self._token,
+            "controllers": describe_members(self._controllers),
+            "nodes": describe_members(self._group.members[: self._node_count]),
+            "stores": describe_members(self._group.members[self._node_count :]),
+            "etcd": describe_members(self._etcd_members),
+        }
+        write_json(self._directory.cluster_path, description, mode=0o600)
+
+
+def _get_or_create_secret(path: Path) -> str:
+    if not path.exists():
+        write_atomically(path, secrets.token_hex(32).encode(), mode=0o600)
+    return path.read_text().strip()

@@ -1,0 +1,134 @@
+"""Divides this machine's cores, memory and disk among several nodes."""
+
+import math
+import os
+import shutil
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from soapstone.local.roles import LocalNode
+from soapstone.node.memory import read_available_bytes, read_total_bytes
+from soapstone.node.options import NodeOptions
+from soapstone.node.profiler import LOOPBACK_GBIT_S
+from soapstone.spec.cluster import Cluster, Node
+from soapstone.spec.units import format_bytes
+
+USABLE_FRACTION = 0.9
+
+# Kernels were measured to scale to 16 threads, and each node adds traffic (journal/step-time.md).
+MIN_CHOSEN_NODE_CORES = 10
+MIN_CHOSEN_NODE_BYTES = 4 << 30
+
+# With more threads on each CPU than these, workers lower their priority so that agents and
+# controllers still run, and timeouts grow (journal/scaling.md).
+MAX_NORMAL_PRIORITY_THREADS = 8
+MAX_NORMAL_TIMEOUT_THREADS = 16
+NICENESS_WEIGHT_RATIO = 1.25
+
+# Typical figures, which are used only until the nodes have measured their own.
+ASSUMED_GFLOPS_PER_CORE = 100.0
+ASSUMED_DISK_WRITE_MB_S = 500.0
+
+
+@dataclass(frozen=True)
+class MachineShares:
+    """`node_count` equal nodes on this machine, and the resources of each."""
+
+    node_count: int
+    core_count: int
+    memory_bytes: int
+    disk_bytes: int
+
+    @property
+    def threads_per_cpu(self) -> float:
+        """The number of computing threads that share one CPU."""
+        return self.node_count * self.core_count / len(os.sched_getaffinity(0))
+
+    @property
+    def timeout_factor(self) -> float:
+        """How many times longer than usual a sound process may have to wait for a CPU."""
+        return max(1.0, self.threads_per_cpu / MAX_NORMAL_TIMEOUT_THREADS)
+
+    def build_node(self, index: int, options: NodeOptions) -> LocalNode:
+        """Return node `index`: `options` with its share of the machine.
+
+        With enough CPUs, each node gets a disjoint range of them. Threads are pinned if they fill
+        that range; otherwise the scheduler can move them away from other programs.
+        """
+        cpu_ids = tuple(sorted(os.sched_getaffinity(0)))
+        range_size = len(cpu_ids) // self.node_count
+        is_disjoint = range_size >= self.core_count and index < self.node_count
+        if is_disjoint:
+            cpu_ids = cpu_ids[index * range_size : (index + 1) * range_size]
+        cores = cpu_ids if is_disjoint and range_size == self.core_count else self.core_count
+        excess = max(1.0, self.threads_per_cpu / MAX_NORMAL_PRIORITY_THREADS)
+        options = replace(
+            options,
+            cores=cores,
+            memory_bytes=self.memory_bytes,
+            disk_bytes=self.disk_bytes,
+            worker_niceness=round(math.log(excess, NICENESS_WEIGHT_RATIO)),
+            io_timeout_seconds=options.io_timeout_seconds * self.timeout_factor,
+        )
+        return LocalNode(options, cpu_ids)
+
+    def describe(self) -> str:
+        """Return text such as `4 nodes with 2 core(s) and 8.0 GiB each`."""
+        memory, noun = format_bytes(self.memory_bytes), "nodes" if self.node_count > 1 else "node"
+        return f"{self.node_count} {noun} with {self.core_count} core(s) and {memory} each"
+
+    def estimate_cluster(self) -> Cluster:
+        """Return the nodes with their exact capacities and assumed speeds."""
+        nodes = [
+            Node(
+                name=f"node{index}",
+                host=f"node{index}",
+                cores=self.core_count,
+                memory_bytes=self.memory_bytes,
+                gflops_per_core=ASSUMED_GFLOPS_PER_CORE,
+                network_gbit_s=LOOPBACK_GBIT_S,
+                disk_write_mb_s=ASSUMED_DISK_WRITE_MB_S,
+                disk_bytes=self.disk_bytes,
+                loopback=True,
+            )
+            for index in range(self.node_count)
+        ]
+        return Cluster(tuple(nodes))
+
+
+def choose_node_count(cpu_count: int, memory_bytes: int) -> int:
+    """Return the largest power of two that leaves each node its minimum share, and at least 1."""
+    max_count = min(cpu_count // MIN_CHOSEN_NODE_CORES, memory_bytes // MIN_CHOSEN_NODE_BYTES)
+    return 1 << max(0, max_count.bit_length() - 1)
+
+
+def divide_machine(
+    state_directory: Path | None,
+    node_count: int | None,
+    core_count: int | None = None,
+    memory_bytes: int | None = None,
+    required_count: int = 2,
+) -> MachineShares:
+    """Return each node's resources. None selects an equal share of what is available.
+
+    The nodes' disk is the free space at `state_directory` plus what they already store there.
+    The default `node_count` is at least `required_count`, up to 2 or one node for each CPU.
+    """
+    cpu_count = len(os.sched_getaffinity(0))
+    if node_count is None:
+        has_given_share = core_count or memory_bytes
+        default_count = 2 if has_given_share else choose_node_count(cpu_count, read_total_bytes())
+        node_count = max(default_count, min(required_count, max(2, cpu_count)))
+    directory = (state_directory or Path()).absolute()
+    existing_parent = next(path for path in (directory, *directory.parents) if path.exists())
+    stored_files = directory.rglob("*") if state_directory else ()
+    stored_bytes = sum(path.stat().st_size for path in stored_files if path.is_file())
+    disk_bytes = shutil.disk_usage(existing_parent).free + stored_bytes
+    return MachineShares(
+        node_count,
+        core_count or max(1, cpu_count // node_count),
+        memory_bytes or int(read_available_bytes() * USABLE_FRACTION / node_count),
+        int(disk_bytes * USABLE_FRACTION / node_count),
+    )

@@ -1,0 +1,1 @@
+"""Hardware rates, and the costs of operators, stages and strategies."""

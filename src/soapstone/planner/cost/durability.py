@@ -1,0 +1,105 @@
+"""What storing every step costs, and the choice between full state and the redo log."""
+
+from statistics import fmean
+
+from soapstone.planner.cost import rates
+from soapstone.planner.cost.hardware import Hardware
+from soapstone.planner.workload import get_step_tokens
+from soapstone.spec.job import Job
+
+_SHORT_INTERVALS = (2, 3, 4)
+_LONG_INTERVAL = 8
+"""Longer ones save few bytes, and lengthen recovery (journal/redo-log.md)."""
+
+_MAX_CORE_FRACTION = 0.01
+_MAX_TRANSFER_FRACTION = 0.5
+"""The parts of a step for which storing it may occupy the cores, and the disks or links."""
+
+_DRIVE_WRITES_PER_DAY = 1.0
+_NEGLIGIBLE_DRIVE_WRITES = 10.0
+"""The wear that a job may cause: the usual rating of a server's SSD, or this much in all."""
+
+_MAX_DISK_FRACTION = 0.5
+"""The rest is for uneven owners, default kept checkpoints and exports."""
+
+_MAX_SPARE_DISK_FRACTION = 0.75
+"""Beyond that, a short log may take this part of what full state would leave free."""
+
+_MIN_LOGGED_NODE_BYTES = 8 << 20
+"""For a smaller state on each node, a commit's fixed costs exceed those of its bytes."""
+
+_FLOPS_PER_PARAMETER_AND_TOKEN = 6
+
+
+def get_written_bytes_per_element(snapshot_interval: int) -> float:
+    """Return the mean bytes that a step adds to one copy."""
+    gradient_bytes = (snapshot_interval - 1) * rates.GRADIENT_BYTES_PER_ELEMENT
+    return (rates.STATE_BYTES_PER_ELEMENT + gradient_bytes) / snapshot_interval
+
+
+def get_log_bytes_per_element(snapshot_interval: int) -> int:
+    """Return the most bytes that the redo log adds to one copy of a step's snapshot."""
+    return (snapshot_interval - 1) * rates.GRADIENT_BYTES_PER_ELEMENT // 2
+
+
+def get_disk_bytes_per_element(job: Job, snapshot_interval: int) -> int:
+    """Return the peak disk space per owned element, for its own copy and a partner's equal share.
+
+    At the peak, a full snapshot is being written while the previous one and its log are needed.
+    """
+    snapshot_bytes = rates.STATE_BYTES_PER_ELEMENT * (2 + (job.checkpoint.keep_latest or 0))
+    return 2 * (snapshot_bytes + get_log_bytes_per_element(snapshot_interval))
+
+
+def choose_snapshot_interval(job: Job, parameter_count: int, hardware: Hardware) -> int:
+    """Return the shortest interval that is cheap in time and wear, or the longest that fits."""
+    if not hardware.nodes:
+        return 1
+    node_elements = parameter_count / len(hardware)
+    if node_elements * rates.STATE_BYTES_PER_ELEMENT < _MIN_LOGGED_NODE_BYTES:
+        return 1
+    disk_bytes = min(node.disk_bytes for node in hardware.nodes) / node_elements
+    fitting = _list_fitting_intervals(job, disk_bytes, len(hardware))
+    cheap = (i for i in fitting if _is_cheap(job, parameter_count, hardware, i))
+    return next(cheap, max(fitting))
+
+
+def _list_fitting_intervals(job: Job, disk_bytes: float, node_count: int) -> list[int]:
+    """Return 1, and the intervals to consider with `disk_bytes` for each owned element.
+
+    If full state fits after the loss of a node, the log leaves space for that plan's first step.
+    """
+    full_bytes = get_disk_bytes_per_element(job, 1)
+    max_bytes = full_bytes + _MAX_SPARE_DISK_FRACTION * (disk_bytes - full_bytes)
+    growth = 1 / max(1, node_count - 1)
+    if full_bytes * (1 + growth) <= disk_bytes:
+        max_bytes = min(max_bytes, disk_bytes - 2 * rates.STATE_BYTES_PER_ELEMENT * growth)
+    short = [i for i in _SHORT_INTERVALS if get_disk_bytes_per_element(job, i) <= max_bytes]
+    has_space = get_disk_bytes_per_element(job, _LONG_INTERVAL) <= _MAX_DISK_FRACTION * disk_bytes
+    return [1, *short[-1:], *[_LONG_INTERVAL] * has_space]
+
+
+def _is_cheap(job: Job, parameter_count: int, hardware: Hardware, snapshot_interval: int) -> bool:
+    """The choice precedes the search, so the step time is that of matrix products alone."""
+    nodes = range(len(hardware))
+    gflops = sum(map(hardware.get_gflops, nodes))
+    step_seconds = (
+        _FLOPS_PER_PARAMETER_AND_TOKEN * parameter_count * get_step_tokens(job) / (gflops * 1e9)
+    )
+    step_bytes = 2 * parameter_count * get_written_bytes_per_element(snapshot_interval)
+    core_seconds = step_bytes * rates.STORE_SECONDS_PER_BYTE * rates.REFERENCE_GFLOPS / gflops
+    # One copy is both sent and received.
+    core_seconds += fmean(hardware.get_driver_seconds(n, step_bytes / len(nodes), 0) for n in nodes)
+    disk_rate = sum(1 / (hardware.disk_byte_seconds[n] * hardware.nodes_per_disk[n]) for n in nodes)
+    link_rates = {
+        node.host: 1 / hardware.nic_byte_seconds[n] for n, node in enumerate(hardware.nodes)
+    }
+    transfer_seconds = step_bytes / min(disk_rate, 2 * sum(link_rates.values()))
+    step_count = job.last_step - job.start_step
+    drive_writes = step_count * step_bytes / sum(node.disk_bytes for node in hardware.nodes)
+    rated_writes = _DRIVE_WRITES_PER_DAY * step_count * step_seconds / 86400
+    return (
+        core_seconds <= _MAX_CORE_FRACTION * step_seconds
+        and transfer_seconds <= _MAX_TRANSFER_FRACTION * step_seconds
+        and drive_writes <= max(rated_writes, _NEGLIGIBLE_DRIVE_WRITES)
+    )

@@ -1,0 +1,1 @@
+"""Memory and disk limits, and the division of each node's memory."""

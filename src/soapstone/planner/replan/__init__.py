@@ -1,0 +1,1 @@
+"""Changes to a running job's plan, after node losses or measured slowdowns."""

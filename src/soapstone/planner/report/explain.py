@@ -1,0 +1,239 @@
+"""What a plan does and why it takes its time. All figures are simulated."""
+
+from collections import Counter
+from math import prod
+
+import msgspec
+
+from soapstone.graph.operator import Operator
+from soapstone.planner.assembly import Assembly
+from soapstone.planner.cost.hardware import LINK_KINDS
+from soapstone.planner.planning import SimulatedPlan, pause_collector
+from soapstone.planner.problem import Problem
+from soapstone.planner.search.enumeration import (
+    BASELINE_NAMES,
+    BaselineName,
+    Enumerator,
+    count_nodes,
+)
+from soapstone.planner.search.finalists import get_effort, select_baseline
+from soapstone.planner.search.moves import list_starts
+from soapstone.planner.simulator.step import Simulation
+from soapstone.planner.workload import get_step_tokens
+from soapstone.spec.errors import InputError
+from soapstone.spec.plan import Split, Strategy
+
+_MAX_BASELINE_EFFORT = 1.5
+"""A baseline that would take more seconds than this to simulate gets its closed-form estimate."""
+
+
+class StageSummary(msgspec.Struct, frozen=True):
+    """One stage. `splits` counts its operators by the dimensions that they cut."""
+
+    first_operator: str
+    last_operator: str
+    operator_count: int
+    parameter_count: int
+    replica_count: int
+    width: int
+    splits: dict[str, int]
+    recomputed_operator_count: int
+    resident_weights: bool
+    resident_accumulators: bool
+    defer_weight_gradients: bool
+
+
+class TimeFractions(msgspec.Struct, frozen=True):
+    """The parts of all cores' time, weighted by their speed. They sum to 1.
+
+    `useful` is the kernels of the forward and backward passes, `overhead` is copies, reductions
+    and the interpreter, and `background` is the CPU time of the network and of storing the state.
+    """
+
+    useful: float
+    recomputation: float
+    overhead: float
+    optimizer: float
+    background: float
+    idle: float
+
+
+class NodeSummary(msgspec.Struct, frozen=True):
+    """What one node needs, beside what it has."""
+
+    name: str
+    memory_bytes: int
+    memory_limit_bytes: int
+    disk_bytes: int
+    disk_limit_bytes: int
+    disk_write_bytes_per_day: float
+
+
+class LinkSummary(msgspec.Struct, frozen=True):
+    """A network link, and the fraction of a step for which it is fully used."""
+
+    name: str
+    utilization: float
+
+
+class Baseline(msgspec.Struct, frozen=True):
+    """A named strategy on the same nodes. `step_seconds` is None if it does not fit."""
+
+    name: BaselineName
+    node_count: int
+    step_seconds: float | None
+    is_estimate: bool
+
+
+class Explanation(msgspec.Struct, frozen=True, kw_only=True):
+    """The report of `soapstone plan`. `busiest_link` is None if no bytes leave a host."""
+
+    job_name: str
+    parameter_count: int
+    node_count: int
+    worker_count: int
+    micro_batch_count: int
+    micro_batch_tokens: int
+    gradient_exchange: str
+    snapshot_interval: int
+    step_seconds: float
+    tokens_per_second: float
+    job_seconds: float
+    search_seconds: float
+    stages: list[StageSummary]
+    time_fractions: TimeFractions
+    nodes: list[NodeSummary]
+    busiest_link: LinkSummary | None
+    baselines: list[Baseline]
+
+
+@pause_collector()
+def explain_plan(simulated: SimulatedPlan) -> Explanation:
+    """Return the explanation of `simulated`, which compares it with the baselines."""
+    plan, problem, assembly, simulation = simulated
+    job, enumerator = problem.job, Enumerator(problem)
+    return Explanation(
+        job_name=job.name,
+        parameter_count=problem.graph.parameter_count,
+        node_count=plan.node_count,
+        worker_count=len(plan.nodes),
+        micro_batch_count=plan.schedule.micro_batch_count,
+        micro_batch_tokens=plan.strategy.micro_batch_tokens,
+        gradient_exchange=plan.strategy.gradient_exchange,
+        snapshot_interval=plan.snapshot_interval,
+        step_seconds=simulation.step_seconds,
+        tokens_per_second=get_step_tokens(job) / simulation.step_seconds,
+        job_seconds=plan.predicted.job_seconds,
+        search_seconds=plan.search_seconds,
+        stages=_summarize_stages(problem, plan.strategy),
+        time_fractions=measure_time_fractions(problem, assembly, simulation),
+        nodes=_summarize_nodes(problem, assembly, simulation.step_seconds),
+        busiest_link=_find_busiest_link(problem, simulation),
+        baselines=[_evaluate_baseline(problem, enumerator, name) for name in BASELINE_NAMES],
+    )
+
+
+def measure_time_fractions(
+    problem: Problem, assembly: Assembly, simulation: Simulation
+) -> TimeFractions:
+    """Return where the cores' time goes in `simulation`."""
+    hardware, nodes = problem.hardware, range(len(problem.hardware))
+    useful = recomputed = executor = optimizer = 0.0
+    speedup = max(hardware.product_speedups)
+    for stage, route, profiles in zip(
+        assembly.strategy.stages, assembly.program.schedule.routes, assembly.profiles, strict=True
+    ):
+        for profile in profiles:
+            useful += len(route) * profile.useful_work.get_seconds(1, 1.0, speedup)
+            recomputed += len(route) * profile.recomputed_work.get_seconds(1, 1.0, speedup)
+            executor += sum(
+                count * hardware.get_seconds(node, work) * hardware.get_gflops(node)
+                for replica, count in Counter(route).items()
+                for node, work in zip(stage.replicas[replica], profile.work, strict=True)
+            )
+    for label, (node, *_), first, _ in simulation.executor_spans:
+        if isinstance(label, str):
+            optimizer += simulation.graph.seconds[first] * hardware.get_gflops(node)
+    busy = sum(
+        simulation.busy_seconds[hardware.node_resources[node].cores] * hardware.get_gflops(node)
+        for node in nodes
+    )
+    total = simulation.step_seconds * sum(map(hardware.get_gflops, nodes))
+    background = max(0.0, busy - executor - optimizer)
+    parts = [useful, recomputed, executor - useful - recomputed, optimizer, background]
+    return TimeFractions(*(part / total for part in (*parts, total - sum(parts))))
+
+
+def _summarize_stages(problem: Problem, strategy: Strategy) -> list[StageSummary]:
+    summaries = []
+    for stage, start in zip(strategy.stages, list_starts(strategy), strict=False):
+        operators = problem.graph.operators[start : start + len(stage.splits)]
+        parameters = {parameter for operator in operators for parameter in operator.parameters}
+        summaries.append(
+            StageSummary(
+                operators[0].name,
+                operators[-1].name,
+                len(operators),
+                sum(parameter.region.element_count for parameter in parameters),
+                len(stage.replicas),
+                stage.width,
+                dict(Counter(map(_describe_split, operators, stage.splits)).most_common()),
+                sum(split.recompute for split in stage.splits),
+                stage.resident_weights,
+                stage.resident_accumulators,
+                stage.defer_weight_gradients,
+            )
+        )
+    return summaries
+
+
+def _describe_split(operator: Operator, split: Split) -> str:
+    """Return the cut dimensions and their degrees, such as `tokens/2 x heads/4`."""
+    if prod(split.feature_degrees, start=split.token_degree) == 1:
+        return "whole"
+    names = ("tokens", *(dimension.name for dimension in operator.dimensions))
+    degrees = zip(names, (split.token_degree, *split.feature_degrees), strict=False)
+    return " x ".join(f"{name}/{degree}" for name, degree in degrees if degree > 1)
+
+
+def _summarize_nodes(
+    problem: Problem, assembly: Assembly, step_seconds: float
+) -> list[NodeSummary]:
+    """Each node writes its own chunks and about as many of a partner's in every step."""
+    daily_bytes = 2 * problem.written_bytes_per_element * 86400 / step_seconds
+    return [
+        NodeSummary(
+            node.name,
+            assembly.memory_bytes[index],
+            node.memory_bytes,
+            assembly.disk_bytes[index],
+            node.disk_bytes,
+            assembly.owned_elements[index] * daily_bytes,
+        )
+        for index, node in enumerate(problem.hardware.nodes)
+    ]
+
+
+def _find_busiest_link(problem: Problem, simulation: Simulation) -> LinkSummary | None:
+    seconds, (kind, location) = max(
+        (seconds, resource)
+        for seconds, resource in zip(
+            simulation.busy_seconds, problem.hardware.resources, strict=True
+        )
+        if resource.kind in LINK_KINDS
+    )
+    utilization = seconds / simulation.step_seconds
+    return LinkSummary(f"{kind} of {location}", utilization) if seconds else None
+
+
+def _evaluate_baseline(problem: Problem, enumerator: Enumerator, name: BaselineName) -> Baseline:
+    candidates = enumerator.list_baseline(name)
+    _, strategy, estimate = best = candidates[0]
+    if estimate.memory_ratio > 1.5 or get_effort(problem, best) > _MAX_BASELINE_EFFORT:
+        seconds = estimate.step_seconds if estimate.memory_ratio <= 1 else None
+        return Baseline(name, count_nodes(strategy), seconds, is_estimate=True)
+    try:
+        assembly, simulation = select_baseline(problem, candidates)
+    except InputError:
+        return Baseline(name, count_nodes(strategy), None, is_estimate=False)
+    return Baseline(name, count_nodes(assembly.strategy), simulation.step_seconds, False)

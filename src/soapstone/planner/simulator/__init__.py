@@ -1,0 +1,1 @@
+"""The event simulation of a step, with contention."""

@@ -1,0 +1,57 @@
+"""The registry: the one durable value with everything about a cluster that is not a job."""
+
+from typing import Annotated
+
+import msgspec
+
+from soapstone.protocol.usage import Usage
+
+# These limits keep the registry within one transaction.
+MAX_ACCOUNT_COUNT = 1000
+MAX_RESERVATION_COUNT = 100
+
+TokenHash = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
+Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
+
+
+class Limits(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """What an account may do. A quota of None is unlimited."""
+
+    is_operator: bool = False
+    node_quota: Count | None = None
+    storage_quota_bytes: Count | None = None
+
+
+class Account(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A user. `token_hash` is the SHA-256 of the token, which the cluster never stores."""
+
+    token_hash: TokenHash
+    limits: Limits = Limits()
+
+
+class Reservation(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The jobs of `users` come first on `node_count` nodes. Times are in Unix seconds."""
+
+    users: Annotated[tuple[str, ...], msgspec.Meta(min_length=1, max_length=50)]
+    node_count: Annotated[int, msgspec.Meta(ge=1, le=2**62)]
+    starts_at: float = 0.0
+    ends_at: float | None = None
+
+    def is_active(self, unix_time: float) -> bool:
+        """Return whether the reservation applies at `unix_time`."""
+        return self.starts_at <= unix_time and (self.ends_at is None or unix_time < self.ends_at)
+
+
+class Registry(msgspec.Struct, frozen=True, kw_only=True):
+    """`sequence` rises with every write. `usages` are as of `charged_at`, in Unix seconds."""
+
+    sequence: int = 0
+    accounts: dict[str, Account] = {}
+    reservations: dict[str, Reservation] = {}
+    drained_nodes: tuple[str, ...] = ()
+    usages: dict[str, Usage] = {}
+    charged_at: float | None = None
+
+    def get_limits(self, user: str) -> Limits:
+        """Return the limits of `user`. One without an account has no quota."""
+        return self.accounts[user].limits if user in self.accounts else Limits()

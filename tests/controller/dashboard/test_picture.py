@@ -1,0 +1,47 @@
+"""The picture of a plan."""
+
+from xml.etree import ElementTree
+
+import pytest
+
+from soapstone.controller.dashboard.picture import draw_plan, time_tasks
+from soapstone.planner.planning import plan_job
+from soapstone.spec.cluster import Cluster
+from soapstone.spec.plan import Phase, Plan, Prediction, Schedule, Split, Stage, Strategy, Task
+from tests.simulation.world import build_node
+from tests.support.jobs import build_tiny_job
+
+FORWARD, BACKWARD = Phase.FORWARD, Phase.INPUT_GRADIENT
+
+
+def count_boxes(plan):
+    paths = ElementTree.fromstring(draw_plan(plan)).findall("{*}path")
+    return {path.get("class"): path.get("d").count("M") for path in paths}
+
+
+def test_a_pipeline_has_one_box_per_shard_and_task():
+    splits = (Split(2, ranks=(0, 1)), Split(1, (2,), (0, 1), recompute=True), Split(ranks=(1,)))
+    order = [(0, 0, FORWARD), (0, 1, FORWARD), (1, 0, FORWARD), (1, 0, BACKWARD)]
+    order += [(0, 0, BACKWARD), (1, 1, FORWARD), (1, 1, BACKWARD), (0, 1, BACKWARD)]
+    plan = Plan(
+        nodes=("a", "b", "c"),
+        node_count=3,
+        strategy=Strategy((Stage(splits, ((0, 1),)), Stage((Split(),), ((2,),))), 64),
+        schedule=Schedule(((0, 0), (0, 0)), tuple(Task(*task) for task in order)),
+        owners=((1, 0),),
+        predicted=Prediction(1.0, 1, 1.0),
+        search_seconds=0.0,
+    )
+    expected = [(0, 1), (1, 2), (1, 2), (2, 4), (4, 6), (4, 5), (5, 7), (7, 9)]
+    assert list(time_tasks(plan).values()) == expected
+    counts = count_boxes(plan)
+    boxes = {"whole": 2, "tokens": 2, "features": 2, "recomputed": 1, "forward": 4, "input": 4}
+    assert {kind: counts[kind] - 1 for kind in boxes} == boxes  # The legend has one of each.
+    assert "3 nodes in 2 stages" in draw_plan(plan)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_random_plans_give_valid_documents(tmp_path, seed):
+    cluster = Cluster(tuple(build_node(f"node{index}") for index in range(7)))
+    plan = plan_job(build_tiny_job(tmp_path), cluster, "random", seed)
+    assert count_boxes(plan)["track"] == 2 * len(plan.strategy.stages)

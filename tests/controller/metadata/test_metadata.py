@@ -1,0 +1,134 @@
+"""Terms, record writes, blobs and history, on both stores."""
+
+import os
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from soapstone.controller.environment import RecordWrite
+from soapstone.controller.metadata.layout import DeposedError, Metadata
+from soapstone.controller.metadata.store import Transaction
+from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.protocol.identity import hash_bytes
+from soapstone.protocol.record import JobRecord
+from soapstone.spec.errors import InputError
+from soapstone.spec.metrics import StepMetrics
+from tests.simulation.world import build_node
+
+
+@pytest.fixture
+def metadata(store):
+    return Metadata(store)
+
+
+def begin_term(metadata, controller="first"):
+    return metadata.begin_term(metadata.read_leadership(), controller)
+
+
+def build_creation(blob=b"specification"):
+    record = JobRecord(
+        job_id="job",
+        name="name",
+        submitted_at=0.0,
+        start_step=0,
+        last_step=9,
+        specification_id=hash_bytes(blob),
+    )
+    return RecordWrite(expected=None, record=record, blobs={record.specification_id: blob})
+
+
+def build_change(previous, rows=(), blobs=None, **changes):
+    record = replace(previous.record, sequence=previous.record.sequence + 1, **changes)
+    return RecordWrite(expected=previous.record, record=record, rows=rows, blobs=blobs or {})
+
+
+def build_row(step):
+    return HistoryRow(
+        metrics=StepMetrics(step, 1.0, 1.0, 0.1, 8),
+        digest="0",
+        generation=1,
+        node_count=2,
+        committed_at=0.0,
+        step_seconds=1.0,
+    )
+
+
+def test_another_metadata_version_is_refused(metadata):
+    metadata.check_version()
+    metadata.check_version()
+    metadata.store.apply(Transaction(puts={"version": b"99"}))
+    with pytest.raises(InputError, match="has version 99, expected version 1"):
+        metadata.check_version()
+
+
+def test_only_one_of_two_candidates_wins_and_a_pulse_defeats_both(metadata):
+    observed = metadata.read_leadership()
+    term = metadata.begin_term(observed, "first")
+    assert metadata.begin_term(observed, "first") == term
+    assert metadata.begin_term(observed, "second") is None
+    observed = metadata.read_leadership()
+    metadata.write_pulse(term)
+    assert metadata.begin_term(observed, "second") is None
+
+
+def test_a_deposed_controller_writes_nothing(metadata):
+    term, creation = begin_term(metadata), build_creation()
+    metadata.write_record(term, creation)
+    begin_term(metadata, "second")
+    with pytest.raises(DeposedError):
+        metadata.write_record(term, build_change(creation, (build_row(1),)))
+    with pytest.raises(DeposedError):
+        metadata.write_pulse(term)
+    assert metadata.read_record("job") == creation.record
+    assert metadata.read_history("job", 0, 10) == []
+
+
+def test_a_repeated_write_succeeds_and_a_late_one_changes_nothing(metadata):
+    term, creation = begin_term(metadata), build_creation()
+    change = build_change(creation, state="running")
+    for write in (creation, creation, change, change):
+        metadata.write_record(term, write)
+    with pytest.raises(DeposedError):
+        metadata.write_record(term, creation)
+    assert metadata.read_record("job") == change.record
+
+
+def test_large_blobs_are_split_and_unused_ones_are_deleted(metadata):
+    large = os.urandom(5 * 2**20)
+    term, creation = begin_term(metadata), build_creation(large)
+    metadata.write_record(term, creation)
+    assert metadata.load_jobs() == [(creation.record, creation.blobs)]
+    blobs = {hash_bytes(b"small"): b"small"}
+    metadata.write_record(
+        term, build_change(creation, blobs=blobs, specification_id=hash_bytes(b"small"))
+    )
+    assert [value for _, value in metadata.store.read_range("blobs/", "", 100)] == [b"small"]
+
+
+def test_history_is_ordered_by_step_and_deleted_with_its_job(metadata):
+    term, creation = begin_term(metadata), build_creation()
+    change = build_change(creation, tuple(map(build_row, (9, 10, 11, 100))))
+    metadata.write_record(term, creation)
+    metadata.write_record(term, change)
+    assert metadata.read_history("job", 9, 2) == [build_row(10), build_row(11)]
+    metadata.write_record(term, build_change(change, is_deleted=True))
+    assert metadata.read_history("job", 0, 10) == []
+    assert metadata.store.read_range("blobs/", "", 10) == []
+
+
+def test_a_record_with_fewer_fields_from_an_older_release_can_be_changed(metadata):
+    term, creation = begin_term(metadata), build_creation()
+    metadata.write_record(term, creation)
+    fields = msgspec.to_builtins(creation.record)
+    del fields["used_seconds"]
+    metadata.store.apply(Transaction(puts={"jobs/job": msgspec.msgpack.encode(fields)}))
+    ((record, _),) = metadata.load_jobs()
+    metadata.write_record(term, RecordWrite(expected=record, record=replace(record, sequence=1)))
+    assert metadata.read_record("job").sequence == 1
+
+
+def test_a_thousand_nodes_are_stored(metadata):
+    nodes = [build_node(f"node{index:04}") for index in range(1000)]
+    metadata.write_nodes(begin_term(metadata), nodes)
+    assert metadata.read_nodes() == nodes

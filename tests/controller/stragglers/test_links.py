@@ -1,0 +1,126 @@
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.controller.membership import Membership
+from soapstone.controller.stragglers.links import (
+    MEASUREMENT_SECONDS,
+    PEER_COUNT,
+    request_link_measurements,
+)
+from soapstone.controller.timeouts import Timeouts
+from soapstone.protocol.messages import Join, LinksMeasured
+from soapstone.protocol.versions import VERSIONS
+from soapstone.spec.cluster import Cluster
+from tests.support.engines import build_cluster
+
+LINKS = LinksMeasured(network_gbit_s=0.8, network_cpu_seconds_per_gb=4.0, round_trip_ms=2.0)
+
+
+class RecordingEnvironment:
+    def __init__(self):
+        self.now, self.requests = 1.0, []
+
+    def get_time(self):
+        return self.now
+
+    def send(self, names, message):
+        self.requests += [(name, message) for name in names]
+
+
+def join_nodes(nodes):
+    environment = RecordingEnvironment()
+    membership = Membership(environment, Timeouts(), expected_node_count=len(nodes))
+    for node in nodes:
+        fields = {"disk_id": node.name, "store_address": (node.name, 1)}
+        membership.add_member(
+            Join(versions=VERSIONS, node=node, needs_link_measurement=True, **fields)
+        )
+    for _ in range(2):
+        request_link_measurements(environment, membership)
+    return environment, membership
+
+
+def test_each_node_measures_once_against_its_own_rack():
+    nodes = {node.name: node for node in build_cluster(9).nodes}
+    environment, _ = join_nodes(list(nodes.values()))
+    assert [name for name, _ in environment.requests] == list(nodes)
+    pairs = [
+        (name, peer) for name, request in environment.requests for peer, _ in request.addresses
+    ]
+    assert all(name != peer and nodes[name].rack == nodes[peer].rack for name, peer in pairs)
+    assert Counter(peer for _, peer in pairs) == dict.fromkeys(nodes, min(2, PEER_COUNT))
+
+
+def test_planning_waits_for_the_results_and_uses_them():
+    _, membership = join_nodes(build_cluster(2).nodes)
+    for name in ("n0", "n1"):
+        assert not membership.is_settled()
+        membership.record_links(name, LINKS)
+    assert membership.is_settled()
+    cluster = Cluster(()).select_nodes(membership.list_usable())
+    assert (cluster.round_trip_ms, cluster.nodes[0].network_gbit_s) == (2.0, 0.8)
+
+
+def test_planning_does_not_wait_forever():
+    environment, membership = join_nodes(build_cluster(2).nodes)
+    environment.now += 2 * MEASUREMENT_SECONDS + Timeouts().silence_seconds
+    assert membership.is_settled()
+
+
+def test_each_node_also_measures_against_other_racks_with_even_flows():
+    nodes = {node.name: node for node in build_cluster(9).nodes}
+    environment, _ = join_nodes(list(nodes.values()))
+    pairs = [(name, p) for name, r in environment.requests for p, _ in r.cross_rack_addresses]
+    assert all(nodes[name].rack != nodes[peer].rack for name, peer in pairs)
+    assert Counter(peer for _, peer in pairs) == dict.fromkeys(nodes, PEER_COUNT)
+    assert {request.rack_host_count for _, request in environment.requests} == {3}
+
+
+def test_an_uplink_limit_needs_half_of_the_nodes_and_yields_to_a_given_one():
+    def select_nodes(limits, given=None):
+        nodes = [
+            replace(node, cross_rack_round_trip_ms=9.0, rack_uplink_gbit_s=limit)
+            for node, limit in zip(build_cluster(4).nodes, limits, strict=True)
+        ]
+        return Cluster((), given).select_nodes(nodes)
+
+    assert select_nodes([2.0, 3.0, 7.0, None]).rack_uplink_gbit_s == 3.0
+    assert select_nodes([2.0, None, None, None]).rack_uplink_gbit_s is None
+    assert select_nodes([2.0] * 4, given=5.0).rack_uplink_gbit_s == 5.0
+    assert select_nodes([None] * 4).cross_rack_round_trip_ms == 9.0
+
+
+def test_like_nodes_share_their_median_figures_and_an_outlier_keeps_its_own():
+    environment, membership = join_nodes(build_cluster(5).nodes)
+    for name, rate in zip(list(membership.members), [0.6, 0.8, 0.9, 1.4, 0.1], strict=True):
+        membership.record_links(name, replace(LINKS, network_gbit_s=rate))
+    request_link_measurements(environment, membership)
+    assert [node.network_gbit_s for node in membership.list_usable()] == [0.8] * 4 + [0.1]
+
+
+@pytest.mark.parametrize(
+    ("deviation", "expected"), [(0.0, [40, 92, 100, 130, 200]), (0.1, [40, 100, 100, 100, 148])]
+)
+def test_differences_in_speed_count_only_beyond_the_probes_noise(deviation, expected):
+    environment, membership = join_nodes(
+        [
+            replace(node, cores=1, gflops_per_core=gflops, speed_deviation=deviation)
+            for node, gflops in zip(build_cluster(5).nodes, [40, 92, 100, 130, 200], strict=True)
+        ]
+    )
+    for name in list(membership.members):
+        membership.record_links(name, LINKS)
+    request_link_measurements(environment, membership)
+    assert [round(node.gflops_per_core) for node in membership.list_usable()] == expected
+
+
+def test_a_disturbed_probe_gets_a_bounded_deviation_and_each_node_keeps_its_cost_per_byte():
+    nodes = [replace(node, cores=1, speed_deviation=0.25) for node in build_cluster(3).nodes]
+    environment, membership = join_nodes(nodes)
+    for node, seconds in zip(nodes, [4.0, 5.0, 7.0], strict=True):
+        membership.record_links(node.name, replace(LINKS, network_cpu_seconds_per_gb=seconds))
+    request_link_measurements(environment, membership)
+    figures = [(n.speed_deviation, n.network_cpu_seconds_per_gb) for n in membership.list_usable()]
+    assert figures == [(0.12, 4.0), (0.12, 5.0), (0.12, 7.0)]

@@ -1,0 +1,138 @@
+"""Allocation, retention, job identity and the start of a term."""
+
+from types import SimpleNamespace
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.controller.membership import Member, Membership
+from soapstone.controller.queue.allocation import Demand
+from soapstone.controller.queue.scheduler import Scheduler
+from soapstone.controller.replication import retention
+from soapstone.controller.timeouts import Timeouts
+from soapstone.protocol.messages import Heartbeat, Join
+from soapstone.protocol.registry import Registry
+from soapstone.protocol.versions import VERSIONS
+from soapstone.spec import checkpoint_steps
+from soapstone.spec.fingerprint import compute_job_fingerprint
+from soapstone.spec.job import Checkpoint, InputFile, Resources
+from tests.simulation.training import build_job
+from tests.simulation.world import build_node
+
+
+def allocate_names(*demands):
+    grants = Scheduler(Registry()).schedule_jobs(demands, list("abcde"), Registry(), 0.0)
+    return ["".join(sorted(grants[demand.job_id].available)) for demand in demands]
+
+
+def test_one_users_jobs_are_first_come_first_served():
+    assert allocate_names(Demand("1", Resources()), Demand("2", Resources())) == ["abcde", ""]
+    assert allocate_names(
+        Demand("1", Resources(max_nodes=2)),
+        Demand("2", Resources(min_nodes=4)),
+        Demand("3", Resources()),
+    ) == ["ab", "", "cde"]
+
+
+def test_allocation_avoids_moving_jobs():
+    running = Demand("2", Resources(max_nodes=2), frozenset("ab"), is_running=True)
+    recovering = Demand("1", Resources(max_nodes=3), frozenset("ez"))
+    assert allocate_names(recovering, running) == ["cde", "ab"]
+
+
+def test_nodes_that_a_plan_leaves_idle_go_to_the_next_job():
+    running = Demand("1", Resources(), frozenset("bd"), is_running=True)
+    assert allocate_names(running) == ["abcde"]
+    assert allocate_names(running, Demand("2", Resources())) == ["bd", "ace"]
+
+
+def list_kept_steps(job, disk_limit_step):
+    pins, interval = (), checkpoint_steps.get_kept_interval(job)
+    for step in range(interval, job.last_step, interval):
+        stored = SimpleNamespace(step=step)
+        pins = retention.keep_checkpoint(job, pins, stored, has_disk=step <= disk_limit_step)
+    return [pin.stored.step for pin in pins]
+
+
+def test_default_checkpoints_are_spaced_and_stay_within_the_disk():
+    assert list_kept_steps(build_job(100), 100) == []
+    assert list_kept_steps(build_job(1000), 1000) == [250, 500, 750]
+    assert list_kept_steps(build_job(1000), 250) == [750]
+    assert list_kept_steps(build_job(1000), 0) == []
+    assert list_kept_steps(build_job(1000, checkpoint=Checkpoint(keep_latest=0)), 1000) == []
+    assert list_kept_steps(build_job(9, checkpoint=Checkpoint(2, 3)), 0) == [4, 6, 8]
+
+
+def test_nodes_on_one_machine_share_their_free_disk():
+    def build_holders(loopback):
+        nodes = [replace(build_node(name), loopback=loopback) for name in "abcd"]
+        joins = [Join(versions=VERSIONS, node=n, disk_id="", store_address=("", 0)) for n in nodes]
+        return [Member(join, 0.0, 0.0, set(), Heartbeat(free_disk_bytes=200)) for join in joins]
+
+    assert retention.has_disk_for_checkpoint(build_holders(False), state_bytes=100)
+    assert not retention.has_disk_for_checkpoint(build_holders(True), state_bytes=100)
+
+
+def test_the_job_hash_ignores_locations_but_not_content():
+    def hash_with_weights(url, fingerprint, **overrides):
+        job = build_job(**overrides)
+        model = replace(job.model, weights=(InputFile(url, 1, fingerprint),))
+        return compute_job_fingerprint(replace(job, model=model))
+
+    expected = hash_with_weights("/a", "x")
+    assert hash_with_weights("/b", "x", name="other", resources=Resources(2)) == expected
+    assert hash_with_weights("/a", "y") != expected
+    assert hash_with_weights("/a", "x", last_step=9) != expected
+
+
+def measure_start_seconds(join_times, **options):
+    """Return when a controller that knows four nodes starts its jobs."""
+    clock = SimpleNamespace(now=0.0, get_time=lambda: clock.now)
+    nodes = [build_node(name) for name in "abcd"]
+    membership = Membership(clock, Timeouts(), nodes, **options)
+    while True:
+        for node, time in zip(nodes, join_times, strict=False):
+            if time == clock.now:
+                join = Join(versions=VERSIONS, node=node, disk_id="", store_address=("", 1))
+                membership.add_member(join)
+        if membership.has_started():
+            return clock.now
+        clock.now += 0.5
+
+
+def test_a_cold_start_waits_for_slow_nodes_and_a_failover_does_not_wait_for_dead_ones():
+    assert measure_start_seconds([30, 33, 36, 39], expected_node_count=4) == 39
+    assert measure_start_seconds([30, 30, 30], expected_node_count=4) == 35
+    assert measure_start_seconds([], expected_node_count=4) == 120
+    assert measure_start_seconds([0.5] * 4, expected_node_count=4, is_failover=True) == 0.5
+    assert measure_start_seconds([0.5] * 3, expected_node_count=4, is_failover=True) == 1.5
+    assert measure_start_seconds([0.5]) == 5
+
+
+def test_an_exclusion_doubles_when_the_node_fails_again():
+    clock = SimpleNamespace(now=0.0, get_time=lambda: clock.now)
+    membership = Membership(clock, Timeouts(exclusion_seconds=10))
+    node = build_node("a")
+    membership.add_member(Join(versions=VERSIONS, node=node, disk_id="", store_address=("", 1)))
+    durations = []
+    for pause_seconds in (0, 0, 0, 1000):
+        clock.now = started_at = clock.now + pause_seconds
+        membership.exclude("a", "reason")
+        while not membership.list_usable():
+            clock.now += 1
+            membership.end_exclusions()
+        durations.append(clock.now - started_at)
+    assert durations == [10, 20, 40, 10]
+
+
+@pytest.mark.parametrize("departure_time", [1, 7, 60])
+def test_repairs_wait_for_the_first_node_that_leaves(departure_time):
+    clock = SimpleNamespace(now=0.0, get_time=lambda: clock.now)
+    membership, node = Membership(clock, Timeouts(repair_seconds=5)), build_node("a")
+    membership.add_member(Join(versions=VERSIONS, node=node, disk_id="", store_address=("", 1)))
+    clock.now = departure_time
+    membership.remove_member("a")
+    clock.now += 5
+    assert membership.is_awaiting_return()
+    clock.now += 1
+    assert not membership.is_awaiting_return()

@@ -1,0 +1,147 @@
+"""The planner's processes."""
+
+import asyncio
+import subprocess
+import sys
+
+import psutil
+import pytest
+
+from soapstone.controller.environment import PlanFailure, PlanRequest
+from soapstone.controller.planning.planners import COMMAND, PlannerPool, Planners
+from soapstone.models.build import build_graph
+from soapstone.protocol.api import Planning, Specification
+from soapstone.protocol.encoding import (
+    compress_value,
+    decompress_broadcast,
+)
+from soapstone.protocol.ranges import iterate_chunks
+from soapstone.spec.cluster import Cluster
+from soapstone.spec.plan import Plan
+from soapstone.transport.frames import encode_frame
+from tests.simulation.world import build_node
+from tests.support.jobs import build_tiny_job
+
+
+@pytest.fixture
+def job(tmp_path):
+    return build_tiny_job(tmp_path)
+
+
+def build_request(job, names, planning, previous=None):
+    return PlanRequest(
+        job_id="job",
+        specification=compress_value(Specification(job, planning)),
+        cluster=Cluster(tuple(map(build_node, names))),
+        previous=previous,
+        is_background=False,
+    )
+
+
+def test_a_given_plan_is_used_and_repaired_once_it_has_lost_a_node(job):
+    async def request_plans():
+        pool = PlannerPool(COMMAND, 1)
+        first = await pool.plan(build_request(job, "abc", Planning("data")))
+        given = Planning(plan=decompress_broadcast(first.plan, Plan))
+        requests = [("xyz", given), ("xy", given), ("ab", given, first.plan)]
+        results = [await pool.plan(build_request(job, *arguments)) for arguments in requests]
+        await pool.close()
+        return first, *results
+
+    first, adapted, refused, repaired = asyncio.run(request_plans())
+    owned = sorted(chunk for ranges in first.owned_chunks for chunk in iterate_chunks(ranges))
+    assert owned == list(range(len(build_graph(job).chunks)))
+    assert (adapted.nodes, adapted.owned_chunks) == (("x", "y", "z"), first.owned_chunks)
+    assert refused.is_input_error
+    assert set(repaired.nodes) <= {"a", "b"}
+
+
+def test_a_process_that_ends_gives_a_failure(job):
+    pool = PlannerPool((sys.executable, "-c", "pass"), 1)
+    result = asyncio.run(pool.plan(build_request(job, "ab", Planning())))
+    assert isinstance(result, PlanFailure)
+    assert not result.is_input_error
+
+
+def test_processes_that_ended_while_idle_fail_no_request(job):
+    async def request_plan():
+        pool = PlannerPool(COMMAND, 3)
+        for _ in range(3):
+            await pool.start_process()
+        for process in pool._idle:
+            process.kill()
+            await process.wait()
+        result = await pool.plan(build_request(job, "ab", Planning("data")))
+        await pool.close()
+        return result
+
+    assert asyncio.run(request_plan()).nodes == ("a", "b")
+
+
+def test_concurrent_requests_each_start_a_process(job):
+    async def request_plans():
+        pool, request = PlannerPool(COMMAND, 2), build_request(job, "ab", Planning("data"))
+        results = await asyncio.gather(pool.plan(request), pool.plan(request))
+        await pool.close()
+        return results
+
+    assert [result.nodes for result in asyncio.run(request_plans())] == [("a", "b")] * 2
+
+
+@pytest.mark.parametrize(("crash_count", "is_answered"), [(2, True), (3, False)])
+def test_sizing_is_repeated_after_a_planner_crash(monkeypatch, crash_count, is_answered):
+    crash = PlanFailure("the planner ended with status -9", is_input_error=False)
+    refusal = PlanFailure("the model does not fit", is_input_error=True)
+    results = iter([crash] * crash_count + [refusal])
+
+    async def answer_request(pool, request):
+        return next(results)
+
+    monkeypatch.setattr(PlannerPool, "plan", answer_request)
+    assert asyncio.run(Planners().size_job(None)) == (refusal if is_answered else crash)
+
+
+def test_a_cancelled_request_kills_its_process(job):
+    async def cancel_request():
+        pool = PlannerPool((sys.executable, "-c", "import time; time.sleep(1000)"), 1)
+        before = set(psutil.Process().children())
+        await pool.start_process()
+        (process,) = set(psutil.Process().children()) - before
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(pool.plan(build_request(job, "ab", Planning())), 0.1)
+        return process
+
+    assert not asyncio.run(cancel_request()).is_running()
+
+
+def test_a_frozen_process_is_killed_and_replaced(job):
+    async def request_plans():
+        pool = PlannerPool(COMMAND, 1, stall_seconds=3.0)
+        before = set(psutil.Process().children())
+        await pool.start_process()
+        (process,) = set(psutil.Process().children()) - before
+        process.suspend()
+        results = [await pool.plan(build_request(job, "ab", Planning("data"))) for _ in range(2)]
+        await pool.close()
+        return process, *results
+
+    process, failure, outline = asyncio.run(request_plans())
+    assert failure == PlanFailure("the planner was killed: it used no CPU time for 3 s", False)
+    assert not process.is_running()
+    assert outline.nodes == ("a", "b")
+
+
+def test_a_process_in_an_endless_loop_is_killed_at_the_time_limit(job):
+    pool = PlannerPool((sys.executable, "-c", "while True: pass"), 1, 2.0, time_limit_seconds=3.0)
+    result = asyncio.run(pool.plan(build_request(job, "ab", Planning())))
+    assert result == PlanFailure("the planner was killed: it gave no answer in 3 s", False)
+
+
+@pytest.mark.parametrize("sent_bytes", [2, 100, None])
+def test_a_planner_whose_controller_has_ended_exits_without_a_traceback(job, sent_bytes):
+    pipes = dict.fromkeys(("stdin", "stdout", "stderr"), subprocess.PIPE)
+    with subprocess.Popen(COMMAND, **pipes) as process:
+        process.stdout.close()
+        process.stdin.write(encode_frame(build_request(job, "ab", Planning("data")))[:sent_bytes])
+        process.stdin.close()
+        assert process.stderr.read() == b""
