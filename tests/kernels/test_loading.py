@@ -35,7 +35,9 @@ def test_kernels_run_without_a_usable_cache_directory(tmp_path):
 def test_nothing_is_compiled_after_load_kernels():
     program = """
 from numba.core import event
-from soapstone.kernels import loading, peak, pool, self_test
+from soapstone.kernels import peak, self_test
+from soapstone.kernels.jit import loading
+from soapstone.kernels.threadpool import pool
 loading.load_kernels()
 with event.install_recorder("numba:compiler_lock") as recorder:
     loading.load_kernels(on_compile=lambda: print("cold"))

@@ -9,6 +9,7 @@ import numpy as np
 from numba import types
 from numpy.typing import NDArray
 
+from soapstone import kernels
 from soapstone.kernels.jit.cache import FunctionCache
 
 # Array parameters are C-contiguous if 1-D. If 2-D, they have unit column stride and any row stride.
@@ -85,7 +86,7 @@ def compile_function(
     """Return Numba's compilation result for `function`, cached on disk if it is in this package."""
     options = _OPTIONS | {"nogil": releases_gil, "no_cpython_wrapper": not is_python_callable}
     dispatcher = numba.njit(function, **options)
-    if function.__module__.startswith(f"{__package__}."):
+    if function.__module__.startswith(f"{kernels.__name__}."):
         dispatcher._cache = FunctionCache(function)
     dispatcher.compile(parameter_types)
     return dispatcher.overloads[parameter_types]

@@ -34,6 +34,7 @@ import numpy as np
 from numba import types
 from numba.np.numpy_support import as_dtype
 
+from soapstone import kernels
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
 from soapstone.kernels.jit.compiler import (
     compile_function,
@@ -337,7 +338,7 @@ registered_kernels: dict[str, Kernel] = {}
 def kernel(function: Callable[..., Any]) -> Kernel:
     """Decorate the function of one work item. Within a module, `__qualname__` must be unique."""
     result = Kernel(function)
-    is_cached = result.name.startswith(f"{__package__}.")
+    is_cached = result.name.startswith(f"{kernels.__name__}.")
     if is_cached and registered_kernels.setdefault(result.name, result) is not result:
         raise ValueError(f"two kernels have the name {result.name}, which keys the disk cache")
     return result
