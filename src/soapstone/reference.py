@@ -12,8 +12,8 @@ import msgspec
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from soapstone.data.order import list_sample_ids
-from soapstone.data.reader import SampleReader
+from soapstone.data.job_reader import JobReader
+from soapstone.data.schedule import SampleId, SampleSchedule
 from soapstone.graph.batch import MicroBatch, PassContext, get_block_limit
 from soapstone.graph.dimension import TreePath, count_merges
 from soapstone.graph.graph import Chunk, Graph
@@ -246,14 +246,15 @@ class ReferenceTrainer:
         accumulators = _allocate_parameter_arrays(graph, np.int64)
         self.gradients = [_get_chunk_view(gradients, chunk) for chunk in graph.chunks]
         self._accumulators = [_get_chunk_view(accumulators, chunk) for chunk in graph.chunks]
-        self._reader = SampleReader(job.data)
-        self._validation_reader = SampleReader(job.validation or job.data)
+        self._schedule = SampleSchedule(job)
+        self._reader = JobReader(job, training=True)
+        self._validation_reader = JobReader(job, training=False)
         self._walker = _GraphWalker(graph, fields[0], accumulators, self._max_rows)
 
     def run_step(self, step: int) -> tuple[StepMetrics, str]:
         """Apply `step` to `states`, and return its metrics and the digest of the new state."""
         job = self._job
-        sample_ids = list_sample_ids(job.seed, job.data.sample_count, job.get_positions(step))
+        sample_ids = self._schedule.get_step(step)
         loss_sum, target_tokens = self._run_batch(step, sample_ids, training=True)
         chunks = zip(self.gradients, self._accumulators, strict=True)
         square_sum = adamw.convert_gradients(chunks, target_tokens)
@@ -293,26 +294,22 @@ class ReferenceTrainer:
                 target[:] = values
 
     def _compute_validation_loss(self, step: int) -> float:
-        assert self._job.validation is not None
-        indices, batch_size = range(self._job.validation.sample_count), self._job.global_batch_size
         loss_sum = target_tokens = 0
-        for start in indices[::batch_size]:
-            sample_ids = [(0, index) for index in indices[start : start + batch_size]]
+        for sample_ids in self._schedule.iterate_validation_batches():
             batch_loss, batch_tokens = self._run_batch(step, sample_ids, training=False)
             loss_sum, target_tokens = loss_sum + batch_loss, target_tokens + batch_tokens
         return adamw.get_mean_loss(loss_sum, target_tokens)
 
     def _run_batch(
-        self, step: int, sample_ids: Sequence[tuple[int, int]], training: bool
+        self, step: int, sample_ids: Sequence[SampleId], training: bool
     ) -> tuple[int, int]:
         """Return the fixed-point sum of the samples' losses, and their number of targets."""
         reader = self._reader if training else self._validation_reader
-        lengths = reader.get_input_counts([index for _, index in sample_ids])
+        lengths = reader.get_input_counts(sample_ids)
         block_limit = get_block_limit(sum(-(-n // self._job.token_block) for n in lengths))
         loss_sum = 0
         for group in _group_samples(lengths, self._max_rows):
-            samples = [(epoch, i, reader.read_tokens(i)) for epoch, i in sample_ids[group]]
-            batch = MicroBatch(samples, self._job.token_block)
+            batch = MicroBatch(reader.read_samples(sample_ids[group]), self._job.token_block)
             context = PassContext(batch, self._job.seed, training, block_limit)
             self._walker.run_micro_batch(context)
             if context.overflow:

@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from soapstone.data.schedule import SampleId
 from soapstone.planner.planning import plan_job
 from soapstone.runtime import parameters
 from soapstone.runtime.batches import BatchLoader
@@ -74,7 +75,7 @@ def test_a_sample_that_is_counted_twice_stops_the_step(tmp_path, monkeypatch):
     monkeypatch.setattr(
         BatchLoader,
         "_read_micro_batch",
-        lambda self, ids: read_micro_batch(self, [(0, 0)] * len(ids)),
+        lambda self, ids: read_micro_batch(self, [SampleId(0, 0, 0)] * len(ids)),
     )
     job = build_tiny_job(tmp_path)
     with pytest.raises(RuntimeError, match=r"chunk \d+ of step 1 has Coverage"):

@@ -1,18 +1,14 @@
 """`steps.jsonl` and the TensorBoard events: one entry per committed step, without repeats."""
 
 from collections.abc import Iterator, Sequence
-from itertools import islice
 from typing import Self
 
 import msgspec
 
-from soapstone.data.order import list_sample_ids
+from soapstone.data.schedule import SampleSchedule
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.job import Job
-
-_GROUP_SAMPLES = 1 << 16
-"""The sample order is computed for this many samples at once, since each call has a fixed cost."""
 
 SCALAR_NAMES = (
     "loss",
@@ -40,20 +36,16 @@ class StepLine(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 
 
 def build_step_lines(job: Job, rows: Sequence[HistoryRow]) -> Iterator[StepLine]:
-    """Yield the lines of the consecutive, committed `rows`."""
-    group_size = max(1, _GROUP_SAMPLES // job.global_batch_size)
-    for group in (rows[start : start + group_size] for start in range(0, len(rows), group_size)):
-        first, last = (job.get_positions(group[index].metrics.step) for index in (0, -1))
-        positions = range(first.start, last.stop)
-        sample_ids = iter(list_sample_ids(job.seed, job.data.sample_count, positions))
-        for row in group:
-            yield StepLine(
-                **msgspec.structs.asdict(row.metrics),
-                samples=list(islice(sample_ids, job.global_batch_size)),
-                digest=row.digest,
-                node_count=row.node_count,
-                committed_at=row.committed_at,
-            )
+    """Yield the lines of the committed `rows`, whose steps may have gaps."""
+    schedule = SampleSchedule(job)
+    for row in rows:
+        yield StepLine(
+            **msgspec.structs.asdict(row.metrics),
+            samples=[(epoch, index) for _, epoch, index in schedule.get_step(row.metrics.step)],
+            digest=row.digest,
+            node_count=row.node_count,
+            committed_at=row.committed_at,
+        )
 
 
 class StepLog:

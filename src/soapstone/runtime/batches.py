@@ -5,11 +5,12 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from soapstone.data.reader import SampleReader
+from soapstone.data.job_reader import JobReader
+from soapstone.data.schedule import SampleId
 from soapstone.graph.batch import MicroBatch
 from soapstone.program.packing import get_sample_cost, pack_samples
 from soapstone.runtime.coverage import Coverage, get_step_coverage
-from soapstone.spec.job import Dataset, Job
+from soapstone.spec.job import Job
 
 
 class FilledBatch(NamedTuple):
@@ -39,22 +40,22 @@ class BatchLoader:
     def __init__(
         self,
         job: Job,
-        dataset: Dataset,
+        training: bool,
         token_budget: int,
         attention_tokens: float,
     ) -> None:
-        self._reader, self._token_block = SampleReader(dataset), job.token_block
+        self._reader = JobReader(job, training)
+        self._token_block = job.token_block
         self._token_budget = token_budget
-        self._attention_tokens, self._lock = attention_tokens, threading.Lock()
+        self._attention_tokens = attention_tokens
+        self._lock = threading.Lock()
         mean = job.data.mean_sample_tokens
         self._full_cost = token_budget / mean * get_sample_cost(mean, attention_tokens)
 
-    def load_batch(
-        self, sample_ids: Sequence[tuple[int, int]], count: int, local: set[int]
-    ) -> Batch:
-        """Return the (epoch, index) samples in runs of `count` micro-batches, and read `local`."""
+    def load_batch(self, sample_ids: Sequence[SampleId], count: int, local: set[int]) -> Batch:
+        """Return the samples in runs of `count` micro-batches, and read `local`."""
         with self._lock:
-            lengths = self._reader.get_input_counts([index for _, index in sample_ids])
+            lengths = self._reader.get_input_counts(sample_ids)
         packed = pack_samples(lengths, self._token_budget, count, self._attention_tokens)
 
         def read_micro_batch(number: int) -> FilledBatch:
@@ -74,7 +75,7 @@ class BatchLoader:
     def _compute_fill(self, lengths: list[int]) -> float:
         return sum(get_sample_cost(n, self._attention_tokens) for n in lengths) / self._full_cost
 
-    def _read_micro_batch(self, sample_ids: list[tuple[int, int]]) -> MicroBatch:
+    def _read_micro_batch(self, sample_ids: list[SampleId]) -> MicroBatch:
         with self._lock:  # The executor reads reassigned samples while the next step's are read.
-            samples = [(epoch, n, self._reader.read_tokens(n)) for epoch, n in sample_ids]
+            samples = self._reader.read_samples(sample_ids)
         return MicroBatch(samples, self._token_block)

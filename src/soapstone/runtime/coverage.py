@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from soapstone.data.schedule import SampleId
 from soapstone.graph.batch import Indices, MicroBatch
 
 _HASH_MASK = (1 << 64) - 1
@@ -34,11 +35,12 @@ def _hash_blocks(epochs: Indices, indices: Indices, positions: Indices) -> NDArr
 
 
 def get_step_coverage(
-    sample_ids: Sequence[tuple[int, int]], lengths: Sequence[int], token_block: int
+    sample_ids: Sequence[SampleId], lengths: Sequence[int], token_block: int
 ) -> Coverage:
-    """Return the blocks of the (epoch, index) samples with `lengths` input tokens."""
+    """Return the blocks of the samples with `lengths` input tokens."""
     counts = -(-np.array(lengths, np.int64) // token_block)
-    epochs, indices = np.repeat(np.array(sample_ids, np.int64), counts, axis=0).T
+    keys = np.array([(sample.epoch_key, sample.index) for sample in sample_ids], np.int64)
+    epochs, indices = np.repeat(keys.reshape(-1, 2), counts, axis=0).T
     block_indices = np.arange(len(epochs)) - np.repeat(np.cumsum(counts) - counts, counts)
     hashes = _hash_blocks(epochs, indices, block_indices * token_block)
     return Coverage(len(hashes), int(hashes.sum()))

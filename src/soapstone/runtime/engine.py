@@ -5,7 +5,7 @@ import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 
-from soapstone.data.order import list_sample_ids
+from soapstone.data.schedule import SampleSchedule
 from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.models.build import build_graph
 from soapstone.optimizer import adamw
@@ -84,10 +84,10 @@ class Engine:
         self._claims = Claims(self._peers, monitor) if plan.may_reassign else None
         attention_tokens = get_attention_tokens(job, self.graph)
         self._loaders = {
-            training: BatchLoader(job, dataset, plan.strategy.micro_batch_tokens, attention_tokens)
-            for training, dataset in ((True, job.data), (False, job.validation))
-            if dataset
+            training: BatchLoader(job, training, plan.strategy.micro_batch_tokens, attention_tokens)
+            for training in self._lowerings
         }
+        self._sample_schedule = SampleSchedule(job)
         self._reader = ThreadPoolExecutor(1, "sample-reader")
         self._batches: dict[int, Future[Batch]] = {}
         self.states = self._parameters.states
@@ -179,13 +179,9 @@ class Engine:
 
     def compute_validation_loss(self, step: int) -> float:
         """Return the mean loss of the weights of `step` over all validation samples."""
-        sample_count = self._job.validation.sample_count if self._job.validation else 0
         loss_sum, target_tokens, overflow = 0, 0, False
-        for start in range(0, sample_count, self._job.global_batch_size):
-            indices = range(start, min(start + self._job.global_batch_size, sample_count))
-            batch = self._loaders[False].load_batch(
-                [(0, index) for index in indices], *self._assignment.micro_batches
-            )
+        for sample_ids in self._sample_schedule.iterate_validation_batches():
+            batch = self._loaders[False].load_batch(sample_ids, *self._assignment.micro_batches)
             batch_loss, batch_overflow = self._run_batch(batch, training=False)
             loss_sum, target_tokens = loss_sum + batch_loss, target_tokens + batch.target_tokens
             overflow |= batch_overflow
@@ -234,7 +230,7 @@ class Engine:
     def _prefetch_batch(self, step: int) -> None:
         job = self._job
         if step <= job.last_step and step not in self._batches:
-            sample_ids = list_sample_ids(job.seed, job.data.sample_count, job.get_positions(step))
+            sample_ids = self._sample_schedule.get_step(step)
             self._batches[step] = self._reader.submit(
                 self._loaders[True].load_batch, sample_ids, *self._assignment.micro_batches
             )

@@ -1,0 +1,29 @@
+"""Read a job's samples by their ids, from any of its sources."""
+
+from collections.abc import Iterable
+
+from soapstone.data.reader import SampleReader
+from soapstone.data.schedule import SampleId
+from soapstone.data.token_source import Tokens
+from soapstone.spec.job import Job
+
+
+class JobReader:
+    """Reads the training or the validation samples of `job`. It raises as `SampleReader` does."""
+
+    def __init__(self, job: Job, training: bool) -> None:
+        self._readers = [SampleReader(job.data if training else job.validation or job.data)]
+
+    def get_input_counts(self, sample_ids: Iterable[SampleId]) -> list[int]:
+        """Return the number of inputs of each sample, which is also its number of targets."""
+        return [
+            self._readers[source_index].get_input_counts([index])[0]
+            for source_index, _, index in sample_ids
+        ]
+
+    def read_samples(self, sample_ids: Iterable[SampleId]) -> list[tuple[int, int, Tokens]]:
+        """Return the (epoch key, index, tokens) of each sample, as `MicroBatch` takes them."""
+        return [
+            (s.epoch_key, s.index, self._readers[s.source_index].read_tokens(s.index))
+            for s in sample_ids
+        ]
