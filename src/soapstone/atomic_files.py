@@ -1,12 +1,15 @@
-"""Durable changes of files and directories.
+"""Durable changes of files and directories, and their locks.
 
 An fsync of a file does not make its name durable: that takes an fsync of its directory.
 """
 
+import fcntl
 import os
 from pathlib import Path
 
 import msgspec
+
+from soapstone.spec.errors import InputError
 
 
 def write_json(path: Path, value: object, mode: int = 0o666) -> None:
@@ -43,3 +46,17 @@ def sync_path(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def try_lock(descriptor: int, directory: Path) -> bool:
+    """Lock `descriptor`, which guards `directory`. Return False if another process has the lock."""
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    except OSError as error:
+        raise InputError(
+            f"{directory}: cannot lock the directory: {error.strerror}. Its file system must "
+            "support flock: use a local disk, or mount it with locks (Lustre: -o flock)"
+        ) from None
+    return True

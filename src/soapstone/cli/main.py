@@ -6,6 +6,7 @@ import io
 import os
 import signal
 import sys
+import warnings
 from collections.abc import Callable
 from typing import Annotated
 
@@ -24,7 +25,7 @@ from soapstone.cli import (
     tokenize,
     train,
 )
-from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.spec.errors import InputError, InputWarning, SoapstoneError, refuse_invalid_unicode
 
 app = typer.Typer(
     no_args_is_help=True,
@@ -101,8 +102,11 @@ def main() -> None:
         sys.stdout.reconfigure(errors="backslashreplace")  # Names may not fit the locale.
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, signal.default_int_handler)
+    warnings.simplefilter("default", InputWarning)
+    warnings.formatwarning = lambda message, *_, **__: f"warning: {message}\n"
     try:
-        app(prog_name="soapstone")
+        with refuse_invalid_unicode():
+            app(prog_name="soapstone")
     except (SoapstoneError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(2 if isinstance(error, InputError) else 1)

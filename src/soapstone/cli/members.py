@@ -20,10 +20,13 @@ from soapstone.controller.timeouts import Timeouts
 from soapstone.data.roots import parse_root
 from soapstone.node.options import DEFAULT_IO_TIMEOUT_SECONDS, NodeOptions
 from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.spec.settings import read_text_file
 
 SECRET_VARIABLE = "SOAPSTONE_SECRET"
 MIN_SECRET_LENGTH = 16
+MAX_SECRET_BYTES = 1 << 20
 DEFAULT_PORT = 7480
+MAX_PORT = 65535
 WATCH_SECONDS = 0.2
 
 Directory = Annotated[Path, typer.Option("--directory", metavar="DIR", help="Where state is kept.")]
@@ -43,7 +46,11 @@ DataRoots = Annotated[
 
 
 def _build_port_option(description: str) -> object:
-    return typer.Option(min=0, max=65535, help=description)
+    return typer.Option(min=0, max=MAX_PORT, help=description)
+
+
+def _build_float_option(minimum: float, description: str) -> object:
+    return typer.Option(min=minimum, max=1e9, callback=options.check_finite, help=description)
 
 
 def _build_file_option(description: str) -> object:
@@ -69,6 +76,7 @@ def run_local(
     from soapstone.local.machine import divide_machine
     from soapstone.outputs.directory import OutputDirectory
 
+    _check_port_range(port, controller_count)
     directory = OutputDirectory(directory_path)
     shares = divide_machine(directory.state_path, node_count, core_count, memory_bytes)
     roots = tuple(map(parse_root, data_roots or ()))
@@ -87,6 +95,7 @@ def run_local(
 
 
 def run_controller(
+    context: typer.Context,
     directory: Directory,
     secret_file: SecretFile = None,
     token_file: Annotated[
@@ -114,20 +123,27 @@ def run_controller(
         int, typer.Option("--expected-nodes", min=0, help="Nodes to await before the first plan.")
     ] = 0,
     rack_uplink_gbit_s: Annotated[
-        float | None, typer.Option(min=0.001, help="A rack's uplink, for the planner.")
+        float | None, _build_float_option(0.001, "A rack's uplink, for the planner.")
     ] = None,
     data_roots: DataRoots = None,
     silence_seconds: Annotated[
-        float, typer.Option(min=2, help="A member that is silent for this long has failed.")
+        float, _build_float_option(2, "A member that is silent for this long has failed.")
     ] = Timeouts().silence_seconds,
     stall_seconds: Annotated[
-        float, typer.Option(min=2, help="A job without progress for this long is restarted.")
+        float, _build_float_option(2, "A job without progress for this long is restarted.")
     ] = Timeouts().stall_seconds,
 ) -> None:
     """Run one controller of a real cluster."""
     from soapstone.controller import server
     from soapstone.local.roles import configure_logging
 
+    etcd_names = [name for name in context.params if name.startswith("etcd_")]
+    if etcd is None and (flags := options.list_given_options(context, *etcd_names)):
+        raise InputError(f"{flags[0]} requires --etcd")
+    if (etcd_user is None) != (etcd_password_file is None):
+        raise InputError("--etcd-user and --etcd-password-file must be given together")
+    if etcd_key_file is not None and etcd_certificate_file is None:
+        raise InputError("--etcd-key-file requires --etcd-certificate-file")
     etcd_options = None
     if etcd is not None:
         etcd_options = EtcdOptions(
@@ -137,7 +153,7 @@ def run_controller(
             certificate_file=etcd_certificate_file,
             key_file=etcd_key_file,
             user=etcd_user,
-            password=etcd_password_file.read_text("utf-8-sig").strip()
+            password=read_text_file(etcd_password_file, MAX_SECRET_BYTES).strip()
             if etcd_password_file
             else None,
         )
@@ -188,7 +204,7 @@ def run_node(
     ] = None,
     port: Annotated[int, _build_port_option("The first node's store port. 0: any.")] = 0,
     io_timeout_seconds: Annotated[
-        float, typer.Option(min=1, help="A disk or peer without progress for this long has failed.")
+        float, _build_float_option(1, "A disk or peer without progress for this long has failed.")
     ] = DEFAULT_IO_TIMEOUT_SECONDS,
 ) -> None:
     """Run one node of a real cluster, or several that share this host."""
@@ -199,6 +215,7 @@ def run_node(
 
     if not address:
         raise InputError("no cluster given: pass --address or set SOAPSTONE_ADDRESS")
+    _check_port_range(port, count)
     node_options = NodeOptions(
         directory=str(directory.absolute()),
         controllers=_split_list(address),
@@ -239,6 +256,11 @@ def _build_indexed_options(node_options: NodeOptions, index: int) -> NodeOptions
     )
 
 
+def _check_port_range(port: int, count: int) -> None:
+    if port + count - 1 > MAX_PORT:
+        raise InputError(f"--port {port}: {count} consecutive ports would exceed {MAX_PORT}")
+
+
 def _split_list(text: str) -> tuple[str, ...]:
     return tuple(part.strip() for part in text.split(","))
 
@@ -246,9 +268,10 @@ def _split_list(text: str) -> tuple[str, ...]:
 def _read_secret(option: str, path: Path | None, variable: str) -> str:
     """Secrets come from a file or the environment, because process arguments are public."""
     try:
-        secret = (path.read_text("utf-8-sig") if path else os.environ.get(variable, "")).strip()
-    except (OSError, ValueError) as error:
-        raise InputError(f"{option} {path}: {error}") from None
+        text = read_text_file(path, MAX_SECRET_BYTES) if path else os.environ.get(variable, "")
+    except InputError as error:
+        raise InputError(f"{option} {error}") from None
+    secret = text.strip()
     if len(secret) < MIN_SECRET_LENGTH:
         source = f"{option} {path}" if path else f"{option} or {variable}"
         raise InputError(

@@ -1,5 +1,6 @@
 """Arguments and options that several commands share."""
 
+import math
 import ssl
 import sys
 from pathlib import Path
@@ -10,11 +11,14 @@ import typer
 
 from soapstone.protocol.api import Planning
 from soapstone.protocol.identity import JOB_ID_PREFIX
-from soapstone.spec.errors import InputError, refuse_unwritable
+from soapstone.spec.errors import InputError, refuse_unwritable, warn_user
 from soapstone.spec.plan import Plan, StrategyName
+from soapstone.spec.settings import read_text_file
 from soapstone.spec.units import parse_bytes
 
 MAX_NODE_COUNT = 1000
+MAX_PLAN_BYTES = 256 << 20
+MAX_INTEGER = 2**63 - 1
 
 
 def _parse_size(text: str) -> int:
@@ -37,6 +41,20 @@ def _check_ca_file(path: Path | None) -> Path | None:
     except ssl.SSLError:
         raise InputError(f"--ca-file {path}: expected a certificate in PEM format") from None
     return path
+
+
+def check_finite(value: float | None) -> float | None:
+    """Refuse NaN and infinity, which pass the range check of an option."""
+    if value is not None and not math.isfinite(value):
+        raise typer.BadParameter(f"{value}: expected a finite number")
+    return value
+
+
+def list_given_options(context: typer.Context, *names: str) -> list[str]:
+    """Return the flags of the parameters `names` that the command line itself sets."""
+    sources = {name: context.get_parameter_source(name) for name in names}
+    given = {name for name, source in sources.items() if source and source.name == "COMMANDLINE"}
+    return [parameter.opts[0] for parameter in context.command.params if parameter.name in given]
 
 
 def build_size_option(name: str, description: str) -> object:
@@ -62,7 +80,9 @@ AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 Strategy = Annotated[
     StrategyName | None, typer.Option("--strategy", help="The kind of plan. Default: search.")
 ]
-SearchSeed = Annotated[int, typer.Option("--search-seed", min=0, help="The seed of the search.")]
+SearchSeed = Annotated[
+    int, typer.Option("--search-seed", min=0, max=MAX_INTEGER, help="The seed of the search.")
+]
 PlanPath = Annotated[
     Path | None, typer.Option("--plan", metavar="PLAN.json", help="Use a plan that `plan` wrote.")
 ]
@@ -81,7 +101,10 @@ AcceptTimestamps = Annotated[
         help="Confirm that input files with new modification times or ETags are unchanged.",
     ),
 ]
-Step = Annotated[int | None, typer.Option("--step", min=1, help="A kept step. Default: the last.")]
+Step = Annotated[
+    int | None,
+    typer.Option("--step", min=1, max=MAX_INTEGER, help="A kept step. Default: the last."),
+]
 
 NodeCount = Annotated[
     int | None,
@@ -121,13 +144,17 @@ def build_planning(
     strategy: StrategyName | None, search_seed: int, plan_path: Path | None
 ) -> Planning:
     """Return the planning options of `--strategy`, `--search-seed` and `--plan`."""
+    if search_seed and (plan_path or strategy not in (None, "search", "random")):
+        warn_user(f"--search-seed {search_seed} affects only --strategy search and random")
     if plan_path is None:
         return Planning(strategy or "search", search_seed)
     if strategy is not None:
         raise InputError(f"--plan {plan_path} and --strategy {strategy} exclude each other")
     try:
-        plan = msgspec.json.decode(plan_path.read_text(encoding="utf-8-sig"), type=Plan)
-    except (OSError, ValueError) as error:
+        plan = msgspec.json.decode(read_text_file(plan_path, MAX_PLAN_BYTES), type=Plan)
+    except InputError as error:
+        raise InputError(f"--plan {error}") from None
+    except (ValueError, RecursionError) as error:
         raise InputError(f"--plan {plan_path}: {error}") from None
     return Planning(search_seed=search_seed, plan=plan)
 

@@ -9,14 +9,15 @@ from msgspec.structs import asdict
 
 from soapstone.cli import options
 from soapstone.cli.connection import create_client
-from soapstone.spec.cluster import Cluster
 from soapstone.spec.cluster_file import read_cluster
-from soapstone.spec.errors import InputError, prefix_errors
+from soapstone.spec.errors import InputError, prefix_errors, warn_user
 
 REDIRECTED_WIDTH = 160
+_NODE_LIMIT_HINT = "--set resources.max_nodes=N plans for part of a cluster"
 
 
 def run_plan(
+    context: typer.Context,
     job_path: options.JobPath,
     cluster_path: Annotated[
         Path | None,
@@ -55,19 +56,30 @@ def run_plan(
 
     from soapstone.controller.dashboard.picture import draw_plan
     from soapstone.jobs.resolve import resolve_job
+    from soapstone.local.machine import divide_machine
     from soapstone.planner.memory.fit import select_allowed_nodes
     from soapstone.planner.planning import adapt_plan, find_plan, simulate_plan
     from soapstone.planner.report.explain import explain_plan
     from soapstone.planner.report.rendering import render_explanation
     from soapstone.planner.report.timeline import build_predicted_trace
 
+    machine_flags = options.list_given_options(context, "node_count", "core_count", "memory_bytes")
+    flags = [*options.list_given_options(context, "cluster_path", "address"), *machine_flags[:1]]
+    if len(flags) > 1:
+        raise InputError(
+            f"{flags[0]} excludes {flags[1]}, which describes other hardware; {_NODE_LIMIT_HINT}"
+        )
     planning = options.build_planning(strategy, search_seed, plan_path)
     job = resolve_job(job_path, overrides or (), reads_data=not without_data)
-    if node_count or core_count or memory_bytes or not (cluster_path or address):
+    if machine_flags or not (cluster_path or address):
         required_count = planning.count_required_nodes(job.resources.min_nodes)
-        cluster = _describe_machine(
-            cluster_path, node_count, core_count, memory_bytes, required_count
-        )
+        shares = divide_machine(None, node_count, core_count, memory_bytes, required_count)
+        cluster = shares.estimate_cluster()
+        if address:
+            warn_user(
+                f"{machine_flags[0]} plans for this machine, not for SOAPSTONE_ADDRESS={address}; "
+                + _NODE_LIMIT_HINT
+            )
     elif cluster_path is not None:
         cluster = read_cluster(cluster_path)
     else:
@@ -91,20 +103,3 @@ def run_plan(
     else:
         width = None if sys.stdout.isatty() else REDIRECTED_WIDTH
         Console(width=width).print(render_explanation(explanation))
-
-
-def _describe_machine(
-    cluster_path: Path | None,
-    node_count: int | None,
-    core_count: int | None,
-    memory_bytes: int | None,
-    required_count: int,
-) -> Cluster:
-    from soapstone.local.machine import divide_machine
-
-    if cluster_path is not None:
-        raise InputError(
-            f"--cluster {cluster_path} excludes --nodes, --cores-per-node and --memory-per-node"
-        )
-    shares = divide_machine(None, node_count, core_count, memory_bytes, required_count)
-    return shares.estimate_cluster()

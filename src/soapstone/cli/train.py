@@ -1,14 +1,17 @@
 """`soapstone train`: one job on an embedded cluster, from start or resume to the export."""
 
+import math
 from functools import cache, partial
 from typing import Annotated
 
 import typer
 
 from soapstone.cli import options
+from soapstone.spec.errors import InputError
 
 
 def run_train(
+    context: typer.Context,
     job_path: options.JobPath,
     output: options.OutputPath,
     node_count: options.NodeCount = None,
@@ -39,6 +42,13 @@ def run_train(
     from soapstone.local.machine import divide_machine
     from soapstone.outputs.directory import OutputDirectory
 
+    if resume_from is None and (flags := options.list_given_options(context, "address", "ca_file")):
+        raise InputError(
+            f"{flags[0]} requires --resume-from: `train` runs on this machine, and `submit` on a "
+            "cluster"
+        )
+    if math.isnan(pause_timeout_seconds):
+        raise InputError("--pause-timeout nan: expected a number of seconds")
     directory = OutputDirectory(output)
     training = Training(
         job_path,

@@ -1,7 +1,6 @@
 """Starts a controller process: its directory, metadata store, sockets and planner."""
 
 import asyncio
-import fcntl
 import gc
 import ipaddress
 import resource
@@ -15,7 +14,7 @@ from pathlib import Path
 
 from aiohttp import web
 
-from soapstone.atomic_files import create_directory, write_atomically
+from soapstone.atomic_files import create_directory, try_lock, write_atomically
 from soapstone.controller.election import Controller
 from soapstone.controller.http.application import build_application
 from soapstone.controller.metadata.layout import Metadata
@@ -130,10 +129,8 @@ def _claim_directory(directory: Path) -> Iterator[str]:
     """Lock `directory` for this process, and yield the controller's name, which it keeps."""
     create_directory(directory)
     with (directory / "name").open("a+") as file:
-        try:
-            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError:
-            raise InputError(f"another controller is using the directory {directory}") from None
+        if not try_lock(file.fileno(), directory):
+            raise InputError(f"another controller is using the directory {directory}")
         file.seek(0)
         name = file.read()
         if not name:

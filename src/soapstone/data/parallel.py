@@ -85,7 +85,14 @@ def _fork_pool(function: Callable[[Any], Any], process_count: int) -> Iterator[E
     # A spawned process would run the main script of the Python client's user again.
     context = multiprocessing.get_context("fork")
     try:
-        with ProcessPoolExecutor(process_count, context, _prepare_child, (function,)) as processes:
+        processes = ProcessPoolExecutor(process_count, context, _prepare_child, (function,))
+    except (OSError, NotImplementedError) as error:
+        raise SoapstoneError(
+            f"cannot start {process_count} processes to read the input: {error}. Their locks need "
+            "a writable /dev/shm; on one CPU (`taskset -c N`), no process is started"
+        ) from None
+    try:
+        with processes:
             yield processes
     except BrokenExecutor as error:
         raise SoapstoneError(

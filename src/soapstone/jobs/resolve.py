@@ -14,14 +14,16 @@ from soapstone.data.roots import is_url
 from soapstone.data.tokenizer import BYTES_TOKENIZER
 from soapstone.jobs.compare import format_changes, list_data_changes, list_model_changes
 from soapstone.jobs.file_versions import check_same_files
+from soapstone.jobs.ineffective_keys import warn_of_ineffective_keys
 from soapstone.kernels.constants import ARITHMETIC_VERSION
 from soapstone.models.config import get_default_blocks, get_vocabulary_size, read_model
-from soapstone.spec.errors import InputError, prefix_errors
+from soapstone.spec.errors import InputError, prefix_errors, refuse_invalid_unicode
 from soapstone.spec.job import Dataset, Job, Model
 from soapstone.spec.job_file import JobFile, read_job_file
 from soapstone.spec.settings import format_setting
 
 
+@refuse_invalid_unicode()
 def resolve_job(
     path: Path,
     overrides: Sequence[str] = (),
@@ -52,7 +54,9 @@ def resolve_job(
             )
         elif origin is not None:
             job = _continue_from(job, *origin)
-        return _apply_length(job, file)
+        job = _apply_length(job, file)
+    warn_of_ineffective_keys(job)
+    return job
 
 
 def _build_job(path: Path, file: JobFile, pinned: Job | None, reads_data: bool) -> Job:
@@ -117,7 +121,9 @@ def _read_model(directory: Path, file: JobFile) -> Model:
 
 
 def _resolve_path(directory: Path, name: str) -> str:
-    return name if is_url(name) else get_absolute_url(str(directory / Path(name).expanduser()))
+    url = name if is_url(name) else get_absolute_url(str(directory / Path(name).expanduser()))
+    url.encode()  # A job is stored as UTF-8, so other bytes fail here, before any work.
+    return url
 
 
 def _resolve_pattern(directory: Path, pattern: str) -> str:

@@ -7,6 +7,9 @@ from typing import Any, Literal
 
 from soapstone.graph.operators.rotary import RotarySettings
 from soapstone.models.config_keys import ConfigKeys
+from soapstone.spec.nesting import check_nested_values
+
+MAX_LAYER_COUNT = 2048
 
 ActivationName = Literal["silu", "gelu", "gelu_tanh", "relu"]
 
@@ -79,7 +82,11 @@ class Architecture:
 
 def parse_architecture(config: Mapping[str, Any], source: str = "model config") -> Architecture:
     """Validate `config`, which came from the file `source`, and return its architecture."""
+    check_nested_values(source, config)
     keys = ConfigKeys(config, source)
+    for key in ("num_hidden_layers", "n_layer"):
+        if type(config.get(key)) is int and config[key] > MAX_LAYER_COUNT:
+            keys.refuse(key, f"exceeds the limit of {MAX_LAYER_COUNT} layers")
     parsers = {"gpt2": _parse_gpt2, **dict.fromkeys(_FAMILY_DEFAULTS, _parse_llama_like)}
     architecture: Architecture = keys.get_choice("model_type", parsers)(keys)
     keys.refuse_unused_keys()

@@ -1,6 +1,5 @@
 """The layout of an output directory, and its lock."""
 
-import fcntl
 import os
 import time
 from pathlib import Path
@@ -8,7 +7,7 @@ from typing import Self
 
 import msgspec
 
-from soapstone.atomic_files import create_directory
+from soapstone.atomic_files import create_directory, try_lock
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 
@@ -40,7 +39,7 @@ class OutputDirectory:
             raise InputError(f"{self.path}: cannot use the directory: {error.strerror}") from None
         # The members of a killed cluster hold the lock for the moment that they need to exit.
         deadline = time.monotonic() + LOCK_TIMEOUT_SECONDS
-        while not _try_lock(self.lock_descriptor):
+        while not try_lock(self.lock_descriptor, self.path):
             if time.monotonic() > deadline:
                 os.close(self.lock_descriptor)
                 raise InputError(f"{self.path}: another soapstone command is using the directory")
@@ -76,14 +75,6 @@ class OutputDirectory:
         """Return whether a command is using the directory, which must exist."""
         descriptor = os.open(self.path, os.O_RDONLY)
         try:
-            return not _try_lock(descriptor)
+            return not try_lock(descriptor, self.path)
         finally:
             os.close(descriptor)
-
-
-def _try_lock(descriptor: int) -> bool:
-    try:
-        fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        return False
-    return True

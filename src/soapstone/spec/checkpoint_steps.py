@@ -3,6 +3,7 @@
 from soapstone.spec.job import Job
 
 DEFAULT_KEPT_COUNT = 3
+MAX_KEPT_COUNT = 64
 MIN_DEFAULT_INTERVAL = 100
 
 

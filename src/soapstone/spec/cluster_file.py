@@ -9,15 +9,18 @@ from typing import Annotated
 import msgspec
 
 from soapstone.spec.cluster import DEFAULT_NETWORK_CPU_SECONDS_PER_GB, Cluster, Node
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import InputError, warn_user
 from soapstone.spec.settings import (
-    NonNegativeFloat,
-    PositiveFloat,
     PositiveInt,
     Size,
     format_setting,
     read_settings,
 )
+
+MAX_NODE_COUNT = 100_000
+
+Rate = Annotated[float, msgspec.Meta(ge=1e-6, le=1e12)]
+Cost = Annotated[float, msgspec.Meta(ge=0, le=1e6)]
 
 _RATE_KEYS = (
     "gflops_per_core",
@@ -32,26 +35,26 @@ _RATE_KEYS = (
 class NodeGroup(msgspec.Struct, frozen=True, kw_only=True):
     """One `[[nodes]]` table: `count` like nodes, whose hosts and racks no other group shares."""
 
-    count: Annotated[int, msgspec.Meta(ge=1, le=100_000)]
-    cores: PositiveInt
+    count: Annotated[int, msgspec.Meta(ge=1, le=MAX_NODE_COUNT)]
+    cores: Annotated[int, msgspec.Meta(ge=1, le=1_000_000)]
     memory: Size
-    gflops_per_core: PositiveFloat
-    network_gbit_s: PositiveFloat
-    disk_write_mb_s: PositiveFloat
+    gflops_per_core: Rate
+    network_gbit_s: Rate
+    disk_write_mb_s: Rate
     disk: Size
     nodes_per_rack: PositiveInt | None = None
     nodes_per_host: PositiveInt = 1
-    network_cpu_seconds_per_gb: NonNegativeFloat = DEFAULT_NETWORK_CPU_SECONDS_PER_GB
-    bfloat16_speedup: PositiveFloat = 1.0
+    network_cpu_seconds_per_gb: Cost = DEFAULT_NETWORK_CPU_SECONDS_PER_GB
+    bfloat16_speedup: Rate = 1.0
     speed_deviation: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
 
 
 class NetworkTable(msgspec.Struct, frozen=True):
     """The `[network]` table."""
 
-    rack_uplink_gbit_s: PositiveFloat | None = None
-    round_trip_ms: NonNegativeFloat = 0.1
-    cross_rack_round_trip_ms: NonNegativeFloat | None = None
+    rack_uplink_gbit_s: Rate | None = None
+    round_trip_ms: Cost = 0.1
+    cross_rack_round_trip_ms: Cost | None = None
 
 
 class ClusterFile(msgspec.Struct, frozen=True):
@@ -64,6 +67,14 @@ class ClusterFile(msgspec.Struct, frozen=True):
 def read_cluster(path: Path) -> Cluster:
     """Read the cluster file `path`. Its nodes are named node0, node1, ... in file order."""
     file = read_settings(path, ClusterFile)
+    if (node_count := sum(group.count for group in file.nodes)) > MAX_NODE_COUNT:
+        raise InputError(
+            f"{path}: the groups have {node_count} nodes; the limit is {MAX_NODE_COUNT}"
+        )
+    if not any(group.nodes_per_rack for group in file.nodes):
+        for key in ("rack_uplink_gbit_s", "cross_rack_round_trip_ms"):
+            if getattr(file.network, key) is not None:
+                warn_user(f"{path}: network.{key} has no effect: no group sets nodes_per_rack")
     nodes: list[Node] = []
     for group_index, group in enumerate(file.nodes):
         if group.nodes_per_rack is not None and group.nodes_per_rack % group.nodes_per_host:

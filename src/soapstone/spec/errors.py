@@ -1,5 +1,7 @@
 """Errors that users see as one message, without a traceback."""
 
+import sys
+import warnings
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -32,6 +34,15 @@ class MiscomputationError(SoapstoneError):
     """A repeated computation on this node gave other bits. The node is quarantined."""
 
 
+class InputWarning(UserWarning):
+    """Valid input that does not do what it appears to. The message says what happens instead."""
+
+
+def warn_user(message: str) -> None:
+    """Issue an InputWarning, which commands print as one line on standard error."""
+    warnings.warn(message, InputWarning, stacklevel=2)
+
+
 @contextmanager
 def prefix_errors(prefix: object) -> Iterator[None]:
     """Start the message of any InputError in the body with `prefix`, such as a file's path."""
@@ -48,3 +59,17 @@ def refuse_unwritable(option: str, path: object) -> Iterator[None]:
         yield
     except OSError as error:
         raise InputError(f"{option} {path}: cannot write: {error.strerror or error}") from None
+
+
+@contextmanager
+def refuse_invalid_unicode() -> Iterator[None]:
+    """Turn the failure to encode a path or an argument in the body into an InputError."""
+    try:
+        yield
+    except UnicodeEncodeError as error:
+        text = error.object[max(0, error.start - 200) : error.end + 100]
+        raise InputError(
+            f"{text!a} cannot be encoded as {error.encoding}: paths and names must be UTF-8 text, "
+            f"and the locale's encoding is {sys.getfilesystemencoding()}. Rename it, or use a "
+            "UTF-8 locale such as LC_ALL=C.UTF-8"
+        ) from None

@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Optimizer, Resources
 from soapstone.spec.settings import (
@@ -116,6 +117,9 @@ def _check_related_keys(source: str, file: JobFile) -> None:
 
 def check_scheduling_keys(source: str, checkpoint: Checkpoint, resources: ResourcesTable) -> None:
     """Refuse keys of `[checkpoint]` and `[resources]` that contradict each other."""
+    if (checkpoint.keep_latest or 0) > MAX_KEPT_COUNT:
+        reason = f"expected at most {MAX_KEPT_COUNT}; checkpoint.backup_every has no limit"
+        raise _build_error(source, "checkpoint.keep_latest", checkpoint.keep_latest, reason)
     if checkpoint.backup_every is not None and checkpoint.backup_url is None:
         reason = "requires checkpoint.backup_url"
         raise _build_error(source, "checkpoint.backup_every", checkpoint.backup_every, reason)

@@ -23,7 +23,7 @@ class Phase(IntEnum):
     WEIGHT_GRADIENT = 2
 
 
-class Split(msgspec.Struct, frozen=True, omit_defaults=True):
+class Split(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """How one operator is divided among the nodes of a replica.
 
     `token_degree` cuts the micro-batch at token-block boundaries, between or inside samples.
@@ -38,7 +38,7 @@ class Split(msgspec.Struct, frozen=True, omit_defaults=True):
     recompute: bool = False
 
 
-class Stage(msgspec.Struct, frozen=True, omit_defaults=True):
+class Stage(msgspec.Struct, frozen=True, omit_defaults=True, forbid_unknown_fields=True):
     """Consecutive operators, one for each of `splits`, on replicas of equal width.
 
     `replicas[r][rank]` is a node index. A node is in at most one replica of a stage, and in any
@@ -59,7 +59,7 @@ class Stage(msgspec.Struct, frozen=True, omit_defaults=True):
         return len(self.replicas[0])
 
 
-class Strategy(msgspec.Struct, frozen=True):
+class Strategy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Stages that cover the graph's operators in order, and the token budget of a micro-batch.
 
     Resident accumulators go to their owners directly, around a ring of the nodes that have them,
@@ -91,7 +91,7 @@ class Task(msgspec.Struct, frozen=True, array_like=True):
     phase: Phase
 
 
-class Schedule(msgspec.Struct, frozen=True):
+class Schedule(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The replica `routes[stage][micro_batch]` of every micro-batch, and the order of all tasks.
 
     `order` is a topological order: forward tasks follow those of earlier stages, input-gradient
@@ -116,7 +116,7 @@ class Prediction(msgspec.Struct, frozen=True):
     job_seconds: float
 
 
-class Plan(msgspec.Struct, frozen=True, kw_only=True):
+class Plan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """Everything that a worker needs besides the job.
 
     Node indices refer to `nodes`, each of which runs a worker; `node_count` of them compute.

@@ -1,6 +1,7 @@
 """Reads TOML files into typed structs. Every error names the file, the key and the value."""
 
 import difflib
+import io
 import json
 import math
 import re
@@ -13,13 +14,20 @@ from typing import Annotated, Any, Literal, TypeVar, Union, get_args, get_origin
 import msgspec
 
 from soapstone.spec.errors import InputError
-from soapstone.spec.units import parse_bytes, parse_seconds
+from soapstone.spec.nesting import MAX_NESTING_DEPTH, check_nested_values
+from soapstone.spec.units import format_bytes, parse_bytes, parse_seconds
 
 PositiveInt = Annotated[int, msgspec.Meta(ge=1, le=2**62)]
 NonNegativeInt = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 PositiveFloat = Annotated[float, msgspec.Meta(gt=0)]
 NonNegativeFloat = Annotated[float, msgspec.Meta(ge=0)]
 Text = Annotated[str, msgspec.Meta(min_length=1)]
+
+MAX_SETTINGS_BYTES = 32 << 20
+
+# The parser's time and memory grow with the square of the number of a key's parts.
+_KEY_PART = r"""[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')[ \t]*+"""
+_LONG_KEY = re.compile(rf"(?:^|[\[{{,])(?:{_KEY_PART}\.){{{MAX_NESTING_DEPTH}}}", re.MULTILINE)
 
 Schema = TypeVar("Schema", bound=msgspec.Struct)
 
@@ -32,15 +40,25 @@ class Duration(float):
     """A number of seconds, written with a unit."""
 
 
-def read_settings(path: Path, schema: type[Schema], overrides: Sequence[str] = ()) -> Schema:
-    """Read the TOML file `path` as `schema`, after applying the `key=value` `overrides`."""
+def read_text_file(path: Path, max_bytes: int) -> str:
+    """Return the UTF-8 text of `path`, or raise InputError if it has more than `max_bytes`."""
     try:
-        text = path.read_text(encoding="utf-8-sig")
-        table = tomllib.loads(text)
+        with path.open("rb") as file:
+            content = file.read(max_bytes + 1)
+        if len(content) > max_bytes:
+            raise InputError(f"{path}: the file exceeds the limit of {format_bytes(max_bytes)}")
+        return io.TextIOWrapper(io.BytesIO(content), "utf-8-sig").read()
     except OSError as error:
         raise InputError(f"{path}: cannot read the file: {error.strerror}") from None
     except UnicodeDecodeError as error:
         raise InputError(f"{path}: not UTF-8 text (byte {error.start}); save it as UTF-8") from None
+
+
+def read_settings(path: Path, schema: type[Schema], overrides: Sequence[str] = ()) -> Schema:
+    """Read the TOML file `path` as `schema`, after applying the `key=value` `overrides`."""
+    text = read_text_file(path, MAX_SETTINGS_BYTES)
+    try:
+        table = _parse_toml(str(path), text)
     except tomllib.TOMLDecodeError as error:
         # The escaped line shows invisible causes, such as a no-break space.
         location = re.search(r"at line (\d+)", str(error))
@@ -62,10 +80,28 @@ def format_setting(key: str, value: object) -> str:
     return f"{key} = {json.dumps(value, ensure_ascii=False, default=str)}"
 
 
+def _parse_toml(source: str, text: str) -> dict[str, Any]:
+    """Return the table of `text`. Raise TOMLDecodeError, or InputError if it exceeds a limit."""
+    nesting_error = InputError(f"{source}: nested more than {MAX_NESTING_DEPTH} levels deep")
+    if _LONG_KEY.search(text):
+        raise nesting_error
+    try:
+        table = tomllib.loads(text)
+    except tomllib.TOMLDecodeError:
+        raise
+    except RecursionError:
+        raise nesting_error from None
+    except ValueError:
+        line = next(line for line in text.split("\n") if re.search(r"[\d_]{640}", line))
+        raise InputError(f"{source}: {line[:60]}...: the integer exceeds 64 bits") from None
+    check_nested_values(source, table)
+    return table
+
+
 def _apply_override(table: dict[str, Any], override: str) -> str:
     """Store `override` in `table` and return its key. An empty value removes the key."""
     key, separator, text = (part.strip() for part in override.partition("="))
-    if not key or not separator:
+    if not key or not separator or key.count(".") >= MAX_NESTING_DEPTH:
         raise InputError(f"--set {override}: expected key=value, such as optimizer.epsilon=1e-6")
     *table_names, name = key.split(".")
     for table_name in table_names:
@@ -76,7 +112,7 @@ def _apply_override(table: dict[str, Any], override: str) -> str:
         table[name] = None
         return key
     try:
-        table[name] = tomllib.loads(f"value = {text}")["value"]
+        table[name] = _parse_toml(f"--set {key}", f"value = {text}")["value"]
     except tomllib.TOMLDecodeError:
         table[name] = text  # The shell has removed the quotes of a string.
     return key
@@ -147,6 +183,8 @@ def _convert_leaf(value: object, annotation: Any) -> object:
         raise ValueError(f"expected one of {', '.join(get_args(annotation))}")
     if annotation == list[Text] and isinstance(value, str):
         value = [value]
+    if "\0" in "".join(map(str, value if isinstance(value, list) else [value])):
+        raise ValueError("expected text without a null character")
     result = msgspec.convert(value, annotation, strict=False)
     if isinstance(result, float) and not math.isfinite(result):
         raise ValueError("expected a finite number")

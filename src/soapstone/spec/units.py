@@ -3,7 +3,10 @@
 import re
 from decimal import Decimal
 
-_QUANTITY = re.compile(r"\s*(\d+(?:\.\d+)?)\s*([a-zA-Z]*)\s*")
+MAX_BYTES = 1000 << 50
+MAX_DAYS = 1_000_000
+
+_QUANTITY = re.compile(r"\s*(\d{1,100}(?:\.\d+)?)\s*([a-zA-Z]*)\s*")
 _BYTE_UNITS = {
     "b": 1,
     **{f"{prefix}b": 1000**power for power, prefix in enumerate("kmgtp", 1)},
@@ -24,13 +27,20 @@ _SECOND_UNITS = {
 
 def parse_bytes(text: str) -> int:
     """Return the bytes in `text`. The unit is required, because `256` and `256G` are ambiguous."""
-    return int(_parse_quantity(text, _BYTE_UNITS, 'a size with a unit, such as "256GB" or "2 GiB"'))
+    expected = 'a size with a unit, such as "256GB" or "2 GiB"'
+    byte_count = _parse_quantity(text, _BYTE_UNITS, expected)
+    if byte_count > MAX_BYTES:
+        raise ValueError(f"expected at most {format_bytes(MAX_BYTES)}")
+    return int(byte_count)
 
 
 def parse_seconds(text: str) -> float:
     """Return the seconds in `text`. The unit is required."""
     expected = 'a duration with a unit, such as "90m", "12h" or "3 days"'
-    return float(_parse_quantity(text, _SECOND_UNITS, expected))
+    seconds = _parse_quantity(text, _SECOND_UNITS, expected)
+    if seconds > MAX_DAYS * _SECOND_UNITS["days"]:
+        raise ValueError(f"expected at most {MAX_DAYS} days")
+    return float(seconds)
 
 
 def format_bytes(byte_count: float) -> str:

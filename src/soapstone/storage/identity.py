@@ -1,6 +1,5 @@
 """The identity of a node's directory, and the lock that admits one process to it."""
 
-import fcntl
 import logging
 import secrets
 import socket
@@ -9,7 +8,7 @@ from typing import BinaryIO
 
 import msgspec
 
-from soapstone.atomic_files import create_directory, write_atomically
+from soapstone.atomic_files import create_directory, try_lock, write_atomically
 from soapstone.protocol.versions import STORAGE_VERSION
 from soapstone.spec.errors import InputError
 
@@ -34,11 +33,9 @@ def lock_directory(directory: Path) -> BinaryIO:
         lock_file = (directory / "lock").open("ab")
     except OSError as error:
         raise InputError(f"node directory {directory} is not writable: {error}") from error
-    try:
-        fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
+    if not try_lock(lock_file.fileno(), directory):
         lock_file.close()
-        raise InputError(f"node directory {directory} is in use by another process") from None
+        raise InputError(f"node directory {directory} is in use by another process")
     return lock_file
 
 

@@ -23,7 +23,7 @@ from soapstone.controller.job.plans import MAX_PLANNER_FAILURES
 from soapstone.protocol.record import Sizing
 from soapstone.transport.frames import LENGTH_BYTES, decode_length, encode_frame
 
-COMMAND = (sys.executable, "-m", "soapstone.controller.planning.planner_process")
+COMMAND = (sys.executable, "-P", "-m", "soapstone.controller.planning.planner_process")
 MAX_FOREGROUND_PROCESSES = 4
 # Submissions leave the other foreground processes to recoveries.
 MAX_SIZING_PROCESSES = 2

@@ -8,6 +8,7 @@ from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.protocol.record import JobRecord, Pin, StoredCheckpoint
 from soapstone.spec.checkpoint_steps import (
     DEFAULT_KEPT_COUNT,
+    MAX_KEPT_COUNT,
     get_backup_interval,
 )
 from soapstone.spec.cluster import Node
@@ -16,7 +17,6 @@ from soapstone.spec.job import Job
 
 KEPT_PREFIX = "kept-"
 BACKUP_PREFIX = "backup-"
-MAX_KEPT_COUNT = 64
 MAX_PIN_COUNT = 100
 # Free disk that a default checkpoint needs, in steps: itself, the next step, and one of slack.
 REQUIRED_FREE_STEPS = 3

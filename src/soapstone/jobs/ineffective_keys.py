@@ -1,0 +1,87 @@
+"""Warnings about job-file keys that are valid, but do less than they appear to."""
+
+from collections.abc import Iterator
+
+from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT, get_kept_interval
+from soapstone.spec.errors import warn_user
+from soapstone.spec.job import Job
+from soapstone.spec.settings import format_setting
+
+_Finding = tuple[str, object, str]
+"""A key, its value, and what the job does instead."""
+
+
+def warn_of_ineffective_keys(job: Job) -> None:
+    """Issue an InputWarning for each key of `job` that cannot take its full effect."""
+    for key, value, effect in (*_check_schedule(job), *_check_intervals(job), *_check_data(job)):
+        warn_user(f"{format_setting(key, value)}: {effect}")
+
+
+def _check_schedule(job: Job) -> Iterator[_Finding]:
+    settings = job.optimizer
+    remaining_count = job.last_step - settings.warmup_steps
+    if remaining_count < 0:
+        fraction = job.last_step / settings.warmup_steps
+        effect = f"the job ends at step {job.last_step}, at {fraction:.0%} of learning_rate"
+        yield "optimizer.warmup_steps", settings.warmup_steps, effect
+    if settings.schedule == "constant" or remaining_count <= 0:
+        cause = "no step follows the warm-up" if remaining_count <= 0 else 'schedule = "constant"'
+        for name in ("decay_steps", "min_learning_rate"):
+            if value := getattr(settings, name):
+                yield f"optimizer.{name}", value, f"the learning rate never decays, because {cause}"
+    elif settings.decay_steps and (mismatch := _describe_decay(job, settings.decay_steps)):
+        yield "optimizer.decay_steps", settings.decay_steps, mismatch
+
+
+def _describe_decay(job: Job, decay_steps: int) -> str | None:
+    """Return how a decay of `decay_steps` misses the end of `job`, or None if it fits."""
+    settings = job.optimizer
+    remaining_count = job.last_step - settings.warmup_steps
+    is_wsd = settings.schedule == "wsd"
+    if decay_steps > remaining_count:
+        cause = f"only {remaining_count} steps follow the warm-up"
+        if is_wsd:
+            return f"{cause}, so the decay takes all of them and no step has a constant rate"
+        return f"{cause}, so the job ends before the rate reaches min_learning_rate"
+    if decay_steps < remaining_count and not is_wsd and not settings.min_learning_rate:
+        first_step = settings.warmup_steps + decay_steps + 1
+        return f"steps {first_step} to {job.last_step} have learning rate 0, and change no weight"
+    return None
+
+
+def _check_intervals(job: Job) -> Iterator[_Finding]:
+    def count_multiples(interval: int) -> int:
+        return job.last_step // interval - job.start_step // interval
+
+    settings = job.checkpoint
+    steps = f"steps {job.start_step + 1} to {job.last_step}"
+    for key, interval, action in (
+        ("training.validate_every", job.validate_every, "validated"),
+        ("checkpoint.keep_every", settings.keep_every, "kept"),
+        ("checkpoint.backup_every", settings.backup_every, "backed up"),
+    ):
+        if interval and not count_multiples(interval):
+            yield key, interval, f"{steps} include no multiple, so only the last is {action}"
+    kept_interval = get_kept_interval(job)
+    due_count = count_multiples(kept_interval)
+    if settings.keep_latest and settings.keep_every is None and settings.keep_latest > due_count:
+        effect = f"keep_every defaults to {kept_interval}, which divides {due_count} of {steps}"
+        yield "checkpoint.keep_latest", settings.keep_latest, effect
+    if settings.keep_every and settings.keep_latest == 0:
+        effect = "only the last step is kept, because keep_latest = 0"
+        yield "checkpoint.keep_every", settings.keep_every, effect
+    if settings.keep_every and settings.keep_latest is None and due_count > MAX_KEPT_COUNT:
+        effect = f"only the latest {MAX_KEPT_COUNT} of these {due_count} steps stay stored"
+        yield "checkpoint.keep_every", settings.keep_every, effect
+
+
+def _check_data(job: Job) -> Iterator[_Finding]:
+    data = job.data
+    if data.eos_token_id is None:
+        return
+    files = data.files + (job.validation.files if job.validation else ())
+    if data.packing != "document":
+        effect = 'samples cross document boundaries, because packing = "concatenate"'
+        yield "data.eos_token_id", data.eos_token_id, effect
+    elif all(file.index for file in files):
+        yield "data.eos_token_id", data.eos_token_id, "the files' indexes define the documents"
