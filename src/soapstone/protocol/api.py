@@ -66,6 +66,9 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     waits to be written to the job's `backup_url`, and `backup_error` says why the last attempt
     failed. `moved_bytes` of stored state have gone from node to node for restarts and new copies,
     since the controller became active.
+
+    `missing_backup_count` steps were due and have no backup; `missing_backup_steps` has the newest
+    1,000 of them. `kept_copy_counts` has each kept or pinned step with fewer than two copies.
     """
 
     job_id: str
@@ -89,6 +92,9 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     copy_count: int | None
     pending_backup_step: int | None = None
     backup_error: str | None = None
+    missing_backup_count: int = 0
+    missing_backup_steps: tuple[int, ...] = ()
+    kept_copy_counts: dict[int, int] = {}
     moved_bytes: int = 0
     user: str = OPERATOR
     priority: int = 0
@@ -134,6 +140,13 @@ class DrainChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     names: tuple[str, ...]
     is_draining: bool
+
+
+class DrainBlocker(msgspec.Struct, frozen=True):
+    """Why a drained node is still needed. If `is_permanent`, waiting does not change that."""
+
+    reason: str
+    is_permanent: bool = False
 
 
 class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):

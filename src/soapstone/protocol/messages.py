@@ -29,16 +29,18 @@ Stores. A store keeps one fsynced generation per job. It refuses to write, ackno
 for any other generation than that one, and accepts reads from every generation. Messages name
 states (`StateKey`), never files, so a store is free to choose how it represents a state.
 
-An agent applies `Fence`, `Retain` and `DeleteJob` for one job in order of arrival, and a slow
+An agent applies `Fence`, `Retain`, `DiscardChunks` and `DeleteJob` in order of arrival, and a slow
 disk must not delay its heartbeats or the messages of its worker. It passes `ToWorker` messages to
 its worker if job and generation match, and otherwise drops them. Every message is idempotent.
 """
 
+import math
 from typing import Literal
 
 import msgspec
 
 from soapstone.protocol.checkpoint import Address, Checkpoint, StateKey, StateLocation
+from soapstone.protocol.identity import OPERATOR
 from soapstone.protocol.ranges import ChunkRanges
 from soapstone.protocol.versions import Versions
 from soapstone.spec.cluster import Node
@@ -65,6 +67,9 @@ class Join(Message, frozen=True, kw_only=True):
     `disk_id` is random and is created with the node's directory. `job_ids` are the jobs that its
     store has a generation for. A `draining` node gets no worker, and gets chunks only if
     there is no other second host.
+
+    The directory belongs to the cluster `cluster_id`, and `has_other_secret` if it last joined with
+    another secret. A node whose host is not named by the operator sends its kernel's `boot_id`.
     """
 
     versions: Versions
@@ -74,6 +79,10 @@ class Join(Message, frozen=True, kw_only=True):
     job_ids: tuple[str, ...] = ()
     draining: bool = False
     needs_link_measurement: bool = False
+    cluster_id: str | None = None
+    has_other_secret: bool = False
+    boot_id: str | None = None
+    is_container: bool = False
 
 
 class Welcome(Message, frozen=True, kw_only=True):
@@ -82,6 +91,7 @@ class Welcome(Message, frozen=True, kw_only=True):
     heartbeat_seconds: float
     timeout_seconds: float
     data_roots: tuple[str, ...] = ()
+    cluster_id: str | None = None
 
 
 class Refusal(Message, frozen=True, kw_only=True):
@@ -163,8 +173,11 @@ class LinksMeasured(Message, frozen=True, kw_only=True):
 class Fence(JobMessage, frozen=True, kw_only=True):
     """Kill the job's worker of any older generation, fsync `generation`, and send `Inventory`.
 
-    A store that has a newer generation keeps it, and still answers.
+    A store that has a newer generation keeps it, and still answers. `job_hash` is that of the job's
+    checkpoints, if it has any. A store first moves aside a job with this id and another hash.
     """
+
+    job_hash: str | None = None
 
 
 class Holding(msgspec.Struct, frozen=True, array_like=True):
@@ -218,8 +231,9 @@ class CopyChunks(JobMessage, frozen=True, kw_only=True):
 class WriteBackup(JobMessage, frozen=True, kw_only=True):
     """Write the full state of `source`, which has all chunks, to the directory `url`, and answer.
 
-    `job` is a compressed `Job`, and `digest` the committed one. `store_progress_count` rises
-    meanwhile. A complete backup with that digest at `url` is left as it is.
+    `job` is a compressed `Job` of `user`, and `digest` the committed one. `store_progress_count`
+    rises meanwhile. A complete backup with that digest at `url` is left as it is. The backup fails
+    after `timeout_seconds` without progress.
     """
 
     copy_id: int
@@ -227,6 +241,8 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     job: bytes
     digest: str
     url: str
+    user: str = OPERATOR
+    timeout_seconds: float = math.inf
 
 
 class CopyFinished(JobMessage, frozen=True, kw_only=True):
@@ -243,10 +259,29 @@ class CopyFinished(JobMessage, frozen=True, kw_only=True):
 
 
 class ChunksLost(Message, frozen=True, kw_only=True):
-    """A read or a scrub found corrupt chunks, which the store no longer lists or serves."""
+    """Chunks are corrupt or unreadable, or fail replay. The store no longer lists them."""
 
     job_id: str
     holding: Holding
+
+
+class ChunksFound(Message, frozen=True, kw_only=True):
+    """Lost chunks are valid again. `holdings` are all that the store has of the job."""
+
+    job_id: str
+    holdings: tuple[Holding, ...]
+
+
+class DiscardChunks(JobMessage, frozen=True, kw_only=True):
+    """Delete the chunks of `holding`, except those that a later state builds on, and answer."""
+
+    holding: Holding
+
+
+class ChunksDiscarded(JobMessage, frozen=True, kw_only=True):
+    """Answers `DiscardChunks`. `remaining` is all that the store still has of that state."""
+
+    remaining: Holding
 
 
 class DeleteJob(Message, frozen=True, kw_only=True):
@@ -407,9 +442,20 @@ ToAgent = (
     | Retain
     | CopyChunks
     | WriteBackup
+    | DiscardChunks
     | DeleteJob
     | StartWorker
     | StopWorker
     | ToWorker
 )
-ToController = Join | Heartbeat | LinksMeasured | Inventory | CopyFinished | ChunksLost | FromWorker
+ToController = (
+    Join
+    | Heartbeat
+    | LinksMeasured
+    | Inventory
+    | CopyFinished
+    | ChunksLost
+    | ChunksFound
+    | ChunksDiscarded
+    | FromWorker
+)

@@ -53,6 +53,16 @@ class Sizing(msgspec.Struct, frozen=True, tag=True):
     log_bytes: int = 0
 
 
+class MissingBackups(msgspec.Struct, frozen=True):
+    """`count` steps that were due and have no backup. `ranges` lists them, or the newest ones.
+
+    Each is the start, stop and stride of a `range`.
+    """
+
+    count: int = 0
+    ranges: tuple[tuple[int, int, int], ...] = ()
+
+
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The durable state of a job. Fields that end in `_id` name immutable blobs.
 
@@ -88,6 +98,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     recovery_count: int = 0
     used_seconds: float = 0.0
     peak_memory_bytes: int = 0
+    missing_backups: MissingBackups = MissingBackups()
 
     @property
     def step(self) -> int:

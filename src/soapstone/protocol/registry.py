@@ -43,7 +43,10 @@ class Reservation(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
 
 
 class Registry(msgspec.Struct, frozen=True, kw_only=True):
-    """`sequence` rises with every write. `usages` are as of `charged_at`, in Unix seconds."""
+    """`sequence` rises with every write. `usages` are as of `charged_at`, in Unix seconds.
+
+    `cluster_id` is that of the first node that joined, and is stored in every node's directory.
+    """
 
     sequence: int = 0
     accounts: dict[str, Account] = {}
@@ -51,6 +54,7 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     drained_nodes: tuple[str, ...] = ()
     usages: dict[str, Usage] = {}
     charged_at: float | None = None
+    cluster_id: str | None = None
 
     def get_limits(self, user: str) -> Limits:
         """Return the limits of `user`. One without an account has no quota."""
