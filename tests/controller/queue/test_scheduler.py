@@ -4,9 +4,10 @@ from collections import Counter
 
 import pytest
 
+from soapstone.controller.queue.aging import OVERDUE_QUANTA
 from soapstone.controller.queue.allocation import Demand, compute_quantum
 from soapstone.controller.queue.forecast import ModelledJob, QueueModel, estimate_starts
-from soapstone.controller.queue.scheduler import OVERDUE_QUANTA, Scheduler
+from soapstone.controller.queue.scheduler import Scheduler
 from soapstone.protocol.registry import Account, Limits, Registry, Reservation
 from soapstone.protocol.usage import (
     HALF_LIFE_SECONDS,
@@ -123,6 +124,41 @@ def test_a_stream_of_short_jobs_does_not_starve_a_large_one():
     large = add_job(model, "b", 4, 4)
     run_model(model, 300)
     assert large.started_at < 20 + (OVERDUE_QUANTA + 1) * compute_quantum(1.0, 8.0)
+
+
+def run_stream(model, list_users, interval_seconds, seconds):
+    """Submit a one-node job of 4 s for each of `list_users(index)`, every `interval_seconds`."""
+    jobs = []
+    for index in range(round(seconds / interval_seconds)):
+        for user in list_users(f"{model.now}-{index}"):
+            jobs.append(add_job(model, user, 1, 1, step_count=1))
+            jobs[-1].get_step_seconds = lambda count: 3.0
+        run_model(model, interval_seconds)
+    return jobs
+
+
+@pytest.mark.parametrize("wide_user_usage", [Usage(), Usage(1e6, 1e6, 0.0)])
+@pytest.mark.parametrize(
+    ("list_users", "interval_seconds"),
+    [
+        pytest.param(lambda index: [f"new{index}"], 3.0, id="new users"),
+        pytest.param(lambda index: [f"new{index}"], 4.5, id="gaps shorter than a start"),
+        pytest.param(lambda index: [f"new{index}"], 1.5, id="most nodes busy"),
+        pytest.param(lambda index: ["wide", "other"], 3.0, id="also of its own user"),
+        pytest.param(lambda index: ["wide", f"new{index}"], 3.0, id="its own and new users"),
+    ],
+)
+def test_a_wide_job_gets_whole_quanta_under_a_stream_of_small_ones(
+    list_users, interval_seconds, wide_user_usage
+):
+    model = build_model(4, usages={"wide": wide_user_usage})
+    small_jobs = run_stream(model, list_users, interval_seconds, 9)
+    wide = add_job(model, "wide", 4, 4, step_count=20)
+    small_jobs += run_stream(model, list_users, interval_seconds, 5 * compute_quantum(1.0, 3.0))
+    assert wide.step_count <= 20 - compute_quantum(1.0, 2.0) / 2.0
+    small_jobs += run_stream(model, list_users, interval_seconds, 400)
+    run_stream(model, list_users, interval_seconds, 30)
+    assert {job.step_count for job in [wide, *small_jobs]} == {0}
 
 
 def test_a_reservation_applies_in_its_interval_and_is_not_charged():

@@ -3,6 +3,7 @@
 import heapq
 from collections import Counter, defaultdict
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
+from functools import partial
 from itertools import groupby
 from math import ceil, inf
 from typing import NamedTuple
@@ -35,7 +36,8 @@ class Rules(msgspec.Struct, frozen=True, kw_only=True):
 
     `excess_nodes` is each user's past use above the fair share, as a number of nodes to give up
     for it. `reservations` are (users, node count). `urgent_job_ids` get their `min_nodes` even
-    from protected jobs. `user_order` breaks ties between users, lowest first.
+    from protected jobs, and `starved_job_ids` even from urgent ones. `user_order` breaks ties
+    between users, lowest first.
     """
 
     excess_nodes: Mapping[str, float] = {}
@@ -43,6 +45,15 @@ class Rules(msgspec.Struct, frozen=True, kw_only=True):
     node_quotas: Mapping[str, int] = {}
     reservations: Sequence[tuple[Collection[str], int]] = ()
     urgent_job_ids: Collection[str] = ()
+    starved_job_ids: Collection[str] = ()
+
+
+def group_claims(claims: Sequence[Claim]) -> dict[str, list[Claim]]:
+    """Return each user's `claims` by descending priority, and then in their given order."""
+    groups = defaultdict(list)
+    for claim in sorted(claims, key=lambda claim: -claim.priority):
+        groups[claim.user].append(claim)
+    return groups
 
 
 class _Increment(NamedTuple):
@@ -67,15 +78,14 @@ class Division:
         self._user_counts: Counter[str] = Counter()
         self._free_count = node_count
         self._rules = rules
-        self._claims: dict[str, list[Claim]] = defaultdict(list)
-        for claim in sorted(claims, key=lambda claim: -claim.priority):
-            self._claims[claim.user].append(claim)
+        self._claims = group_claims(claims)
         for users, reserved_count in rules.reservations:
             before = self._user_counts.copy()
             self._fill(self._iterate_fair, users, reserved_count)
             self.reserved_counts += self._user_counts - before
         for iterate in (
-            self._iterate_urgent,
+            partial(self._iterate_urgent, rules.starved_job_ids),
+            partial(self._iterate_urgent, rules.urgent_job_ids),
             self._iterate_protected,
             self._iterate_fair,
             self._iterate_surplus,
@@ -114,10 +124,12 @@ class Division:
     def _count_shared(self, user: str) -> int:
         return self._user_counts[user] - self.reserved_counts[user]
 
-    def _iterate_urgent(self, claims: list[Claim]) -> Iterator[_Increment]:
+    def _iterate_urgent(
+        self, job_ids: Collection[str], claims: list[Claim]
+    ) -> Iterator[_Increment]:
         """Urgent jobs that have their nodes come before all that do not."""
         for claim in claims:
-            if claim.job_id in self._rules.urgent_job_ids and not self.counts[claim.job_id]:
+            if claim.job_id in job_ids and not self.counts[claim.job_id]:
                 yield _Increment(claim, claim.min_nodes, -inf if claim.kept_count else 0.0)
 
     def _iterate_protected(self, claims: list[Claim]) -> Iterator[_Increment]:

@@ -5,8 +5,8 @@ from collections.abc import Sequence
 from statistics import fmean
 
 import msgspec
-from msgspec.structs import replace
 
+from soapstone.controller.queue.aging import Aging
 from soapstone.controller.queue.allocation import (
     MIN_QUANTUM_SECONDS,
     Demand,
@@ -19,8 +19,6 @@ from soapstone.protocol.usage import Usage, charge_usage, compute_fair_shares
 
 # A light user has at most this fraction of the mean usage of the users with jobs.
 LIGHT_USAGE_FRACTION = 0.5
-# A job that only other jobs' protection keeps waiting overrides it after this many quanta.
-OVERDUE_QUANTA = 2
 
 
 class Grant(msgspec.Struct, frozen=True):
@@ -46,7 +44,7 @@ class Scheduler:
         self.fair_shares: dict[str, float] = {}
         self._excess_counts: dict[str, float] = {}
         self._counts: dict[str, int] = {}
-        self._blocked_at: dict[str, float] = {}
+        self._aging = Aging()
 
     def schedule_jobs(
         self, demands: Sequence[Demand], names: Sequence[str], registry: Registry, unix_time: float
@@ -55,31 +53,30 @@ class Scheduler:
         if self.charged_at is not None:
             seconds = max(0.0, unix_time - self.charged_at)
             self.usages = charge_usage(self.usages, self.held_counts, self._excess_counts, seconds)
+            self._aging.add_time(seconds)
         self.charged_at = unix_time
-        quanta = [demand.quantum_seconds for demand in demands if demand.is_running]
-        rules = self._build_rules(demands, len(names), registry, quanta or [MIN_QUANTUM_SECONDS])
+        quanta = [d.quantum_seconds for d in demands if d.is_running] or [MIN_QUANTUM_SECONDS]
         claims = build_claims(demands, len(names), self._counts)
+        rules = self._build_rules(demands, len(names), registry, fmean(quanta))
+        rules = self._aging.promote_jobs(claims, rules, max(quanta))
         division = Division(claims, len(names), rules)
         self._counts = division.counts
-        self._note_blocked_jobs(claims, len(names), rules, unix_time)
+        self._aging.record_decision(claims, len(names), rules, division.counts)
         self._measure_shares(claims, division.reserved_counts, rules)
         selected = select_nodes(demands, names, division.counts)
         return self._build_grants(demands, selected, rules, division.reserved_counts)
 
     def shift_clock(self, seconds: float) -> None:
-        """Move the recorded times by `seconds`, by which the system clock has been changed."""
+        """Move `charged_at` by `seconds`, by which the system clock has been changed."""
         if self.charged_at is not None:
             self.charged_at += seconds
-        self._blocked_at = {key: time + seconds for key, time in self._blocked_at.items()}
 
     def _build_rules(
-        self, demands: Sequence[Demand], node_count: int, registry: Registry, quanta: list[float]
+        self, demands: Sequence[Demand], node_count: int, registry: Registry, mean_quantum: float
     ) -> Rules:
-        now, mean_quantum = self.charged_at or 0.0, fmean(quanta)
+        now = self.charged_at or 0.0
         usages = {demand.user: self.usages.get(demand.user, Usage()) for demand in demands}
         quotas = {user: registry.get_limits(user).node_quota for user in usages}
-        deadline = now - OVERDUE_QUANTA * max(quanta)
-        overdue_ids = {key for key, time in self._blocked_at.items() if time < deadline}
         return Rules(
             excess_nodes={user: usage.excess / mean_quantum for user, usage in usages.items()},
             user_order={user: usage.decayed for user, usage in usages.items()},
@@ -89,19 +86,8 @@ class Scheduler:
                 for item in registry.reservations.values()
                 if item.is_active(now)
             ],
-            urgent_job_ids=overdue_ids | _find_light_jobs(demands, usages, node_count),
+            urgent_job_ids=_find_light_jobs(demands, usages, node_count),
         )
-
-    def _note_blocked_jobs(
-        self, claims: list[Claim], node_count: int, rules: Rules, now: float
-    ) -> None:
-        """Track the waiting jobs that would have nodes if no job were protected."""
-        waiting = [claim.job_id for claim in claims if not claim.held_count]
-        counts = self._counts
-        if any(claim.is_protected for claim in claims) and not all(map(counts.get, waiting)):
-            unprotected = [replace(claim, is_protected=False) for claim in claims]
-            counts = Division(unprotected, node_count, rules).counts
-        self._blocked_at = {key: self._blocked_at.get(key, now) for key in waiting if counts[key]}
 
     def _measure_shares(self, claims: list[Claim], reserved: Counter[str], rules: Rules) -> None:
         """Compare what users hold with equal shares of it. Reserved nodes do not count."""

@@ -1,0 +1,89 @@
+"""Bounds the wait of a job that fair share would start, but that smaller jobs keep passing."""
+
+from collections.abc import Mapping, Sequence
+
+from msgspec.structs import replace
+
+from soapstone.controller.queue.division import Claim, Division, Rules, group_claims
+
+# After this many quanta, a blocked job preempts protected jobs.
+OVERDUE_QUANTA = 2
+# After this many quanta, it also preempts light users' jobs, and is not preempted by them.
+STARVED_QUANTA = 3
+
+
+class Aging:
+    """Sums the time for which each job was blocked since it last completed a quantum."""
+
+    def __init__(self) -> None:
+        self._blocked_seconds: dict[str, float] = {}
+        self._blocked_ids: list[str] = []
+
+    def add_time(self, seconds: float) -> None:
+        """Age the jobs that the last decision left blocked."""
+        for job_id in self._blocked_ids:
+            self._blocked_seconds[job_id] = self._blocked_seconds.get(job_id, 0.0) + seconds
+
+    def promote_jobs(self, claims: Sequence[Claim], rules: Rules, quantum_seconds: float) -> Rules:
+        """Return `rules` with the overdue and starved jobs.
+
+        The only job of a cluster is never protected, so the end of its quantum is unknown.
+        """
+        aged = [
+            claim
+            for claim in claims
+            if claim.job_id in self._blocked_seconds
+            and (claim.is_protected or not claim.held_count or len(claims) == 1)
+        ]
+        self._blocked_seconds = {c.job_id: self._blocked_seconds[c.job_id] for c in aged}
+        blocked_ids = set(self._blocked_ids)
+        quanta = {
+            claim.job_id: self._blocked_seconds[claim.job_id] / quantum_seconds
+            for claim in aged
+            if claim.held_count or claim.job_id in blocked_ids
+        }
+        overdue_ids = {key for key in quanta.keys() & blocked_ids if quanta[key] > OVERDUE_QUANTA}
+        return replace(
+            rules,
+            urgent_job_ids=overdue_ids.union(rules.urgent_job_ids),
+            starved_job_ids={key for key in quanta if quanta[key] > STARVED_QUANTA},
+        )
+
+    def record_decision(
+        self, claims: Sequence[Claim], node_count: int, rules: Rules, counts: Mapping[str, int]
+    ) -> None:
+        """Find the blocked jobs after the decision that gave `counts` under `rules`."""
+        waiting_ids = [claim.job_id for claim in claims if not claim.held_count]
+        fair_counts, overtaken_ids = counts, set[str]()
+        if not all(map(counts.get, waiting_ids)):
+            overtaken_ids = _find_overtaken_jobs(claims, node_count, rules)
+            if rules.urgent_job_ids or any(claim.is_protected for claim in claims):
+                fair_claims = [replace(claim, is_protected=False) for claim in claims]
+                fair_rules = replace(rules, urgent_job_ids=(), starved_job_ids=())
+                fair_counts = Division(fair_claims, node_count, fair_rules).counts
+        self._blocked_ids = [
+            key for key in waiting_ids if counts[key] or fair_counts[key] or key in overtaken_ids
+        ]
+
+
+def _find_overtaken_jobs(claims: Sequence[Claim], node_count: int, rules: Rules) -> set[str]:
+    """Return each user's first waiting job, if later jobs hold most of that user's nodes.
+
+    Such a user receives a fair share, so fair share alone never frees enough nodes for the job.
+    """
+    job_ids = set()
+    for user, ordered in group_claims(claims).items():
+        index = next((i for i, claim in enumerate(ordered) if not claim.held_count), None)
+        if index is None:
+            continue
+        claim = ordered[index]
+        earlier_count = sum(other.held_count for other in ordered[:index])
+        later_count = sum(other.held_count for other in ordered[index:])
+        node_limit = min(node_count, rules.node_quotas.get(user, node_count))
+        if (
+            later_count >= max(1, earlier_count)
+            and earlier_count + claim.min_nodes <= node_limit
+            and rules.excess_nodes.get(user, 0.0) < claim.min_nodes
+        ):
+            job_ids.add(claim.job_id)
+    return job_ids
