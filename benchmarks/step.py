@@ -106,11 +106,10 @@ def create_engine(job: Job, options: argparse.Namespace) -> Engine:
 
 def report_steps(engine: Engine, options: argparse.Namespace) -> None:
     """Run one step to warm up, then print the mean time of the others and its parts."""
-    engine.apply_update(engine.compute_gradients(1))
+    engine.run_step(1)
     profile, start = Profile(engine.graph), time.perf_counter()
     for step in range(2, options.steps + 2):
-        metrics = engine.compute_gradients(step)
-        engine.apply_update(metrics)
+        metrics = engine.run_step(step)
     seconds = time.perf_counter() - start
     profile.seconds["Optimizer and interpreter"] = seconds - sum(profile.seconds.values())
     peak_flops = 1e9 * peak.measure_fma_peak(0.5)

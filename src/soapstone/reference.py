@@ -8,7 +8,6 @@ from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NamedTuple
 
-import msgspec
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
@@ -25,8 +24,10 @@ from soapstone.kernels.threadpool import pool
 from soapstone.models.build import build_graph
 from soapstone.models.weights import load_initial_state
 from soapstone.optimizer import adamw
+from soapstone.optimizer.scale import StepScale
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
-from soapstone.spec.errors import DataChangedError, GradientOverflowError, InputError
+from soapstone.optimizer.step import StepTotals, run_step
+from soapstone.spec.errors import DataChangedError, InputError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Phase
@@ -253,20 +254,24 @@ class ReferenceTrainer:
 
     def run_step(self, step: int) -> tuple[StepMetrics, str]:
         """Apply `step` to `states`, and return its metrics and the digest of the new state."""
-        job = self._job
-        sample_ids = self._schedule.get_step(step)
-        loss_sum, target_tokens = self._run_batch(step, sample_ids, training=True)
+        return run_step(self._job, self, step, StepScale()), self.compute_digest(step)
+
+    def compute_gradients(self, step: int, scale: StepScale) -> StepTotals:
+        """Leave the mean gradient of `step` in `gradients`."""
+        totals = self._run_batches([self._schedule.get_step(step)], training=True)
         chunks = zip(self.gradients, self._accumulators, strict=True)
-        square_sum = adamw.convert_gradients(chunks, target_tokens)
-        metrics = adamw.build_metrics(job, step, loss_sum, square_sum, target_tokens)
-        update = adamw.build_update(job, metrics)
+        return totals._replace(square_sum=adamw.convert_gradients(chunks, totals.target_tokens))
+
+    def apply_update(self, metrics: StepMetrics) -> None:
+        """Run AdamW on `states`."""
+        update = adamw.build_update(self._job, metrics)
         for chunk in self.graph.chunks:
-            state, gradient = self.states[chunk.number], self.gradients[chunk.number]
-            adamw.update_chunk(state, gradient, update, chunk)
-        if job.is_validation_step(step):
-            validation_loss = self._compute_validation_loss(step)
-            metrics = msgspec.structs.replace(metrics, validation_loss=validation_loss)
-        return metrics, self.compute_digest(step)
+            number = chunk.number
+            adamw.update_chunk(self.states[number], self.gradients[number], update, chunk)
+
+    def compute_validation_totals(self, step: int) -> StepTotals:
+        """Return the totals of all validation samples."""
+        return self._run_batches(self._schedule.iterate_validation_batches(), training=False)
 
     def compute_digest(self, step: int) -> str:
         """Return the digest of `states` as the state after `step`."""
@@ -293,32 +298,23 @@ class ReferenceTrainer:
             for target, values in zip(state, source, strict=True):
                 target[:] = values
 
-    def _compute_validation_loss(self, step: int) -> float:
-        loss_sum = target_tokens = 0
-        for sample_ids in self._schedule.iterate_validation_batches():
-            batch_loss, batch_tokens = self._run_batch(step, sample_ids, training=False)
-            loss_sum, target_tokens = loss_sum + batch_loss, target_tokens + batch_tokens
-        return adamw.get_mean_loss(loss_sum, target_tokens)
-
-    def _run_batch(
-        self, step: int, sample_ids: Sequence[SampleId], training: bool
-    ) -> tuple[int, int]:
-        """Return the fixed-point sum of the samples' losses, and their number of targets."""
+    def _run_batches(self, batches: Iterable[Sequence[SampleId]], training: bool) -> StepTotals:
+        """Return the totals of `batches`, without `square_sum`. Stop at the first overflow."""
         reader = self._reader if training else self._validation_reader
-        lengths = reader.get_input_counts(sample_ids)
-        block_limit = get_block_limit(sum(-(-n // self._job.token_block) for n in lengths))
         loss_sum = 0
-        for group in _group_samples(lengths, self._max_rows):
-            batch = MicroBatch(reader.read_samples(sample_ids[group]), self._job.token_block)
-            context = PassContext(batch, self._job.seed, training, block_limit)
-            self._walker.run_micro_batch(context)
-            if context.overflow:
-                raise GradientOverflowError(
-                    f"a loss or gradient of step {step} is not finite or exceeds the "
-                    "fixed-point limit"
-                )
-            loss_sum += context.loss_sum
-        return loss_sum, sum(lengths)
+        target_tokens = 0
+        for sample_ids in batches:
+            lengths = reader.get_input_counts(sample_ids)
+            target_tokens += sum(lengths)
+            block_limit = get_block_limit(sum(-(-n // self._job.token_block) for n in lengths))
+            for group in _group_samples(lengths, self._max_rows):
+                batch = MicroBatch(reader.read_samples(sample_ids[group]), self._job.token_block)
+                context = PassContext(batch, self._job.seed, training, block_limit)
+                self._walker.run_micro_batch(context)
+                if context.overflow:
+                    return StepTotals(target_tokens, overflow_count=1)
+                loss_sum += context.loss_sum
+        return StepTotals(target_tokens, loss_sum)
 
 
 def _group_samples(lengths: Sequence[int], max_rows: int) -> Iterator[slice]:

@@ -5,7 +5,6 @@ from concurrent.futures import FIRST_EXCEPTION, ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from functools import partial
 
-import msgspec
 import psutil
 
 from soapstone.models.weights import load_initial_weights
@@ -77,10 +76,6 @@ def _train(job, engine, before_step):
     reports = []
     for step in range(1, job.last_step + 1):
         before_step(engine, step)
-        metrics = engine.compute_gradients(step)
-        engine.apply_update(metrics)
-        if job.is_validation_step(step):
-            loss = engine.compute_validation_loss(step)
-            metrics = msgspec.structs.replace(metrics, validation_loss=loss)
+        metrics = engine.run_step(step)
         reports.append((metrics, sum(hash_chunk(n, step, state) for n, state in states.items())))
     return reports

@@ -4,11 +4,14 @@ import functools
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
+from typing import NamedTuple
 
 from soapstone.data.schedule import SampleSchedule
 from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.models.build import build_graph
 from soapstone.optimizer import adamw
+from soapstone.optimizer.scale import StepScale
+from soapstone.optimizer.step import StepTotals, run_step
 from soapstone.program.arena_layout import ArenaLayout
 from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.program.lowering import lower_strategy
@@ -26,18 +29,29 @@ from soapstone.runtime.parameters import Parameters
 from soapstone.runtime.peers import Peers
 from soapstone.runtime.reservation import Reservation
 from soapstone.runtime.work_meter import WorkMeter
-from soapstone.spec.errors import GradientOverflowError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Plan, Schedule
 from soapstone.transport.mesh import Mesh, MeshHandler
 
 
+class StepHooks(NamedTuple):
+    """Callbacks of `Engine.run_step`, which may block.
+
+    Until `before_overwrite` returns, `gradients` stay as the last update used them, and until
+    `before_update` returns, `states` do. `after_update` runs before the validation.
+    """
+
+    before_overwrite: Callable[[], object] = lambda: None
+    before_update: Callable[[], object] = lambda: None
+    after_update: Callable[[StepMetrics], object] = lambda metrics: None
+
+
 class Engine:
     """Trains steps together with the plan's other nodes, and knows nothing of disks or commits.
 
-    Fill `states` and call `start`. Then all nodes call `compute_gradients`, `apply_update` and,
-    when it is due, `compute_validation_loss` for each step. `work` describes the last step.
+    Fill `states` and call `start`. Then all nodes call `run_step` for each step, for which the
+    engine is the `StepBackend`. `work` describes the last step.
     """
 
     def __init__(
@@ -94,6 +108,7 @@ class Engine:
         self.gradients = self._parameters.gradients
         self._meter, self.work = WorkMeter(job, templates, len(plan.nodes)), StepWork()
         self._step_end_time: float | None = None
+        self._hooks = StepHooks()
         self._peers.connect(create_mesh)
 
     @property
@@ -128,20 +143,19 @@ class Engine:
         self._parameters.exchange.publish_chunks(step, len(self.graph.chunks))
         self._prepare_step_after(step)
 
-    def compute_gradients(
-        self, step: int, before_overwrite: Callable[[], None] | None = None
-    ) -> StepMetrics:
-        """Leave the mean gradient of `step` in the owners' `gradients`. Only reads `states`.
+    def run_step(self, step: int, hooks: StepHooks | None = None) -> StepMetrics:
+        """Apply `step` to `states`, and return its metrics."""
+        self._hooks = hooks or StepHooks()
+        return run_step(self._job, self, step, StepScale())
 
-        Until `before_overwrite` returns, `gradients` stay as the last update used them.
-        """
+    def compute_gradients(self, step: int, scale: StepScale) -> StepTotals:
+        """Leave the mean gradient of `step` in the owners' `gradients`. Only reads `states`."""
         start_time = self._step_end_time or time.monotonic()
         batch = self._batches.pop(step).result()
         self._prefetch_batch(step + 1)
         self._meter.start_step(start_time, is_idle=not self._assignment.micro_batches[1])
         loss_sum, overflow = self._run_batch(batch, training=True)
-        if before_overwrite is not None:
-            before_overwrite()
+        self._hooks.before_overwrite()
         # The backward pass completes the last chunks first.
         collector = self._parameters.collector
         chunks = (
@@ -151,9 +165,8 @@ class Engine:
         square_sum = adamw.convert_gradients(chunks, batch.target_tokens)
         collector.check_step_end()
         offered = self._get_ready_assignment()
-        loss_sum, square_sum, *votes = self._sum_over_nodes(
-            step, overflow, loss_sum, square_sum, offered.number, offered.number**2
-        )
+        totals = StepTotals(batch.target_tokens, loss_sum, square_sum, overflow)
+        totals, votes = self._sum_over_nodes(totals, offered.number, offered.number**2)
         self._step_end_time = time.monotonic()
         timings = self._executor.timings
         self.work = self._meter.measure_step(step, timings, start_time, self._step_end_time)
@@ -162,10 +175,11 @@ class Engine:
             self._assignment = offered
             if stale := self._batches.pop(step + 1, None):
                 stale.cancel()
-        return adamw.build_metrics(self._job, step, loss_sum, square_sum, batch.target_tokens)
+        return totals
 
     def apply_update(self, metrics: StepMetrics) -> None:
         """Run AdamW on `states`, and publish each chunk's weights as soon as it is updated."""
+        self._hooks.before_update()
         self._prepare_step_after(metrics.step)
         self._executor.completed_fraction = 0.0
         update, stream = adamw.build_update(self._job, metrics), LaunchStream()
@@ -176,17 +190,20 @@ class Engine:
             stream.add_callback(functools.partial(publish_chunks, metrics.step, number))
             self._monitor.progress_count += 1
         stream.finish_launches()
+        self._hooks.after_update(metrics)
 
-    def compute_validation_loss(self, step: int) -> float:
-        """Return the mean loss of the weights of `step` over all validation samples."""
-        loss_sum, target_tokens, overflow = 0, 0, False
+    def compute_validation_totals(self, step: int) -> StepTotals:
+        """Return the totals of all validation samples for the weights of `step`."""
+        loss_sum = 0
+        target_tokens = 0
+        overflow = False
         for sample_ids in self._sample_schedule.iterate_validation_batches():
             batch = self._loaders[False].load_batch(sample_ids, *self._assignment.micro_batches)
             batch_loss, batch_overflow = self._run_batch(batch, training=False)
-            loss_sum, target_tokens = loss_sum + batch_loss, target_tokens + batch.target_tokens
+            loss_sum += batch_loss
+            target_tokens += batch.target_tokens
             overflow |= batch_overflow
-        (loss_sum,) = self._sum_over_nodes(step, overflow, loss_sum)
-        return adamw.get_mean_loss(loss_sum, target_tokens)
+        return self._sum_over_nodes(StepTotals(target_tokens, loss_sum, overflow_count=overflow))[0]
 
     def close(self) -> None:
         """Close the mesh, and make blocked and later calls raise."""
@@ -213,14 +230,13 @@ class Engine:
         offered = self._offered
         return offered.result() if offered is not None and offered.done() else self._assignment
 
-    def _sum_over_nodes(self, step: int, overflow: bool, *values: int) -> list[int]:
+    def _sum_over_nodes(self, totals: StepTotals, *votes: int) -> tuple[StepTotals, list[int]]:
+        """Return the sums of all nodes' `totals` and `votes`. This is the step's barrier."""
         self._parameters.wait_for_transfers()
-        overflow_count, *totals = self._all_reduce.sum_integers([overflow, *values])
-        if overflow_count:
-            raise GradientOverflowError(
-                f"a loss or gradient of step {step} is not finite or exceeds the fixed-point limit"
-            )
-        return totals
+        if self._node_index:  # Each node has counted the targets of all nodes.
+            totals = totals._replace(target_tokens=0)
+        sums = self._all_reduce.sum_integers([*totals, *votes])
+        return StepTotals(*sums[: len(totals)]), sums[len(totals) :]
 
     def _prepare_step_after(self, step: int) -> None:
         self._prefetch_batch(step + 1)

@@ -9,8 +9,6 @@ import time
 from collections.abc import Callable
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 
-import msgspec
-
 from soapstone.data.roots import restrict_process
 from soapstone.kernels.threadpool import pool
 from soapstone.models.weights import load_initial_state
@@ -20,7 +18,7 @@ from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import decompress_broadcast, decompress_value
 from soapstone.protocol.worker_messages import ProgressReport, WorkerSettings
-from soapstone.runtime.engine import Engine
+from soapstone.runtime.engine import Engine, StepHooks
 from soapstone.runtime.reservation import Reservation
 from soapstone.runtime.worker_link import AgentLink, exit_on_disconnection
 from soapstone.spec.job import Job
@@ -198,25 +196,23 @@ class _Worker:
 
     def _run_step(self, job: Job, engine: Engine, writer: StateWriter) -> None:
         wait_for_commit = functools.partial(self._link.wait_for_commit, self._step - 1)
-        # Until its commit, the previous step's gradients may still be on their way to the stores.
-        is_logging = self._plan.snapshot_interval > 1
-        metrics = engine.compute_gradients(self._step, wait_for_commit if is_logging else None)
-        wait_for_commit()
-        engine.apply_update(metrics)
-        key = StateKey(self._step, self._start.generation)
-        write_state = functools.partial(
-            writer.write_state,
-            key,
-            self._get_logged_gradients(job, engine, metrics),
-            self._snapshots.groups,
-        )
         final_metrics: Future[StepMetrics] = Future()
-        self._storer.submit(self._store_step, writer, write_state, final_metrics, engine.work)
+
+        def start_storing(metrics: StepMetrics) -> None:
+            write_state = functools.partial(
+                writer.write_state,
+                StateKey(self._step, self._start.generation),
+                self._get_logged_gradients(job, engine, metrics),
+                self._snapshots.groups,
+            )
+            self._storer.submit(self._store_step, writer, write_state, final_metrics, engine.work)
+
+        hooks = StepHooks(before_update=wait_for_commit, after_update=start_storing)
+        if self._plan.snapshot_interval > 1:
+            # Until its commit, the previous step's gradients may be on their way to the stores.
+            hooks = hooks._replace(before_overwrite=wait_for_commit)
         try:
-            if job.is_validation_step(self._step):
-                loss = engine.compute_validation_loss(self._step)
-                metrics = msgspec.structs.replace(metrics, validation_loss=loss)
-            final_metrics.set_result(metrics)
+            final_metrics.set_result(engine.run_step(self._step, hooks))
         finally:
             final_metrics.cancel()  # Has an effect only if validation failed.
 
