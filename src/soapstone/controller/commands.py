@@ -95,7 +95,7 @@ def update_job(
     machine.writer.update(
         specification_id=specification_id, name=specification.job.name, sizing=sizing
     )
-    machine.load_specification()
+    machine.plans.max_unfit_count = 0
     if machine.is_active:
         machine.restart("queued", "the job was updated")
 
@@ -103,8 +103,8 @@ def update_job(
 def pause_job(machine: JobMachine) -> None:
     """Stop training until `resume_job`."""
     if machine.is_active:
-        machine.restart("paused", "paused by a user")
         machine.writer.update(is_held=True)
+        machine.restart("paused", "paused by a user")
 
 
 def resume_job(machine: JobMachine) -> None:
@@ -181,8 +181,8 @@ def _queue_again(machine: JobMachine, reason: str) -> None:
     machine.policy.reset()
     machine.plans.forget_failure()
     machine.plans.max_unfit_count = 0
-    machine.restart("queued", reason)
     machine.writer.update(is_held=False, is_input_error=False, used_seconds=0.0)
+    machine.restart("queued", reason)
 
 
 def check_specification(specification: api.Specification) -> None:

@@ -1,14 +1,63 @@
-"""The change of the job record that commits a step."""
+"""Commits a stored step, and decides whether the run continues after it."""
+
+from typing import TYPE_CHECKING
 
 from msgspec.structs import replace
 
 from soapstone.controller.job.context import JobContext
+from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.run import Run, StoredStep
+from soapstone.controller.job.supervision import find_preemption
 from soapstone.controller.replication import retention
 from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, StateKey
 from soapstone.protocol.record import StoredCheckpoint
 from soapstone.spec import checkpoint_steps
 from soapstone.spec.job import Job
+
+if TYPE_CHECKING:
+    from soapstone.controller.job.machine import JobMachine
+
+
+def handle_stored_step(machine: "JobMachine", run: Run, step: StoredStep) -> Restart | None:
+    """Commit `step` of `run`. Return the restart that is due at this step boundary, if any."""
+    latest = machine.record.latest
+    planning = machine.specification.planning
+    machine.policy.reset()
+    machine.plans.observe_step(run, step, machine.queue_view.cluster, planning)
+    if latest is None or step.metrics.step > latest.step:
+        commit_step(machine.context, machine.job, machine.job_hash, run, step)
+    elif step.metrics.step < latest.step:
+        machine.replicas.send_retain(is_repeat=True)
+        run.release_step()
+        return None
+    elif step.digest == latest.checkpoint.row.digest:
+        commit_rebuilt_step(machine.context, latest, run)
+    else:
+        expected = latest.checkpoint.row.digest
+        return Restart("failed", f"the rebuilt step has digest {step.digest}, expected {expected}")
+    key = StateKey(step.metrics.step, run.generation)
+    machine.replicas.survey.add_step(key, run.holdings, run.placement)
+    machine.show_state("running", None)
+    run.record_peak_memory()
+    return _find_restart(machine, run)
+
+
+def _find_restart(machine: "JobMachine", run: Run) -> Restart | None:
+    record = machine.record
+    view = machine.queue_view
+    step_count = record.last_step - record.step
+    limit_seconds = machine.job.resources.time_limit_seconds
+    if step_count == 0:
+        return Restart("finished", None)
+    if limit_seconds is not None and record.used_seconds >= limit_seconds:
+        return Restart("cancelled", f"the time limit of {limit_seconds:g} s was reached")
+    if (preemption := find_preemption(run, view, machine.context.membership)) is not None:
+        return preemption
+    is_searching = machine.specification.planning.is_searching
+    cost_seconds = 2 * run.start_seconds
+    if machine.plans.switch_to_candidate(view.cluster, step_count, cost_seconds, is_searching):
+        return Restart("starting", "switching to a faster plan")
+    return None
 
 
 def commit_step(context: JobContext, job: Job, job_hash: str, run: Run, step: StoredStep) -> None:

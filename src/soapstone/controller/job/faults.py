@@ -41,11 +41,13 @@ class Reaction(msgspec.Struct, frozen=True, kw_only=True):
 class FaultPolicy:
     """Counts the faults since the last commit, and reacts more strongly as they repeat.
 
-    `warning` tells the user about repeated faults.
+    `warning` tells the user about repeated faults. While there is a `pause_reason`, the job is
+    shown as paused, also during its attempts.
     """
 
     def __init__(self, timeouts: Timeouts) -> None:
         self.warning: str | None = None
+        self.pause_reason: str | None = None
         self._timeouts = timeouts
         self._counts: Counter[str] = Counter()
         self._suspicions: Counter[str] = Counter()
@@ -53,6 +55,7 @@ class FaultPolicy:
     def reset(self) -> None:
         """Forget all faults, because the job has made progress or a user has resumed it."""
         self.warning = None
+        self.pause_reason = None
         self._counts.clear()
         self._suspicions.clear()
 

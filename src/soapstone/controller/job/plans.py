@@ -2,6 +2,7 @@
 
 from collections import deque
 from collections.abc import Sequence
+from functools import cached_property
 from statistics import median_low
 
 import msgspec
@@ -68,9 +69,6 @@ class PlanSelector:
 
     def __init__(self, context: JobContext) -> None:
         self._context = context
-        writer = context.writer
-        plan_id = writer.desired.plan_id
-        self.current = decompress_value(writer.blobs[plan_id], StoredPlan) if plan_id else None
         self.candidate: StoredPlan | None = None
         self._awaited: dict[bool, PlanRequest] = {}
         self._requested_at = 0.0
@@ -79,12 +77,22 @@ class PlanSelector:
         self.max_unfit_count = 0
         self.has_declined_growth = False
         self._searched_offer: Offer | None = None
-        self._searched_speeds = self.current.speeds if self.current else {}
         self._search_trigger = SearchTrigger(context.environment.get_time())
         self._sampler, self._has_long_steps = SpeedSampler(), False
         self._step_seconds: deque[float] = deque(maxlen=RECENT_STEP_COUNT)
         self.rebalancer: Rebalancer | None = None
         self.traced: TracedStep | None = None
+
+    @cached_property
+    def current(self) -> StoredPlan | None:
+        """The plan that the record refers to, decoded on first use."""
+        writer = self._context.writer
+        plan_id = writer.desired.plan_id
+        return decompress_value(writer.blobs[plan_id], StoredPlan) if plan_id else None
+
+    @cached_property
+    def _searched_speeds(self) -> Speeds:
+        return self.current.speeds if self.current else {}
 
     def find_plan(self, cluster: Cluster, is_urgent: bool) -> PlanOutline | PlanFailure | None:
         """Return a plan for `cluster` or why there is none, or None while it is being planned.

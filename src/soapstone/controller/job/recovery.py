@@ -21,7 +21,7 @@ from soapstone.spec.cluster import Cluster
 from soapstone.spec.job import Job
 
 
-class Obstacle(msgspec.Struct, frozen=True):
+class BlockedReason(msgspec.Struct, frozen=True):
     """Why a job cannot start, and the `state` that this puts it in."""
 
     state: JobState
@@ -57,30 +57,30 @@ class Recovery:
     source: Source | None
     previous_partners: dict[str, str]
     cluster: Cluster
-    waiting: Obstacle
+    waiting: BlockedReason
     find_plan: Callable[[], PlanOutline | PlanFailure | None]
 
-    def try_start(self) -> tuple[Run, Start] | Obstacle | None:
-        """Return a run to start, an obstacle, or None while an answer is awaited."""
+    def try_start(self) -> tuple[Run, Start] | BlockedReason | None:
+        """Return a run to start, why none can start, or None while an answer is awaited."""
         source = self.source
         is_loadable = source is None or source.is_available
         if source is not None and source.survey.is_complete and not is_loadable:
             reason = source.survey.describe_missing(source.stored)
-            return Obstacle("paused", reason, is_missing_chunks=True)
+            return BlockedReason("paused", reason, is_missing_chunks=True)
         if not is_loadable and self.context.writer.desired.state == "paused":
             return None
         outline = self._check_nodes() or self.find_plan()
         if outline is None:
-            return Obstacle("starting", f"planning for {len(self.cluster.nodes)} nodes")
+            return BlockedReason("starting", f"planning for {len(self.cluster.nodes)} nodes")
         if isinstance(outline, PlanFailure):
             return self._explain_plan_failure(outline)
-        if isinstance(outline, Obstacle):
+        if isinstance(outline, BlockedReason):
             return outline
         if not (is_loadable and self.replicas.is_generation_confirmed):
             return None
         return self._prepare_run(outline)
 
-    def _check_nodes(self) -> Obstacle | None:
+    def _check_nodes(self) -> BlockedReason | None:
         membership = self.context.membership
         host_count = count_hosts(member.node for member in membership.list_writable())
         usable_count = len(membership.list_usable())
@@ -95,15 +95,15 @@ class Recovery:
             return None
         return self._wait_for_nodes(reason)
 
-    def _explain_plan_failure(self, failure: PlanFailure) -> Obstacle:
+    def _explain_plan_failure(self, failure: PlanFailure) -> BlockedReason:
         membership = self.context.membership
         node_count = len(self.cluster.nodes)
         if not failure.is_input_error or self._has_best_nodes():
-            return Obstacle("failed", failure.reason, failure.is_input_error)
+            return BlockedReason("failed", failure.reason, failure.is_input_error)
         if node_count < len(membership.list_usable()):
-            return Obstacle("queued", f"no plan fits the {node_count} free nodes")
+            return BlockedReason("queued", f"no plan fits the {node_count} free nodes")
         if membership.is_complete() and not membership.describe_unavailable():
-            return Obstacle("failed", failure.reason, is_input_error=True)
+            return BlockedReason("failed", failure.reason, is_input_error=True)
         return self._wait_for_nodes(failure.reason)
 
     def _has_best_nodes(self) -> bool:
@@ -114,14 +114,14 @@ class Recovery:
             node.memory_bytes <= min(offered.values()) for node in others
         )
 
-    def _wait_for_nodes(self, reason: str) -> Obstacle:
+    def _wait_for_nodes(self, reason: str) -> BlockedReason:
         """Pause for `reason`. A suspected node is better than none, so exclusions end early."""
         membership = self.context.membership
-        obstacle = Obstacle("paused", reason + membership.describe_unavailable())
+        blocked = BlockedReason("paused", reason + membership.describe_unavailable())
         membership.end_exclusions(is_urgent=True)
-        return obstacle
+        return blocked
 
-    def _prepare_run(self, outline: PlanOutline) -> tuple[Run, Start] | Obstacle | None:
+    def _prepare_run(self, outline: PlanOutline) -> tuple[Run, Start] | BlockedReason | None:
         membership, survey = self.context.membership, self.replicas.survey
         owned_chunks = zip(outline.nodes, outline.owned_chunks, strict=True)
         owners = [membership.known[name] for name, chunks in owned_chunks if chunks]

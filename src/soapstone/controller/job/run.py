@@ -109,7 +109,14 @@ class Run:
 
     def stop(self, is_restarting: bool) -> None:
         """Kill the workers."""
+        self.record_peak_memory()
         self._broadcast(messages.StopWorker, is_restarting=is_restarting)
+
+    def record_peak_memory(self) -> None:
+        """Raise the record's `peak_memory_bytes` to this run's."""
+        writer = self._context.writer
+        peak_memory_bytes = max(writer.desired.peak_memory_bytes, self.peak_memory_bytes)
+        writer.update(peak_memory_bytes=peak_memory_bytes)
 
     def handle_message(self, name: str, message: messages.FromWorker) -> StoredStep | None:
         """Process a message from the worker of node `name`. Return a step that it completes."""

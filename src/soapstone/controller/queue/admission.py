@@ -90,7 +90,9 @@ def find_disk_shortages(active: Sequence[JobMachine], members: Sequence[Member])
         for member in members
     }
     free_bytes, shortages = sum(disks.values()), {}
-    for machine in sorted(active, key=lambda job: (not _has_started(job), not job.held_nodes)):
+    for machine in sorted(
+        active, key=lambda job: (not _has_started(job), not job.queue_view.held_nodes)
+    ):
         job, sizes = machine.job, _get_sizes(machine)
         needed_bytes = min(
             _count_running_bytes(sizes, job.checkpoint.keep_latest or 0),
@@ -101,7 +103,7 @@ def find_disk_shortages(active: Sequence[JobMachine], members: Sequence[Member])
         elif disks and needed_bytes > max(0, free_bytes):
             reason = f"waiting for {format_bytes(needed_bytes)} of free disk space"
             shortages[machine.record.job_id] = reason
-        elif machine.held_nodes:
+        elif machine.queue_view.held_nodes:
             free_bytes -= needed_bytes
     return shortages
 

@@ -57,7 +57,7 @@ class JobQueue:
         if not membership.has_started():
             return
         usable = membership.list_usable()
-        active = [machine for machine in machines if machine.needs_nodes]
+        active = [machine for machine in machines if machine.queue_view.needs_nodes]
         obstacles = self._find_obstacles(machines, active)
         admitted = [machine for machine in active if machine.record.job_id not in obstacles]
         demands = [_build_demand(machine, len(usable), len(active) == 1) for machine in admitted]
@@ -65,7 +65,9 @@ class JobQueue:
         if inputs == self._inputs and now - self._decided_at < DECISION_SECONDS:
             return
         self._inputs, self._decided_at, self.demands = inputs, now, demands
-        stopping = {name for m in active if m.record.job_id in obstacles for name in m.held_nodes}
+        stopping = {
+            name for m in active if m.record.job_id in obstacles for name in m.queue_view.held_nodes
+        }
         # A job's sizing assumes that it gets the largest nodes.
         largest_first = sorted(usable, key=lambda node: -node.memory_bytes)
         names = [node.name for node in largest_first if node.name not in stopping]
@@ -76,7 +78,7 @@ class JobQueue:
             job_id = machine.record.job_id
             grant = self.grants.get(job_id) or Grant(reason=obstacles.get(job_id, Grant().reason))
             cluster = self._network.select_nodes([nodes[name] for name in sorted(grant.available)])
-            machine.accept_grant(grant, cluster)
+            machine.queue_view.accept_grant(grant, cluster)
 
     def _read_unix_time(self) -> float:
         """Keep a change of the system clock from counting as time in which jobs held nodes."""
@@ -99,17 +101,17 @@ class JobQueue:
 
 
 def _build_demand(machine: JobMachine, usable_count: int, is_alone: bool) -> Demand:
-    record, plan, held = machine.record, machine.plans.current, machine.held_nodes
+    record, plan, held = machine.record, machine.plans.current, machine.queue_view.held_nodes
     return Demand(
         record.job_id,
         _resolve_resources(machine, usable_count, is_alone),
         plan_nodes=held or frozenset(plan.outline.nodes if plan else ()),
         is_running=bool(held),
         user=record.user,
-        is_protected=bool(held) and not is_alone and machine.is_protected,
+        is_protected=bool(held) and not is_alone and machine.queue_view.is_protected,
         can_grow=not machine.plans.has_declined_growth,
         is_new=record.latest is None,
-        quantum_seconds=machine.quantum_seconds,
+        quantum_seconds=machine.queue_view.quantum_seconds,
     )
 
 

@@ -28,7 +28,7 @@ class Replicas:
         self._context = context
         self._count_reserved_bytes = count_reserved_bytes
         self._is_new = context.writer.confirmed is None
-        self.raise_generation()
+        self._begin_survey()
 
     @property
     def is_generation_confirmed(self) -> bool:
@@ -40,7 +40,10 @@ class Replicas:
         """Begin a generation above both the current one and `floor`, and forget all inventories."""
         writer = self._context.writer
         writer.update(generation=max(writer.desired.generation, floor) + 1)
-        self.survey = Survey(self._context, writer.desired.generation)
+        self._begin_survey()
+
+    def _begin_survey(self) -> None:
+        self.survey = Survey(self._context, self._context.writer.desired.generation)
         self.repair = Repair(self._context, self.survey, self._count_reserved_bytes)
         self._retain: Retain | None = None
         self._informed: set[str] = set()

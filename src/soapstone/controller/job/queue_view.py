@@ -1,0 +1,65 @@
+"""What the queue reads from a job, and what it has granted the job."""
+
+from typing import TYPE_CHECKING
+
+from soapstone.controller.job.phases import JobPhase
+from soapstone.controller.queue.allocation import compute_quantum
+from soapstone.controller.queue.scheduler import Grant
+from soapstone.spec.cluster import Cluster
+
+if TYPE_CHECKING:
+    from soapstone.controller.job.machine import JobMachine
+
+PHASES_WITH_NODES = (JobPhase.PREPARING, JobPhase.LOADING, JobPhase.RUNNING, JobPhase.BACKING_OFF)
+
+
+class QueueView:
+    """`grant` is the queue's last decision, and `cluster` has the nodes that are usable now."""
+
+    def __init__(self, machine: "JobMachine") -> None:
+        self.grant = Grant()
+        self.cluster = Cluster(())
+        self._machine = machine
+        plan = machine.plans.current if machine.is_active else None
+        self._assigned_nodes = frozenset(plan.outline.nodes if plan else ())
+
+    @property
+    def needs_nodes(self) -> bool:
+        """Whether the job could use nodes."""
+        return self._machine.phase in PHASES_WITH_NODES
+
+    @property
+    def has_assigned_nodes(self) -> bool:
+        """Whether the last decision has left the job any node to start on."""
+        return bool(self._assigned_nodes)
+
+    @property
+    def held_nodes(self) -> frozenset[str]:
+        """The nodes that the job's workers run on, or are about to start on."""
+        machine = self._machine
+        if machine.run is not None:
+            return frozenset(machine.run.outline.nodes)
+        return self._assigned_nodes if machine.record.state == "starting" else frozenset()
+
+    @property
+    def quantum_seconds(self) -> float:
+        """How long a run keeps its nodes against fair share."""
+        plan = self._machine.plans.current
+        run = self._machine.run
+        step_seconds = plan.outline.step_seconds if plan else 0.0
+        return compute_quantum(run.start_seconds if run else 0.0, step_seconds)
+
+    @property
+    def is_protected(self) -> bool:
+        """Whether the job's run has yet to commit a step or to complete its quantum."""
+        run = self._machine.run
+        if run is None or run.running_at is None or run.step == run.start_step:
+            return True
+        now = self._machine.context.environment.get_time()
+        return now < run.running_at + self.quantum_seconds
+
+    def accept_grant(self, grant: Grant, cluster: Cluster) -> None:
+        """Take the queue's decision. `cluster` describes `grant.available`."""
+        self._assigned_nodes = grant.available or self.held_nodes & grant.nodes
+        self.grant = grant
+        self.cluster = cluster

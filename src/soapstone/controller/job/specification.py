@@ -1,0 +1,47 @@
+"""A job's specification, decoded on first use."""
+
+from functools import lru_cache
+
+from msgspec.structs import replace
+
+from soapstone.controller.job.writer import RecordWriter
+from soapstone.protocol.api import Specification
+from soapstone.protocol.encoding import decompress_value
+from soapstone.spec.fingerprint import compute_job_fingerprint
+from soapstone.spec.job import TokenFile
+
+
+@lru_cache(maxsize=64)
+def _intern_files(files: tuple[TokenFile, ...]) -> tuple[TokenFile, ...]:
+    """Let the jobs of one corpus share its file list, which takes 5 MB for 10,000 files."""
+    return files
+
+
+class SpecificationCache:
+    """Follows the `specification_id` of the desired record."""
+
+    def __init__(self, writer: RecordWriter) -> None:
+        self._writer = writer
+        self._decoded: tuple[str, Specification] | None = None
+        self._fingerprint: str | None = None
+
+    def get_specification(self) -> Specification:
+        """Return the specification that the record refers to."""
+        blob_id = self._writer.desired.specification_id
+        if self._decoded is None or self._decoded[0] != blob_id:
+            specification = decompress_value(self._writer.blobs[blob_id], Specification)
+            job = specification.job
+            job = replace(job, data=replace(job.data, files=_intern_files(job.data.files)))
+            self._decoded = (blob_id, replace(specification, job=job))
+        return self._decoded[1]
+
+    def get_fingerprint(self) -> str:
+        """Return the job's fingerprint. No update changes it, and 10,000 files take 0.1 s."""
+        if self._fingerprint is None:
+            latest = self._writer.desired.latest
+            self._fingerprint = (
+                latest.checkpoint.job_hash
+                if latest
+                else compute_job_fingerprint(self.get_specification().job)
+            )
+        return self._fingerprint

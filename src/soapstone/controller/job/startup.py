@@ -1,0 +1,66 @@
+"""Chooses the state that a job's next run loads, and starts its workers."""
+
+from collections.abc import Callable
+from typing import TYPE_CHECKING
+
+from soapstone.controller.job.recovery import BlockedReason, Recovery, Source
+from soapstone.controller.job.run import Run
+from soapstone.protocol.encoding import compress_value
+
+if TYPE_CHECKING:
+    from soapstone.controller.job.machine import JobMachine
+
+
+class Startup:
+    """Remembers what one run passes on to the next. `get_job` finds the job's parent."""
+
+    def __init__(
+        self, machine: "JobMachine", get_job: Callable[[str], "JobMachine | None"]
+    ) -> None:
+        self._machine = machine
+        self._get_job = get_job
+        self._partners: dict[str, str] = {}
+        self._is_urgent = False
+
+    def find_source(self) -> Source | BlockedReason | None:
+        """Return the checkpoint to load, or None for the initial weights or a backup."""
+        record = self._machine.record
+        survey = self._machine.replicas.survey
+        if record.latest is not None and not record.is_rebuilding:
+            return Source(survey, record.latest)
+        for stored in record.list_checkpoints():
+            is_possible = not survey.is_complete or survey.is_available(stored.checkpoint)
+            if stored.step < record.step and is_possible:
+                return Source(survey, stored)
+        if record.origin is None:
+            return None
+        parent = self._get_job(record.origin.job_id)
+        for stored in parent.record.list_checkpoints() if parent else ():
+            if parent is not None and stored.step == record.start_step:
+                return Source(parent.replicas.survey, stored)
+        reason = f"step {record.start_step} of job {record.origin.job_id} is no longer stored"
+        return BlockedReason("failed", reason)
+
+    def start_run(self, source: Source | None) -> Run | BlockedReason | None:
+        """Start workers from `source`. Return None while an answer is awaited."""
+        machine = self._machine
+        view = machine.queue_view
+        outcome = Recovery(
+            machine.context,
+            machine.job,
+            machine.replicas,
+            source,
+            self._partners,
+            view.cluster,
+            BlockedReason("starting" if view.held_nodes else "queued", view.grant.reason),
+            lambda: machine.plans.find_plan(view.cluster, self._is_urgent),
+        ).try_start()
+        if isinstance(outcome, BlockedReason) and outcome.state == "queued":
+            self._is_urgent = False
+        if not isinstance(outcome, tuple):
+            return outcome
+        run, start = outcome
+        run.start(compress_value(machine.job), start)
+        self._is_urgent = True
+        self._partners = run.partners
+        return run
