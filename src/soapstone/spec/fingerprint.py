@@ -13,7 +13,7 @@ from soapstone.spec.job import InputFile, Job, Model, Optimizer, Segment, TokenF
 
 _IGNORED_FIELDS: dict[type, set[str]] = {
     Job: {"name", "checkpoint", "resources"},
-    Model: {"tokenizer"},
+    Model: {"tokenizer", "attachments", "tokenizer_hashes", "generation_config", "sources"},
     InputFile: {"url", "version", "content_hash"},
 }
 """Fields that do not affect the result. Files count by content, not by location."""

@@ -15,6 +15,7 @@ from soapstone.spec.settings import (
 MAX_SNAPSHOT_INTERVAL = 32
 
 SnapshotInterval = Annotated[int, msgspec.Meta(ge=1, le=MAX_SNAPSHOT_INTERVAL)]
+BlockId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$", max_length=32)]
 Beta = Annotated[float, msgspec.Meta(ge=0, lt=1)]
 
 
@@ -70,12 +71,28 @@ class Dataset(msgspec.Struct, frozen=True):
     mean_sample_tokens: float
 
 
+class Attachment(msgspec.Struct, frozen=True):
+    """The file `name` of an export. The controllers store its blocks under their hashes."""
+
+    name: str
+    block_ids: tuple[BlockId, ...]
+
+
 class Model(msgspec.Struct, frozen=True):
-    """A Hugging Face config, and the safetensors files to start from (none: random weights)."""
+    """A Hugging Face config, and the safetensors files to start from (none: random weights).
+
+    `tokenizer` is `bytes` or the directory that `attachments` were made from, whose files had
+    `tokenizer_hashes`; jobs of metadata version 1 have only the directory. `sources` has the path,
+    URL or hub id that each key of `[model]` named. `generation_config` is the text of that file.
+    """
 
     config: dict[str, Any]
     weights: tuple[InputFile, ...] = ()
     tokenizer: str | None = None
+    attachments: tuple[Attachment, ...] = ()
+    tokenizer_hashes: dict[str, str] = {}
+    generation_config: str | None = None
+    sources: dict[str, str] = {}
 
 
 class InitialState(msgspec.Struct, frozen=True):
