@@ -19,3 +19,8 @@ def set_failpoint(name: str, handler: Callable[..., object]) -> None:
 def clear_failpoints() -> None:
     """Remove all handlers."""
     _handlers.clear()
+
+
+def has_failpoint(name: str) -> bool:
+    """Return whether `name` has a handler, for a failpoint that is costly to reach."""
+    return name in _handlers

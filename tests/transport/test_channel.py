@@ -2,14 +2,16 @@
 
 import asyncio
 import random
-import struct
+import socket
 
 import msgspec
 import pytest
 
 from soapstone.transport import frames, handshake
 from soapstone.transport.address import get_listener_address, open_listener
-from soapstone.transport.channel import open_channel, serve_channels
+from soapstone.transport.channel import Channel, open_channel, serve_channels
+from soapstone.transport.connection import Connection
+from tests.support.bit_flips import list_bit_flips
 
 
 class Ping(msgspec.Struct, tag=True):
@@ -52,7 +54,11 @@ def test_other_secret_or_label_is_rejected(secret, label):
 
 
 @pytest.mark.parametrize(
-    "frame", [struct.pack("<I", frames.MAX_MESSAGE_BYTES + 1), frames.encode_frame([1])]
+    "frame",
+    [
+        frames.encode_prefix(frames.Prefix(frames.MAX_MESSAGE_BYTES + 1, 0, 0, 0)),
+        frames.encode_frame([1]),
+    ],
 )
 def test_invalid_frame_closes_the_connection(frame):
     async def run_client(address):
@@ -63,6 +69,22 @@ def test_invalid_frame_closes_the_connection(frame):
         channel.close()
 
     run_against_echo_server(run_client)
+
+
+def test_every_flipped_bit_is_detected_without_waiting_for_further_bytes():
+    async def receive_frame(frame):
+        reader = asyncio.StreamReader()
+        reader.feed_data(frame)
+        await asyncio.wait_for(Channel(reader, None, Ping).receive(), 60)
+
+    for frame in list_bit_flips(frames.encode_frame(Ping("text", [1, 2]))):
+        with pytest.raises(frames.ChecksumError):
+            asyncio.run(receive_frame(frame))
+        sender, receiver = socket.socketpair()
+        with sender, receiver, pytest.raises(frames.ChecksumError):
+            sender.sendall(frame)
+            receiver.setblocking(False)
+            Connection(receiver).receive(Ping)
 
 
 def test_replayed_and_reflected_proofs_are_rejected():
@@ -81,7 +103,7 @@ def test_version_mismatch_names_both_versions(monkeypatch):
     with monkeypatch.context() as patch:
         patch.setattr(handshake, "TRANSPORT_VERSION", 99)
         server = handshake.ServerHandshake("secret", "label", client.hello)
-    with pytest.raises(handshake.AuthenticationError, match="version 99, expected 1"):
+    with pytest.raises(handshake.AuthenticationError, match="version 99, expected 2"):
         client.answer_challenge(server.challenge)
 
 
@@ -93,8 +115,9 @@ def test_mutated_bodies_decode_or_raise_frame_error():
         body = bytearray(valid_body)
         for _ in range(generator.randint(1, 3)):
             body[generator.randrange(len(body))] = generator.randrange(256)
+        prefix = frames.decode_prefix(frames.add_prefix(body)[: frames.PREFIX_BYTES])
         try:
-            assert isinstance(frames.decode_body(decoder, body), Ping)
+            assert isinstance(frames.decode_body(decoder, prefix, body), Ping)
         except frames.FrameError:
             error_count += 1
     assert 10_000 < error_count < 20_000

@@ -12,10 +12,11 @@ import pytest
 
 from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.connection import open_connection
-from soapstone.transport.frames import FrameError
+from soapstone.transport.frames import ChecksumError, FrameError, Prefix, add_prefix, encode_prefix
 from soapstone.transport.handshake import AuthenticationError
 from soapstone.transport.mesh import Mesh
 from soapstone.transport.streams import MAX_HEADER_BYTES
+from tests.support.bit_flips import list_bit_flips
 from tests.support.mesh import create_mesh_factories
 
 TIMEOUT = 60
@@ -138,7 +139,7 @@ def test_other_secret_or_label_is_rejected(start_mesh, secret, label):
 def test_oversized_header_is_refused_from_its_prefix(start_mesh):
     address, handler = start_single_mesh(start_mesh)
     with closing(open_connection(address, "s", "job to 1", TIMEOUT)) as connection:
-        connection.send_buffers([struct.pack("<IQ", MAX_HEADER_BYTES + 1, 0)])
+        connection.send_buffers([encode_prefix(Prefix(MAX_HEADER_BYTES + 1, 0, 0, 0))])
         assert isinstance(handler.errors.get(timeout=TIMEOUT)[1], FrameError)
 
 
@@ -149,10 +150,32 @@ def test_unauthenticated_bytes_reach_no_handler(start_mesh):
         with socket.create_connection(address, TIMEOUT) as stream:
             stream.sendall(prefix + generator.randbytes(generator.randrange(200)))
     with closing(open_connection(address, "s", "job to 1", TIMEOUT)) as connection:
-        for byte in struct.pack("<IQ", 2, 3) + b"okabc":
+        for byte in add_prefix(b"ok", [b"abc"]) + b"abc":
             connection.send_buffers([bytes([byte])])
         assert handler.messages.get(timeout=TIMEOUT) == (0, b"ok", b"abc")
         assert handler.errors.empty()
+
+
+def test_no_frame_with_a_flipped_bit_is_delivered_or_waited_for(start_mesh):
+    address, handler = start_single_mesh(start_mesh)
+    frame = add_prefix(b"ok", [b"abc"]) + b"abc"
+    for peer, corrupt_frame in enumerate(list_bit_flips(frame)):
+        with closing(open_connection(address, "s", "job to 1", TIMEOUT, 2 * peer)) as connection:
+            connection.send_buffers([corrupt_frame])
+            failed_peer, error = handler.errors.get(timeout=TIMEOUT)
+        assert failed_peer == peer and isinstance(error, ChecksumError)
+    assert handler.messages.empty()
+
+
+def test_flipped_bit_in_a_payload_of_many_reads_is_detected(start_mesh):
+    address, handler = start_single_mesh(start_mesh)
+    payload = bytearray(3_000_000)
+    prefix_and_header = add_prefix(b"large", [payload])
+    payload[2_000_000] ^= 1
+    with closing(open_connection(address, "s", "job to 1", TIMEOUT)) as connection:
+        connection.send_buffers([prefix_and_header, payload])
+        assert isinstance(handler.errors.get(timeout=TIMEOUT)[1], ChecksumError)
+    assert handler.messages.empty()
 
 
 def test_invalid_arguments_raise(start_mesh):

@@ -7,6 +7,8 @@ import msgspec
 from numpy.typing import NDArray
 
 from soapstone.runtime.monitor import Monitor
+from soapstone.spec.errors import CorruptionError
+from soapstone.transport.frames import ChecksumError
 from soapstone.transport.mesh import Mesh, MeshHandler
 
 ChannelKey = tuple[int, int, int]
@@ -192,4 +194,5 @@ class Peers:
 
     def handle_error(self, peer: int, error: BaseException) -> None:
         """Fail the worker's current and later waits."""
-        self._monitor.fail(ConnectionError(f"the connection to worker {peer} failed: {error}"))
+        error_type = CorruptionError if isinstance(error, ChecksumError) else ConnectionError
+        self._monitor.fail(error_type(f"the connection to worker {peer} failed: {error}"))

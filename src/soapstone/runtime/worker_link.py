@@ -75,7 +75,7 @@ class AgentLink:
         kind = next(kinds, "internal")
         reason = repr(error) if kind == "internal" else str(error) or repr(error)
         peer = error.holder if isinstance(error, StoreWriteError) else None
-        if kind == "peer" and mesh_peer is not None:
+        if kind in ("peer", "corruption") and mesh_peer is not None:
             peer, reason = mesh_peer, f"{reason} (node {mesh_peer})"
         exc_info = error if kind == "internal" else None
         logger.warning("the worker failed (%s): %s", kind, reason, exc_info=exc_info)

@@ -13,6 +13,7 @@ from typing import Any
 
 import msgspec
 
+from soapstone.failpoints import reach_failpoint
 from soapstone.transport import frames, handshake
 from soapstone.transport.address import Address, configure_socket
 
@@ -49,12 +50,18 @@ class Channel:
 
     async def receive(self) -> Any:
         """Return the next message. After a cancellation or timeout, close the channel."""
-        length = frames.decode_length(await self._read_exactly(frames.LENGTH_BYTES))
-        return frames.decode_body(self._decoder, await self._read_exactly(length))
+        prefix = frames.decode_prefix(await self._read_part("prefix", frames.PREFIX_BYTES))
+        body = await self._read_part("body", prefix.body_bytes)
+        return frames.decode_body(self._decoder, prefix, body)
 
     def close(self) -> None:
         """Close at once, dropping what the operating system has not accepted yet."""
         self._writer.transport.abort()
+
+    async def _read_part(self, part: str, byte_count: int) -> bytearray:
+        data = bytearray(await self._read_exactly(byte_count))
+        reach_failpoint("channel.received", arrays=[data], part=part)
+        return data
 
     async def _read_exactly(self, byte_count: int) -> bytes:
         try:

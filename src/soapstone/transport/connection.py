@@ -8,6 +8,7 @@ from typing import Any
 
 import msgspec
 
+from soapstone.failpoints import reach_failpoint
 from soapstone.transport import frames, handshake
 from soapstone.transport.address import Address, configure_socket
 
@@ -30,17 +31,14 @@ class Connection:
 
     def receive(self, message_type: Any) -> Any:
         """Return the next message, decoded as `message_type`."""
-        length = frames.decode_length(self._read_exactly(frames.LENGTH_BYTES))
-        return frames.decode_body(_get_decoder(message_type), self._read_exactly(length))
+        prefix = frames.decode_prefix(self._read_part("prefix", frames.PREFIX_BYTES))
+        body = self._read_part("body", prefix.body_bytes)
+        return frames.decode_body(_get_decoder(message_type), prefix, body)
 
     def receive_into(self, buffer: Any) -> None:
-        """Fill the contiguous `buffer` with the next bytes."""
-        for view in frames.cast_to_bytes([buffer]):
-            while view:
-                byte_count = self.socket.recv_into(view)
-                if not byte_count:
-                    raise ConnectionResetError("the peer closed the connection")
-                view = view[byte_count:]
+        """Fill the contiguous `buffer` with the next bytes, which the caller must verify."""
+        self._fill_buffer(buffer)
+        reach_failpoint("connection.received", arrays=[buffer], part="payload")
 
     def interrupt(self) -> None:
         """Make every call on this connection fail, also one that blocks in another thread."""
@@ -67,10 +65,23 @@ class Connection:
         self.socket.sendall(server.challenge)
         return server.verify_proof(bytes(self._read_exactly(handshake.PROOF_BYTES)))
 
+    def _read_part(self, part: str, byte_count: int) -> bytearray:
+        data = self._read_exactly(byte_count)
+        reach_failpoint("connection.received", arrays=[data], part=part)
+        return data
+
     def _read_exactly(self, byte_count: int) -> bytearray:
         data = bytearray(byte_count)
-        self.receive_into(data)
+        self._fill_buffer(data)
         return data
+
+    def _fill_buffer(self, buffer: Any) -> None:
+        for view in frames.cast_to_bytes([buffer]):
+            while view:
+                byte_count = self.socket.recv_into(view)
+                if not byte_count:
+                    raise ConnectionResetError("the peer closed the connection")
+                view = view[byte_count:]
 
 
 def open_connection(

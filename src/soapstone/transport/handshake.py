@@ -9,7 +9,7 @@ import hmac
 import os
 import struct
 
-TRANSPORT_VERSION = 1
+TRANSPORT_VERSION = 2
 HANDSHAKE_TIMEOUT_SECONDS = 30.0
 
 _MAGIC = b"SOAP"

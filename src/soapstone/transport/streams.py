@@ -1,18 +1,18 @@
 """The two ends of one mesh connection, over non-blocking sockets.
 
 A connection carries the messages of one lane in one direction. After the handshake each message
-is a prefix with two lengths, the header and the payload.
+is a frame whose body is the header. The handler sees no part before its checksum is verified.
 """
 
 import socket
-import struct
 import threading
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from typing import Protocol
 
-from soapstone.transport import handshake
+from soapstone.failpoints import reach_failpoint
+from soapstone.transport import frames, handshake
 from soapstone.transport.address import configure_socket
 from soapstone.transport.frames import MAX_IO_VECTORS, FrameError, advance_buffers, cast_to_bytes
 
@@ -20,7 +20,6 @@ LANE_COUNT = 2
 MAX_HEADER_BYTES = 1 << 20
 MAX_PAYLOAD_BYTES = 1 << 40
 
-_PREFIX = struct.Struct("<IQ")
 # One read of this size returns many small messages. At most this much of a payload is copied.
 _READ_AHEAD_BYTES = 16 << 10
 
@@ -69,10 +68,9 @@ class OutboundStream:
     ) -> None:
         """Append one message to the queue."""
         views = cast_to_bytes(payload) if payload else []
-        payload_bytes = sum(map(len, views))
-        self._buffers.append(memoryview(_PREFIX.pack(len(header), payload_bytes) + header))
+        views.insert(0, memoryview(frames.add_prefix(header, views)))
         self._buffers += views
-        self._queued_bytes += _PREFIX.size + len(header) + payload_bytes
+        self._queued_bytes += sum(map(len, views))
         if on_sent is not None:
             self._callbacks.append((self._queued_bytes, on_sent))
 
@@ -121,7 +119,9 @@ class InboundStream:
         self._server: handshake.ServerHandshake | None = None
         self._unparsed = b""
         self._header = b""
-        self._buffers: list[memoryview] = []
+        self._payload: list[memoryview] = []
+        self._payload_checksum = 0
+        self._buffers: list[memoryview] = []  # The part of `_payload` that has not arrived.
 
     def is_handshake_expired(self, now: float) -> bool:
         """Return whether the peer has failed to authenticate by the monotonic time `now`."""
@@ -134,7 +134,7 @@ class InboundStream:
             advance_buffers(self._buffers, byte_count)
             if not self._buffers:
                 assert self.peer is not None
-                self._handler.handle_message(self.peer, self._header)
+                self._deliver_message(self.peer)
         else:
             data = self.socket.recv(max(_READ_AHEAD_BYTES, len(self._unparsed)))
             byte_count = len(data)
@@ -158,23 +158,33 @@ class InboundStream:
             self.peer, self.lane = divmod(self._server.verify_proof(data), LANE_COUNT)
 
     def _parse_messages(self, peer: int) -> None:
-        data, offset = self._unparsed, 0
-        while len(data) - offset >= _PREFIX.size:
-            header_bytes, payload_bytes = _PREFIX.unpack_from(data, offset)
+        data = memoryview(self._unparsed)
+        while len(data) >= frames.PREFIX_BYTES:
+            prefix = frames.decode_prefix(_copy_part("prefix", data[: frames.PREFIX_BYTES]))
+            header_bytes, header_checksum, payload_bytes, self._payload_checksum = prefix
             if header_bytes > MAX_HEADER_BYTES or payload_bytes > MAX_PAYLOAD_BYTES:
                 raise FrameError(
                     f"a header of {header_bytes} bytes with a payload of {payload_bytes} exceeds"
                     f" the limits of {MAX_HEADER_BYTES} and {MAX_PAYLOAD_BYTES}"
                 )
-            stop = offset + _PREFIX.size + header_bytes
+            stop = frames.PREFIX_BYTES + header_bytes
             if stop > len(data):
                 break
-            self._header, offset = data[offset + _PREFIX.size : stop], stop
+            self._header = bytes(_copy_part("body", data[frames.PREFIX_BYTES : stop]))
+            frames.verify_checksum("body", [self._header], header_checksum)
             if payload_bytes:
-                offset += self._start_payload(peer, payload_bytes, memoryview(data)[offset:])
+                stop += self._start_payload(peer, payload_bytes, data[stop:])
             if not self._buffers:
-                self._handler.handle_message(peer, self._header)
-        self._unparsed = data[offset:]
+                self._deliver_message(peer)
+            data = data[stop:]
+        self._unparsed = bytes(data)
+
+    def _deliver_message(self, peer: int) -> None:
+        if self._payload:
+            reach_failpoint("mesh.received", arrays=self._payload, part="payload")
+            frames.verify_checksum("payload", self._payload, self._payload_checksum)
+            self._payload = []
+        self._handler.handle_message(peer, self._header)
 
     def _start_payload(self, peer: int, payload_bytes: int, read_ahead: memoryview) -> int:
         """Copy the start of a payload from `read_ahead`, and return the number of bytes used."""
@@ -182,6 +192,7 @@ class InboundStream:
         capacity = sum(map(len, buffers))
         if capacity != payload_bytes:
             raise FrameError(f"a payload of {payload_bytes} bytes has buffers of {capacity}")
+        self._payload = buffers.copy()
         offset = 0
         for buffer in buffers:
             part = read_ahead[offset : offset + len(buffer)]
@@ -192,3 +203,9 @@ class InboundStream:
         advance_buffers(buffers, offset)
         self._buffers = buffers
         return offset
+
+
+def _copy_part(part: str, data: memoryview) -> bytearray:
+    copy = bytearray(data)
+    reach_failpoint("mesh.received", arrays=[copy], part=part)
+    return copy

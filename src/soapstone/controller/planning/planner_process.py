@@ -34,7 +34,7 @@ from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 from soapstone.spec.plan import Plan, Schedule
-from soapstone.transport.frames import LENGTH_BYTES, decode_length, encode_frame
+from soapstone.transport.frames import PREFIX_BYTES, decode_body, decode_prefix, encode_frame
 
 
 def choose_plan(specification: Specification, cluster: Cluster, previous: Plan | None) -> Plan:
@@ -128,9 +128,11 @@ def main() -> None:
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)  # End quietly if the controller was killed.
     output = os.fdopen(os.dup(sys.stdout.fileno()), "wb")
     os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
+    decoder = msgspec.msgpack.Decoder(Request)
     while True:
-        body = _read_or_exit(decode_length(_read_or_exit(LENGTH_BYTES)))
-        output.write(encode_frame(answer_request(msgspec.msgpack.decode(body, type=Request))))
+        prefix = decode_prefix(_read_or_exit(PREFIX_BYTES))
+        request = decode_body(decoder, prefix, _read_or_exit(prefix.body_bytes))
+        output.write(encode_frame(answer_request(request)))
         output.flush()
 
 

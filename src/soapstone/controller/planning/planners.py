@@ -21,7 +21,7 @@ from soapstone.controller.environment import (
 )
 from soapstone.controller.job.plans import MAX_PLANNER_FAILURES
 from soapstone.protocol.record import Sizing
-from soapstone.transport.frames import LENGTH_BYTES, decode_length, encode_frame
+from soapstone.transport.frames import PREFIX_BYTES, decode_body, decode_prefix, encode_frame
 
 COMMAND = (sys.executable, "-P", "-m", "soapstone.controller.planning.planner_process")
 MAX_FOREGROUND_PROCESSES = 4
@@ -146,9 +146,9 @@ async def _exchange_request(process: Process, request: Request) -> Any:
     assert process.stdin is not None and process.stdout is not None
     process.stdin.write(encode_frame(request))
     await process.stdin.drain()
-    length = decode_length(await process.stdout.readexactly(LENGTH_BYTES))
-    body = await process.stdout.readexactly(length)
-    return msgspec.msgpack.decode(body, type=PlanOutline | Rebalance | Sizing | PlanFailure)
+    prefix = decode_prefix(await process.stdout.readexactly(PREFIX_BYTES))
+    decoder = msgspec.msgpack.Decoder(PlanOutline | Rebalance | Sizing | PlanFailure)
+    return decode_body(decoder, prefix, await process.stdout.readexactly(prefix.body_bytes))
 
 
 def _read_cpu_seconds(process: Process) -> float:
