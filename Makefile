@@ -4,10 +4,15 @@ BIN = $(VENV)/bin
 INSTALL = $(BIN)/pip install --quiet --disable-pip-version-check
 DEMO = runs/demo
 
-# A test process may run a whole cluster, so each gets at least four cores where there are many.
-TEST_PROCESSES ?= $(shell count=$$(( $$(nproc) / 4 )); echo $$(( count > 2 ? count : 2 )))
+MINIMUM = $(VENV)-minimum
+PYTEST = $(BIN)/pytest --quiet --dist worksteal
+LOAD_KERNELS = -c 'from soapstone.kernels.jit.loading import load_kernels; load_kernels()'
 
-.PHONY: demo test lint system-packages
+# Each test process gets an equal range of the CPUs (tests/conftest.py).
+TEST_PROCESSES ?= $(shell count=$$(( $$(nproc) / 2 )); echo $$(( count > 1 ? count : 1 )))
+
+.PHONY: demo lint system-packages kernels
+.PHONY: test test-deterministic test-process test-exclusive test-minimum-versions
 
 $(VENV)/runtime.stamp: pyproject.toml
 	test -x $(BIN)/pip || $(PYTHON) -m venv $(VENV)
@@ -44,7 +49,27 @@ system-packages:
 		$$sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qq \
 			etcd-server etcd-client chromium systemd; }
 
-test: lint system-packages
+kernels: $(VENV)/test.stamp
 	$(BIN)/python -m compileall -q src
-	$(BIN)/python -c 'from soapstone.kernels.jit.loading import load_kernels; load_kernels()'
-	$(BIN)/pytest --quiet --numprocesses $(TEST_PROCESSES) --dist worksteal
+	$(BIN)/python $(LOAD_KERNELS)
+
+test: lint test-deterministic test-process test-exclusive test-minimum-versions
+
+test-deterministic: kernels
+	$(PYTEST) --numprocesses $(TEST_PROCESSES) -m 'not process and not exclusive'
+
+test-process: kernels system-packages
+	$(PYTEST) --numprocesses $(TEST_PROCESSES) -m 'process and not exclusive'
+
+test-exclusive: kernels system-packages
+	$(PYTEST) --numprocesses 0 -m exclusive
+
+$(MINIMUM)/runtime.stamp: pyproject.toml
+	$(PYTHON) -m venv --clear $(MINIMUM)
+	$(PYTHON) tests/support/minimum_versions.py > $(MINIMUM)/constraints.txt
+	$(MINIMUM)/bin/pip install --quiet --disable-pip-version-check --no-compile \
+		--constraint $(MINIMUM)/constraints.txt --editable . pytest pytest-timeout tomlkit
+	touch $@
+
+test-minimum-versions: $(MINIMUM)/runtime.stamp
+	$(MINIMUM)/bin/pytest --quiet tests/end_to_end/test_dependencies.py

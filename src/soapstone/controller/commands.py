@@ -18,8 +18,8 @@ from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.errors import InputError
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import Job
-
-MAX_NAME_LENGTH = 200
+from soapstone.spec.job_checks import MAX_NAME_LENGTH, check_job_values
+from soapstone.spec.job_file import check_checkpoint_keys
 
 
 class UnknownJobError(InputError):
@@ -45,6 +45,7 @@ def submit_job(
         raise InputError(f"the job with idempotency_key {submission.idempotency_key!r} was deleted")
     if job_id not in coordinator.jobs:
         check_specification(submission.specification)
+        check_checkpoint_keys(f"job {job.name!r}", job.checkpoint)
         check_limits(coordinator, job_id, job, user, sizing)
         if submission.origin is not None:
             _pin_origin(coordinator, job_id, job, submission.origin)
@@ -91,6 +92,8 @@ def update_job(
         )
     if specification == machine.specification:
         return
+    if specification.job.checkpoint != machine.job.checkpoint:
+        check_checkpoint_keys(f"job {machine.record.job_id}", specification.job.checkpoint)
     specification_id = machine.writer.add_blob(compress_value(specification))
     machine.writer.update(
         specification_id=specification_id, name=specification.job.name, sizing=sizing
@@ -188,7 +191,7 @@ def _queue_again(machine: JobMachine, reason: str) -> None:
 def check_specification(specification: api.Specification) -> None:
     """Raise InputError if `specification` is invalid on any cluster."""
     job = specification.job
-    resources = job.resources
+    check_job_values(job)
     try:
         msgspec.msgpack.encode(specification)
     except OverflowError:
@@ -197,17 +200,6 @@ def check_specification(specification: api.Specification) -> None:
         raise InputError(
             f"the job has arithmetic_version {job.arithmetic_version}, but the cluster computes "
             f"version {VERSIONS.arithmetic}"
-        )
-    if not 0 <= job.start_step < job.last_step:
-        raise InputError(f"last_step {job.last_step} is not after start_step {job.start_step}")
-    if len(job.name) > MAX_NAME_LENGTH:
-        raise InputError(f"name has {len(job.name)} characters; the limit is {MAX_NAME_LENGTH}")
-    for key in ("min_nodes", "max_nodes", "time_limit_seconds"):
-        if (value := getattr(resources, key)) is not None and value <= 0:
-            raise InputError(f"resources.{key} must be positive, not {value}")
-    if resources.max_nodes is not None and resources.max_nodes < (resources.min_nodes or 1):
-        raise InputError(
-            f"max_nodes {resources.max_nodes} is less than min_nodes {resources.min_nodes or 1}"
         )
 
 

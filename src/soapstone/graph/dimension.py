@@ -7,6 +7,10 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
+from soapstone.spec.errors import InputError
+
+MAX_LEAF_COUNT = 1 << 17
+
 TreePath = tuple[int, ...]
 """The branches (0: left, 1: right) that lead from the root of a sum tree to a subtree."""
 
@@ -97,11 +101,19 @@ def _build_tree(
     return Subtree(start, stop, path, (left, _build_tree(middle, stop, (*path, 1), get_unit)))
 
 
+def _check_leaf_count(description: str, leaf_count: int) -> None:
+    if leaf_count > MAX_LEAF_COUNT:
+        raise InputError(f"{description} is {leaf_count}; the limit is {MAX_LEAF_COUNT}")
+
+
 def build_dimension(name: str, size: int, feature_block: int) -> Dimension:
     """Return a dimension that is halved until no leaf exceeds `feature_block`, which is even.
 
     Boundaries are multiples of 64, or of a smaller power of two for a small `feature_block`.
     """
+    _check_leaf_count(
+        f"the {name} size {size} over feature_block = {feature_block}", size // feature_block
+    )
     unit = max(2, min(64, 1 << (feature_block.bit_length() - 1) >> 1))
     root = _build_tree(0, size, (), lambda count: unit if count > feature_block else None)
     return Dimension(name, root)
@@ -111,6 +123,7 @@ def build_head_dimension(
     name: str, group_count: int, group_heads: int, head_size: int
 ) -> Dimension:
     """Return a dimension that is halved by key-value group, then by head. A leaf is one head."""
+    _check_leaf_count(f"the number of {name}", group_count * group_heads)
     group_size = group_heads * head_size
 
     def get_unit(count: int) -> int | None:

@@ -115,14 +115,19 @@ def _check_related_keys(source: str, file: JobFile) -> None:
     check_scheduling_keys(source, file.checkpoint, file.resources)
 
 
-def check_scheduling_keys(source: str, checkpoint: Checkpoint, resources: ResourcesTable) -> None:
-    """Refuse keys of `[checkpoint]` and `[resources]` that contradict each other."""
+def check_checkpoint_keys(source: str, checkpoint: Checkpoint) -> None:
+    """Refuse keys of `[checkpoint]` that cannot take effect."""
     if (checkpoint.keep_latest or 0) > MAX_KEPT_COUNT:
         reason = f"expected at most {MAX_KEPT_COUNT}; checkpoint.backup_every has no limit"
         raise _build_error(source, "checkpoint.keep_latest", checkpoint.keep_latest, reason)
     if checkpoint.backup_every is not None and checkpoint.backup_url is None:
         reason = "requires checkpoint.backup_url"
         raise _build_error(source, "checkpoint.backup_every", checkpoint.backup_every, reason)
+
+
+def check_scheduling_keys(source: str, checkpoint: Checkpoint, resources: ResourcesTable) -> None:
+    """Refuse keys of `[checkpoint]` and `[resources]` that contradict each other."""
+    check_checkpoint_keys(source, checkpoint)
     if resources.min_nodes and resources.max_nodes and resources.min_nodes > resources.max_nodes:
         reason = f"exceeds resources.max_nodes = {resources.max_nodes}"
         raise _build_error(source, "resources.min_nodes", resources.min_nodes, reason)

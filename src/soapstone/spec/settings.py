@@ -154,10 +154,9 @@ class _Converter:
                 raise self._build_error(key, value, f"expected one or more [[{key}]] tables")
             return [self.convert_table(row, schema, f"{key}[{i}].") for i, row in enumerate(value)]
         try:
-            return _convert_leaf(value, annotation)
-        except (ValueError, msgspec.ValidationError) as error:
-            reason = str(error).replace("`", "").replace(" - at $", " at index ")
-            raise self._build_error(key, value, reason[0].lower() + reason[1:]) from None
+            return convert_value(value, annotation)
+        except ValueError as error:
+            raise self._build_error(key, value, str(error)) from None
 
     def _find_nearest_key(self, name: str, prefix: str, names: list[str]) -> str:
         """Prefer a key of the same table, unless another table has a much closer one."""
@@ -174,7 +173,8 @@ class _Converter:
         return InputError(f"{self._source}: {format_setting(key, value)}{origin}: {reason}")
 
 
-def _convert_leaf(value: object, annotation: Any) -> object:
+def convert_value(value: object, annotation: Any) -> object:
+    """Return the value of a key as `annotation`, or raise ValueError with the reason."""
     if annotation is Size:
         return Size(parse_bytes(str(value)))
     if annotation is Duration:
@@ -185,7 +185,11 @@ def _convert_leaf(value: object, annotation: Any) -> object:
         value = [value]
     if "\0" in "".join(map(str, value if isinstance(value, list) else [value])):
         raise ValueError("expected text without a null character")
-    result = msgspec.convert(value, annotation, strict=False)
+    try:
+        result = msgspec.convert(value, annotation, strict=False)
+    except msgspec.ValidationError as error:
+        reason = str(error).replace("`", "").replace(" - at $", " at index ")
+        raise ValueError(reason[0].lower() + reason[1:]) from None
     if isinstance(result, float) and not math.isfinite(result):
         raise ValueError("expected a finite number")
     return result

@@ -1,0 +1,72 @@
+"""The job file's limits, applied to a resolved job that a program has built or edited."""
+
+import math
+from typing import Any
+
+import msgspec
+
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Dataset, Job
+from soapstone.spec.job_file import DataTable, JobFile, ResourcesTable, TrainingTable
+from soapstone.spec.nesting import check_nested_values
+from soapstone.spec.settings import convert_value, format_setting
+
+MAX_NAME_LENGTH = 200
+
+
+def check_job_values(job: Job) -> None:
+    """Raise InputError if no job file could resolve to `job`. No file is read."""
+    check_nested_values("model.config", job.model.config)
+    if not 0 <= job.start_step < job.last_step:
+        raise InputError(f"last_step {job.last_step} is not after start_step {job.start_step}")
+    if len(job.name) > MAX_NAME_LENGTH:
+        raise InputError(f"name has {len(job.name)} characters; the limit is {MAX_NAME_LENGTH}")
+    _check_fields("", job, JobFile, ("name", "seed"))
+    training_keys = ("global_batch_size", "token_block", "feature_block", "validate_every")
+    _check_fields("", job, TrainingTable, training_keys)
+    if job.validate_every is not None and job.validation is None:
+        raise InputError(f"validate_every = {job.validate_every}: requires validation")
+    _check_dataset("data.", job.data)
+    if job.validation is not None:
+        _check_dataset("validation.", job.validation)
+    last_positions = job.get_positions(job.last_step)
+    if job.start_position < 0 or not last_positions or last_positions.stop >= 2**63:
+        raise InputError(
+            f"start_position = {job.start_position} and stop_position = {job.stop_position} do "
+            f"not give each step up to {job.last_step} a position from 0 to 2^63"
+        )
+    _check_resources(job)
+
+
+def _check_fields(prefix: str, value: object, schema: Any, names: tuple[str, ...]) -> None:
+    """Check the attributes `names` of `value` against the same fields of the table `schema`."""
+    for field in msgspec.structs.fields(schema):
+        if field.name in names and (item := getattr(value, field.name)) is not None:
+            try:
+                convert_value(item, field.type)
+            except ValueError as error:
+                raise InputError(f"{format_setting(prefix + field.name, item)}: {error}") from None
+
+
+def _check_dataset(prefix: str, dataset: Dataset) -> None:
+    _check_fields(prefix, dataset, DataTable, ("sequence_length", "eos_token_id"))
+    for name, maximum in (
+        ("vocabulary_size", 2**31),
+        ("sample_count", 2**62),
+        ("max_sample_tokens", dataset.sequence_length),
+        ("mean_sample_tokens", dataset.max_sample_tokens),
+    ):
+        if not 1 <= (value := getattr(dataset, name)) <= maximum:
+            raise InputError(f"{prefix}{name} = {value}: expected a value from 1 to {maximum}")
+
+
+def _check_resources(job: Job) -> None:
+    resources = job.resources
+    _check_fields("resources.", resources, ResourcesTable, ("min_nodes", "max_nodes", "priority"))
+    seconds = resources.time_limit_seconds
+    if seconds is not None and not 0 < seconds < math.inf:
+        raise InputError(f"resources.time_limit_seconds = {seconds}: expected a positive number")
+    if resources.max_nodes is not None and resources.max_nodes < (resources.min_nodes or 1):
+        raise InputError(
+            f"max_nodes {resources.max_nodes} is less than min_nodes {resources.min_nodes}"
+        )
