@@ -7,7 +7,7 @@ from soapstone.protocol.credentials import ReadCredential
 from soapstone.protocol.identity import OPERATOR
 from soapstone.protocol.messages import Span
 from soapstone.protocol.record import FINAL_STATES, JobState, Origin
-from soapstone.protocol.registry import Limits, TokenHash
+from soapstone.protocol.registry import Count, Limits, TokenHash
 from soapstone.protocol.speed import Speed
 from soapstone.protocol.usage import Usage
 from soapstone.protocol.versions import Versions
@@ -129,6 +129,18 @@ class UserUsage(msgspec.Struct, frozen=True, kw_only=True):
     stored_bytes: int
 
 
+class LimitsChange(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """New values for some fields of an account's `Limits`. The others keep theirs."""
+
+    is_operator: bool | msgspec.UnsetType = msgspec.UNSET
+    node_quota: Count | None | msgspec.UnsetType = msgspec.UNSET
+    storage_quota_bytes: Count | None | msgspec.UnsetType = msgspec.UNSET
+
+    def update_limits(self, limits: Limits) -> Limits:
+        """Return `limits` with the fields that are set here."""
+        return msgspec.structs.replace(limits, **msgspec.to_builtins(self))
+
+
 class TokenChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The SHA-256 of an account's new token, in hexadecimal."""
 
@@ -210,6 +222,22 @@ class ControllerStatus(msgspec.Struct, frozen=True):
     is_active: bool
     channel_port: int
     versions: Versions
+
+
+class MetadataHealth(msgspec.Struct, frozen=True, kw_only=True):
+    """What the active controller knows about faults of the metadata store.
+
+    `corrupt_members` has the evidence against each etcd member that is not used, by endpoint. The
+    values of `repaired_keys` were corrected, and those of `lost_keys` could not be. Restored
+    metadata is not served before the `awaited_nodes` have reported. Nodes store the jobs
+    `unknown_job_ids`, which have neither a record nor a manifest.
+    """
+
+    corrupt_members: dict[str, str] = {}
+    repaired_keys: tuple[str, ...] = ()
+    lost_keys: tuple[str, ...] = ()
+    awaited_nodes: tuple[str, ...] = ()
+    unknown_job_ids: tuple[str, ...] = ()
 
 
 class ErrorResponse(msgspec.Struct, frozen=True):

@@ -17,7 +17,12 @@ def hash_token(token: str) -> str:
     return hashlib.sha256(token.encode(errors="replace")).hexdigest()
 
 
-def derive_job_id(idempotency_key: str, user: str = OPERATOR) -> str:
-    """Return the id of the job that `user` submits with `idempotency_key`."""
-    prefix = b"" if user == OPERATOR else b"\xff" + user.encode() + b"\xff"
+def format_owner(user: str, account_id: int | None) -> str:
+    """Return what identifies an account among all that have ever had the name `user`."""
+    return user if account_id is None else f"{user}#{account_id}"
+
+
+def derive_job_id(idempotency_key: str, owner: str = OPERATOR) -> str:
+    """Return the id of the job that the account `owner` submits with `idempotency_key`."""
+    prefix = b"" if owner == OPERATOR else b"\xff" + owner.encode() + b"\xff"
     return JOB_ID_PREFIX + hash_bytes(prefix + idempotency_key.encode())[:12]

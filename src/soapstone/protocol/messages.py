@@ -41,7 +41,9 @@ import msgspec
 
 from soapstone.protocol.checkpoint import Address, Checkpoint, StateKey, StateLocation
 from soapstone.protocol.identity import OPERATOR
+from soapstone.protocol.lineage import Lineage
 from soapstone.protocol.ranges import ChunkRanges
+from soapstone.protocol.record import JobRecord, Manifest
 from soapstone.protocol.versions import Versions
 from soapstone.spec.cluster import Node
 from soapstone.spec.metrics import StepMetrics
@@ -70,6 +72,7 @@ class Join(Message, frozen=True, kw_only=True):
 
     The directory belongs to the cluster `cluster_id`, and `has_other_secret` if it last joined with
     another secret. A node whose host is not named by the operator sends its kernel's `boot_id`.
+    `accounts` is the content of the last `StoreAccounts`.
     """
 
     versions: Versions
@@ -83,6 +86,7 @@ class Join(Message, frozen=True, kw_only=True):
     has_other_secret: bool = False
     boot_id: str | None = None
     is_container: bool = False
+    accounts: bytes | None = None
 
 
 class Welcome(Message, frozen=True, kw_only=True):
@@ -175,9 +179,11 @@ class Fence(JobMessage, frozen=True, kw_only=True):
 
     A store that has a newer generation keeps it, and still answers. `job_hash` is that of the job's
     checkpoints, if it has any. A store first moves aside a job with this id and another hash.
+    `lineage` is that of the job's record. Generation 0 asks about a job that has no record.
     """
 
     job_hash: str | None = None
+    lineage: Lineage = ()
 
 
 class Holding(msgspec.Struct, frozen=True, array_like=True):
@@ -193,11 +199,30 @@ class Inventory(JobMessage, frozen=True, kw_only=True):
     `store_generation` is the generation that the store has fsynced: a higher one if the fence
     is stale, a lower one (or 0) if the disk failed. `confirmed` is the checkpoint with the
     highest key of all `Retain` messages. `holdings` may have several entries for a key.
+    The store's `manifest` is included unless the fence's lineage has its `manifest_version`.
     """
 
     store_generation: int
     confirmed: Checkpoint | None = None
     holdings: tuple[Holding, ...] = ()
+    manifest_version: int | None = None
+    manifest: Manifest | None = None
+
+
+class StoreManifest(JobMessage, frozen=True, kw_only=True):
+    """Replace the job's `Manifest`, if `generation` is the store's own. There is no answer.
+
+    `specification` is None if it is that of the stored manifest.
+    """
+
+    record: JobRecord
+    specification: bytes | None
+
+
+class StoreAccounts(Message, frozen=True, kw_only=True):
+    """Keep the controller's signed copy of the `accounts` for the next `Join`."""
+
+    accounts: bytes
 
 
 class Retain(JobMessage, frozen=True, kw_only=True):
@@ -440,6 +465,8 @@ ToAgent = (
     | MeasureLinks
     | Fence
     | Retain
+    | StoreManifest
+    | StoreAccounts
     | CopyChunks
     | WriteBackup
     | DiscardChunks

@@ -5,7 +5,8 @@ from typing import Literal
 import msgspec
 
 from soapstone.protocol.checkpoint import Checkpoint
-from soapstone.protocol.identity import OPERATOR
+from soapstone.protocol.identity import OPERATOR, format_owner
+from soapstone.protocol.lineage import INITIAL_LINEAGE, Lineage
 
 JobState = Literal["queued", "starting", "running", "paused", "finished", "failed", "cancelled"]
 FINAL_STATES: tuple[JobState, ...] = ("finished", "failed", "cancelled")
@@ -72,6 +73,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     While `is_rebuilding`, lost chunks of `latest` are computed again from an earlier state. The
     record of a deleted job stays, so that a node that returns later deletes its chunks too.
     `used_seconds` is the time of the steps committed since the submission or the last resume.
+    `lineage` gains a version whenever the job's `Manifest` changes.
     """
 
     job_id: str
@@ -99,6 +101,13 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     used_seconds: float = 0.0
     peak_memory_bytes: int = 0
     missing_backups: MissingBackups = MissingBackups()
+    account_id: int | None = None
+    lineage: Lineage = INITIAL_LINEAGE
+
+    @property
+    def owner(self) -> str:
+        """The account that submitted the job. A later account named `user` is another owner."""
+        return format_owner(self.user, self.account_id)
 
     @property
     def step(self) -> int:
@@ -117,3 +126,13 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
             return set()
         blob_ids = {self.specification_id, *(item.placement_id for item in self.list_checkpoints())}
         return blob_ids if self.plan_id is None else blob_ids | {self.plan_id}
+
+
+class Manifest(msgspec.Struct, frozen=True):
+    """A store's copy of a job's record and specification blob, from which lost metadata recovers.
+
+    It is written when the job's settings or lasting pins change, not at every commit.
+    """
+
+    record: JobRecord
+    specification: bytes

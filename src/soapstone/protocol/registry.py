@@ -4,6 +4,7 @@ from typing import Annotated
 
 import msgspec
 
+from soapstone.protocol.identity import format_owner
 from soapstone.protocol.usage import Usage
 
 # These limits keep the registry within one transaction.
@@ -46,6 +47,8 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     """`sequence` rises with every write. `usages` are as of `charged_at`, in Unix seconds.
 
     `cluster_id` is that of the first node that joined, and is stored in every node's directory.
+    `account_versions` has the version of the last change of each name, also of removed accounts.
+    `account_ids` has the version that created each account, unless metadata version 1 stored it.
     """
 
     sequence: int = 0
@@ -55,6 +58,12 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     usages: dict[str, Usage] = {}
     charged_at: float | None = None
     cluster_id: str | None = None
+    account_ids: dict[str, int] = {}
+    account_versions: dict[str, int] = {}
+
+    def get_owner(self, user: str) -> str:
+        """Return the `JobRecord.owner` of the jobs of the account that is now named `user`."""
+        return format_owner(user, self.account_ids.get(user))
 
     def get_limits(self, user: str) -> Limits:
         """Return the limits of `user`. One without an account has no quota."""
