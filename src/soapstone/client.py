@@ -3,11 +3,13 @@
 import http.client
 import secrets
 import ssl
+import threading
 import time
 import uuid
-from collections.abc import Sequence
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 from urllib.parse import SplitResult, quote, urlsplit
 
 import msgspec
@@ -38,6 +40,16 @@ class UntrustedClusterError(InputError, ClusterUnavailableError):
     """No controller's certificate can be verified. Repeating the request would not help."""
 
 
+class UpdateConflictError(InputError):
+    """The job was updated after its specification was read."""
+
+
+class _Response(NamedTuple):
+    status: int
+    body: bytes
+    etag: str | None
+
+
 def parse_address(address: str) -> SplitResult:
     """Parse the URL of one controller. `host:port` means `http://host:port`."""
     try:
@@ -59,18 +71,29 @@ def send_request(
     token: str | None = None,
 ) -> tuple[int, bytes]:
     """Send one request to one controller, and return the response's status and body."""
+    headers = {} if token is None else {"Authorization": f"Bearer {token}"}
+    return _fetch_response(url, method, path, context, timeout_seconds, body, headers)[:2]
+
+
+def _fetch_response(
+    url: SplitResult,
+    method: str,
+    path: str,
+    context: ssl.SSLContext | None,
+    timeout_seconds: float,
+    body: bytes | None,
+    headers: Mapping[str, str],
+) -> _Response:
     connection = (
         http.client.HTTPSConnection(url.netloc, timeout=timeout_seconds, context=context)
         if url.scheme == "https"
         else http.client.HTTPConnection(url.netloc, timeout=timeout_seconds)
     )
-    headers = {"Content-Type": "application/json"}
-    if token is not None:
-        headers["Authorization"] = f"Bearer {token}"
+    headers = {"Content-Type": "application/json", **headers}
     try:
         connection.request(method, api.API_PREFIX + path, body, headers)
         response = connection.getresponse()
-        return response.status, response.read()
+        return _Response(response.status, response.read(), response.getheader("ETag"))
     finally:
         connection.close()
 
@@ -106,6 +129,7 @@ class Client:
         self._timeout_seconds = timeout_seconds
         self._context = ssl.create_default_context(cafile=ca_file) if ca_file else None
         self._active_index = 0
+        self._etags: dict[tuple[int, str], str] = {}  # The last one received, by thread and path.
 
     def submit_job(
         self,
@@ -142,10 +166,22 @@ class Client:
         return self.get_specification(job_id).job
 
     def update_job(self, job_id: str, specification: api.Specification) -> api.JobStatus:
-        """Change the job's name, resources, checkpoint settings or planning options."""
+        """Change the job's name, resources, checkpoint settings or planning options.
+
+        Raises `UpdateConflictError`, instead of undoing an update that another caller has made
+        since this thread last read or wrote the specification.
+        """
         return self._call(
             "PUT", _get_job_path(job_id, "specification"), api.JobStatus, specification
         )
+
+    def modify_job(
+        self, job_id: str, change: Callable[[api.Specification], api.Specification]
+    ) -> api.JobStatus:
+        """Apply `change` to the job's specification atomically. It may be called several times."""
+        while True:
+            with suppress(UpdateConflictError):
+                return self.update_job(job_id, change(self.get_specification(job_id)))
 
     def get_plan(self, job_id: str) -> Plan | None:
         """Return the job's current plan, or None before it has one."""
@@ -212,6 +248,10 @@ class Client:
         """Return the nodes that can run jobs now, as the planner sees them."""
         return self._call("GET", "/cluster", Cluster)
 
+    def get_metadata_health(self) -> api.MetadataHealth:
+        """Return the faults of the metadata store that the active controller knows."""
+        return self._call("GET", "/metadata", api.MetadataHealth)
+
     def list_queue(self) -> list[api.QueueEntry]:
         """Return the jobs that have not ended, with estimated starts, in order of submission."""
         return self._call("GET", "/queue", list[api.QueueEntry])
@@ -234,6 +274,10 @@ class Client:
     def set_limits(self, name: str, limits: Limits) -> None:
         """Replace an account's quotas and role."""
         self._call("PUT", _join_path("users", name, "limits"), type(None), limits)
+
+    def update_limits(self, name: str, change: api.LimitsChange) -> None:
+        """Change some of an account's quotas and role, and keep the others."""
+        self._call("PATCH", _join_path("users", name, "limits"), type(None), change)
 
     def replace_token(self, name: str) -> str:
         """Revoke an account's token, and return its new one."""
@@ -273,11 +317,17 @@ class Client:
             status, response = self._send_to_active(method, path, body)
         if status == 200:
             return msgspec.json.decode(response, type=response_type)
+        if status == 412:
+            raise UpdateConflictError(_decode_error(status, response))
         raise (InputError if status < 500 else SoapstoneError)(_decode_error(status, response))
 
     def _send_to_active(self, method: str, path: str, body: bytes | None) -> tuple[int, bytes]:
         deadline = time.monotonic() + self._timeout_seconds
         timeout_seconds = min(ATTEMPT_TIMEOUT_SECONDS, self._timeout_seconds)
+        headers = {"Authorization": f"Bearer {self._token}"}
+        etag_key = (threading.get_native_id(), path)
+        if method == "PUT" and etag_key in self._etags:
+            headers["If-Match"] = self._etags[etag_key]
         while True:
             failures, untrusted_count = [], 0
             first_index = self._active_index
@@ -285,13 +335,15 @@ class Client:
                 index = (first_index + offset) % len(self._urls)
                 url = self._urls[index]
                 try:
-                    status, response = send_request(
-                        url, method, path, self._context, timeout_seconds, body, self._token
+                    status, response, etag = _fetch_response(
+                        url, method, path, self._context, timeout_seconds, body, headers
                     )
                 except CONNECTION_ERRORS as error:
                     failures.append(f"{url.netloc}: {error}")
                     untrusted_count += isinstance(error, ssl.SSLCertVerificationError)
                     continue
+                if etag is not None:
+                    self._etags[etag_key] = etag
                 if status != 503:
                     self._active_index = index
                     return status, response

@@ -15,7 +15,7 @@ from soapstone.cli.connection import create_client, is_train_directory, open_job
 from soapstone.client import Client
 from soapstone.jobs.compare import format_changes, list_changes
 from soapstone.outputs.directory import OutputDirectory
-from soapstone.protocol.api import JobStatus
+from soapstone.protocol.api import JobStatus, Planning, Specification
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
@@ -108,9 +108,8 @@ def run_resume(
     if accepts_timestamps:
         from soapstone.jobs.file_versions import accept_versions
 
-        specification = client.get_specification(job_id)
-        job = accept_versions(specification.job, client.get_status(job_id).step)
-        client.update_job(job_id, replace(specification, job=job))
+        step = client.get_status(job_id).step
+        client.modify_job(job_id, lambda old: replace(old, job=accept_versions(old.job, step)))
     _print_state(client.resume_job(job_id))
 
 
@@ -140,7 +139,10 @@ def run_update(
     job_id: options.JobId,
     overrides: options.Overrides = None,
     strategy: options.Strategy = None,
-    search_seed: options.SearchSeed = 0,
+    search_seed: Annotated[
+        int | None,
+        typer.Option(min=0, max=options.MAX_INTEGER, help="A new seed for the plan search."),
+    ] = None,
     plan_path: options.PlanPath = None,
     address: options.Address = None,
     ca_file: options.CaFile = None,
@@ -148,16 +150,17 @@ def run_update(
     """Change a job's name, resources.*, checkpoint.* or plan. No result changes."""
     from soapstone.jobs.update import update_settings
 
-    changes_planning = bool(strategy or search_seed or plan_path)
-    if not overrides and not changes_planning:
+    if not overrides and (strategy, search_seed, plan_path) == (None, None, None):
         raise InputError("nothing to update: pass --set, --strategy, --search-seed or --plan")
-    client = create_client(address, ca_file)
-    specification = client.get_specification(job_id)
-    specification = replace(specification, job=update_settings(specification.job, overrides or ()))
-    if changes_planning:
-        planning = options.build_planning(strategy, search_seed, plan_path)
-        specification = replace(specification, planning=planning)
-    _print_state(client.update_job(job_id, specification))
+    given = options.build_planning(strategy, search_seed or 0, plan_path)
+
+    def change_specification(old: Specification) -> Specification:
+        method = given if strategy or plan_path else old.planning
+        seed = old.planning.search_seed if search_seed is None else search_seed
+        planning = Planning(method.strategy, seed, method.plan)
+        return replace(old, job=update_settings(old.job, overrides or ()), planning=planning)
+
+    _print_state(create_client(address, ca_file).modify_job(job_id, change_specification))
 
 
 def _print_state(status: JobStatus) -> None:

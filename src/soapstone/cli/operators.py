@@ -12,6 +12,7 @@ from soapstone.cli import options
 from soapstone.cli.connection import create_client
 from soapstone.cli.reports import print_table
 from soapstone.client import Client
+from soapstone.protocol.api import LimitsChange
 from soapstone.protocol.registry import Limits, Reservation
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.units import format_bytes, parse_bytes, parse_seconds
@@ -46,7 +47,7 @@ def add_user(
     ca_file: options.CaFile = None,
 ) -> None:
     """Create an account, and print only its token. The cluster stores just a hash of it."""
-    limits = _change_limits(Limits(), node_quota, storage_quota, is_operator)
+    limits = _parse_limits(node_quota, storage_quota, is_operator).update_limits(Limits())
     print(create_client(address, ca_file).add_user(name, limits))
 
 
@@ -62,9 +63,8 @@ def update_user(
     """Change an account's quotas or role."""
     if (node_quota, storage_quota, is_operator) == (None, None, None):
         raise InputError("nothing to update: pass --node-quota, --storage-quota or --operator")
-    client = create_client(address, ca_file)
-    limits = _find_limits(client, name)
-    client.set_limits(name, _change_limits(limits, node_quota, storage_quota, is_operator))
+    change = _parse_limits(node_quota, storage_quota, is_operator)
+    create_client(address, ca_file).update_limits(name, change)
 
 
 @user_app.command("token")
@@ -81,7 +81,8 @@ def remove_user(
 ) -> None:
     """Remove an account whose jobs have all ended."""
     client = create_client(address, ca_file)
-    _find_limits(client, name)
+    if name not in client.list_users():
+        raise InputError(f"there is no account named {name!r}")
     client.remove_user(name)
 
 
@@ -203,26 +204,21 @@ def _are_drained(client: Client, names: list[str]) -> bool:
     return all(drains[name] for name in names)
 
 
-def _find_limits(client: Client, name: str) -> Limits:
-    if (limits := client.list_users().get(name)) is None:
-        raise InputError(f"there is no account named {name!r}")
-    return limits
-
-
-def _change_limits(
-    limits: Limits, node_quota: str | None, storage_quota: str | None, is_operator: bool | None
-) -> Limits:
+def _parse_limits(
+    node_quota: str | None, storage_quota: str | None, is_operator: bool | None
+) -> LimitsChange:
+    change = LimitsChange()
     if node_quota is not None:
         if node_quota != UNLIMITED and not node_quota.isdecimal():
             raise InputError(f"--node-quota {node_quota!r}: expected a count or {UNLIMITED!r}")
-        limits = replace(limits, node_quota=None if node_quota == UNLIMITED else int(node_quota))
+        change = replace(change, node_quota=None if node_quota == UNLIMITED else int(node_quota))
     if storage_quota is not None:
         try:
             size = None if storage_quota == UNLIMITED else parse_bytes(storage_quota)
         except ValueError as error:
             raise InputError(f"--storage-quota {storage_quota!r}: {error}") from None
-        limits = replace(limits, storage_quota_bytes=size)
-    return limits if is_operator is None else replace(limits, is_operator=is_operator)
+        change = replace(change, storage_quota_bytes=size)
+    return change if is_operator is None else replace(change, is_operator=is_operator)
 
 
 def _format_time(unix_time: float) -> str:

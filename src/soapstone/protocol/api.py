@@ -133,8 +133,8 @@ class LimitsChange(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fie
     """New values for some fields of an account's `Limits`. The others keep theirs."""
 
     is_operator: bool | msgspec.UnsetType = msgspec.UNSET
-    node_quota: Count | None | msgspec.UnsetType = msgspec.UNSET
-    storage_quota_bytes: Count | None | msgspec.UnsetType = msgspec.UNSET
+    node_quota: Count | msgspec.UnsetType | None = msgspec.UNSET
+    storage_quota_bytes: Count | msgspec.UnsetType | None = msgspec.UNSET
 
     def update_limits(self, limits: Limits) -> Limits:
         """Return `limits` with the fields that are set here."""

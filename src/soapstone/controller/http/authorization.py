@@ -39,6 +39,8 @@ async def check_owner(active: ActiveController, user: str, job_id: str) -> None:
     if job_id not in coordinator.jobs:
         await active.verify_term()
     writer = coordinator.deleted.get(job_id) or commands.find_job(coordinator, job_id).writer
-    owner = writer.desired.user
-    if user != owner and not accounts.is_operator(coordinator.queue.registry, user):
-        raise web.HTTPForbidden(text=f"job {job_id} belongs to user {owner}, not to {user}")
+    record = writer.desired
+    registry = coordinator.queue.registry
+    if record.owner != registry.get_owner(user) and not accounts.is_operator(registry, user):
+        owner = "a removed account of that name" if record.user == user else f"user {record.user}"
+        raise web.HTTPForbidden(text=f"job {job_id} belongs to {owner}, not to {user}")

@@ -39,6 +39,14 @@ async def set_limits(active: ActiveController, request: web.Request) -> None:
     await active.confirm_registry()
 
 
+async def update_limits(active: ActiveController, request: web.Request) -> None:
+    change = await read_body(request, api.LimitsChange)
+    name = request.match_info["name"]
+    limits = accounts.find_account(active.coordinator, name).limits
+    accounts.set_limits(active.coordinator, name, change.update_limits(limits))
+    await active.confirm_registry()
+
+
 async def set_token(active: ActiveController, request: web.Request) -> None:
     token_hash = (await read_body(request, api.TokenChange)).token_hash
     accounts.set_token_hash(active.coordinator, request.match_info["name"], token_hash)
@@ -85,6 +93,7 @@ QUEUE_ROUTES: tuple[tuple[str, str, Handler], ...] = (
     ("GET", "/users", list_users),
     ("PUT", "/users/{name}", add_user),
     ("PUT", "/users/{name}/limits", set_limits),
+    ("PATCH", "/users/{name}/limits", update_limits),
     ("PUT", "/users/{name}/token", set_token),
     ("DELETE", "/users/{name}", remove_user),
     ("GET", "/reservations", list_reservations),

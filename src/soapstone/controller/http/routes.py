@@ -78,11 +78,13 @@ async def confirm_and_report(active: ActiveController, machine: JobMachine) -> a
 async def submit_job(active: ActiveController, request: web.Request) -> api.JobStatus:
     submission = await read_body(request, api.Submission)
     user, sizing = await authenticate_user(active, request), None
-    if derive_job_id(submission.idempotency_key, user) not in active.coordinator.jobs:
+    owner = active.coordinator.queue.registry.get_owner(user)
+    if derive_job_id(submission.idempotency_key, owner) not in active.coordinator.jobs:
         if submission.origin is not None:
             await check_owner(active, user, submission.origin.job_id)
         await check_metadata_space(active)
         sizing = await admit_job(active, submission.specification, user)
+        await authenticate_user(active, request)  # The account may have been removed meanwhile.
     machine = commands.submit_job(active.coordinator, submission, user, sizing)
     if submission.origin is not None and submission.origin.job_id in active.coordinator.jobs:
         await active.confirm_changes(active.coordinator.jobs[submission.origin.job_id].writer)
@@ -103,20 +105,39 @@ async def get_status(active: ActiveController, request: web.Request) -> api.JobS
     return status.build_job_status(await read_record(active, machine), machine)
 
 
-async def get_specification(active: ActiveController, request: web.Request) -> api.Specification:
-    return (await find_served_job(active, request)).specification
+async def get_specification(active: ActiveController, request: web.Request) -> web.Response:
+    machine = await find_served_job(active, request)
+    return _respond_with_etag(machine.specification, machine.record.specification_id)
 
 
-async def update_job(active: ActiveController, request: web.Request) -> api.JobStatus:
+async def update_job(active: ActiveController, request: web.Request) -> web.Response:
     specification = await read_body(request, api.Specification)
     machine = await find_served_job(active, request)
     if specification != machine.specification:
+        _check_precondition(request, machine.record)
         job_id, owner = machine.record.job_id, machine.record.user
         sizing = await admit_job(active, specification, await authenticate_user(active, request))
         machine = commands.find_job(active.coordinator, job_id)
+        _check_precondition(request, machine.record)
         commands.check_limits(active.coordinator, job_id, specification.job, owner, sizing)
         commands.update_job(machine, specification, sizing)
-    return await confirm_and_report(active, machine)
+    specification_id = machine.record.specification_id
+    return _respond_with_etag(await confirm_and_report(active, machine), specification_id)
+
+
+def _check_precondition(request: web.Request, record: JobRecord) -> None:
+    """Refuse a request whose `If-Match` names another specification than that of `record`."""
+    etags = request.if_match
+    if etags is not None and all(tag.value not in ("*", record.specification_id) for tag in etags):
+        raise web.HTTPPreconditionFailed(
+            text=f"job {record.job_id} was updated after its specification was read; read it again"
+        )
+
+
+def _respond_with_etag(body: object, etag: str) -> web.Response:
+    response = web.Response(body=msgspec.json.encode(body), content_type="application/json")
+    response.etag = etag  # type: ignore[assignment]
+    return response
 
 
 async def get_plan(active: ActiveController, request: web.Request) -> Plan | None:

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from soapstone.controller.coordinator import Coordinator
 from soapstone.protocol.identity import OPERATOR, hash_token
+from soapstone.protocol.lineage import choose_version
 from soapstone.protocol.record import FINAL_STATES
 from soapstone.protocol.registry import (
     MAX_ACCOUNT_COUNT,
@@ -16,6 +17,8 @@ from soapstone.protocol.registry import (
     Registry,
 )
 from soapstone.spec.errors import InputError
+
+MAX_VERSION_COUNT = 2 * MAX_ACCOUNT_COUNT
 
 _NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}")
 
@@ -34,12 +37,14 @@ def is_operator(registry: Registry, user: str) -> bool:
 
 
 def add_account(coordinator: Coordinator, name: str, account: Account) -> None:
-    """Create the user `name`."""
+    """Create the user `name`, who inherits nothing from a removed user of that name."""
     accounts = coordinator.queue.registry.accounts
     if name == OPERATOR or accounts.get(name, account) != account:
         raise InputError(f"user {name} exists")
     check_new_entry("user", name, accounts, MAX_ACCOUNT_COUNT)
-    _store_account(coordinator, name, account)
+    if name not in accounts:
+        _forget_user(coordinator, name)  # Metadata version 1 kept these after a removal.
+        _store_account(coordinator, name, account)
 
 
 def set_limits(coordinator: Coordinator, name: str, limits: Limits) -> None:
@@ -60,8 +65,9 @@ def remove_account(coordinator: Coordinator, name: str) -> None:
     for job_id, machine in coordinator.jobs.items():
         if machine.record.user == name and machine.record.state not in FINAL_STATES:
             raise InputError(f"job {job_id} of user {name} has not ended; cancel it first")
-    accounts = coordinator.queue.registry.accounts
-    coordinator.queue.update_registry(accounts={k: v for k, v in accounts.items() if k != name})
+    if name in coordinator.queue.registry.accounts:
+        _store_account(coordinator, name, None)
+        _forget_user(coordinator, name)
 
 
 def find_account(coordinator: Coordinator, name: str) -> Account:
@@ -71,11 +77,38 @@ def find_account(coordinator: Coordinator, name: str) -> Account:
     return coordinator.queue.registry.accounts[name]
 
 
-def _store_account(coordinator: Coordinator, name: str, account: Account) -> None:
-    accounts = coordinator.queue.registry.accounts
-    if any(item.token_hash == account.token_hash for k, item in accounts.items() if k != name):
-        raise InputError("another account has the same token")
-    coordinator.queue.update_registry(accounts=accounts | {name: account})
+def _store_account(coordinator: Coordinator, name: str, account: Account | None) -> None:
+    """Create, replace or (with None) remove the account `name`, in a new version."""
+    registry = coordinator.queue.registry
+    accounts = {key: item for key, item in registry.accounts.items() if key != name}
+    if account is not None:
+        if any(item.token_hash == account.token_hash for item in accounts.values()):
+            raise InputError("another account has the same token")
+        accounts[name] = account
+    versions = dict(registry.account_versions)
+    unix_time = coordinator.environment.get_unix_time()
+    versions[name] = choose_version(max(versions.values(), default=0), unix_time)
+    account_ids = {name: versions[name]} | registry.account_ids
+    if len(versions) > MAX_VERSION_COUNT:
+        del versions[min(versions.keys() - accounts.keys(), key=versions.__getitem__)]
+    coordinator.queue.update_registry(
+        accounts=accounts,
+        account_ids={key: value for key, value in account_ids.items() if key in accounts},
+        account_versions=versions,
+    )
+
+
+def _forget_user(coordinator: Coordinator, name: str) -> None:
+    """Remove the usage and the reservations of the name `name`."""
+    queue = coordinator.queue
+    usages = queue.scheduler.usages
+    queue.scheduler.usages = {user: usage for user, usage in usages.items() if user != name}
+    reservations = {
+        key: replace(reservation, users=users)
+        for key, reservation in queue.registry.reservations.items()
+        if (users := tuple(user for user in reservation.users if user != name))
+    }
+    queue.update_registry(reservations=reservations)
 
 
 def check_new_entry(kind: str, name: str, names: Collection[str], max_count: int) -> None:
