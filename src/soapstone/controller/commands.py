@@ -40,7 +40,9 @@ def submit_job(
     sizing: Sizing | None = None,
 ) -> JobMachine:
     """Create the job of `submission`, unless `user` has used its idempotency key before."""
-    job_id, job = derive_job_id(submission.idempotency_key, user), submission.specification.job
+    registry = coordinator.queue.registry
+    job_id = derive_job_id(submission.idempotency_key, registry.get_owner(user))
+    job = submission.specification.job
     if job_id in coordinator.deleted:
         raise InputError(f"the job with idempotency_key {submission.idempotency_key!r} was deleted")
     if job_id not in coordinator.jobs:
@@ -60,6 +62,7 @@ def submit_job(
             last_step=job.last_step,
             specification_id=hash_bytes(blob),
             user=user,
+            account_id=registry.account_ids.get(user),
             sizing=sizing,
             origin=submission.origin,
             reason="waiting for nodes",
@@ -75,9 +78,13 @@ def check_limits(
     coordinator: Coordinator, job_id: str, job: Job, user: str, sizing: Sizing | None
 ) -> None:
     """Raise InputError if `job`, as the job `job_id` of `user`, exceeds a quota."""
-    jobs = coordinator.jobs.items()
-    others = [machine for key, machine in jobs if machine.record.user == user and key != job_id]
-    admission.check_limits(job, sizing, user, coordinator.queue.registry.get_limits(user), others)
+    registry = coordinator.queue.registry
+    others = [
+        machine
+        for key, machine in coordinator.jobs.items()
+        if registry.get_charged_user(machine.record.owner) == user and key != job_id
+    ]
+    admission.check_limits(job, sizing, user, registry.get_limits(user), others)
 
 
 def update_job(

@@ -7,6 +7,7 @@ import msgspec
 from msgspec.structs import asdict, replace
 
 from soapstone.data.files import get_absolute_url
+from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Job
 from soapstone.spec.job_file import JobFile, JobName, ResourcesTable, check_scheduling_keys
@@ -33,7 +34,10 @@ def update_settings(job: Job, overrides: Sequence[str]) -> Job:
     resources = asdict(job.resources)
     if (seconds := resources.pop("time_limit_seconds")) is not None:
         resources["time_limit"] = f"{seconds:f}s"
-    table = {"name": job.name, "checkpoint": asdict(job.checkpoint), "resources": resources}
+    checkpoint = asdict(job.checkpoint)
+    if job.checkpoint.keep_latest is not None:  # A stored job may ask for more than it can keep.
+        checkpoint["keep_latest"] = min(job.checkpoint.keep_latest, MAX_KEPT_COUNT)
+    table = {"name": job.name, "checkpoint": checkpoint, "resources": resources}
     settings = convert_settings("update", table, _Settings, overrides)
     check_scheduling_keys("update", settings.checkpoint, settings.resources)
     backup_url = settings.checkpoint.backup_url

@@ -65,6 +65,11 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
         """Return the `JobRecord.owner` of the jobs of the account that is now named `user`."""
         return format_owner(user, self.account_ids.get(user))
 
+    def get_charged_user(self, owner: str) -> str:
+        """Return the name under which the jobs of `owner` count towards usage and quotas."""
+        user = owner.partition("#")[0]
+        return user if self.get_owner(user) == owner else f"{user} (removed)"
+
     def get_limits(self, user: str) -> Limits:
         """Return the limits of `user`. One without an account has no quota."""
         return self.accounts[user].limits if user in self.accounts else Limits()

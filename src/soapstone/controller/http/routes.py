@@ -115,7 +115,8 @@ async def update_job(active: ActiveController, request: web.Request) -> web.Resp
     machine = await find_served_job(active, request)
     if specification != machine.specification:
         _check_precondition(request, machine.record)
-        job_id, owner = machine.record.job_id, machine.record.user
+        job_id = machine.record.job_id
+        owner = active.coordinator.queue.registry.get_charged_user(machine.record.owner)
         sizing = await admit_job(active, specification, await authenticate_user(active, request))
         machine = commands.find_job(active.coordinator, job_id)
         _check_precondition(request, machine.record)
@@ -136,7 +137,7 @@ def _check_precondition(request: web.Request, record: JobRecord) -> None:
 
 def _respond_with_etag(body: object, etag: str) -> web.Response:
     response = web.Response(body=msgspec.json.encode(body), content_type="application/json")
-    response.etag = etag  # type: ignore[assignment]
+    response.etag = etag
     return response
 
 

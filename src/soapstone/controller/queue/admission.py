@@ -71,8 +71,9 @@ def find_exceeded_quotas(machines: Iterable[JobMachine], registry: Registry) -> 
     """Return, by user, why no job of a user who stores more than the quota may run."""
     stored_bytes: Counter[str] = Counter()
     for machine in machines:
-        if registry.get_limits(machine.record.user).storage_quota_bytes is not None:
-            stored_bytes[machine.record.user] += count_stored_bytes(machine)
+        user = registry.get_charged_user(machine.record.owner)
+        if registry.get_limits(user).storage_quota_bytes is not None:
+            stored_bytes[user] += count_stored_bytes(machine)
     return {
         user: f"user {user} stores more than the quota of {format_bytes(quota)}; delete jobs"
         for user, byte_count in stored_bytes.items()

@@ -77,7 +77,8 @@ class DeferredAdmission:
         others = [
             other
             for other in self._coordinator.jobs.values()
-            if other.record.user == user and (other.record.sizing or not other.is_active)
+            if other.record.owner == machine.record.owner
+            and (other.record.sizing or not other.is_active)
         ]
         limits = self._coordinator.queue.registry.get_limits(user)
         try:

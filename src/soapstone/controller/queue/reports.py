@@ -21,8 +21,9 @@ def list_usage(coordinator: Coordinator) -> list[api.UserUsage]:
     stored_bytes = Counter(dict.fromkeys(registry.accounts, 0))
     job_counts: Counter[str] = Counter()
     for machine in coordinator.jobs.values():
-        stored_bytes[machine.record.user] += count_stored_bytes(machine)
-        job_counts[machine.record.user] += machine.is_active
+        user = registry.get_charged_user(machine.record.owner)
+        stored_bytes[user] += count_stored_bytes(machine)
+        job_counts[user] += machine.is_active
     return [
         api.UserUsage(
             user=user,
