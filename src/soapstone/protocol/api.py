@@ -6,8 +6,8 @@ from soapstone.protocol.checkpoint import Address, Checkpoint, HistoryRow, State
 from soapstone.protocol.credentials import ReadCredential
 from soapstone.protocol.identity import OPERATOR
 from soapstone.protocol.messages import Span
-from soapstone.protocol.record import FINAL_STATES, JobState, Origin
-from soapstone.protocol.registry import Count, Limits, TokenHash
+from soapstone.protocol.record import FINAL_STATES, JobState, Origin, Recomputation
+from soapstone.protocol.registry import Count, Limits, Quarantine, TokenHash
 from soapstone.protocol.speed import Speed
 from soapstone.protocol.usage import Usage
 from soapstone.protocol.versions import Versions
@@ -69,6 +69,9 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
 
     `missing_backup_count` steps were due and have no backup; `missing_backup_steps` has the newest
     1,000 of them. `kept_copy_counts` has each kept or pinned step with fewer than two copies.
+
+    `recomputation` is the current or last `rebuild` or `verify`, and `wrong_step` the first step
+    that one has proved wrong. `quarantines` are those of the nodes that have computed for the job.
     """
 
     job_id: str
@@ -98,6 +101,9 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     moved_bytes: int = 0
     user: str = OPERATOR
     priority: int = 0
+    recomputation: Recomputation | None = None
+    wrong_step: int | None = None
+    quarantines: dict[str, Quarantine] = {}
 
     @property
     def is_final(self) -> bool:
@@ -178,6 +184,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     store_address: Address | None = None
     relative_compute_time: float | None = None
     speed: Speed | None = None
+    quarantine: Quarantine | None = None
 
 
 class MeasuredStep(msgspec.Struct, frozen=True):
@@ -198,6 +205,19 @@ class CheckpointStatus(msgspec.Struct, frozen=True):
 
     row: HistoryRow
     pins: tuple[str, ...]
+
+
+class VerifyRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Recompute the steps from `from_step` (None: the earliest possible) to `to_step`."""
+
+    from_step: int | None = None
+    to_step: int | None = None
+
+
+class RebuildRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Unless it `resumes_job`, a job that is not training returns to its state afterwards."""
+
+    resumes_job: bool = True
 
 
 class PinRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

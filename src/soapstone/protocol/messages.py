@@ -229,16 +229,20 @@ class Retain(JobMessage, frozen=True, kw_only=True):
     """`confirmed` is committed. Store it durably, then delete each state that `is_obsolete`.
 
     A store ignores this message unless `generation` is its own and `confirmed.key` is at least
-    that of its confirmed checkpoint. There is no answer.
+    that of its confirmed checkpoint. There is no answer. A generation that `is_recomputing` writes
+    steps up to the confirmed one, and pins each in turn.
     """
 
     confirmed: Checkpoint
     pinned: tuple[StateKey, ...] = ()
+    is_recomputing: bool = False
 
     def is_obsolete(self, key: StateKey) -> bool:
         """Return whether the state `key` is neither confirmed, pinned nor still to be committed."""
         if key == self.confirmed.key or key in self.pinned:
             return False
+        if self.is_recomputing and key.generation == self.generation:
+            return any(key < other for other in self.pinned if other.generation == key.generation)
         return key.generation < self.generation or key < self.confirmed.key
 
 
@@ -379,6 +383,7 @@ class StepWork(msgspec.Struct, frozen=True):
     executor's CPU time, the host's cores were busy or stolen for `host_seconds` on average.
     `bfloat16_gflop_per_core` is the part of the work that `Node.bfloat16_speedup` shortens. A
     worker without tasks runs a probe, which gets `idle_cpu_share` of the time of its cores.
+    `recomputation_count` sampled passes were computed twice, with equal results.
     """
 
     busy_seconds: float = 0.0
@@ -390,6 +395,7 @@ class StepWork(msgspec.Struct, frozen=True):
     host_seconds: float = 0.0
     bfloat16_gflop_per_core: float = 0.0
     idle_cpu_share: float | None = None
+    recomputation_count: int = 0
 
 
 class StepStored(JobMessage, frozen=True, kw_only=True):
@@ -440,6 +446,8 @@ FailureKind = Literal[
     "data_changed",  # DataChangedError
     "input",  # InputError
     "memory",  # the node exceeded its memory limit
+    "system",  # the operating system refused a descriptor, a thread, a port or a mapping
+    "allocation",  # MemoryError
     "load",  # no holder served a valid copy of a chunk
     "store",  # the store of node `peer` refused a write, failed or was unreachable
     "peer",  # the mesh connection to node `peer` failed

@@ -64,6 +64,36 @@ class MissingBackups(msgspec.Struct, frozen=True):
     ranges: tuple[tuple[int, int, int], ...] = ()
 
 
+class InactiveState(msgspec.Struct, frozen=True):
+    """The fields of the record of a job that has ended, or that a user has paused."""
+
+    state: JobState
+    reason: str | None
+    is_held: bool
+    is_input_error: bool
+
+
+class Recomputation(msgspec.Struct, frozen=True, kw_only=True):
+    """A `rebuild` or a `verify` of the committed steps from `first_step` to `last_step`.
+
+    It has reached `step`, and `matched_step` is the last one whose digest equalled the history's.
+    It has failed if there is an `error`. `number` rises with each recomputation of the job. If
+    `has_shared_nodes`, a node has recomputed steps that it had computed before. Afterwards the job
+    returns to `previous`, or trains on if that is None.
+    """
+
+    purpose: Literal["rebuild", "verify"]
+    number: int
+    first_step: int
+    last_step: int
+    step: int
+    matched_step: int
+    is_active: bool = True
+    error: str | None = None
+    has_shared_nodes: bool = False
+    previous: InactiveState | None = None
+
+
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The durable state of a job. Fields that end in `_id` name immutable blobs.
 
@@ -73,6 +103,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     While `is_rebuilding`, lost chunks of `latest` are computed again from an earlier state. The
     record of a deleted job stays, so that a node that returns later deletes its chunks too.
     `used_seconds` is the time of the steps committed since the submission or the last resume.
+    `recomputation` is the current or last one, and `wrong_step` the first committed step that one
+    has proved wrong. `participation_id` lists the steps that each node has computed.
     `lineage` gains a version whenever the job's `Manifest` changes.
     """
 
@@ -93,6 +125,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     is_held: bool = False
     is_input_error: bool = False
     is_rebuilding: bool = False
+    recomputation: Recomputation | None = None
+    wrong_step: int | None = None
+    participation_id: str | None = None
     is_deleted: bool = False
     latest: StoredCheckpoint | None = None
     pins: tuple[Pin, ...] = ()
@@ -114,6 +149,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         """The last committed step, or `start_step` before the first commit."""
         return self.start_step if self.latest is None else self.latest.step
 
+    @property
+    def is_recomputing(self) -> bool:
+        """Whether the job's workers compute committed steps again, instead of new ones."""
+        return self.recomputation is not None and self.recomputation.is_active
+
     def list_checkpoints(self) -> list[StoredCheckpoint]:
         """Return the latest and the pinned checkpoints, each once, newest first."""
         stored = [pin.stored for pin in self.pins] + ([self.latest] if self.latest else [])
@@ -125,7 +165,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         if self.is_deleted:
             return set()
         blob_ids = {self.specification_id, *(item.placement_id for item in self.list_checkpoints())}
-        return blob_ids if self.plan_id is None else blob_ids | {self.plan_id}
+        return blob_ids.union(filter(None, (self.plan_id, self.participation_id)))
 
 
 class Manifest(msgspec.Struct, frozen=True):

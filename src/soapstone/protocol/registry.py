@@ -43,6 +43,32 @@ class Reservation(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         return self.starts_at <= unix_time and (self.ends_at is None or unix_time < self.ends_at)
 
 
+class SuspectSteps(msgspec.Struct, frozen=True):
+    """Committed steps of a job that a node may have computed since its last clean check."""
+
+    job_id: str
+    first_step: int
+    last_step: int
+
+
+class Quarantine(msgspec.Struct, frozen=True):
+    """Why a node computes nothing until an operator allows it. `started_at` is in Unix seconds."""
+
+    reason: str
+    started_at: float
+    suspect_steps: tuple[SuspectSteps, ...] = ()
+
+    def describe(self) -> str:
+        """Return the reason, and the commands that check the suspect steps."""
+        checks = [
+            f"steps {item.first_step} to {item.last_step} of job {item.job_id} (`soapstone verify "
+            f"{item.job_id} --from-step {item.first_step} --to-step {item.last_step}`)"
+            for item in self.suspect_steps
+        ]
+        steps = ", ".join(checks) or "no committed step"
+        return f"quarantined: {self.reason}; since its last clean check it has computed {steps}"
+
+
 class Registry(msgspec.Struct, frozen=True, kw_only=True):
     """`sequence` rises with every write. `usages` are as of `charged_at`, in Unix seconds.
 
@@ -55,6 +81,7 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     accounts: dict[str, Account] = {}
     reservations: dict[str, Reservation] = {}
     drained_nodes: tuple[str, ...] = ()
+    quarantines: dict[str, Quarantine] = {}
     usages: dict[str, Usage] = {}
     charged_at: float | None = None
     cluster_id: str | None = None
