@@ -1,4 +1,4 @@
-"""No acknowledged change is lost to a concurrent one, and accounts outlive no removal."""
+"""No acknowledged change is lost to a concurrent one, and a reused user name inherits nothing."""
 
 from concurrent.futures import ThreadPoolExecutor
 
@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from soapstone.cli.jobs import run_update
 from soapstone.cli.operators import update_user
 from soapstone.client import Client, UpdateConflictError
+from soapstone.jobs.update import update_settings
 from soapstone.protocol.api import Planning
 from soapstone.protocol.registry import Limits
 from soapstone.spec.errors import InputError
@@ -73,8 +74,7 @@ def test_an_update_from_a_stale_read_is_refused(controller, client):
 
 
 def test_an_update_changes_only_what_it_names(controller, client):
-    job = build_job(checkpoint=Checkpoint(keep_latest=154))
-    job_id = client.submit_job(job, strategy="random", search_seed=5)
+    job_id = client.submit_job(build_job(), strategy="random", search_seed=5)
     for options, expected in [
         ({"search_seed": 3}, Planning("random", 3)),
         ({"strategy": "search"}, Planning("search", 3)),
@@ -83,6 +83,11 @@ def test_an_update_changes_only_what_it_names(controller, client):
     ]:
         run_update(job_id, address=controller.address, **options)
         assert client.get_specification(job_id).planning == expected
+
+
+def test_a_stored_job_with_too_many_kept_steps_can_be_renamed():
+    job = update_settings(build_job(checkpoint=Checkpoint(keep_latest=154)), ["name=renamed"])
+    assert (job.name, job.checkpoint.keep_latest) == ("renamed", 64)
 
 
 def test_a_new_account_inherits_nothing_from_a_removed_one_of_its_name(controller, client):
