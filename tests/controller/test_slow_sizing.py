@@ -5,41 +5,57 @@ import asyncio
 import pytest
 
 from soapstone import client
-from soapstone.controller.environment import SizingRequest
-from soapstone.controller.planning import estimates
-from soapstone.protocol.record import Sizing
-from tests.support.engines import build_cluster
-
-SIZING = Sizing(1, None, 12, 1.0)
+from soapstone.controller import shared_calls
 
 
-class BlockedPlanners:
+class BlockedCall:
+    """Returns the number of the call, once `may_return` is set."""
+
     def __init__(self):
-        self.may_answer, self.request_count = asyncio.Event(), 0
+        self.may_return = asyncio.Event()
+        self.has_started = asyncio.Event()
+        self.call_count = 0
 
-    async def size_job(self, request):
-        self.request_count += 1
-        await self.may_answer.wait()
-        return SIZING
+    async def __call__(self):
+        self.call_count += 1
+        call_number = self.call_count
+        self.has_started.set()
+        await self.may_return.wait()
+        return call_number
 
 
-def test_repeated_requests_share_one_sizing(monkeypatch):
+def test_repeated_requests_share_one_call_whose_result_is_not_reused(monkeypatch):
     async def repeat_request():
-        planners, request = BlockedPlanners(), SizingRequest(b"job", build_cluster(2))
-        sizer = estimates.Estimates(None, planners)
-        monkeypatch.setattr(estimates, "SIZING_WAIT_SECONDS", 0.01)
+        call = BlockedCall()
+        calls = shared_calls.ResumableCalls()
+        monkeypatch.setattr(shared_calls, "RESULT_WAIT_SECONDS", 0.01)
         for _ in range(3):
-            with pytest.raises(estimates.SizingInProgressError):
-                await sizer.size_job(request)
-        monkeypatch.setattr(estimates, "SIZING_WAIT_SECONDS", 60)
-        planners.may_answer.set()
-        return await sizer.size_job(request), planners.request_count
+            with pytest.raises(shared_calls.InProgressError):
+                await calls.await_result("job", call)
+        monkeypatch.setattr(shared_calls, "RESULT_WAIT_SECONDS", 60)
+        call.may_return.set()
+        return [await calls.await_result("job", call) for _ in range(2)]
 
-    assert asyncio.run(repeat_request()) == (SIZING, 1)
+    assert asyncio.run(repeat_request()) == [1, 2]
+
+
+def test_callers_share_only_a_read_that_begins_after_their_calls():
+    async def read_concurrently():
+        call = BlockedCall()
+        read = shared_calls.CoalescedRead(call)
+        first = asyncio.create_task(read.read_value())
+        await call.has_started.wait()
+        later = [asyncio.create_task(read.read_value()) for _ in range(3)]
+        await asyncio.sleep(0)
+        later.pop(0).cancel()
+        call.may_return.set()
+        return await asyncio.gather(first, *later)
+
+    assert asyncio.run(read_concurrently()) == [1, 2, 2]
 
 
 def test_the_client_repeats_a_request_in_progress_beyond_its_timeout(monkeypatch):
-    responses = [(202, b'{"error": "checking"}')] * 3 + [(200, b"[]")]
-    monkeypatch.setattr(client, "send_request", lambda *_: responses.pop(0))
+    responses = [(202, b'{"error": "checking"}', None)] * 3 + [(200, b"[]", None)]
+    monkeypatch.setattr(client, "_fetch_response", lambda *_: responses.pop(0))
     assert client.Client("127.0.0.1:1", "token", timeout_seconds=0).list_jobs() == []
     assert not responses

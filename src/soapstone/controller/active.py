@@ -4,9 +4,9 @@ import asyncio
 import logging
 import time
 from collections.abc import Callable, Coroutine, Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
-from typing import Any, TypeVar
+from functools import partial
+from typing import Any
 
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.environment import PlanFailure, PlanRequest, RebalanceRequest, RecordWrite
@@ -14,12 +14,15 @@ from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.membership import Membership
 from soapstone.controller.metadata.history import BLOCK_STEPS, pack_block
 from soapstone.controller.metadata.layout import DeposedError, Metadata, Term
-from soapstone.controller.metadata.store import MetadataUnavailableError
+from soapstone.controller.metadata.store import MAX_OPERATIONS
+from soapstone.controller.metadata.threads import CallKind, MetadataThreads, classify_write
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.estimates import Estimates
 from soapstone.controller.planning.planners import Planners
+from soapstone.controller.root_checker import RootChecker
+from soapstone.controller.shared_calls import CoalescedRead, ResumableCalls
 from soapstone.protocol import messages
-from soapstone.protocol.record import JobRecord
+from soapstone.protocol.record import JobRecord, Sizing
 from soapstone.protocol.registry import Registry
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.transport.channel import Channel
@@ -27,22 +30,17 @@ from soapstone.transport.outbox import Outbox
 
 logger = logging.getLogger(__name__)
 
-T = TypeVar("T")
-
 TICK_SECONDS = 0.05
 MIN_ADVANCE_INTERVAL_SECONDS = 0.002
-METADATA_RETRY_SECONDS = 0.1
 COMPACTION_SECONDS = 60.0
 PACKING_SECONDS = 2.0
 USAGE_WRITE_SECONDS = 2.0
-WRITER_THREAD_COUNT = 8
 
 
 class ActiveController:
     """The `Environment` of the coordinator in a controller process.
 
     Nothing outlives the term: a controller that becomes active again starts from the metadata.
-    Writes have threads of their own, so that clients' reads cannot delay a commit.
     """
 
     def __init__(
@@ -68,7 +66,17 @@ class ActiveController:
         self._ended: asyncio.Future[BaseException] = asyncio.get_running_loop().create_future()
         self._has_event = asyncio.Event()
         self._has_advanced = asyncio.Event()
-        self._executor = ThreadPoolExecutor(WRITER_THREAD_COUNT, "metadata")
+        self._threads = MetadataThreads()
+        self._batched_writes: asyncio.Queue[RecordWrite] = asyncio.Queue()
+        call_once = self._threads.call_once
+        self._stored_term = CoalescedRead(
+            partial(call_once, CallKind.TERM_READ, metadata.read_term)
+        )
+        self.used_fraction = CoalescedRead(
+            partial(asyncio.to_thread, metadata.store.read_used_fraction)
+        )
+        self.root_checker = RootChecker(options.data_roots)
+        self.admissions = ResumableCalls[Sizing | None]()
         membership = Membership(
             self, options.timeouts, nodes, options.expected_node_count, is_failover
         )
@@ -95,6 +103,7 @@ class ActiveController:
         """Drive the jobs until the term ends with `DeposedError` or an unexpected exception."""
         self._start_task(self._outbox.send_forever())
         self._start_task(self._advance_forever())
+        self._start_task(self._write_batches_forever())
         self._start_task(self._store_nodes_forever())
         self._start_task(self._store_registry_forever())
         self._start_task(self._compact_forever())
@@ -106,7 +115,7 @@ class ActiveController:
         finally:
             self._end_term(DeposedError("the controller is stopping"))
             await asyncio.gather(*self._tasks, return_exceptions=True)
-            self._executor.shutdown(wait=False, cancel_futures=True)
+            await self.root_checker.close()
 
     async def serve_node(self, channel: Channel) -> None:
         """Run the session of the node on `channel`."""
@@ -147,7 +156,7 @@ class ActiveController:
 
     async def verify_term(self) -> None:
         """Raise `DeposedError` unless this controller is still the active one."""
-        if await asyncio.to_thread(self.metadata.read_term) != self._term:
+        if await self._stored_term.read_value() != self._term:
             self._end_term(DeposedError(f"another controller has ended term {self._term.number}"))
         self._check_term()
 
@@ -172,7 +181,10 @@ class ActiveController:
         self._channels.pop(name).close()
 
     def write_record(self, write: RecordWrite) -> None:
-        self._start_task(self._settle_write(write))
+        if (kind := classify_write(write)) is CallKind.BATCH:
+            self._batched_writes.put_nowait(write)
+        else:
+            self._start_task(self._settle_write(kind, write))
 
     def request_plan(self, request: PlanRequest) -> None:
         key = (request.job_id, request.is_background)
@@ -223,8 +235,22 @@ class ActiveController:
                 async with asyncio.timeout(TICK_SECONDS):
                     await self._has_event.wait()
 
-    async def _settle_write(self, write: RecordWrite) -> None:
-        await self._repeat_call(self.metadata.write_record, self._term, write)
+    async def _settle_write(self, kind: CallKind, write: RecordWrite) -> None:
+        await self._threads.repeat_call(kind, self.metadata.write_record, self._term, write)
+        self._handle_written(write)
+
+    async def _write_batches_forever(self) -> None:
+        queue = self._batched_writes
+        while True:
+            writes = [await queue.get()]
+            writes += [queue.get_nowait() for _ in range(min(queue.qsize(), MAX_OPERATIONS - 2))]
+            await self._threads.repeat_call(
+                CallKind.BATCH, self.metadata.replace_records, self._term, writes
+            )
+            for write in writes:
+                self._handle_written(write)
+
+    def _handle_written(self, write: RecordWrite) -> None:
         record, expected = write.record, write.expected
         if expected is None or (record.state, record.reason) != (expected.state, expected.reason):
             suffix = f": {record.reason}" if record.reason else ""
@@ -257,7 +283,9 @@ class ActiveController:
                 async with asyncio.timeout(
                     2 * timeouts.silence_seconds if self.options.etcd else None
                 ):
-                    await self._repeat_call(self.metadata.write_pulse, self._term)
+                    await self._threads.repeat_call(
+                        CallKind.HEARTBEAT, self.metadata.write_pulse, self._term
+                    )
             except TimeoutError:
                 raise DeposedError("the metadata store is unreachable") from None
             await asyncio.sleep(2 * timeouts.heartbeat_seconds)
@@ -301,14 +329,8 @@ class ActiveController:
                         pass
                     block_counts[job_id] = block_count
 
-    async def _repeat_call(self, function: Callable[..., T], *arguments: object) -> T:
-        loop = asyncio.get_running_loop()
-        while True:
-            try:
-                return await loop.run_in_executor(self._executor, function, *arguments)
-            except MetadataUnavailableError as error:
-                logger.warning("repeating %s: %s", function.__name__, error)
-                await asyncio.sleep(METADATA_RETRY_SECONDS)
+    async def _repeat_call(self, function: Callable[..., Any], *arguments: object) -> Any:
+        return await self._threads.repeat_call(CallKind.OTHER, function, *arguments)
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(coroutine)

@@ -38,18 +38,18 @@ def is_under_roots(url: str, roots: Sequence[str]) -> bool:
         location = url.partition("?")[0] if url.startswith("http") else url
         if "::" in url or _AMBIGUOUS_PATH.search(unquote(location)):
             return False
-        return any(f"{location}/".startswith(root.rstrip("/") + "/") for root in roots)
+        return any(_has_prefix(location, root) for root in roots)
     if not url.startswith("/") or "\0" in url:
         return False
-    path = Path(os.path.realpath(url))
-    return any(path.is_relative_to(os.path.realpath(root)) for root in roots if not is_url(root))
-
-
-def check_job_urls(job: Job, roots: Sequence[str]) -> None:
-    """Raise InputError unless everything that nodes read or write for `job` is under `roots`."""
-    for key, url in _iterate_urls(job):
-        if not is_under_roots(url, roots):
-            raise InputError(f"{key}: {_describe_refusal(url, roots)}")
+    path = os.path.realpath(url)
+    # Likely roots come first, so that another root's hung file system is not touched.
+    directories = sorted(
+        (root for root in roots if not is_url(root)),
+        key=lambda root: not (_has_prefix(path, root) or _has_prefix(url, root)),
+    )
+    return any(
+        _has_prefix(path, root) or _has_prefix(path, os.path.realpath(root)) for root in directories
+    )
 
 
 def restrict_process(roots: tuple[str, ...]) -> None:
@@ -66,21 +66,27 @@ def get_process_roots() -> tuple[str, ...]:
 def check_access(url: str) -> None:
     """Raise InputError if this process may not open `url`."""
     if _process_roots and not is_under_roots(url, _process_roots):
-        raise InputError(_describe_refusal(url, _process_roots))
+        raise InputError(describe_refusal(url, _process_roots))
 
 
 def check_descriptor(descriptor: int, url: str) -> None:
     """Check the file that was opened, because a link may have changed since `check_access`."""
     if _process_roots and not is_under_roots(f"/proc/self/fd/{descriptor}", _process_roots):
-        raise InputError(_describe_refusal(url, _process_roots))
+        raise InputError(describe_refusal(url, _process_roots))
 
 
-def _describe_refusal(url: str, roots: Sequence[str]) -> str:
+def _has_prefix(location: str, root: str) -> bool:
+    return f"{location}/".startswith(root.rstrip("/") + "/")
+
+
+def describe_refusal(url: str, roots: Sequence[str]) -> str:
+    """Return the error message for a `url` that is outside `roots`."""
     listed = ", ".join(roots) or "none; an operator sets them with --data-root"
     return f"{url!r} is outside the cluster's data_roots ({listed})"
 
 
-def _iterate_urls(job: Job) -> Iterator[tuple[str, str]]:
+def iterate_job_urls(job: Job) -> Iterator[tuple[str, str]]:
+    """Yield the job file's key and the URL of everything that nodes read or write for `job`."""
     for key, dataset in (("data.paths", job.data), ("data.validation_paths", job.validation)):
         for item in dataset.files if dataset else ():
             yield from ((key, file.url) for file in (item.file, item.index) if file)

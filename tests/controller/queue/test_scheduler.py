@@ -6,7 +6,7 @@ import pytest
 
 from soapstone.controller.queue.aging import OVERDUE_QUANTA
 from soapstone.controller.queue.allocation import Demand, compute_quantum
-from soapstone.controller.queue.forecast import ModelledJob, QueueModel, estimate_starts
+from soapstone.controller.queue.forecast import ModelledJob, QueueModel, iterate_starts
 from soapstone.controller.queue.scheduler import Scheduler
 from soapstone.protocol.registry import Account, Limits, Registry, Reservation
 from soapstone.protocol.usage import (
@@ -183,4 +183,5 @@ def test_idle_reserved_nodes_are_lent_and_a_quota_holds_on_an_idle_cluster():
 def test_estimated_starts_follow_from_the_remaining_steps():
     model = build_model(2)
     jobs = [add_job(model, "a", 2, 2, step_count=1000) for _ in range(3)]
-    assert estimate_starts(model) == {job.job_id: 4001.0 * i for i, job in enumerate(jobs)}
+    starts = {key: time for decided in iterate_starts(model) for key, time in decided.items()}
+    assert starts == {job.job_id: 4001.0 * i for i, job in enumerate(jobs)}

@@ -2,13 +2,15 @@
 
 import asyncio
 
+import msgspec
+
 from soapstone.controller.active import ActiveController
 from soapstone.controller.commands import check_specification
 from soapstone.controller.environment import PlanFailure, SizingRequest
 from soapstone.controller.queue import accounts
-from soapstone.data.roots import check_job_urls
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import compress_value
+from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import Sizing
 from soapstone.spec.errors import InputError, SoapstoneError
 
@@ -18,7 +20,7 @@ MAX_METADATA_FRACTION = 0.8
 
 async def check_metadata_space(active: ActiveController) -> None:
     """Raise InputError if the metadata store has no room for a new job."""
-    fraction = await asyncio.to_thread(active.metadata.store.read_used_fraction)
+    fraction = await active.used_fraction.read_value()
     if fraction > MAX_METADATA_FRACTION:
         raise InputError(
             f"the jobs' metadata takes {fraction:.0%} of etcd's quota, and no job is accepted "
@@ -33,14 +35,24 @@ async def admit_job(
     """Return the job's sizing, or raise InputError if it may not or cannot run.
 
     Without `data_roots`, only operators name files. A job that is submitted before the nodes have
-    joined has no sizing yet, and `DeferredAdmission` checks it later.
+    joined has no sizing yet, and `DeferredAdmission` checks it later. A request that is repeated
+    after InProgressError continues to wait for the same checks.
     """
     check_specification(specification)
+    key = user, await asyncio.to_thread(hash_bytes, msgspec.msgpack.encode(specification))
+    return await active.admissions.await_result(
+        key, lambda: _check_job(active, specification, user)
+    )
+
+
+async def _check_job(
+    active: ActiveController, specification: Specification, user: str
+) -> Sizing | None:
     coordinator, roots = active.coordinator, active.options.data_roots
     membership = coordinator.membership
     is_operator = accounts.is_operator(coordinator.queue.registry, user)
     if roots or not is_operator:
-        await asyncio.to_thread(check_job_urls, specification.job, roots)
+        await active.root_checker.check_job(specification.job, user)
     if membership.known and not is_operator:
         await active.wait_until(membership.has_started)
     if not membership.known or not membership.has_started():
@@ -48,7 +60,8 @@ async def admit_job(
     cluster = coordinator.get_known_cluster()
     if not cluster.nodes:
         return None
-    result = await active.estimates.size_job(SizingRequest(compress_value(specification), cluster))
+    blob = await asyncio.to_thread(compress_value, specification)
+    result = await active.estimates.size_job(SizingRequest(blob, cluster), user)
     if isinstance(result, PlanFailure):
         raise (InputError if result.is_input_error else SoapstoneError)(result.reason)
     return result

@@ -16,7 +16,7 @@ from soapstone.controller.http.queue_routes import QUEUE_ROUTES
 from soapstone.controller.http.routes import ROUTES, Handler, StepUnavailableError
 from soapstone.controller.metadata.layout import DeposedError
 from soapstone.controller.metadata.store import MetadataUnavailableError
-from soapstone.controller.planning.estimates import SizingInProgressError
+from soapstone.controller.shared_calls import InProgressError
 from soapstone.protocol import api
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.errors import InputError
@@ -84,7 +84,7 @@ async def _translate_errors(request: web.Request, handler: RequestHandler) -> we
         return _respond_with_error(404 if isinstance(error, UnknownJobError) else 400, str(error))
     except (DeposedError, MetadataUnavailableError, StepUnavailableError) as error:
         return _respond_with_error(503, str(error))
-    except SizingInProgressError as error:
+    except InProgressError as error:
         return _respond_with_error(202, str(error))
     except TimeoutError:
         return _respond_with_error(503, "waiting for the metadata store, the planner or the nodes")

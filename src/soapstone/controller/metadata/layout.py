@@ -151,6 +151,27 @@ class Metadata:
         if not outcome.is_applied and outcome.values[key] != puts[key]:
             raise DeposedError(f"another controller has taken over job {job_id}")
 
+    def replace_records(self, term: Term, writes: Sequence[RecordWrite]) -> None:
+        """Apply `writes`, which change only existing records, in few transactions.
+
+        Each transaction settles like `write_record`.
+        """
+        conditions: dict[str, bytes | None] = {"term": encode(term)}
+        puts = {}
+        for write in writes:
+            assert write.expected is not None
+            key = f"jobs/{write.record.job_id}"
+            conditions[key] = self._encode_record(write.expected)
+            puts[key] = encode(write.record)
+        byte_count = sum(len(value or b"") for value in (*conditions.values(), *puts.values()))
+        if len(writes) > 1 and (byte_count > MAX_VALUE_BYTES or len(conditions) > MAX_OPERATIONS):
+            self.replace_records(term, writes[: len(writes) // 2])
+            self.replace_records(term, writes[len(writes) // 2 :])
+            return
+        outcome = self.store.apply(Transaction(conditions, puts))
+        if not (outcome.is_applied or puts.items() <= outcome.values.items()):
+            raise DeposedError(f"another controller has ended term {term.number}")
+
     def read_record(self, job_id: str) -> JobRecord | None:
         """Return the record of `job_id`, or None."""
         value = self.store.read_value(f"jobs/{job_id}")

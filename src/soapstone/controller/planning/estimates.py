@@ -2,50 +2,54 @@
 
 import asyncio
 import time
+from collections import defaultdict
 
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.environment import PlanFailure, SizingRequest
-from soapstone.controller.planning.planners import Planners
+from soapstone.controller.planning.planners import MAX_SIZING_PROCESSES, Planners
 from soapstone.controller.queue.deferred_admission import DeferredAdmission
-from soapstone.controller.queue.forecast import estimate_starts
+from soapstone.controller.queue.forecast import iterate_starts
 from soapstone.controller.queue.reports import build_queue_model
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import Sizing
 
-SIZING_WAIT_SECONDS = 1.5
 SIZING_RETENTION_SECONDS = 5.0
 DEFERRED_SIZING_INTERVAL_SECONDS = 0.5
-# A forecast is reused until this many times its own duration has passed.
-FORECAST_REUSE_FACTOR = 10
-
-
-class SizingInProgressError(Exception):
-    """The planner is still working on a request, within its own time limit."""
+# A forecast is reused until this many times its own CPU time has passed.
+FORECAST_REUSE_FACTOR = 20
+# Requests wait this long for a new forecast. It then continues at a fraction of the CPU time.
+FORECAST_WAIT_SECONDS = 0.08
+FORECAST_CPU_FRACTION = 0.1
+# Until a new forecast reaches a job, the last one stands in if it expired this recently.
+FORECAST_RETENTION_SECONDS = 60.0
 
 
 class Estimates:
-    """Sizes submitted jobs in a planner process, and forecasts the queue in a thread."""
+    """Sizes submitted jobs in a planner process, and forecasts the queue between other tasks."""
 
     def __init__(self, coordinator: Coordinator, planners: Planners) -> None:
-        self._coordinator, self._planners = coordinator, planners
+        self._coordinator = coordinator
+        self._planners = planners
         self._sizings: dict[tuple[str, int], asyncio.Task[Sizing | PlanFailure]] = {}
-        self._forecast: asyncio.Task[dict[str, float]] | None = None
+        self._sizing_slots = defaultdict[str, asyncio.Semaphore](
+            lambda: asyncio.Semaphore(MAX_SIZING_PROCESSES)
+        )
+        self._starts: dict[str, float] = {}
+        self._forecast: asyncio.Task[None] | None = None
+        self._forecast_started_at = 0.0
         self._forecast_expires_at = 0.0
 
-    async def size_job(self, request: SizingRequest) -> Sizing | PlanFailure:
-        """Return the planner's answer to `request`, or raise SizingInProgressError."""
+    async def size_job(self, request: SizingRequest, user: str) -> Sizing | PlanFailure:
+        """Return the planner's answer to `request`. Users take turns at the planner."""
         key = hash_bytes(request.specification), len(request.cluster.nodes)
-        if key not in self._sizings:
-            task = self._sizings[key] = asyncio.create_task(self._planners.size_job(request))
-            call_later = task.get_loop().call_later
-            task.add_done_callback(
-                lambda _: call_later(SIZING_RETENTION_SECONDS, self._sizings.pop, key)
-            )
-        task = self._sizings[key]
-        await asyncio.wait([task], timeout=SIZING_WAIT_SECONDS)
-        if not task.done():
-            raise SizingInProgressError("the planner is checking the job; repeat the request")
-        return task.result()
+        async with self._sizing_slots[user]:
+            if key not in self._sizings:
+                task = self._sizings[key] = asyncio.create_task(self._planners.size_job(request))
+                call_later = task.get_loop().call_later
+                task.add_done_callback(
+                    lambda _: call_later(SIZING_RETENTION_SECONDS, self._sizings.pop, key)
+                )
+            return await asyncio.shield(self._sizings[key])
 
     async def size_deferred_jobs_forever(self) -> None:
         """Size and check the jobs that were submitted before the nodes had joined."""
@@ -57,15 +61,30 @@ class Estimates:
                 admission.handle_sizing(machine, request, await self._planners.size_job(request))
 
     async def forecast_starts(self) -> dict[str, float]:
-        """Return the estimated start of waiting jobs, in Unix seconds by job id."""
+        """Return the starts of waiting jobs that are estimated so far, in Unix seconds by id."""
+        now = time.monotonic()
         task = self._forecast
-        if task is None or (task.done() and time.monotonic() > self._forecast_expires_at):
+        if task is None or (task.done() and now > self._forecast_expires_at):
+            if now > self._forecast_expires_at + FORECAST_RETENTION_SECONDS:
+                self._starts = {}
+            self._forecast_started_at = now
             task = self._forecast = asyncio.create_task(self._compute_forecast())
-        return await asyncio.shield(task)
+        if (wait_seconds := self._forecast_started_at + FORECAST_WAIT_SECONDS - now) > 0:
+            await asyncio.wait([task], timeout=wait_seconds)
+        return self._starts
 
-    async def _compute_forecast(self) -> dict[str, float]:
-        started_at = time.monotonic()
-        starts = await asyncio.to_thread(estimate_starts, build_queue_model(self._coordinator))
-        seconds = time.monotonic() - started_at
-        self._forecast_expires_at = started_at + FORECAST_REUSE_FACTOR * seconds
-        return starts
+    async def _compute_forecast(self) -> None:
+        """Run in the event loop: a thread would take the GIL at each system call of the loop."""
+        starts: dict[str, float] = {}
+        cpu_seconds = 0.0
+        resumed_at = time.thread_time()
+        for decided in iterate_starts(build_queue_model(self._coordinator)):
+            starts |= decided
+            self._starts |= decided
+            seconds = time.thread_time() - resumed_at
+            cpu_seconds += seconds
+            is_throttled = cpu_seconds > FORECAST_WAIT_SECONDS
+            await asyncio.sleep(seconds / FORECAST_CPU_FRACTION if is_throttled else 0)
+            resumed_at = time.thread_time()
+        self._starts = starts
+        self._forecast_expires_at = self._forecast_started_at + FORECAST_REUSE_FACTOR * cpu_seconds

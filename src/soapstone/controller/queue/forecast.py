@@ -1,6 +1,6 @@
 """Runs the queue policy forward in simulated time, to estimate starts and to replay traces."""
 
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from math import floor
 
@@ -137,12 +137,17 @@ class QueueModel:
         return gain_seconds > MIN_RELATIVE_GAIN * job.step_seconds and is_worth_restart
 
 
-def estimate_starts(model: QueueModel) -> dict[str, float]:
-    """Return when each waiting job would start if none were submitted. Late ones are left out."""
-    waiting, began_at = [job for job in model.jobs if not job.nodes], model.now
+def iterate_starts(model: QueueModel) -> Iterator[dict[str, float]]:
+    """Yield, for each decision, the start times by id of the waiting jobs that it starts.
+
+    No job is submitted meanwhile. Starts beyond `MAX_FORECAST_DECISIONS` are left out.
+    """
+    waiting = [job for job in model.jobs if not job.nodes]
+    began_at = model.now
     for _ in range(MAX_FORECAST_DECISIONS):
         model.start_jobs()
-        if all(job.started_at is not None for job in waiting):
-            break
+        yield {job.job_id: job.started_at for job in waiting if job.started_at is not None}
+        waiting = [job for job in waiting if job.started_at is None]
+        if not waiting:
+            return
         model.advance_time(model.now + max(1.0, FORECAST_RESOLUTION * (model.now - began_at)))
-    return {job.job_id: job.started_at for job in waiting if job.started_at is not None}

@@ -1,0 +1,72 @@
+"""Lets concurrent requests share one call, so that load does not grow with their number."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Coroutine, Hashable
+from typing import Any, Generic, TypeVar
+
+T = TypeVar("T")
+
+# Shorter than the API's response timeout.
+RESULT_WAIT_SECONDS = 1.5
+RESULT_RETENTION_SECONDS = 30.0
+
+
+class InProgressError(Exception):
+    """A call is still running, within its own time limit. The client repeats its request."""
+
+
+class CoalescedRead(Generic[T]):
+    """Runs one `read_value` at a time. Each caller gets one that began after its own call."""
+
+    def __init__(self, read_value: Callable[[], Awaitable[T]]) -> None:
+        self._read_value = read_value
+        self._lock = asyncio.Lock()
+        self._next_read: asyncio.Task[T] | None = None
+
+    async def read_value(self) -> T:
+        """Return the result of the next read, or raise its exception."""
+        if self._next_read is None:
+            self._next_read = start_shared_task(self._run_next_read())
+        return await asyncio.shield(self._next_read)
+
+    async def _run_next_read(self) -> T:
+        async with self._lock:
+            self._next_read = None
+            return await self._read_value()
+
+
+class ResumableCalls(Generic[T]):
+    """Calls that may outlast a request. A repeated request waits for the same call."""
+
+    def __init__(self) -> None:
+        self._tasks: dict[Hashable, asyncio.Task[T]] = {}
+
+    async def await_result(
+        self, key: Hashable, start_call: Callable[[], Coroutine[Any, Any, T]]
+    ) -> T:
+        """Return the result of the call for `key`, or raise InProgressError.
+
+        A result is not reused once it has been returned.
+        """
+        if (task := self._tasks.get(key)) is None:
+            task = self._tasks[key] = start_shared_task(start_call())
+            call_later = task.get_loop().call_later
+            task.add_done_callback(
+                lambda done: call_later(RESULT_RETENTION_SECONDS, self._remove_task, key, done)
+            )
+        await asyncio.wait([task], timeout=RESULT_WAIT_SECONDS)
+        if not task.done():
+            raise InProgressError("the controller is checking the job; repeat the request")
+        self._remove_task(key, task)
+        return task.result()
+
+    def _remove_task(self, key: Hashable, task: asyncio.Task[T]) -> None:
+        if self._tasks.get(key) is task:
+            del self._tasks[key]
+
+
+def start_shared_task(coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
+    """Start a task whose exception is not logged if all of its callers have timed out."""
+    task = asyncio.create_task(coroutine)
+    task.add_done_callback(lambda done: done.cancelled() or done.exception())
+    return task
