@@ -1,30 +1,68 @@
 """Range reads of local files and fsspec URLs."""
 
+import errno
 import functools
 import glob
 import json
 import os
+import re
 import stat
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any, NamedTuple
+from urllib.parse import quote
 
 from soapstone.data.roots import check_access, check_descriptor, is_url
 from soapstone.spec.errors import DataChangedError, DataUnavailableError, InputError
+from soapstone.spec.units import format_bytes
 
 BLOCK_BYTES = 1 << 23
 """The size of one read when a whole file is scanned."""
 
+MAX_SMALL_FILE_BYTES = 1 << 28
+"""The limit for a file that is read whole: a config, an index of weights or a tokenizer."""
+
+_PERCENT_ESCAPE = re.compile(r"%[0-9A-Fa-f]{2}")
+_INVALID_URL_CHARACTER = re.compile(r'%(?![0-9A-Fa-f]{2})|[^!-~]|["<>]')
 _REMOTE_VERSION_KEYS = ("ETag", "etag", "Last-Modified", "last_modified", "mtime")
 _ABSENT_STATUSES = (400, 403, 404, 410)
 """A bucket that may not be listed answers 403 for an absent file."""
 
 
 def get_absolute_url(name: str) -> str:
-    """Return a URL as it is, and a path as an absolute path whose symbolic links are kept."""
+    """Return a URL as it is, and a path as an absolute path without `..`.
+
+    Symbolic links are kept, except before `..`, which leads to the parent of the link's target.
+    """
     name = name.removeprefix("file://")
-    return name if is_url(name) else os.path.abspath(name)  # noqa: PTH100
+    if is_url(name):
+        return name
+    if ".." not in name:
+        return os.path.abspath(name)  # noqa: PTH100
+    path = Path("/")
+    for part in Path(name).absolute().parts[1:]:
+        if part != "..":
+            path /= part
+        else:
+            path = Path(os.path.realpath(path) if os.path.islink(path) else path).parent  # noqa: PTH114
+    return str(path)
+
+
+def is_http_url(url: str) -> bool:
+    """Return whether `url` starts with `http://` or `https://`."""
+    return url.startswith(("http://", "https://"))
+
+
+def remove_query(url: str) -> str:
+    """Return `url` without its query. Only in an HTTP URL does `?` start one."""
+    return url.partition("?")[0] if is_http_url(url) else url
+
+
+def join_url(directory: str, name: str) -> str:
+    """Return the path or URL of `name` in `directory`. A query, such as a signature, stays last."""
+    location = remove_query(directory)
+    return f"{location.rstrip('/')}/{name}{directory[len(location) :]}"
 
 
 @functools.cache
@@ -34,22 +72,43 @@ def _get_local_filesystem() -> Any:
     return LocalFileSystem()
 
 
-def _find_filesystem(url: str) -> tuple[Any, str]:
+def find_filesystem(url: str) -> tuple[Any, str]:
+    """Return the fsspec filesystem of `url`, and the path in it."""
     if not is_url(url):
         return _get_local_filesystem(), url
     from fsspec.core import url_to_fs
 
     try:
+        if is_http_url(url):
+            return _find_http_filesystem(url)
         return url_to_fs(url, use_listings_cache=False)
     except (ImportError, ValueError) as error:
         raise InputError(f"{url}: {error}") from error
+
+
+def _find_http_filesystem(url: str) -> tuple[Any, str]:
+    """Use the proxy variables, and send percent escapes unchanged: a signature covers them."""
+    import fsspec
+
+    configured = fsspec.config.conf.get("http", {}) | fsspec.config.conf.get("https", {})
+    client_options = {"trust_env": True, "requote_redirect_url": False}
+    is_encoded = _PERCENT_ESCAPE.search(url) is not None
+    if is_encoded:
+        url = _INVALID_URL_CHARACTER.sub(lambda match: quote(match[0]), url)
+    filesystem = fsspec.filesystem(
+        "http",
+        use_listings_cache=False,
+        encoded=is_encoded,
+        client_kwargs=client_options | configured.get("client_kwargs", {}),
+    )
+    return filesystem, url
 
 
 @contextmanager
 def _open_filesystem(url: str) -> Iterator[tuple[Any, str]]:
     """Yield the filesystem of `url` and the path in it. Failures become DataUnavailableError."""
     check_access(url)
-    filesystem, path = _find_filesystem(url)
+    filesystem, path = find_filesystem(url)
     try:
         yield filesystem, path
     except InputError:
@@ -60,16 +119,13 @@ def _open_filesystem(url: str) -> Iterator[tuple[Any, str]]:
         raise DataUnavailableError(f"cannot read {url}: {reason}") from error
 
 
-def _read_bytes(url: str, ranges: Sequence[tuple[int, int]] | None = None) -> list[bytes]:
-    """Return the bytes that the file has in each of `ranges`, or else its whole content."""
+def _read_bytes(url: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
+    """Return the bytes that the file has in each of `ranges`."""
     with _open_filesystem(url) as (filesystem, path):
         if is_url(url):
-            remote_ranges: Sequence[tuple[int | None, int | None]] = ranges or [(None, None)]
-            return [filesystem.cat_file(path, start=start, end=end) for start, end in remote_ranges]
+            return [filesystem.cat_file(path, start=start, end=stop) for start, stop in ranges]
         with open(path, "rb", buffering=0) as file:  # noqa: PTH123
             check_descriptor(file.fileno(), url)
-            if ranges is None:
-                return [file.read()]
             return [os.pread(file.fileno(), stop - start, start) for start, stop in ranges]
 
 
@@ -95,12 +151,20 @@ def exists(url: str) -> bool:
             return False
 
 
+def is_glob(pattern: str) -> bool:
+    """Return whether `pattern` has wildcards, and is not itself the name of a file."""
+    if is_http_url(pattern):
+        location, _, query = pattern.partition("?")
+        if "*" not in (location if "=" in query else pattern):
+            return False
+    return glob.has_magic(pattern) and not exists(pattern.removeprefix("file://"))
+
+
 def expand_pattern(pattern: str) -> list[str]:
     """Return the files that a path, URL or glob names, in sorted order."""
-    url = get_absolute_url(pattern)
-    has_query = url.startswith("http") and "*" not in url
-    if has_query or not glob.has_magic(url) or exists(url):
-        return [url]
+    if not is_glob(pattern):
+        return [get_absolute_url(pattern)]
+    url = pattern.removeprefix("file://")
     urls = _glob_remote_files(url) if is_url(url) else _glob_local_files(url)
     if not urls:
         raise InputError(f"no file matches {pattern!r}")
@@ -109,8 +173,8 @@ def expand_pattern(pattern: str) -> list[str]:
 
 def _glob_local_files(pattern: str) -> list[str]:
     """Match as a shell does. fsspec's glob would not descend into linked directories."""
-    names = glob.glob(pattern, recursive=True)  # noqa: PTH207
-    return [name for name in names if not Path(name).is_dir()]
+    names = glob.glob(str(Path(pattern)), recursive=True)  # noqa: PTH207
+    return [get_absolute_url(name) for name in names if not Path(name).is_dir()]
 
 
 def _glob_remote_files(pattern: str) -> list[str]:
@@ -121,9 +185,22 @@ def _glob_remote_files(pattern: str) -> list[str]:
 
 
 def read_file(url: str) -> bytes:
-    """Return the content of a small file."""
-    with refuse_unreadable_files():
-        return _read_bytes(url)[0]
+    """Return the content of a file of at most `MAX_SMALL_FILE_BYTES`."""
+    with refuse_unreadable_files(), _open_filesystem(url) as (filesystem, path):
+        if (filesystem.size(path) or 0) <= MAX_SMALL_FILE_BYTES:
+            # Without blocks, HTTP needs no range requests. A device or a server may report no size.
+            with filesystem.open(path, "rb", block_size=0 if is_http_url(url) else None) as file:
+                if not is_url(url):
+                    check_descriptor(file.fileno(), url)
+                content = bytearray()
+                while len(content) <= MAX_SMALL_FILE_BYTES:
+                    if not (block := file.read(BLOCK_BYTES)):
+                        return bytes(content)
+                    content += block
+    raise InputError(
+        f"{url} is larger than {format_bytes(MAX_SMALL_FILE_BYTES)}, the limit for a config, an "
+        "index of weights or a tokenizer file"
+    )
 
 
 def read_json_object(url: str) -> dict[str, Any]:
@@ -140,13 +217,17 @@ def read_json_object(url: str) -> dict[str, Any]:
 class FileStatus(NamedTuple):
     """What the file system or the server reports about a file.
 
-    `version` changes with every write, and a copy can keep it: the modification time of a local
-    file, or the ETag or modification time of a remote one. `inode` tells a local file from a copy.
+    `version` changes with every write, but a copy or an editor can keep it: the modification time
+    of a local file, or the ETag or modification time of a remote one. Only a local file has the
+    other fields. No program can set `change_time_ns`. `attributes` are the mode, owner, group and
+    link count, whose changes also advance it.
     """
 
     size_bytes: int
     version: str | None
-    inode: tuple[int, int] | None = None
+    inode: int | None = None
+    change_time_ns: int | None = None
+    attributes: str | None = None
 
 
 def read_status(url: str) -> FileStatus:
@@ -162,9 +243,17 @@ def _read_local_status(path: str) -> FileStatus | None:
     entry = os.stat(path)  # noqa: PTH116
     if stat.S_ISDIR(entry.st_mode):
         return None
-    seconds, nanoseconds = divmod(entry.st_mtime_ns, 10**9)
-    version = f"{seconds}.{nanoseconds:09}" if nanoseconds else str(seconds)
-    return FileStatus(entry.st_size, version, (entry.st_ino, entry.st_ctime_ns))
+    if not stat.S_ISREG(entry.st_mode):
+        raise OSError(errno.ESPIPE, "it is a pipe, a socket or a device, not a regular file")
+    version = format_file_time(entry.st_mtime_ns)
+    attributes = f"{stat.S_IMODE(entry.st_mode):o}:{entry.st_uid}:{entry.st_gid}:{entry.st_nlink}"
+    return FileStatus(entry.st_size, version, entry.st_ino, entry.st_ctime_ns, attributes)
+
+
+def format_file_time(time_ns: int) -> str:
+    """Return `time_ns` in seconds, as in the version of a local file."""
+    seconds, nanoseconds = divmod(time_ns, 10**9)
+    return f"{seconds}.{nanoseconds:09}" if nanoseconds else str(seconds)
 
 
 def _read_remote_status(filesystem: Any, path: str) -> FileStatus | None:
