@@ -9,12 +9,13 @@ import hashlib
 
 import msgspec
 
-from soapstone.spec.job import InputFile, Job, Model, Optimizer, Segment, TokenFile
+from soapstone.spec.job import Dataset, InputFile, Job, Model, Optimizer, Segment, TokenFile
 
 _IGNORED_FIELDS: dict[type, set[str]] = {
     Job: {"name", "checkpoint", "resources"},
     Model: {"tokenizer", "attachments", "tokenizer_hashes", "generation_config", "sources"},
-    InputFile: {"url", "version", "content_hash"},
+    Dataset: {"checked_at_ns"},
+    InputFile: {"url", "version", "content_hash", "stamp", "blocks"},
 }
 """Fields that do not affect the result. Files count by content, not by location."""
 

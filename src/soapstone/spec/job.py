@@ -19,11 +19,30 @@ BlockId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$", max_length=32)]
 Beta = Annotated[float, msgspec.Meta(ge=0, lt=1)]
 
 
+class FileStamp(msgspec.Struct, frozen=True, array_like=True):
+    """The metadata of a local file that no copy and no edit can preserve.
+
+    `attributes` are the mode, owner, group and link count, whose changes also set the change time.
+    """
+
+    inode: int
+    change_time_ns: int
+    attributes: str
+
+
+class BlockChecksums(msgspec.Struct, frozen=True, array_like=True):
+    """The concatenated checksums of each `block_bytes` of a file."""
+
+    block_bytes: Annotated[int, msgspec.Meta(ge=1, le=2**30)]
+    checksums: bytes
+
+
 class InputFile(msgspec.Struct, frozen=True, omit_defaults=True):
     """An absolute path or URL, with the size and fingerprint that it had at submission.
 
     If `fingerprint` covers only probes, `version` is the modification time or ETag, and
-    `content_hash` may cover every byte. These two detect changes, and do not identify the file.
+    `content_hash` and `blocks` may cover every byte. The optional fields detect changes, and do
+    not identify the file.
     """
 
     url: str
@@ -31,6 +50,8 @@ class InputFile(msgspec.Struct, frozen=True, omit_defaults=True):
     fingerprint: str
     version: str | None = None
     content_hash: str | None = None
+    stamp: FileStamp | None = None
+    blocks: BlockChecksums | None = None
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True):
@@ -59,7 +80,10 @@ class TokenFile(msgspec.Struct, frozen=True):
 
 
 class Dataset(msgspec.Struct, frozen=True):
-    """Token files and their division into samples of at most `max_sample_tokens` inputs."""
+    """Token files and their division into samples of at most `max_sample_tokens` inputs.
+
+    If local files have no hash, `checked_at_ns` is the Unix time after which no copy may change.
+    """
 
     files: tuple[TokenFile, ...]
     sequence_length: int
@@ -69,6 +93,96 @@ class Dataset(msgspec.Struct, frozen=True):
     sample_count: int
     max_sample_tokens: int
     mean_sample_tokens: float
+    checked_at_ns: int | None = None
+
+
+SampleRanges = tuple[int, ...]
+"""A set of sample indices: the ascending starts and stops of its ranges, alternately."""
+
+
+class Shuffle(msgspec.Struct, frozen=True, tag=True):
+    """The positions from `start` to `stop` of an epoch are permuted again, with `seed`."""
+
+    start: NonNegativeInt
+    stop: NonNegativeInt
+    seed: int
+
+
+class DroppedSamples(msgspec.Struct, frozen=True, tag=True):
+    """Those of `samples` that are at the positions from `start` to `stop` of an epoch."""
+
+    start: NonNegativeInt
+    stop: NonNegativeInt
+    samples: SampleRanges
+
+
+class EpochOrder(msgspec.Struct, frozen=True):
+    """The order of a source's epoch `epoch`, of which `position` positions are consumed.
+
+    It is the permutation of `seed` after `edits`: a shuffle, or positions that are appended again
+    for the samples of restored files. `dropped` were consumed while their files were removed.
+    """
+
+    seed: int
+    epoch: NonNegativeInt = 0
+    position: NonNegativeInt = 0
+    edits: tuple[Shuffle | DroppedSamples, ...] = ()
+    dropped: tuple[DroppedSamples, ...] = ()
+
+
+class SampleSource(msgspec.Struct, frozen=True):
+    """Token files whose `sample_count` samples have their own indices, order and epochs.
+
+    A file is an index into `Job.data.files`, or the description of a removed file. Epochs after
+    that of `order` use `Job.seed`. Sources with different names have independent orders.
+    """
+
+    files: tuple[NonNegativeInt | TokenFile, ...]
+    sample_count: NonNegativeInt
+    order: EpochOrder
+    removed_samples: SampleRanges = ()
+    name: str = ""
+
+
+class MixturePhase(msgspec.Struct, frozen=True):
+    """The batch size, and each source's weight, from `start_step` on."""
+
+    start_step: PositiveInt
+    global_batch_size: PositiveInt
+    weights: tuple[NonNegativeFloat, ...]
+
+
+class Mixture(msgspec.Struct, frozen=True):
+    """Sources as of position 0, where the job is in `epoch` and has trained `token_count` tokens.
+
+    The first of `phases` starts at position 0. Without phases, the weights end the epochs of all
+    sources together. `interrupted_epoch` is the last one that a new sample layout cut short.
+    """
+
+    sources: Annotated[tuple[SampleSource, ...], msgspec.Meta(min_length=1)]
+    phases: tuple[MixturePhase, ...] = ()
+    epoch: NonNegativeInt = 0
+    token_count: NonNegativeInt = 0
+    interrupted_epoch: int | None = None
+
+    def __post_init__(self) -> None:
+        steps = [phase.start_step for phase in self.phases]
+        if steps != sorted(set(steps)):
+            raise ValueError(f"the phases' values of start_step must ascend, got {steps}")
+        for phase in self.phases:
+            if len(phase.weights) != len(self.sources) or not any(phase.weights):
+                raise ValueError(
+                    f"the phase at start_step = {phase.start_step} needs {len(self.sources)} "
+                    f"weights that are not all 0, got {phase.weights}"
+                )
+
+    def count_positions(self, step: int) -> int:
+        """Return the number of positions that `phases` give to the steps before `step`."""
+        position_count = 0
+        for phase in reversed(self.phases):
+            position_count += max(step - phase.start_step, 0) * phase.global_batch_size
+            step = min(step, phase.start_step)
+        return position_count
 
 
 class Attachment(msgspec.Struct, frozen=True):
@@ -148,7 +262,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
 
     The job trains steps `start_step + 1` to `last_step`. Step N takes `global_batch_size`
     positions of the sample order from `start_position + (N - start_step - 1) * global_batch_size`,
-    and none from `stop_position` on.
+    and none from `stop_position` on. Without `mixture`, the order has one source, `data`.
     """
 
     name: str
@@ -165,6 +279,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     start_step: int = 0
     start_position: int = 0
     stop_position: int | None = None
+    mixture: Mixture | None = None
     initial_state: InitialState | None = None
     validation: Dataset | None = None
     validate_every: int | None = None
@@ -173,8 +288,11 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
 
     def get_positions(self, step: int) -> range:
         """Return the positions in the sample order that `step` trains on."""
-        start = self.start_position + (step - self.start_step - 1) * self.global_batch_size
-        stop = start + self.global_batch_size
+        if self.mixture is not None and self.mixture.phases:
+            start, stop = map(self.mixture.count_positions, (step, step + 1))
+        else:
+            start = self.start_position + (step - self.start_step - 1) * self.global_batch_size
+            stop = start + self.global_batch_size
         return range(start, stop if self.stop_position is None else min(stop, self.stop_position))
 
     def is_validation_step(self, step: int) -> bool:
