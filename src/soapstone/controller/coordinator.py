@@ -12,6 +12,7 @@ from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.membership import Membership
+from soapstone.controller.node_identity import check_cluster
 from soapstone.controller.queue.job_queue import JobQueue
 from soapstone.controller.stragglers.links import request_link_measurements
 from soapstone.controller.timeouts import Timeouts
@@ -83,6 +84,8 @@ class Coordinator:
         if differences := join.versions.describe_differences(VERSIONS):
             reason = f"node {name} is incompatible: {'; '.join(differences)}"
             return messages.Refusal(reason=reason, is_permanent=True)
+        if refusal := check_cluster(join, self.queue.registry.cluster_id):
+            return refusal
         disk_user = self.membership.find_disk_user(join.disk_id)
         if disk_user == (name if name in self.membership.members else None):
             return None
@@ -96,7 +99,10 @@ class Coordinator:
         if name in self._departed:
             self._rejoined.add(name)
         self.membership.add_member(join)
+        if self.queue.registry.cluster_id is None and join.cluster_id is not None:
+            self.queue.update_registry(cluster_id=join.cluster_id)
         welcome = messages.Welcome(
+            cluster_id=self.queue.registry.cluster_id,
             heartbeat_seconds=timeouts.heartbeat_seconds,
             timeout_seconds=timeouts.silence_seconds,
             data_roots=self._data_roots,

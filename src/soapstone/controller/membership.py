@@ -7,6 +7,7 @@ from math import inf
 from msgspec.structs import replace
 
 from soapstone.controller.environment import Environment
+from soapstone.controller.node_identity import unify_hosts
 from soapstone.controller.stragglers.speeds import SpeedTracker
 from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol.checkpoint import Address
@@ -122,6 +123,8 @@ class Membership:
         self.members[join.node.name] = Member(join, now, now, set(join.job_ids))
         self.members[join.node.name].is_drained = join.node.name in self.drained
         self.known[join.node.name] = join.node
+        for node in unify_hosts(join, (member.join for member in self.members.values())):
+            self.set_profile(node)
         self._names_by_disk_id[join.disk_id] = join.node.name
         self.speeds.forget_node(join.node.name)
         self.version += 1

@@ -11,7 +11,9 @@ import signal
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
+from soapstone.node.backup_service import BackupService
 from soapstone.node.discovery import MAX_RETRY_SECONDS, MIN_RETRY_SECONDS, connect_to_controller
+from soapstone.node.host import Host, identify_host
 from soapstone.node.memory import MemoryMeter, release_large_blocks_on_free
 from soapstone.node.options import NodeOptions
 from soapstone.node.profiler import get_core_count, profile_node
@@ -23,6 +25,7 @@ from soapstone.protocol import messages
 from soapstone.protocol.versions import VERSIONS
 from soapstone.protocol.worker_messages import WorkerSettings
 from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.storage.cluster_identity import ClusterFile
 from soapstone.storage.service import StoreService
 from soapstone.storage.store import ChunkStore
 from soapstone.transport.address import get_listener_address, open_listener
@@ -72,6 +75,8 @@ class _Agent:
             Path(options.directory), options.name, options.io_timeout_seconds, self._report_loss
         )
         self._service = StoreService(self._store, options.secret, options.scrub_interval_seconds)
+        self._backups = BackupService(self._store, options.secret)
+        self._cluster_file = ClusterFile(Path(options.directory), options.secret)
         self._meter = MemoryMeter([os.getpid(), *([zygote.process_id] if zygote else [])])
 
     def close(self) -> None:
@@ -102,7 +107,8 @@ class _Agent:
         store_address = settings.advertise_host, self._start_store_server(settings.bind_host)
         self._meter.measure_memory(None, refresh_base=True)
         idle_bytes = self._meter.memory_bytes
-        node = profile_node(options, store, speed, idle_bytes, channel.local_host)
+        host = Host(options.host) if options.host else identify_host()
+        node = profile_node(options, store, speed, idle_bytes, channel.local_host, host.name)
         store.disk.release_buffers()  # The profile's buffer is a third of an idle node's memory.
         while True:
             join = messages.Join(
@@ -111,12 +117,25 @@ class _Agent:
                 disk_id=store.identity.disk_id,
                 store_address=store_address,
                 job_ids=store.list_job_ids(),
+                cluster_id=self._cluster_file.identity.cluster_id,
+                has_other_secret=self._cluster_file.has_other_secret,
+                boot_id=host.boot_id,
+                is_container=host.is_container,
                 draining=options.store_only,
                 needs_link_measurement=not (
                     node.loopback or node.round_trip_ms or options.network_gbit_s
                 ),
             )
-            self._session = Session(channel, join, settings, self._service, supervisor, self._meter)
+            self._session = Session(
+                channel,
+                join,
+                settings,
+                self._service,
+                supervisor,
+                self._meter,
+                self._backups,
+                self._cluster_file,
+            )
             try:
                 with closing(channel):
                     await self._session.run_until_disconnected()

@@ -3,9 +3,7 @@
 The child ends at its next progress report once the agent has closed the socket or died.
 """
 
-import socket
-import subprocess
-import sys
+import os
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -24,6 +22,7 @@ from soapstone.spec.errors import SoapstoneError
 from soapstone.spec.job import Job
 from soapstone.storage.client import StateReader
 from soapstone.storage.errors import StoreError
+from soapstone.transport.child_process import connect_to_child, connect_to_parent
 from soapstone.transport.connection import Connection
 
 
@@ -39,13 +38,7 @@ class BackupTask(msgspec.Struct, frozen=True):
 
 def run_backup_process(task: BackupTask, record_progress: Callable[[int], None]) -> None:
     """Run `task` to its end. `record_progress` gets byte counts, and cancels by raising."""
-    agent_socket, child_socket = socket.socketpair()
-    with child_socket:
-        process = subprocess.Popen(
-            [sys.executable, "-P", "-m", __name__], stdin=child_socket.fileno()
-        )
-    with process, agent_socket:
-        connection = Connection(agent_socket)
+    with connect_to_child(__name__) as connection:
         connection.send(task)
         # The child reports byte counts, each of which needs a reply, then an error or None.
         while isinstance(report := connection.receive(int | str | None), int):
@@ -57,6 +50,7 @@ def run_backup_process(task: BackupTask, record_progress: Callable[[int], None])
 
 def _write_directory(task: BackupTask, record_progress: Callable[[int], None]) -> None:
     restrict_process(task.data_roots)
+    os.umask(0o077)
     request = task.request
     job, step = decompress_value(request.job, Job), request.source.key.step
     graph = build_graph(job)
@@ -88,4 +82,4 @@ def _serve_agent(connection: Connection) -> None:
 
 
 if __name__ == "__main__":
-    _serve_agent(Connection(socket.socket(fileno=sys.stdin.fileno())))
+    _serve_agent(connect_to_parent())

@@ -1,6 +1,7 @@
 """Periodic backups: a node writes the format of `export --full-state` to a path or URL."""
 
 import posixpath
+import stat
 import threading
 from collections.abc import Callable
 from contextlib import suppress
@@ -9,18 +10,26 @@ from typing import Any
 
 import msgspec
 
+from soapstone.atomic_files import create_directory
 from soapstone.data.files import exists, read_file
 from soapstone.data.roots import check_access, get_process_roots, is_url
 from soapstone.jobs.backup import MANIFEST_NAME, PART_DIRECTORIES, Manifest
 from soapstone.node.backup_process import BackupTask, run_backup_process
 from soapstone.protocol.messages import WriteBackup
+from soapstone.spec.errors import refuse_unwritable
 from soapstone.storage.disk import BUFFER_BYTES
 from soapstone.storage.errors import StoreError
 from soapstone.storage.store import ChunkStore
 
+PRIVATE_DIRECTORY_MODE = 0o700
+
 
 def back_up_state(
-    store: ChunkStore, request: WriteBackup, secret: str, is_cancelled: threading.Event
+    store: ChunkStore,
+    request: WriteBackup,
+    secret: str,
+    is_cancelled: threading.Event,
+    on_progress: Callable[[], None] = lambda: None,
 ) -> None:
     """Return once `request.url` holds a complete backup. A URL's is staged on the node's disk."""
 
@@ -29,6 +38,7 @@ def back_up_state(
             raise StoreError(f"the backup to {request.url} was cancelled")
         _check_destination(request.url)
         store.disk.transferred_bytes += byte_count
+        on_progress()
 
     def write_directory(directory: str) -> None:
         task = BackupTask(
@@ -40,6 +50,7 @@ def back_up_state(
     if _is_complete(request):
         return
     if not is_url(request.url):
+        _create_private_directory(Path(request.url).parent)
         write_directory(request.url)
         return
     with store.disk.create_temporary_directory() as staging_directory:
@@ -54,13 +65,27 @@ def _check_destination(url: str) -> None:
         check_access(f"{url}/{relative_path}")
 
 
+def _create_private_directory(path: Path) -> None:
+    """Create the directory of one job's backups, or close an existing one to other accounts."""
+    with refuse_unwritable("directory", path):
+        create_directory(path, PRIVATE_DIRECTORY_MODE)
+    if not path.is_symlink() and path.stat().st_mode & stat.S_IRWXO:
+        with suppress(OSError):  # Some network file systems have no modes.
+            path.chmod(PRIVATE_DIRECTORY_MODE)
+
+
 def _is_complete(request: WriteBackup) -> bool:
+    """Return whether the backup exists. Raise StoreError if another job's has its URL."""
     manifest_url = f"{request.url}/{MANIFEST_NAME}"
     with suppress(msgspec.DecodeError):
         if exists(manifest_url):
-            return (
-                msgspec.json.decode(read_file(manifest_url), type=Manifest).digest == request.digest
-            )
+            digest = msgspec.json.decode(read_file(manifest_url), type=Manifest).digest
+            if digest != request.digest:
+                raise StoreError(
+                    f"it holds another job's backup, with digest {digest}, expected "
+                    f"{request.digest}; move that, or set another checkpoint.backup_url"
+                )
+            return True
     return False
 
 

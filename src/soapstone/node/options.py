@@ -14,8 +14,8 @@ class NodeOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         secret: The cluster secret.
         ca_file: The certificate authority of controllers that use TLS.
         name: Defaults to the name on disk, or at first to the machine's host name.
-        host: Nodes of one host never hold both copies of a chunk. Defaults to the host name
-            and the machine id.
+        host: Nodes of one host never hold both copies of a chunk. Defaults to
+            `identify_host`.
         rack: The two copies of a chunk are in different racks where possible.
         cores: CPU ids to pin the node to, or a number of unpinned threads. Defaults to every
             available CPU.

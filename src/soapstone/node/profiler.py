@@ -3,10 +3,8 @@
 import ipaddress
 import os
 import random
-import socket
 import time
 from contextlib import suppress
-from pathlib import Path
 
 import psutil
 from msgspec.structs import asdict
@@ -61,15 +59,16 @@ def profile_node(
     speed: ComputeSpeed,
     idle_memory_bytes: int,
     local_host: str,
+    host: str,
 ) -> Node:
-    """Measure the node, whose interface to the cluster has the IP address `local_host`."""
+    """Measure a node on `host`, whose interface to the cluster has the address `local_host`."""
     is_loopback = ipaddress.ip_address(local_host).is_loopback
     link_gbit_s = LOOPBACK_GBIT_S if is_loopback else _read_link_speed(local_host)
     stored_bytes = sum(chunk.entry.byte_count for chunk in store.list_chunks())
     default_memory_bytes = int(DEFAULT_MEMORY_FRACTION * read_total_bytes())
     return Node(
         name=store.identity.name,
-        host=options.host or _read_machine_id(),
+        host=host,
         rack=options.rack,
         cores=get_core_count(options),
         memory_bytes=options.memory_bytes or default_memory_bytes,
@@ -86,10 +85,3 @@ def _read_link_speed(local_host: str) -> float:
     """Return the nominal speed, which stands until the node has measured its links."""
     statistics = psutil.net_if_stats().get(find_interface(local_host) or "")
     return statistics.speed / 1000 if statistics and statistics.speed else UNKNOWN_LINK_GBIT_S
-
-
-def _read_machine_id() -> str:
-    """Include the host name, because machines cloned from one image share a machine id."""
-    path = Path("/etc/machine-id")
-    machine_id = path.read_text().strip() if path.exists() else ""
-    return "-".join(filter(None, [socket.gethostname(), machine_id[:8]]))

@@ -8,15 +8,16 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from soapstone.data.roots import restrict_process
-from soapstone.node.backups import back_up_state
+from soapstone.node.backup_service import BackupService
 from soapstone.node.link_meter import measure_links
 from soapstone.node.memory import MemoryMeter
 from soapstone.node.supervisor import Supervisor
 from soapstone.protocol import messages
 from soapstone.protocol.worker_messages import WorkerSettings
 from soapstone.spec.errors import SoapstoneError
+from soapstone.storage.cluster_identity import ClusterFile
 from soapstone.storage.copying import copy_chunks
-from soapstone.storage.service import StoreService
+from soapstone.storage.service import StoreService, start_daemon
 from soapstone.transport.channel import Channel
 
 logger = logging.getLogger(__name__)
@@ -37,6 +38,8 @@ class Session:
     service: StoreService
     supervisor: Supervisor
     meter: MemoryMeter
+    backups: BackupService
+    cluster_file: ClusterFile
 
     def __post_init__(self) -> None:
         self._loop = asyncio.get_running_loop()
@@ -52,6 +55,8 @@ class Session:
         logger.info(
             "node %s joined the controller at %s", self.join.node.name, self.channel.peer_host
         )
+        if cluster_id := welcome.cluster_id:
+            start_daemon("cluster-file", lambda: self.cluster_file.record_join(cluster_id))
         restrict_process(welcome.data_roots)
         self.worker_settings = replace(
             self.worker_settings,
@@ -66,6 +71,7 @@ class Session:
             heartbeats.cancel()
             self.supervisor.stop_worker()
             self.service.cancel_copies()
+            self.backups.cancel_backups()
 
     def send_from_thread(self, message: messages.ToController) -> None:
         """Send `message` from any thread."""
@@ -99,7 +105,9 @@ class Session:
             case messages.CopyChunks():
                 self.service.start_copy(copy_chunks, message, self.send_from_thread)
             case messages.WriteBackup():
-                self.service.start_copy(back_up_state, message, self.send_from_thread)
+                self.backups.start_backup(message, self.send_from_thread)
+            case messages.DiscardChunks():
+                self.service.start_discard(message, self.send_from_thread)
             case messages.StartWorker():
                 self._has_stored_step = False
                 self.supervisor.start_worker(message, self.worker_settings, self._send_report)
@@ -127,6 +135,8 @@ class Session:
     def _send_heartbeat(self, refresh_base: bool = False) -> None:
         disk = self.service.store.disk
         self.meter.measure_memory(self.supervisor.worker_id, refresh_base)
+        for found in self.service.store.take_found_chunks():
+            self.channel.send(found)
         self.channel.send(
             messages.Heartbeat(
                 worker=self.supervisor.get_progress(),

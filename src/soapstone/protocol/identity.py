@@ -2,6 +2,8 @@
 
 import hashlib
 
+CLUSTER_FILE_NAME = "cluster_identity.json"
+"""The file in a node's directory that names its cluster."""
 JOB_ID_PREFIX = "job-"
 OPERATOR = "operator"
 """The user name of the token that the controllers are started with."""

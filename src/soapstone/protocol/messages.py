@@ -250,11 +250,13 @@ class CopyChunks(JobMessage, frozen=True, kw_only=True):
     """Read the chunks of `source`, verify them, fsync them under `source.key`, and answer.
 
     The copy ends before the first chunk that would leave less than `reserved_bytes` of free disk.
+    If it `checks_replay`, the holders first replay their chains, and drop those that fail.
     """
 
     copy_id: int
     source: StateLocation
     reserved_bytes: int = 0
+    checks_replay: bool = False
 
 
 class WriteBackup(JobMessage, frozen=True, kw_only=True):
@@ -292,6 +294,7 @@ class ChunksLost(Message, frozen=True, kw_only=True):
 
     job_id: str
     holding: Holding
+    has_failed_replay: bool = False
 
 
 class ChunksFound(Message, frozen=True, kw_only=True):

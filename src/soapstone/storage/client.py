@@ -35,6 +35,8 @@ class StateReader:
     A read that no holder can serve raises ChunksUnavailableError. `digests` has the digest of
     each chunk that has been read, `link_counts` the length of its chain, and `received_bytes` what
     each holder has sent. Replaying a chain with gradients imports Numba.
+
+    A holder is asked to replay a chain itself if it failed here, or with `checks_replay`, at once.
     """
 
     def __init__(
@@ -42,7 +44,9 @@ class StateReader:
         location: StateLocation,
         secret: str | ReadCredential,
         timeout_seconds: float = messages.DEFAULT_TIMEOUT_SECONDS,
+        checks_replay: bool = False,
     ) -> None:
+        self._checks_replay = checks_replay
         self.digests: dict[int, str] = {}
         self.link_counts: dict[int, int] = {}
         self.received_bytes: Counter[str] = Counter()
@@ -177,14 +181,19 @@ class StateReader:
                 self._timeout_seconds,
                 self._identity,
             )
+            if self._checks_replay:
+                self._check_chains(connection, numbers)
             connection.send(
                 messages.ReadChunks(
                     location.job_id, location.key, tuple(numbers), part, self._ticket
                 )
             )
+            suspects: list[int] = []
             for number in numbers:
-                yield number, self._receive_chunk(holder, connection, number, receiver)
+                yield number, self._receive_chunk(holder, connection, number, receiver, suspects)
                 done_count += 1
+            if suspects:
+                self._check_chains(connection, suspects)
             self._connections[holder], connection = connection, None
         except OSError as error:
             self._unreachable_holders.add(holder)
@@ -193,9 +202,23 @@ class StateReader:
             if connection is not None:
                 connection.close()
 
+    def _check_chains(self, connection: Connection, numbers: list[int]) -> None:
+        location = self._location
+        connection.send(
+            messages.CheckChains(location.job_id, location.key, tuple(numbers), ticket=self._ticket)
+        )
+        for _ in numbers:
+            connection.receive(messages.ChainChecked)
+
     def _receive_chunk(
-        self, holder: str, connection: Connection, number: int, receiver: ChunkReceiver
+        self,
+        holder: str,
+        connection: Connection,
+        number: int,
+        receiver: ChunkReceiver,
+        suspects: list[int],
     ) -> str | None:
+        """Return why the chunk is invalid, or None. Add it to `suspects` if its replay failed."""
         start = connection.receive(messages.ChunkStart | messages.Failure)
         if isinstance(start, messages.Failure):
             return start.reason
@@ -205,9 +228,9 @@ class StateReader:
         if isinstance(end, messages.Failure):
             return end.reason
         if received_hash != (end.digest if start.links else end.part_checksum):
-            cause = (
-                "changed in transit or in replay" if len(start.links) > 1 else "changed in transit"
-            )
-            return f"chunk {number} {cause}"
+            if len(start.links) <= 1 or received_hash is None:
+                return f"chunk {number} changed in transit"
+            suspects.append(number)
+            return f"chunk {number} changed in transit or in replay"
         self.digests[number], self.link_counts[number] = end.digest, len(start.links) or 1
         return None

@@ -32,13 +32,17 @@ def copy_chunks(
         return bool(chain) and all(map(store.verify_chunk, chain))
 
     store.restore_indexes(job_id)
-    with StateReader(request.source, secret, store.disk.timeout_seconds) as reader:
+    with StateReader(
+        request.source, secret, store.disk.timeout_seconds, request.checks_replay
+    ) as reader:
         numbers = [number for number in reader.chunk_numbers if not has_valid_copy(number)]
         if not numbers:
             store.check_generation(job_id, request.generation)
             return 0
         _ChainWriter(store, request, is_cancelled).write_chains(reader, numbers)
         byte_count = reader.received_bytes.total()
+        if unreadable := [number for number in reader.digests if not has_valid_copy(number)]:
+            raise StoreError(f"{len(unreadable)} copied chunks cannot be read back from the disk")
         if skipped := numbers - reader.digests.keys():
             raise CopySpaceError(set(reader.chunk_numbers) - skipped, byte_count)
         return byte_count

@@ -5,6 +5,7 @@ import mmap
 import os
 import shutil
 import tempfile
+import threading
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -15,6 +16,8 @@ from soapstone.storage.errors import DiskError
 
 BLOCK_BYTES = 4096
 BUFFER_BYTES = 4 << 20
+SMALL_BUFFER_BYTES = 256 << 10
+MAX_READ_BUFFER_COUNT = 4
 
 
 def round_up_to_block(byte_count: int) -> int:
@@ -37,8 +40,19 @@ def write_all(descriptor: int, data: bytes | memoryview, offset: int) -> None:
         written_bytes += os.pwrite(descriptor, data[written_bytes:], offset + written_bytes)
 
 
+def allocate_buffer(byte_count: int) -> memoryview:
+    """Return `byte_count` bytes of page-aligned memory."""
+    mapping = mmap.mmap(-1, byte_count, flags=mmap.MAP_PRIVATE)
+    with suppress(OSError):  # Linux may be built without transparent huge pages.
+        mapping.madvise(mmap.MADV_HUGEPAGE)
+    return memoryview(mapping)
+
+
 class Disk:
-    """The disk of `directory`. Every system call on it runs inside `track_call`."""
+    """The disk of `directory`. Every system call on it runs inside `track_call`.
+
+    `read_error` is set for as long as the disk cannot read back what it writes.
+    """
 
     def __init__(self, directory: Path, timeout_seconds: float) -> None:
         self.directory = directory
@@ -47,17 +61,19 @@ class Disk:
         shutil.rmtree(self._temporary_directory, ignore_errors=True)
         self.free_bytes = shutil.disk_usage(directory).free
         self.transferred_bytes = 0
+        self.read_error: str | None = None
         self._error: str | None = None
         self._required_bytes = 0
         self._start_times: dict[object, float] = {}
         self._free_buffers: list[memoryview] = []
+        self._read_buffer_slots = threading.Semaphore(MAX_READ_BUFFER_COUNT)
 
     def get_error(self) -> str | None:
         """Return why the disk is full, failing or stuck, or None. This never blocks."""
         now = time.monotonic()
         if now - min(self._start_times.copy().values(), default=now) > self.timeout_seconds:
             return f"a system call on {self.directory} has taken over {self.timeout_seconds:g} s"
-        return self._error
+        return self._error or self.read_error
 
     @contextmanager
     def track_call(self) -> Iterator[None]:
@@ -104,14 +120,23 @@ class Disk:
         try:
             buffer = self._free_buffers.pop()
         except IndexError:
-            mapping = mmap.mmap(-1, BUFFER_BYTES, flags=mmap.MAP_PRIVATE)
-            with suppress(OSError):  # Linux may be built without transparent huge pages.
-                mapping.madvise(mmap.MADV_HUGEPAGE)
-            buffer = memoryview(mapping)
+            buffer = allocate_buffer(BUFFER_BYTES)
         try:
             yield buffer
         finally:
             self._free_buffers.append(buffer)
+
+    @contextmanager
+    def borrow_read_buffer(self) -> Iterator[memoryview]:
+        """Lend a buffer without waiting: a reader that has stopped receiving may hold any other."""
+        if not self._read_buffer_slots.acquire(blocking=False):
+            yield allocate_buffer(SMALL_BUFFER_BYTES)
+            return
+        try:
+            with self.borrow_buffer() as buffer:
+                yield buffer
+        finally:
+            self._read_buffer_slots.release()
 
     def release_buffers(self) -> None:
         """Return the memory of the buffers that are not borrowed to the operating system."""

@@ -15,6 +15,14 @@ class CorruptDataError(StoreError):
     """Stored bytes are missing, unreadable or different from their checksum."""
 
 
+class ReadError(CorruptDataError):
+    """A system call could not read stored bytes. They may be intact, and readable later."""
+
+
+class ReplayError(CorruptDataError):
+    """A chain matches its checksums, but its replay does not give its digest."""
+
+
 class ChunksUnavailableError(StoreError):
     """No holder served a valid copy of some chunks."""
 

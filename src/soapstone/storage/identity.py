@@ -27,12 +27,19 @@ class Identity(_Format, frozen=True):
 
 
 def lock_directory(directory: Path) -> BinaryIO:
-    """Create `directory` if needed, and return a file that locks it for as long as it is open."""
+    """Create `directory` if needed, and return a file that locks it for as long as it is open.
+
+    A node's directory that has become read-only is locked too, because it still serves reads.
+    """
+    lock_file: BinaryIO
     try:
         create_directory(directory)
         lock_file = (directory / "lock").open("ab")
     except OSError as error:
-        raise InputError(f"node directory {directory} is not writable: {error}") from error
+        try:
+            lock_file = (directory / "lock").open("rb")
+        except OSError:
+            raise InputError(f"node directory {directory} is not writable: {error}") from error
     if not try_lock(lock_file.fileno(), directory):
         lock_file.close()
         raise InputError(f"node directory {directory} is in use by another process")
@@ -52,7 +59,11 @@ def load_identity(directory: Path, name: str | None) -> Identity:
         name or (stored.name if stored else socket.gethostname()),
     )
     if identity != stored:
-        write_atomically(path, msgspec.json.encode(identity))
+        try:
+            write_atomically(path, msgspec.json.encode(identity))
+        except OSError:
+            if not path.exists():  # Else the disk may hold chunks, which it must serve.
+                raise
     return identity
 
 

@@ -13,7 +13,7 @@ import msgspec
 
 from soapstone.protocol.checkpoint import Checkpoint, StateKey
 from soapstone.protocol.messages import Fence, Holding, Inventory, Retain
-from soapstone.protocol.ranges import build_ranges
+from soapstone.protocol.ranges import build_ranges, iterate_chunks
 
 
 class StoreRecord(msgspec.Struct, frozen=True):
@@ -49,6 +49,11 @@ class Ledger:
     def accepts_generation(self, generation: int) -> bool:
         """Return whether `generation` may write, be acknowledged and delete."""
         return generation == self.record.generation != 0
+
+    def is_foreign(self, fence: Fence) -> bool:
+        """Return whether the stored job is another one than that of `fence`, with the same id."""
+        confirmed = self.record.confirmed
+        return confirmed is not None and fence.job_hash not in (None, confirmed.job_hash)
 
     def decide_fence(self, fence: Fence) -> StoreRecord | None:
         """Return the record to fsync before answering `fence`, or None if `fence` is stale."""
@@ -92,13 +97,28 @@ class Ledger:
         needed = self._find_needed_segments(retained)
         obsolete = [segment_id for segment_id in self.valid_chunks if segment_id not in needed]
         for segment_id in obsolete:
-            del self.valid_chunks[segment_id], self.base_generations[segment_id]
-            del self._listed_chunks[segment_id], self._logged_chunks[segment_id]
-            self._segments[segment_id.key].remove(segment_id)
-            if not self._segments[segment_id.key]:
-                del self._segments[segment_id.key]
-        self._unreadable_segments.difference_update(obsolete)
+            self.remove_segment(segment_id)
         return obsolete
+
+    def remove_segment(self, segment_id: SegmentId) -> None:
+        """Stop listing `segment_id`."""
+        del self.valid_chunks[segment_id], self.base_generations[segment_id]
+        del self._listed_chunks[segment_id], self._logged_chunks[segment_id]
+        self._segments[segment_id.key].remove(segment_id)
+        if not self._segments[segment_id.key]:
+            del self._segments[segment_id.key]
+        self._unreadable_segments.discard(segment_id)
+
+    def find_discardable(self, holding: Holding) -> dict[SegmentId, frozenset[int]]:
+        """Return, by segment, the chunks of `holding` that no later state builds on."""
+        numbers = set(iterate_chunks(holding.chunks))
+        for segment_id, logged in self._logged_chunks.items():
+            if segment_id in self._unreadable_segments and segment_id.key > holding.key:
+                return {}
+            if self._get_previous_key(segment_id.key) == holding.key:
+                numbers -= logged
+        listed = {s: self._listed_chunks[s] & numbers for s in self._segments.get(holding.key, ())}
+        return {segment_id: chunks for segment_id, chunks in listed.items() if chunks}
 
     def find_chain(self, key: StateKey, chunk_number: int) -> list[SegmentId]:
         """Return the segments that reproduce a chunk's state `key`, oldest first, or none."""
@@ -139,19 +159,27 @@ class Ledger:
             return sorted(key for key in keys if not self.find_chain(key, chunk_number))
         return []
 
-    def build_inventory(self, fence: Fence) -> Inventory:
-        """Return the answer to `fence`."""
+    def list_holdings(self) -> tuple[Holding, ...]:
+        """Return the available chunks of every state."""
         chunks_by_key: dict[StateKey, set[int]] = defaultdict(set)
         for segment_id, chunks in self.valid_chunks.items():
             chunks_by_key[segment_id.key] |= chunks
         for key, chunks in chunks_by_key.items():
             chunks -= self.find_unavailable(key, chunks)
+        return tuple(Holding(k, build_ranges(c)) for k, c in chunks_by_key.items() if c)
+
+    def get_holding(self, key: StateKey) -> Holding:
+        """Return the available chunks of the state `key`."""
+        return next((item for item in self.list_holdings() if item.key == key), Holding(key, ()))
+
+    def build_inventory(self, fence: Fence) -> Inventory:
+        """Return the answer to `fence`."""
         return Inventory(
             job_id=fence.job_id,
             generation=fence.generation,
             store_generation=self.record.generation,
             confirmed=self.record.confirmed,
-            holdings=tuple(Holding(k, build_ranges(c)) for k, c in chunks_by_key.items() if c),
+            holdings=self.list_holdings(),
         )
 
     def _get_previous_key(self, key: StateKey) -> StateKey:

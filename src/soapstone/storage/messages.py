@@ -9,6 +9,8 @@ Reading::
 
     ReadChunks  ->
                 <- for each chunk: Failure, or ChunkStart, its bytes, and ChunkEnd or Failure
+    CheckChains ->                       only if a replay gave another digest
+                <- for each chunk: ChainChecked
 """
 
 from typing import Annotated
@@ -76,6 +78,14 @@ class ReadChunks(StoreMessage, frozen=True):
     numbers: tuple[NonNegativeInt, ...]
     part: Annotated[int, msgspec.Meta(ge=0, le=2)] | None = None
     ticket: str | None = None
+
+
+class CheckChains(ReadChunks, frozen=True):
+    """The reader could not replay these chains. Replay them, and drop those that fail."""
+
+
+class ChainChecked(StoreMessage, frozen=True):
+    """The store has replayed one chain, and has reported any loss to the controller."""
 
 
 class ReadZeros(StoreMessage, frozen=True):

@@ -1,6 +1,6 @@
 """Reproduces the state of a chunk from the bytes of its chain."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import numpy as np
@@ -13,6 +13,14 @@ from soapstone.transport.frames import FrameError
 
 def replay_chain(state: ChunkState, links: Sequence[Link], fill: Callable[[Any], None]) -> None:
     """Overwrite `state` with the result of `links`, whose bytes `fill` puts into a buffer."""
+    for _ in replay_links(state, links, fill):
+        pass
+
+
+def replay_links(
+    state: ChunkState, links: Sequence[Link], fill: Callable[[Any], None]
+) -> Iterator[Link]:
+    """Like `replay_chain`, but yield each link once `state` is its result."""
     part_bytes = state.weights.nbytes
     expected = [(len(state) * part_bytes, True)] + [(part_bytes, False)] * (len(links) - 1)
     if (actual := [(link.byte_count, link.update is None) for link in links]) != expected:
@@ -22,6 +30,7 @@ def replay_chain(state: ChunkState, links: Sequence[Link], fill: Callable[[Any],
     for link in links:
         if link.update is not None:
             _apply_gradient(state, link.update, fill)
+        yield link
 
 
 def _apply_gradient(state: ChunkState, update: LoggedUpdate, fill: Callable[[Any], None]) -> None:

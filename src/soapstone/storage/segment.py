@@ -31,7 +31,7 @@ from soapstone.storage.envelope import (
     pack_envelope,
     unpack_envelope,
 )
-from soapstone.storage.errors import CorruptDataError, DiskError
+from soapstone.storage.errors import CorruptDataError, DiskError, ReadError
 from soapstone.storage.ledger import SegmentId
 from soapstone.transport.frames import MAX_MESSAGE_BYTES
 
@@ -108,25 +108,24 @@ def restore_index(disk: Disk, path: Path, index: SegmentIndex) -> None:
             os.close(descriptor)
 
 
-def read_chunk_bytes(
-    disk: Disk, path: Path, entry: ChunkEntry
+def read_file_range(
+    disk: Disk, path: Path, offset: int, byte_count: int, buffer: memoryview
 ) -> Generator[memoryview, None, None]:
-    """Yield the unverified bytes of `entry` in pieces. Each is valid until the next is yielded."""
+    """Yield unverified bytes as pieces of the aligned `buffer`. Each is valid until the next."""
     with disk.track_call(), _classify_read_errors(path):
         descriptor = open_direct(path, os.O_RDONLY)
     try:
-        with disk.borrow_buffer() as buffer:
-            offset, stop = entry.offset, entry.offset + entry.byte_count
-            while offset < stop:
-                block_offset = offset - offset % BLOCK_BYTES
-                blocks = buffer[: round_up_to_block(stop - block_offset)]
-                with disk.track_call(), _classify_read_errors(path):
-                    byte_count = os.preadv(descriptor, [blocks], block_offset)
-                piece = blocks[offset - block_offset : min(byte_count, stop - block_offset)]
-                if not piece:
-                    raise CorruptDataError(f"{path} ends before offset {stop}")
-                offset += len(piece)
-                yield piece
+        stop = offset + byte_count
+        while offset < stop:
+            block_offset = offset - offset % BLOCK_BYTES
+            blocks = buffer[: round_up_to_block(stop - block_offset)]
+            with disk.track_call(), _classify_read_errors(path):
+                read_bytes = os.preadv(descriptor, [blocks], block_offset)
+            piece = blocks[offset - block_offset : min(read_bytes, stop - block_offset)]
+            if not piece:
+                raise CorruptDataError(f"{path} ends before offset {stop}")
+            offset += len(piece)
+            yield piece
     finally:
         os.close(descriptor)
 
@@ -138,7 +137,7 @@ def _classify_read_errors(path: Path) -> Iterator[None]:
         yield
     except OSError as error:
         is_transient = error.errno in (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
-        error_type = DiskError if is_transient else CorruptDataError
+        error_type = DiskError if is_transient else ReadError
         raise error_type(f"reading {path} failed: {error.strerror or error}") from error
 
 
@@ -172,6 +171,11 @@ class SegmentWriter:
             self.buffered_bytes += len(piece)
             yield piece
 
+    def append_data(self, data: bytes | memoryview) -> None:
+        """Append a copy of `data`."""
+        for _ in self.append_bytes(len(data), io.BytesIO(data).readinto):
+            pass
+
     def finish(
         self,
         job_id: str,
@@ -183,8 +187,7 @@ class SegmentWriter:
         index = SegmentIndex(job_id, key, tuple(entries), base_generation)
         envelope = pack_envelope(index)
         tail = envelope.rjust(round_up_to_block(self.offset + len(envelope)) - self.offset, b"\0")
-        for _ in self.append_bytes(len(tail), io.BytesIO(tail).readinto):
-            pass
+        self.append_data(tail)
         self._flush_buffer()
         with self._disk.track_write(self._expected_bytes):
             os.fsync(self._descriptor)

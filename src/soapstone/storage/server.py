@@ -20,6 +20,7 @@ from soapstone.protocol.credentials import (
 from soapstone.storage import messages
 from soapstone.storage.chain import Link, PieceStream, compute_checksum
 from soapstone.storage.errors import StoreError
+from soapstone.storage.replay_check import check_chains
 from soapstone.storage.segment import PIECE_BYTES, ChunkEntry
 from soapstone.storage.store import ChunkStore, StoredChunk
 from soapstone.transport.connection import Connection
@@ -30,7 +31,7 @@ logger = logging.getLogger(__name__)
 _ACCEPT_RETRY_SECONDS = 0.1
 # Longer than a client's timeout, so that a client which waits for another store blames that one.
 _TIMEOUT_FACTOR = 3
-_Request = messages.WriteSegment | messages.ReadChunks | messages.ReadZeros
+_Request = messages.WriteSegment | messages.ReadChunks | messages.CheckChains | messages.ReadZeros
 
 
 class StoreServer:
@@ -40,6 +41,7 @@ class StoreServer:
         self._store, self._listener, self._secret = store, listener, secret
         self._timeout_seconds = _TIMEOUT_FACTOR * store.disk.timeout_seconds
         self._connections: set[Connection] = set()
+        self._replay_locks: dict[tuple[str, bool], threading.Lock] = {}
         self._is_closed = False
         self._clock_offset_seconds = math.inf  # No credential is valid before the first `Ping`.
         self._thread = threading.Thread(target=self._accept_connections, name="store", daemon=True)
@@ -108,6 +110,10 @@ class StoreServer:
             return
         if isinstance(request, messages.ReadZeros):
             _send_zeros(connection, request.byte_count)
+            return
+        if isinstance(request, messages.CheckChains):
+            with self._replay_locks.setdefault((request.job_id, bool(identity)), threading.Lock()):
+                check_chains(self._store, request, lambda: connection.send(messages.ChainChecked()))
             return
         for number in request.numbers:
             if chain := self._store.find_chain(request.job_id, request.key, number):

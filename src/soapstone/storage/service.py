@@ -6,12 +6,13 @@ import socket
 import threading
 from collections.abc import Callable
 from contextlib import suppress
-from typing import TypeVar
+from functools import partial
 
 from soapstone.protocol.messages import (
     CopyChunks,
     CopyFinished,
     DeleteJob,
+    DiscardChunks,
     Fence,
     Retain,
     ToController,
@@ -19,7 +20,9 @@ from soapstone.protocol.messages import (
 )
 from soapstone.protocol.ranges import build_ranges
 from soapstone.spec.errors import SoapstoneError
+from soapstone.storage.discarding import discard_chunks
 from soapstone.storage.errors import CopySpaceError, DiskError
+from soapstone.storage.read_monitor import ReadMonitor
 from soapstone.storage.server import StoreServer
 from soapstone.storage.store import ChunkStore
 
@@ -30,10 +33,38 @@ MAX_CONCURRENT_COPIES = 4
 SCRUB_BYTES_PER_SECOND = 32 << 20
 
 Reply = Callable[[ToController], None]
-Request = TypeVar("Request", CopyChunks, WriteBackup)
-CopyFunction = Callable[[ChunkStore, Request, str, threading.Event], int | None]
+CopyFunction = Callable[[ChunkStore, CopyChunks, str, threading.Event], int]
 """Takes the store, the request, the cluster secret and an event that cancels it. Returns the bytes
-that it added to the store, if any."""
+that it added to the store."""
+
+
+def start_daemon(name: str, target: Callable[[], object]) -> None:
+    """Call `target` on a thread that cannot keep the process alive."""
+    threading.Thread(target=target, name=name, daemon=True).start()
+
+
+def run_transfer(
+    request: CopyChunks | WriteBackup, transfer: Callable[[], int | None]
+) -> CopyFinished:
+    """Call `transfer`, which returns the bytes that it received, and answer `request`."""
+    failure = byte_count = stored_chunks = None
+    try:
+        byte_count = transfer()
+    except CopySpaceError as error:
+        failure = str(error)
+        byte_count = error.byte_count
+        stored_chunks = build_ranges(error.stored_chunks)
+    except Exception as error:  # Each fsspec backend raises its own exceptions.
+        failure = str(error) if isinstance(error, SoapstoneError) else repr(error)
+        logger.warning("%s of job %s: %s", type(request).__name__, request.job_id, failure)
+    return CopyFinished(
+        job_id=request.job_id,
+        generation=request.generation,
+        copy_id=request.copy_id,
+        error=failure,
+        moved_bytes=byte_count or 0,
+        stored_chunks=stored_chunks,
+    )
 
 
 class StoreService:
@@ -50,10 +81,13 @@ class StoreService:
         self._requests = queue.SimpleQueue()
         self._latest_retains: dict[str, Retain] = {}
         self._copy_slots = threading.Semaphore(MAX_CONCURRENT_COPIES)
+        self._discard_lock = threading.Lock()
         self._are_copies_cancelled = threading.Event()
         self._is_closed = threading.Event()
-        for target in (self._apply_requests, self._check_health, self._scrub_chunks):
-            threading.Thread(target=target, name=target.__name__, daemon=True).start()
+        start_daemon("requests", self._apply_requests)
+        start_daemon("scrub", self._scrub_chunks)
+        for check in (store.disk.check_health, ReadMonitor(store).check_reads):
+            start_daemon(check.__name__, partial(self._repeat_check, check))
 
     def start_server(self, listener: socket.socket) -> None:
         """Serve reads and writes on `listener`."""
@@ -70,34 +104,25 @@ class StoreService:
             self._latest_retains[request.job_id] = request
         self._requests.put((request, reply))
 
-    def start_copy(self, function: CopyFunction[Request], request: Request, reply: Reply) -> None:
+    def start_copy(self, function: CopyFunction, request: CopyChunks, reply: Reply) -> None:
         """Run `function` for `request` on a thread of its own, which replies with the result."""
         is_cancelled = self._are_copies_cancelled
 
-        def run_copy() -> None:
-            failure = byte_count = stored_chunks = None
-            try:
-                with self._copy_slots:
-                    byte_count = function(self.store, request, self._secret, is_cancelled)
-            except CopySpaceError as error:
-                failure, byte_count = str(error), error.byte_count
-                stored_chunks = build_ranges(error.stored_chunks)
-            except Exception as error:  # Each fsspec backend raises its own exceptions.
-                failure = str(error) if isinstance(error, SoapstoneError) else repr(error)
-                logger.warning("%s of job %s: %s", function.__name__, request.job_id, failure)
-            job_id, generation, copy_id = request.job_id, request.generation, request.copy_id
-            reply(
-                CopyFinished(
-                    job_id=job_id,
-                    generation=generation,
-                    copy_id=copy_id,
-                    error=failure,
-                    moved_bytes=byte_count or 0,
-                    stored_chunks=stored_chunks,
-                )
-            )
+        def run_copy() -> int:
+            with self._copy_slots:
+                return function(self.store, request, self._secret, is_cancelled)
 
-        threading.Thread(target=run_copy, name="copy", daemon=True).start()
+        start_daemon("copy", lambda: reply(run_transfer(request, run_copy)))
+
+    def start_discard(self, request: DiscardChunks, reply: Reply) -> None:
+        """Like `start_copy`, for a deletion that may have to rewrite segments."""
+        is_cancelled = self._are_copies_cancelled
+
+        def run_discard() -> None:
+            with self._discard_lock:
+                reply(discard_chunks(self.store, request, is_cancelled))
+
+        start_daemon("discard", run_discard)
 
     def cancel_copies(self) -> None:
         """Make the copies started so far fail at their next chunk."""
@@ -125,9 +150,9 @@ class StoreService:
             except Exception:
                 logger.exception("the store failed to apply %r", request)
 
-    def _check_health(self) -> None:
+    def _repeat_check(self, check: Callable[[], None]) -> None:
         while not self._is_closed.wait(HEALTH_INTERVAL_SECONDS):
-            self.store.disk.check_health()
+            check()
 
     def _scrub_chunks(self) -> None:
         """Verify all chunks at a limited rate: at start-up, then after every interval."""

@@ -1,0 +1,94 @@
+"""Runs a node's backups, so that a destination that hangs delays nothing but its own backups."""
+
+import posixpath
+import threading
+import time
+from concurrent.futures import Future, wait
+from weakref import WeakValueDictionary
+
+from soapstone.node.backups import back_up_state
+from soapstone.protocol.messages import WriteBackup
+from soapstone.storage.errors import StoreError
+from soapstone.storage.service import Reply, run_transfer, start_daemon
+from soapstone.storage.store import ChunkStore
+
+MAX_BACKUPS_PER_DESTINATION = 4
+POLL_SECONDS = 1.0
+
+
+class _Destination:
+    """One `backup_url` of one user. Hung writers keep their slots, which bounds their number."""
+
+    def __init__(self) -> None:
+        self.slots = threading.Semaphore(MAX_BACKUPS_PER_DESTINATION)
+        self.progressed_at = time.monotonic()
+
+
+class BackupService:
+    """Writes backups on daemon threads, and fails each that makes no progress for its timeout."""
+
+    def __init__(self, store: ChunkStore, secret: str) -> None:
+        self._store = store
+        self._secret = secret
+        self._destinations = WeakValueDictionary[tuple[str, str], _Destination]()
+        self._attempts = WeakValueDictionary[str, _Attempt]()
+
+    def start_backup(self, request: WriteBackup, reply: Reply) -> None:
+        """Start `request` in place of its job's earlier backup. Another thread calls `reply`."""
+        if earlier := self._attempts.get(request.job_id):
+            earlier.is_cancelled.set()
+        backup_url = posixpath.dirname(posixpath.dirname(request.url))
+        destination = self._destinations.setdefault((request.user, backup_url), _Destination())
+        attempt = _Attempt(request, destination)
+        self._attempts[request.job_id] = attempt
+        start_daemon("backup", lambda: attempt.write_backup(self._store, self._secret))
+        start_daemon("backup-timeout", lambda: reply(run_transfer(request, attempt.wait_for_end)))
+
+    def cancel_backups(self) -> None:
+        """Make the backups started so far fail at their next chunk."""
+        for attempt in self._attempts.values():
+            attempt.is_cancelled.set()
+
+
+class _Attempt:
+    """One request. The thread that touches its destination may never return."""
+
+    def __init__(self, request: WriteBackup, destination: _Destination) -> None:
+        self.is_cancelled = threading.Event()
+        self._request = request
+        self._destination = destination
+        self._has_slot = False
+        self._progressed_at = time.monotonic()
+        self._result: Future[None] = Future()
+
+    def write_backup(self, store: ChunkStore, secret: str) -> None:
+        try:
+            while not self._destination.slots.acquire(timeout=POLL_SECONDS):
+                if self.is_cancelled.is_set():
+                    raise StoreError(f"the backup to {self._request.url} was cancelled")
+            self._record_progress()
+            self._has_slot = True
+            try:
+                back_up_state(
+                    store, self._request, secret, self.is_cancelled, self._record_progress
+                )
+            finally:
+                self._destination.slots.release()
+        except Exception as error:
+            self._result.set_exception(error)
+        else:
+            self._result.set_result(None)
+
+    def wait_for_end(self) -> None:
+        """Raise the error of `write_backup`, or StoreError once it has timed out."""
+        timeout_seconds = self._request.timeout_seconds
+        while not wait([self._result], min(timeout_seconds, POLL_SECONDS)).done:
+            others_progressed_at = 0.0 if self._has_slot else self._destination.progressed_at
+            if time.monotonic() - max(self._progressed_at, others_progressed_at) > timeout_seconds:
+                self.is_cancelled.set()
+                raise StoreError(f"no progress for {timeout_seconds:g} s; the destination may hang")
+        self._result.result()
+
+    def _record_progress(self) -> None:
+        self._progressed_at = time.monotonic()
+        self._destination.progressed_at = self._progressed_at

@@ -1,0 +1,38 @@
+"""Identifies the machine of a node whose operator has not named its host."""
+
+import socket
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from soapstone.protocol.identity import hash_bytes
+
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+_UTS_NAMESPACE_PATH = Path("/proc/self/ns/uts")
+_INITIAL_UTS_NAMESPACE_INODE = 0xEFFFFFFE  # Linux's PROC_UTS_INIT_INO
+
+
+class Host(NamedTuple):
+    """A machine, the `boot_id` of its kernel, and whether this process is in a container."""
+
+    name: str
+    boot_id: str | None = None
+    is_container: bool = False
+
+
+def identify_host() -> Host:
+    """Return the machine of this process.
+
+    Containers share their machine's boot id, and have host names and machine ids of their own.
+    Virtual machines that were restored from one snapshot share a boot id too, so the host name
+    counts wherever it is the machine's.
+    """
+    try:
+        boot_id = _BOOT_ID_PATH.read_text().strip()
+    except OSError:
+        return Host(socket.gethostname())
+    is_container = False
+    with suppress(OSError):  # Linux may be built without namespaces.
+        is_container = _UTS_NAMESPACE_PATH.stat().st_ino != _INITIAL_UTS_NAMESPACE_INODE
+    prefix = "kernel" if is_container else socket.gethostname()
+    return Host(f"{prefix}-{hash_bytes(boot_id.encode())[:12]}", boot_id, is_container)

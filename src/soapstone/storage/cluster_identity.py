@@ -1,0 +1,50 @@
+"""The cluster that a node's directory belongs to.
+
+A cluster is recognized by its id, which is in its metadata, or by its secret. Either may change
+alone: the id with a loss of the metadata, and the secret by an operator's rotation.
+"""
+
+import hmac
+import secrets
+from contextlib import suppress
+from pathlib import Path
+
+import msgspec
+
+from soapstone.atomic_files import write_json
+from soapstone.protocol.identity import CLUSTER_FILE_NAME
+
+
+class ClusterIdentity(msgspec.Struct, frozen=True):
+    """The content of the cluster file."""
+
+    cluster_id: str
+    secret_hash: str
+
+
+class ClusterFile:
+    """The cluster file in `directory`, whose node runs with `secret`.
+
+    Without a valid file, `identity` is a new one.
+    """
+
+    def __init__(self, directory: Path, secret: str) -> None:
+        self._path = directory / CLUSTER_FILE_NAME
+        self._secret_hash = hmac.digest(secret.encode(), b"node directory", "sha256").hex()
+        self._stored: ClusterIdentity | None = None
+        with suppress(OSError, ValueError):
+            self._stored = msgspec.json.decode(self._path.read_bytes(), type=ClusterIdentity)
+        self.identity = self._stored or ClusterIdentity(secrets.token_hex(8), self._secret_hash)
+
+    @property
+    def has_other_secret(self) -> bool:
+        """Whether the directory last joined a cluster with another secret."""
+        return self.identity.secret_hash != self._secret_hash
+
+    def record_join(self, cluster_id: str) -> None:
+        """Store that `cluster_id` has accepted the node. If the disk fails, a later join does."""
+        self.identity = ClusterIdentity(cluster_id, self._secret_hash)
+        if self.identity != self._stored:
+            with suppress(OSError):
+                write_json(self._path, self.identity, mode=0o600)
+                self._stored = self.identity

@@ -1,0 +1,76 @@
+"""The directory of one job in a chunk store."""
+
+import itertools
+import logging
+from contextlib import suppress
+from pathlib import Path
+
+from soapstone.atomic_files import sync_path
+from soapstone.storage import segment
+from soapstone.storage.errors import CorruptDataError, ReadError
+from soapstone.storage.ledger import Ledger, SegmentId
+from soapstone.storage.record_file import RecordFile
+from soapstone.storage.segment import ChunkEntry, SegmentIndex
+
+logger = logging.getLogger(__name__)
+
+
+class JobFiles:
+    """Opening the directory deletes partial files and reads every index.
+
+    The indexes of `unopened_segments` met a read error, which may be transient.
+    """
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.record_file = RecordFile(directory / "record")
+        self.ledger = Ledger(self.record_file.read_record())
+        self.entries: dict[SegmentId, dict[int, ChunkEntry]] = {}
+        self.unopened_segments: list[SegmentId] = []
+        for path in directory.iterdir():
+            if segment_id := segment.parse_file_name(path.name):
+                self._open_segment(segment_id)
+            elif path.suffix == ".partial":
+                with suppress(OSError):
+                    path.unlink()
+        with suppress(OSError):  # A disk that fails now must still serve reads.
+            sync_path(directory)  # The previous process may have ended just after a rename.
+        self.sequences = itertools.count(1 + max((s.sequence for s in self.entries), default=0))
+
+    def get_path(self, segment_id: SegmentId) -> Path:
+        """Return the file of `segment_id`."""
+        return self.directory / segment.format_file_name(segment_id)
+
+    def read_index(self, segment_id: SegmentId) -> SegmentIndex:
+        """Return the index in the file of `segment_id`, or raise CorruptDataError or DiskError."""
+        index = segment.read_index(self.get_path(segment_id))
+        if (index.job_id, index.key) != (self.directory.name, segment_id.key):
+            raise CorruptDataError(f"its index is for {index.key} of job {index.job_id}")
+        return index
+
+    def build_index(self, segment_id: SegmentId) -> SegmentIndex:
+        """Return the index that the file of `segment_id` should have."""
+        entries = tuple(self.entries[segment_id].values())
+        base_generation = self.ledger.base_generations[segment_id]
+        return SegmentIndex(self.directory.name, segment_id.key, entries, base_generation)
+
+    def add_segment(self, segment_id: SegmentId, index: SegmentIndex) -> None:
+        """List the chunks of an fsynced segment."""
+        self.entries[segment_id] = {entry.number: entry for entry in index.entries}
+        logged = [entry.number for entry in index.entries if not entry.has_snapshot]
+        self.ledger.add_segment(segment_id, self.entries[segment_id], logged, index.base_generation)
+
+    def remove_segment(self, segment_id: SegmentId) -> None:
+        """Stop listing a segment. Its file stays."""
+        del self.entries[segment_id]
+        self.ledger.remove_segment(segment_id)
+
+    def _open_segment(self, segment_id: SegmentId) -> None:
+        try:
+            self.add_segment(segment_id, self.read_index(segment_id))
+        except CorruptDataError as error:
+            logger.warning("segment %s is unusable: %s", self.get_path(segment_id), error)
+            self.entries[segment_id] = {}
+            self.ledger.add_unreadable_segment(segment_id)
+            if isinstance(error, ReadError):
+                self.unopened_segments.append(segment_id)

@@ -1,0 +1,63 @@
+"""Replays the chains that a reader could not, and drops those that fail here too.
+
+A reader's report alone drops nothing, because its own CPU or memory may be at fault. The replay
+runs in a child process, because it imports Numba.
+"""
+
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+
+import numpy as np
+
+from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
+from soapstone.storage.chain import Link
+from soapstone.storage.messages import CheckChains
+from soapstone.storage.replay import replay_links
+from soapstone.storage.store import ChunkStore, StoredChunk
+from soapstone.transport.child_process import connect_to_child, connect_to_parent
+from soapstone.transport.connection import Connection
+
+
+def check_chains(store: ChunkStore, request: CheckChains, on_checked: Callable[[], None]) -> None:
+    """Drop the first entry of each chain that twice replays to the same wrong digest.
+
+    `on_checked` is called after each chain. The check continues if it raises OSError.
+    """
+    with connect_to_child(__name__) as child:
+        for number in request.numbers:
+            if chain := store.find_chain(request.job_id, request.key, number):
+                digests = _replay_in_child(store, child, chain)
+                stored = [(chunk, link.digest) for chunk in chain for link in chunk.entry.links]
+                pairs = zip(stored, digests, strict=True)
+                wrong = [chunk for (chunk, expected), actual in pairs if actual != expected]
+                if wrong and digests == _replay_in_child(store, child, chain):
+                    store.reject_chunk(wrong[0])
+            with suppress(OSError):
+                on_checked()
+
+
+def _replay_in_child(
+    store: ChunkStore, child: Connection, chain: Sequence[StoredChunk]
+) -> list[str]:
+    """Return the digest of the state after each link of `chain`."""
+    links = [link for chunk in chain for link in chunk.entry.links]
+    child.send((chain[-1].entry.number, chain[-1].segment_id.key.step, links))
+    for chunk in chain:
+        store.read_chunk(chunk, lambda piece: child.send_buffers([piece]))
+    digests: list[str] = child.receive(list[str])
+    return digests
+
+
+def _serve_store(connection: Connection) -> None:
+    with suppress(OSError):
+        while True:
+            number, last_step, links = connection.receive(tuple[int, int, list[Link]])
+            values = np.empty(links[0].byte_count, np.uint8).view(np.float32)
+            state = ChunkState(*values.reshape(len(ChunkState._fields), -1))
+            replayed = replay_links(state, links, connection.receive_into)
+            steps = (step for step, _ in enumerate(replayed, last_step - len(links) + 1))
+            connection.send([format_digest(hash_chunk(number, step, state)) for step in steps])
+
+
+if __name__ == "__main__":
+    _serve_store(connect_to_parent())
