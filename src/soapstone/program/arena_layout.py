@@ -17,6 +17,14 @@ RECEIVE_BUFFER_COUNT = 6
 STAGING_BUFFER_COUNT = 4
 """The most chunks of weights that a node has rounded to bfloat16 and not yet sent."""
 
+_MIN_RECOMPUTATION_BYTES = 256 << 10
+_MAX_RECOMPUTATION_BYTES = 8 << 20
+
+
+def get_recomputation_bytes(graph: Graph) -> int:
+    """Return the size of the memory into which a worker repeats sampled parts of passes."""
+    return min(max(graph.parameter_count, _MIN_RECOMPUTATION_BYTES), _MAX_RECOMPUTATION_BYTES)
+
 
 class ChunkOffsets(NamedTuple):
     """Where the arrays of an owned chunk start.
@@ -68,6 +76,8 @@ class ArenaLayout:
         self.receive_buffers = [
             self._reserve(self.message_bytes) for _ in range(RECEIVE_BUFFER_COUNT)
         ]
+        self.recomputation_bytes = get_recomputation_bytes(graph)
+        self.recomputation_buffer = self._reserve(self.recomputation_bytes)
 
     def _reserve(self, size_bytes: int) -> int:
         offset = self.size_bytes

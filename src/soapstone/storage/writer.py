@@ -1,7 +1,7 @@
 """Streams an owner's chunks from live memory to the stores of their holders."""
 
 import time
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
 
@@ -34,6 +34,9 @@ class StateWriter:
     buffers keep all stores busy. After a StoreWriteError the writer is unusable. The last
     write sent `sent_bytes` to each store, and spent `holder_seconds[holder]` on its connection.
     `base_key` is the stored state that `states` were loaded from, whose chains it may extend.
+
+    `verify_chunks` gets the numbers of a segment's chunks after their memory was last read. If it
+    raises, no store keeps the segment.
     """
 
     def __init__(
@@ -44,7 +47,9 @@ class StateWriter:
         secret: str,
         timeout_seconds: float = messages.DEFAULT_TIMEOUT_SECONDS,
         base_key: StateKey | None = None,
+        verify_chunks: Callable[[Sequence[int]], None] = lambda numbers: None,
     ) -> None:
+        self._verify_chunks = verify_chunks
         self.progress_count = self.sent_bytes = 0
         self.holder_seconds: dict[str, float] = {}
         self._job_id, self._holders, self._base_key = job_id, holders, base_key
@@ -100,6 +105,7 @@ class StateWriter:
             checksums.append(compute_checksum(number, key.step, update, self._send_pieces(arrays)))
             digests.append(checksums[-1] if update is None else update.digest)
         self._send_batch()
+        self._verify_chunks([link.number for link in links])
         self._send_message(messages.SegmentEnd(sum_digests(checksums)))
         return sum_digests(digests), list(map(self._receive_reply, self._holders))
 

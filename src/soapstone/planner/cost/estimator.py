@@ -15,7 +15,11 @@ from soapstone.planner.cost.node_groups import NodeGroup
 from soapstone.planner.cost.stage_load import ExchangeOptions, StageLoad, StageLoads
 from soapstone.planner.problem import Problem
 from soapstone.planner.workload import get_micro_batch_count
-from soapstone.program.arena_layout import RECEIVE_BUFFER_COUNT, SEND_BUFFER_COUNT
+from soapstone.program.arena_layout import (
+    RECEIVE_BUFFER_COUNT,
+    SEND_BUFFER_COUNT,
+    get_recomputation_bytes,
+)
 from soapstone.program.schedule import get_useful_in_flight
 from soapstone.spec.plan import Strategy, can_reassign
 
@@ -103,6 +107,7 @@ class Estimator:
         self._problem, self.loads = problem, StageLoads(problem)
         buffer_count = SEND_BUFFER_COUNT + RECEIVE_BUFFER_COUNT
         self._buffer_bytes = 8 * buffer_count * max(problem.chunk_sizes)
+        self._buffer_bytes += get_recomputation_bytes(problem.graph)
         self._mean_owned_elements = problem.graph.parameter_count / len(problem.hardware)
         level_seconds = problem.hardware.round_trip_seconds + 2 * rates.MESSAGE_SECONDS
         self._barrier_seconds = level_seconds * log2(len(problem.hardware)) + rates.STEP_SECONDS
