@@ -12,6 +12,7 @@ import msgspec
 import pytest
 
 from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.metadata.migration import upgrade_store
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.protocol.messages import Fence
 from soapstone.protocol.ranges import iterate_chunks
@@ -43,8 +44,8 @@ def check_digests(directory, expected, first_step):
 def check_metadata(directory, expected):
     """Return the job's record."""
     with contextlib.closing(SqliteStore(get_metadata_path(directory))) as store:
+        upgrade_store(store)
         metadata = Metadata(store)
-        metadata.check_version()
         ((record, _),) = metadata.load_jobs()
         assert (record.state, record.step) == ("running", expected["stored_step"])
         assert [pin.stored.step for pin in record.pins] == [expected["kept_step"]]

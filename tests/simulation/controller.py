@@ -31,6 +31,9 @@ class MemoryStore:
         keys = sorted(key for key in self.entries if key.startswith(prefix) and key > after)
         return [(key, self.entries[key]) for key in keys[:limit]]
 
+    def read_prefixes(self, prefixes):
+        return [entry for prefix in prefixes for entry in self.read_range(prefix, "", None)]
+
     def apply(self, transaction):
         """A transaction that times out is applied at once, later or never."""
         if self._queue is None or self._queue.random.random() >= self.timeout_rate:
@@ -48,6 +51,8 @@ class MemoryStore:
             return Outcome(False, values)
         if prefixes := transaction.deleted_prefixes:
             self.entries = {k: v for k, v in self.entries.items() if not k.startswith(prefixes)}
+        for key in transaction.deleted_keys:
+            self.entries.pop(key, None)
         self.entries.update(transaction.puts)
         self.on_change(transaction.puts)
         return Outcome(True)

@@ -1,6 +1,8 @@
 """Real etcd clusters on loopback, and certificates for them."""
 
 import contextlib
+import dataclasses
+import re
 import signal
 import socket
 import subprocess
@@ -38,11 +40,32 @@ def call_until_available(function, *arguments):
     return wait_until(call_function, timeout_seconds=120)[0]
 
 
+def flip_database_byte(member_directory: Path, pattern: bytes, offset=0, mask=1) -> int:
+    """XOR `mask` into byte `offset` of `pattern` in the database of one etcd member.
+
+    `pattern` is part of a key or value, such as a job's name. Old revisions and free pages contain
+    it too, so every occurrence is changed, and their count is returned. The member may be running,
+    because it maps the file; it then holds the last 100 ms of changes in memory.
+    """
+    return flip_file_byte(member_directory / "member/snap/db", pattern, offset, mask)
+
+
+def flip_file_byte(path: Path, pattern: bytes, offset=0, mask=1) -> int:
+    """XOR `mask` into byte `offset` of each `pattern` in the file `path`. Return their count."""
+    with path.open("r+b", buffering=0) as file:
+        starts = [match.start() for match in re.finditer(re.escape(pattern), file.read())]
+        for start in starts:
+            file.seek(start + offset)
+            file.write(bytes([pattern[offset] ^ mask]))
+    return len(starts)
+
+
 class EtcdCluster:
     """A context manager. With `has_tls`, clients need the certificate in `options`."""
 
     def __init__(self, directory: Path, member_count=3, has_tls=False, arguments=()):
-        self.processes = []
+        self.names = [f"etcd{index}" for index in range(member_count)]
+        self.processes = [None] * member_count
         self._directory, self._member_count = directory, member_count
         self._has_tls, self._arguments = has_tls, arguments
 
@@ -57,22 +80,40 @@ class EtcdCluster:
     def __exit__(self, *_):
         self._cleanup.close()
 
+    def start_member(self, index):
+        """Start the member `index` on its directory and port, without waiting for it."""
+        name = self.names[index]
+        command = [*build_etcd_command(name, self.names, self.options), *self._arguments]
+        with (self._directory / f"{name}.log").open("ab") as log:
+            process = subprocess.Popen(command, cwd=self._directory, stdout=log, stderr=log)
+        self._cleanup.callback(process.wait)
+        self._cleanup.callback(process.send_signal, signal.SIGKILL)
+        self.processes[index] = process
+
+    @contextlib.contextmanager
+    def stop_members(self, *indices):
+        """Stop the members `indices` cleanly for the body, and return once they answer again."""
+        for index in indices:
+            self.processes[index].terminate()
+            self.processes[index].wait()
+        yield
+        for index in indices:
+            self.start_member(index)
+        for index in indices:
+            options = dataclasses.replace(self.options, endpoints=(self.options.endpoints[index],))
+            with contextlib.closing(EtcdStore(options)) as store:
+                call_until_available(store.read_value, "absent")
+
     def _start_members(self):
         scheme = "https" if self._has_tls else "http"
-        names = [f"etcd{index}" for index in range(self._member_count)]
-        endpoints = tuple(f"{scheme}://127.0.0.1:{self._reserve_port()}" for _ in names)
+        endpoints = tuple(f"{scheme}://127.0.0.1:{self._reserve_port()}" for _ in self.names)
         self.options = (
             create_etcd_options(self._directory, endpoints)
             if self._has_tls
             else EtcdOptions(endpoints=endpoints)
         )
-        for name in names:
-            command = [*build_etcd_command(name, names, self.options), *self._arguments]
-            with (self._directory / f"{name}.log").open("wb") as log:
-                process = subprocess.Popen(command, cwd=self._directory, stdout=log, stderr=log)
-            self._cleanup.callback(process.wait)
-            self._cleanup.callback(process.send_signal, signal.SIGKILL)
-            self.processes.append(process)
+        for index in range(self._member_count):
+            self.start_member(index)
 
     def _reserve_port(self):
         reservation = self._cleanup.enter_context(socket.socket())

@@ -7,8 +7,10 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from soapstone.controller.active import ActiveController
-from soapstone.controller.metadata.layout import DeposedError, Leadership, Metadata, Term
-from soapstone.controller.metadata.store import MetadataUnavailableError
+from soapstone.controller.metadata.checksummed_store import ChecksummedStore
+from soapstone.controller.metadata.layout import Leadership, Metadata, Term
+from soapstone.controller.metadata.rollback import RollbackDetector
+from soapstone.controller.metadata.store import DeposedError, MetadataUnavailableError
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.planners import Planners
 from soapstone.transport.channel import Channel
@@ -37,6 +39,8 @@ class Controller:
         self.active: ActiveController | None = None
         self.standby_reason = STANDBY_REASON
         self._metadata = metadata
+        assert isinstance(metadata.store, ChecksummedStore)
+        self._detector = RollbackDetector(metadata.store)
         self._planners = planners
         self._has_seen_active = False
 
@@ -44,7 +48,7 @@ class Controller:
         """Alternate between standby and active until cancelled."""
         while True:
             try:
-                await asyncio.to_thread(self._metadata.check_version)
+                await asyncio.to_thread(self._detector.prepare_store)
                 await self._serve_term(await self._win_election())
             except (DeposedError, MetadataUnavailableError) as error:
                 logger.warning("standing by: %s", error)
@@ -67,13 +71,24 @@ class Controller:
             if leadership != observed:
                 self._has_seen_active |= observed is not None
                 observed, changed_at = leadership, time.monotonic()
-            is_vacant = leadership.term is None or leadership.term.controller == self.name
             is_silent = time.monotonic() - changed_at > timeouts.silence_seconds
-            if is_vacant or is_silent or self.options.etcd is None:
+            if self._is_vacant(leadership.term) or is_silent or self.options.etcd is None:
+                # No controller of version 1 kept a revision, so an upgrade is not suspected.
+                if leadership.term and leadership.term.process_token and not self._has_seen_active:
+                    await asyncio.to_thread(self._detector.prepare_cold_start)
                 term = await asyncio.to_thread(self._metadata.begin_term, leadership, self.name)
                 if term is not None:
                     return term
             await asyncio.sleep(timeouts.heartbeat_seconds / 2)
+
+    def _is_vacant(self, term: Term | None) -> bool:
+        """Return whether `term` is this process's, or that of its predecessor in the directory.
+
+        A term with this controller's name that began while this process ran is that of a clone.
+        """
+        if term is None or term.process_token == self._metadata.process_token:
+            return True
+        return term.controller == self.name and not self._has_seen_active
 
     async def _serve_term(self, term: Term) -> None:
         nodes = await asyncio.to_thread(self._metadata.read_nodes)

@@ -3,13 +3,15 @@
 import asyncio
 import gc
 import ipaddress
+import os
 import resource
 import signal
 import socket
 import ssl
+import threading
 import uuid
 from collections.abc import Iterator
-from contextlib import AsyncExitStack, contextmanager, suppress
+from contextlib import AsyncExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 from aiohttp import web
@@ -17,11 +19,13 @@ from aiohttp import web
 from soapstone.atomic_files import create_directory, try_lock, write_atomically
 from soapstone.controller.election import Controller
 from soapstone.controller.http.application import build_application
+from soapstone.controller.metadata.high_water_mark import HighWaterMark
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.metadata.store import MetadataStore
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.planners import Planners
+from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.messages import CHANNEL_LABEL, ToController
 from soapstone.spec.errors import InputError
 from soapstone.transport.address import get_listener_address, open_listener
@@ -41,11 +45,11 @@ async def serve_controller(options: ControllerOptions) -> None:
     _check_options(options)
     tls_context = _build_tls_context(options)
     async with AsyncExitStack() as stack:
-        name = stack.enter_context(_claim_directory(options.directory))
+        name = stack.enter_context(_claim_directory(options.directory, options.host))
         http_listener = stack.enter_context(_listen(options.host, options.port))
         channel_listener = stack.enter_context(_listen(options.host, options.channel_port))
-        store = _open_store(options)
-        stack.callback(store.close)
+        mark = stack.enter_context(closing(HighWaterMark(options.directory / "revision", name)))
+        store = stack.enter_context(_open_store(options, mark))
         planners = Planners()
         stack.push_async_callback(planners.close)
         await planners.start()
@@ -74,13 +78,23 @@ async def _serve_until_signal(options: ControllerOptions) -> None:
         await task
 
 
-def _open_store(options: ControllerOptions) -> MetadataStore:
+@contextmanager
+def _open_store(options: ControllerOptions, mark: HighWaterMark) -> Iterator[MetadataStore]:
     if options.etcd is None:
-        return SqliteStore(options.directory / "metadata.sqlite")
+        with closing(SqliteStore(options.directory / "metadata.sqlite", mark)) as sqlite_store:
+            yield sqlite_store
+        return
     # Its HTTP client takes 0.1 s to import, which would delay every embedded cluster.
+    from soapstone.controller.metadata.etcd_scrub import scrub_until_stopped
     from soapstone.controller.metadata.etcd_store import EtcdStore
 
-    return EtcdStore(options.etcd)
+    is_stopped = threading.Event()
+    with closing(EtcdStore(options.etcd, mark)) as store:
+        threading.Thread(target=scrub_until_stopped, args=(store, is_stopped), daemon=True).start()
+        try:
+            yield store
+        finally:
+            is_stopped.set()
 
 
 def _check_options(options: ControllerOptions) -> None:
@@ -125,8 +139,12 @@ def _listen(host: str, port: int) -> socket.socket:
 
 
 @contextmanager
-def _claim_directory(directory: Path) -> Iterator[str]:
-    """Lock `directory` for this process, and yield the controller's name, which it keeps."""
+def _claim_directory(directory: Path, host: str) -> Iterator[str]:
+    """Lock `directory` for this process, and yield the name of the controller that binds `host`.
+
+    A restart keeps the name. A copy of the directory has another one, because no tool can copy a
+    file's change time.
+    """
     create_directory(directory)
     with (directory / "name").open("a+") as file:
         if not try_lock(file.fileno(), directory):
@@ -137,4 +155,6 @@ def _claim_directory(directory: Path) -> Iterator[str]:
             name = f"{socket.gethostname()}-{uuid.uuid4().hex[:8]}"
             file.write(name)
             file.flush()
-        yield name
+        status = os.fstat(file.fileno())
+        identity = f"{socket.gethostname()} {host} {status.st_ino} {status.st_ctime_ns}"
+        yield f"{name}-{hash_bytes(identity.encode())[:8]}"

@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 import requests
 
-from soapstone.controller.metadata.etcd_store import read_space_bytes
+from soapstone.controller.metadata.etcd_member import read_space_bytes
 from soapstone.controller.options import EtcdOptions
 from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, report_items
 from soapstone.spec.units import format_bytes

@@ -6,7 +6,7 @@ from soapstone.kernels.constants import ARITHMETIC_VERSION
 
 PROTOCOL_VERSION = 2
 STORAGE_VERSION = 1
-METADATA_VERSION = 1
+METADATA_VERSION = 2
 
 
 class Versions(msgspec.Struct, frozen=True):

@@ -12,7 +12,6 @@ from soapstone.controller.metadata.store import Transaction
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import JobRecord
-from soapstone.spec.errors import InputError
 from soapstone.spec.metrics import StepMetrics
 from tests.simulation.world import build_node
 
@@ -54,14 +53,6 @@ def build_row(step):
     )
 
 
-def test_another_metadata_version_is_refused(metadata):
-    metadata.check_version()
-    metadata.check_version()
-    metadata.store.apply(Transaction(puts={"version": b"99"}))
-    with pytest.raises(InputError, match="has version 99, expected version 1"):
-        metadata.check_version()
-
-
 def test_only_one_of_two_candidates_wins_and_a_pulse_defeats_both(metadata):
     observed = metadata.read_leadership()
     term = metadata.begin_term(observed, "first")
@@ -70,6 +61,12 @@ def test_only_one_of_two_candidates_wins_and_a_pulse_defeats_both(metadata):
     observed = metadata.read_leadership()
     metadata.write_pulse(term)
     assert metadata.begin_term(observed, "second") is None
+
+
+def test_only_one_of_two_clones_wins(metadata):
+    observed = metadata.read_leadership()
+    assert metadata.begin_term(observed, "same name") is not None
+    assert Metadata(metadata.store).begin_term(observed, "same name") is None
 
 
 def test_a_deposed_controller_writes_nothing(metadata):

@@ -72,3 +72,16 @@ def test_compaction_keeps_current_values(store):
     store.compact()
     store.compact()
     assert store.read_value("key") == b"2"
+
+
+def test_a_deleted_key_spares_longer_keys(store):
+    store.apply(Transaction(puts={"a": b"1", "ab": b"2"}))
+    store.apply(Transaction(deleted_keys=("a",)))
+    assert store.read_range("a", "", 10) == [("ab", b"2")]
+
+
+def test_prefixes_are_read_in_turn_whatever_their_size(store):
+    entries = [("b/1", b"small")] + [(f"a/{i}", os.urandom(MAX_VALUE_BYTES)) for i in range(10)]
+    for key, value in [*entries, ("c/1", b"other")]:
+        store.apply(Transaction(puts={key: value}))
+    assert store.read_prefixes(["b/", "absent/", "a/"]) == entries

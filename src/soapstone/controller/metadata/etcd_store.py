@@ -1,208 +1,205 @@
-"""The metadata store of a real cluster: etcd, through its JSON gateway."""
+"""The metadata store of a real cluster: etcd, of which no single member is trusted.
 
+Each member evaluates a transaction's conditions on its own database. After one corrupt byte it
+therefore skips writes, and goes on to serve old values whose checksums are valid. So a second
+member confirms every read. See journal/metadata-integrity.md.
+"""
+
+import logging
 import math
-import re
-from base64 import b64decode, b64encode
-from collections import deque
-from typing import Any
-from urllib.parse import urljoin, urlsplit
+import time
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import Any, TypeVar
 
-import requests
-from etcd3gw.client import Etcd3Client
-from etcd3gw.exceptions import Etcd3Exception
-
-from soapstone.controller.metadata.store import (
-    MetadataUnavailableError,
-    Outcome,
-    Transaction,
-    get_prefix_end,
+from soapstone.controller.metadata.checksummed_store import (
+    ChecksummedStore,
+    Entry,
+    KeyRange,
+    find_corrupt_key,
+    select_key,
 )
+from soapstone.controller.metadata.etcd_member import (
+    EtcdMember,
+    MemberError,
+    MissingRevisionError,
+    RangeResult,
+    ResponseTooLargeError,
+)
+from soapstone.controller.metadata.high_water_mark import HighWaterMark
+from soapstone.controller.metadata.store import MetadataUnavailableError, Outcome, Transaction
 from soapstone.controller.options import EtcdOptions
 from soapstone.spec.errors import InputError
 
-_ABSENT_KEY = "absent"
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+SPLIT_PAGE_SIZE = 64
+WITNESS_RETRY_SECONDS = 30.0
 
 
-class EtcdStore:
-    """A `MetadataStore` that uses one endpoint until it fails, and then the next.
+class EtcdStore(ChecksummedStore):
+    """A `MetadataStore` that uses one member until it fails, and then the next.
 
-    A call tries each endpoint once. A transaction that times out on one endpoint may thus be
+    A call tries each member once. A transaction that times out on one member may thus be
     applied by it while the next reports that the conditions fail, with the values it wrote.
+    `alarm_seen_at` is the monotonic time at which etcd's own corruption check last failed.
     """
 
-    def __init__(self, options: EtcdOptions) -> None:
+    def __init__(self, options: EtcdOptions, mark: HighWaterMark | None = None) -> None:
         if not options.endpoints:
             raise InputError("the list of etcd endpoints is empty")
-        self._options = options
-        self._clients = [_build_client(endpoint, options) for endpoint in options.endpoints]
-        self._active_index = 0
-        self._revisions: deque[int] = deque(maxlen=2)
+        super().__init__(mark)
+        self.members = [EtcdMember(endpoint, options) for endpoint in options.endpoints]
+        self.alarm_seen_at: float | None = None
+        self._failed_at = dict.fromkeys(self.members, -math.inf)
+        self._compaction_revision: int | None = None
 
-    def read_value(self, key: str) -> bytes | None:
-        return _decode_value(self._read_through_log({"key": self._encode_key(key)}))
+    def read_stored(self, ranges: Sequence[KeyRange]) -> tuple[list[Entry], int]:
+        try:
+            return self._try_members(lambda member: self._read_confirmed(member, ranges))
+        except ResponseTooLargeError:
+            return self._read_in_parts(ranges)
 
-    def read_range(self, prefix: str, after: str, limit: int) -> list[tuple[str, bytes]]:
-        request = self._build_range(max(prefix, after + "\x01"), prefix) | {"limit": limit}
-        return [
-            (
-                b64decode(entry["key"]).decode().removeprefix(self._options.prefix),
-                b64decode(entry.get("value", "")),
-            )
-            for entry in self._read_through_log(request).get("kvs", ())
-        ]
-
-    def apply(self, transaction: Transaction) -> Outcome:
-        conditions = transaction.conditions
-        deletions = [
-            {"request_delete_range": self._build_range(prefix, prefix)}
-            for prefix in transaction.deleted_prefixes
-        ]
-        puts = [
-            {"request_put": {"key": self._encode_key(key), "value": b64encode(value).decode()}}
-            for key, value in transaction.puts.items()
-        ]
-        request = {
-            "compare": [self._build_comparison(key, value) for key, value in conditions.items()],
-            "success": deletions + puts,
-            "failure": [{"request_range": {"key": self._encode_key(key)}} for key in conditions],
-        }
-        response = self._post("/kv/txn", request)
-        if response.get("succeeded"):
-            return Outcome(True)
-        values = [_decode_value(item["response_range"]) for item in response["responses"]]
-        return Outcome(False, dict(zip(conditions, values, strict=True)))
+    def apply_stored(self, transaction: Transaction) -> tuple[Outcome, int]:
+        return self._try_members(lambda member: self._apply_confirmed(member, transaction))
 
     def compact(self) -> None:
         """Discard the revisions before the previous call, in the whole etcd cluster."""
-        header = self._post("/kv/range", {"key": self._encode_key("version")})["header"]
-        self._revisions.append(int(header["revision"]))
-        try:
-            self._post("/kv/compaction", {"revision": self._revisions[0]})
-        except MetadataUnavailableError as error:
-            if "has been compacted" not in str(error):
-                raise
+        _, revision = self.read_stored([select_key("version")])
+        request = {"revision": min(revision, self._compaction_revision or revision)}
+
+        def compact_member(member: EtcdMember) -> None:
+            with suppress(MissingRevisionError):
+                member.post_request("/kv/compaction", request)
+
+        self._try_members(compact_member)
+        self._compaction_revision = revision
 
     def read_used_fraction(self) -> float:
-        self.read_value(_ABSENT_KEY)  # Selects a member that answers.
-        index, options = self._active_index, self._options
-        try:
-            used_bytes, quota_bytes = read_space_bytes(
-                self._clients[index].session, options.endpoints[index], options.timeout_seconds
-            )
-        except requests.RequestException as error:
-            raise MetadataUnavailableError(f"etcd did not report its quota ({error})") from error
-        return used_bytes / quota_bytes
+        return self._try_members(EtcdMember.read_used_fraction)
 
     def replace_member(self, peer_url: str) -> None:
         """Give the stopped member at `peer_url` a new identity, which has no votes or log yet."""
-        for member in self._post("/cluster/member/list", {})["members"]:
+        for member in self._post_request("/cluster/member/list", {})["members"]:
             if peer_url in member["peerURLs"]:
-                self._post("/cluster/member/remove", {"ID": member["ID"]})
-        self._post("/cluster/member/add", {"peerURLs": [peer_url]})
+                self._post_request("/cluster/member/remove", {"ID": member["ID"]})
+        self._post_request("/cluster/member/add", {"peerURLs": [peer_url]})
+
+    def exclude_member(self, member: EtcdMember, evidence: str) -> None:
+        """Stop using `member`, which `evidence` shows to be corrupt."""
+        if member.endpoint not in self.corrupt_members:
+            logger.error("etcd member %s is corrupt: %s", member.endpoint, evidence)
+            self.corrupt_members[member.endpoint] = evidence
 
     def close(self) -> None:
-        for client in self._clients:
-            client.session.close()
+        for member in self.members:
+            member.close()
 
-    def _read_through_log(self, request: dict[str, Any]) -> dict[str, Any]:
-        """Read in a transaction that Raft orders like a write, because it deletes an absent key.
+    def _list_members(self) -> list[EtcdMember]:
+        """Return the members to use, the one that failed most recently last."""
+        intact = [member for member in self.members if member.endpoint not in self.corrupt_members]
+        return sorted(intact or self.members, key=self._failed_at.__getitem__)
 
-        A plain range request can be stale after an etcd process has paused (etcd issue 20418).
-        """
-        deletion = {"request_delete_range": {"key": self._encode_key(_ABSENT_KEY)}}
-        response = self._post("/kv/txn", {"success": [deletion, {"request_range": request}]})
-        return response["responses"][1]["response_range"]
-
-    def _encode_key(self, key: str) -> str:
-        return b64encode((self._options.prefix + key).encode()).decode()
-
-    def _build_range(self, start: str, prefix: str) -> dict[str, Any]:
-        return {
-            "key": self._encode_key(start),
-            "range_end": self._encode_key(get_prefix_end(prefix)),
-        }
-
-    def _build_comparison(self, key: str, value: bytes | None) -> dict[str, Any]:
-        comparison = {"key": self._encode_key(key), "result": "EQUAL"}
-        if value is None:
-            return comparison | {"target": "CREATE", "create_revision": 0}
-        return comparison | {"target": "VALUE", "value": b64encode(value).decode()}
-
-    def _post(self, path: str, request: dict[str, Any]) -> dict[str, Any]:
-        failures = []
-        first_index = self._active_index
-        for offset in range(len(self._clients)):
-            index = (first_index + offset) % len(self._clients)
+    def _try_members(self, function: Callable[[EtcdMember], T]) -> T:
+        failures = dict(self.corrupt_members)
+        for member in self._list_members():
             try:
-                response = self._post_with_token(self._clients[index], path, request)
-            except (Etcd3Exception, requests.RequestException) as error:
-                failures.append(f"{self._options.endpoints[index]}: {_describe_error(error)}")
-                self._active_index = (index + 1) % len(self._clients)
-            else:
-                self._active_index = index
-                return response
-        raise MetadataUnavailableError(f"etcd is unavailable ({'; '.join(failures)})")
+                return function(member)
+            except MemberError as error:
+                failures[member.endpoint] = str(error)
+                self._failed_at[member] = time.monotonic()
+                if "corrupt cluster" in str(error) and len(self.members) >= 3:
+                    self._disarm_alarm(member)
+        details = "; ".join(f"{endpoint}: {reason}" for endpoint, reason in failures.items())
+        raise MetadataUnavailableError(f"etcd is unavailable ({details})")
 
-    def _post_with_token(self, client: Etcd3Client, path: str, request: dict[str, Any]) -> Any:
-        """Send `request`, logging in first if there is no token, or again if it has expired."""
-        if self._options.user is not None and "Authorization" not in client.session.headers:
-            self._log_in(client)
-        try:
-            return client.post(client.get_url(path), json=request)
-        except Etcd3Exception as error:
-            if self._options.user is None or "auth" not in _describe_error(error):
-                raise
-        self._log_in(client)
-        return client.post(client.get_url(path), json=request)
+    def _post_request(self, path: str, request: dict[str, Any]) -> dict[str, Any]:
+        return self._try_members(lambda member: member.post_request(path, request))
 
-    def _log_in(self, client: Etcd3Client) -> None:
-        credentials = {"name": self._options.user, "password": self._options.password}
-        response = client.post(
-            client.get_url("/auth/authenticate"), json=credentials, headers={"Authorization": None}
-        )
-        client.session.headers["Authorization"] = response["token"]
+    def _disarm_alarm(self, member: EtcdMember) -> None:
+        """etcd's CORRUPT alarm stops all members. Confirmed reads make that unnecessary."""
+        logger.error("etcd has raised its CORRUPT alarm; disarming it")
+        self.alarm_seen_at = time.monotonic()
+        with suppress(MemberError):
+            for alarm in member.post_request("/maintenance/alarm", {}).get("alarms", ()):
+                if alarm["alarm"] == "CORRUPT":
+                    member.post_request("/maintenance/alarm", alarm | {"action": "DEACTIVATE"})
+
+    def _read_confirmed(
+        self, member: EtcdMember, ranges: Sequence[KeyRange]
+    ) -> tuple[list[Entry], int]:
+        """Read from `member`. Raise `MemberError` if other members answer and none agrees."""
+        result = member.read_ranges(ranges, uses_log=True)
+        disagreeing = []
+        for witness in self._list_members():
+            if witness is member or self._is_dispensable(witness):
+                continue
+            with suppress(MemberError):
+                other = witness.read_ranges(ranges)
+                if _is_confirmed(member, ranges, result, other):
+                    return other.entries, max(result.revision, other.revision)
+                disagreeing.append((witness, other))
+            self._failed_at[witness] = time.monotonic()
+        for witness, other in disagreeing:
+            for suspect, evidence in find_checksum_failures({member: result, witness: other}):
+                self.exclude_member(suspect, evidence)
+        if names := [w.endpoint for w, _ in disagreeing if w.endpoint not in self.corrupt_members]:
+            raise MemberError(f"its key {ranges[0].start!r} differs from that of {names[0]}")
+        return result.entries, result.revision
+
+    def _is_dispensable(self, witness: EtcdMember) -> bool:
+        """Once the corrupt member is known, no read waits for a witness that has just failed."""
+        elapsed_seconds = time.monotonic() - self._failed_at[witness]
+        return bool(self.corrupt_members) and elapsed_seconds < WITNESS_RETRY_SECONDS
+
+    def _apply_confirmed(self, member: EtcdMember, transaction: Transaction) -> tuple[Outcome, int]:
+        """Apply through `member`, and have a failure or a decreased revision confirmed."""
+        min_revision = self.mark.revision
+        is_applied, revision = member.apply_transaction(transaction)
+        if is_applied and revision >= min_revision:
+            return Outcome(True), revision
+        keys = transaction.conditions or ["version"]
+        entries, confirmed_revision = self.read_stored([select_key(key) for key in keys])
+        found = dict(entries)
+        values = {key: found.get(key) for key in transaction.conditions}
+        if confirmed_revision >= min_revision and values == transaction.conditions:
+            raise MemberError("the other members do not confirm the outcome of a transaction")
+        return Outcome(False, values), confirmed_revision
+
+    def _read_in_parts(self, ranges: Sequence[KeyRange]) -> tuple[list[Entry], int]:
+        """Read `ranges`, which exceed one response, with smaller requests."""
+        if (middle := len(ranges) // 2) > 0:
+            entries, _ = self.read_stored(ranges[:middle])
+            page, revision = self.read_stored(ranges[middle:])
+            return entries + page, revision
+        start, end, limit = ranges[0]
+        page_size = SPLIT_PAGE_SIZE if limit is None else (limit + 1) // 2
+        entries = []
+        while True:
+            page, revision = self.read_stored([KeyRange(start, end, page_size)])
+            entries += page
+            if len(page) < page_size or (limit is not None and len(entries) >= limit):
+                return entries[:limit], revision
+            start = page[-1][0] + "\x01"
 
 
-def read_space_bytes(
-    session: requests.Session, endpoint: str, timeout_seconds: float
-) -> tuple[float, float]:
-    """Return the bytes in use and the quota, from the metrics of the member at `endpoint`.
-
-    Its status lacks the quota, and some versions give it only to root (etcd issue 21663).
-    """
-    response = session.get(urljoin(endpoint, "/metrics"), timeout=timeout_seconds)
-    response.raise_for_status()
-    values = dict(re.findall(r"^etcd_(\w+) (\S+)", response.text, re.MULTILINE))
-    used_bytes = float(values.get("mvcc_db_total_size_in_use_in_bytes", 0))
-    return used_bytes, max(0, float(values.get("server_quota_backend_bytes", 0))) or math.inf
+def find_checksum_failures(results: dict[EtcdMember, RangeResult]) -> list[tuple[EtcdMember, str]]:
+    """Return each member whose result has a corrupt entry, with the evidence, unless all do."""
+    failures = [
+        (member, f"key {key!r} does not match its checksum")
+        for member, result in results.items()
+        if (key := find_corrupt_key(result.entries)) is not None
+    ]
+    return failures if len(failures) < len(results) else []
 
 
-def _build_client(endpoint: str, options: EtcdOptions) -> Etcd3Client:
-    url = urlsplit(endpoint)
-    try:
-        is_valid = url.scheme in ("http", "https") and url.hostname and url.port
-    except ValueError:
-        is_valid = False
-    if not is_valid:
-        raise InputError(f"etcd endpoint {endpoint!r} is not of the form http[s]://host:port")
-    client = Etcd3Client(
-        host=url.hostname,
-        port=url.port,
-        protocol=url.scheme,
-        ca_cert=options.ca_file and str(options.ca_file),
-        cert_cert=options.certificate_file and str(options.certificate_file),
-        cert_key=options.key_file and str(options.key_file),
-        timeout=options.timeout_seconds,
-        api_path="/v3/",
-    )
-    client.session.trust_env = False
-    return client
-
-
-def _decode_value(response: dict[str, Any]) -> bytes | None:
-    entries = response.get("kvs")
-    return b64decode(entries[0].get("value", "")) if entries else None
-
-
-def _describe_error(error: Exception) -> str:
-    return str(getattr(error, "detail_text", None) or error)
+def _is_confirmed(
+    member: EtcdMember, ranges: Sequence[KeyRange], result: RangeResult, other: RangeResult
+) -> bool:
+    """Return whether `member`, which answered `result`, agrees with the later result `other`."""
+    if other.entries != result.entries and other.revision > result.revision:
+        with suppress(MemberError):  # A write may have come between the two reads.
+            result = member.read_ranges(ranges, other.revision)
+    return other.entries == result.entries

@@ -1,7 +1,8 @@
 """How the controllers lay out their decisions in a metadata store.
 
 =========================  =====================================================
-`version`                  the metadata version
+`version`                  the metadata version (`migration`)
+`restored`                 present while the metadata may be old (`rollback`)
 `term`                     the active controller; a condition of every write
 `pulse`                    a counter that the active controller keeps raising
 `nodes/NAME`               the profile of each node that has joined
@@ -12,6 +13,7 @@
 =========================  =====================================================
 """
 
+import secrets
 from collections.abc import Iterator, Sequence
 from itertools import count
 
@@ -23,6 +25,7 @@ from soapstone.controller.metadata.history import get_row_key, read_rows
 from soapstone.controller.metadata.store import (
     MAX_OPERATIONS,
     MAX_VALUE_BYTES,
+    DeposedError,
     MetadataStore,
     Transaction,
 )
@@ -30,23 +33,21 @@ from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import JobRecord
 from soapstone.protocol.registry import Registry
-from soapstone.protocol.versions import METADATA_VERSION
 from soapstone.spec.cluster import Node
-from soapstone.spec.errors import InputError, SoapstoneError
 
 PAGE_SIZE = 256
 BLOB_PAGE_SIZE = 4  # The JSON gateway of some etcd 3.4 releases limits a response to 4 MiB.
 
 
-class DeposedError(SoapstoneError):
-    """Another controller has taken over, or has changed a record."""
+class Term(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The period in which `controller` is the active one. No two terms are equal.
 
-
-class Term(msgspec.Struct, frozen=True):
-    """The period in which `controller` is the active one. No two terms are equal."""
+    `process_token` is random, and tells apart controllers on cloned machines. Version 1 has none.
+    """
 
     number: int
     controller: str
+    process_token: str | None = None
 
 
 class Leadership(msgspec.Struct, frozen=True):
@@ -61,19 +62,10 @@ class Metadata:
 
     def __init__(self, store: MetadataStore) -> None:
         self.store = store
+        self.process_token = secrets.token_hex(8)
         self._pulse_counts = count()
         self._stored_records: dict[str, tuple[JobRecord, bytes]] = {}
         self._stored_registry: bytes | None = None
-
-    def check_version(self) -> None:
-        """Mark an empty store with the metadata version, and refuse any other version."""
-        expected = str(METADATA_VERSION).encode()
-        outcome = self.store.apply(Transaction({"version": None}, {"version": expected}))
-        found = outcome.values.get("version") or expected
-        if found != expected:
-            raise InputError(
-                f"the metadata has version {found.decode()}, expected version {METADATA_VERSION}"
-            )
 
     def read_term(self) -> Term | None:
         """Return the current term, or None before the first."""
@@ -86,7 +78,8 @@ class Metadata:
 
     def begin_term(self, observed: Leadership, controller: str) -> Term | None:
         """Make `controller` active if the leadership is still `observed`, or else return None."""
-        term = Term(observed.term.number + 1 if observed.term else 1, controller)
+        number = observed.term.number + 1 if observed.term else 1
+        term = Term(number, controller, self.process_token)
         conditions = {
             "term": encode(observed.term) if observed.term else None,
             "pulse": observed.pulse,

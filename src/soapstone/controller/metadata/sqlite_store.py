@@ -1,11 +1,15 @@
 """The metadata store of the embedded cluster: one SQLite file."""
 
+import logging
 import sqlite3
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
+from soapstone.controller.metadata.checksummed_store import ChecksummedStore, Entry, KeyRange
+from soapstone.controller.metadata.checksums import correct_entry
+from soapstone.controller.metadata.high_water_mark import HighWaterMark
 from soapstone.controller.metadata.store import (
     MetadataUnavailableError,
     Outcome,
@@ -13,46 +17,58 @@ from soapstone.controller.metadata.store import (
     get_prefix_end,
 )
 
+logger = logging.getLogger(__name__)
+
 CACHE_KIBIBYTES = 256
 """A commit uses a few pages. The default cache of 2 MB would slowly fill with old history."""
 
 
-class SqliteStore:
+class SqliteStore(ChecksummedStore):
     """A `MetadataStore` that fsyncs its write-ahead log at every commit."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, mark: HighWaterMark | None = None) -> None:
+        super().__init__(mark)
         self._path = path
         self._lock = threading.Lock()
         with self._translate_errors():
             self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
             self._connection.executescript(
                 "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
-                f"PRAGMA cache_size = -{CACHE_KIBIBYTES};"
-                "CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL)"
+                f"PRAGMA cache_size = -{CACHE_KIBIBYTES}; BEGIN;"
+                "CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL);"
+                "CREATE TABLE IF NOT EXISTS revision (number INTEGER NOT NULL); COMMIT"
             )
+            if self._connection.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
+                self._rebuild_table()
 
-    def read_value(self, key: str) -> bytes | None:
+    def read_stored(self, ranges: Sequence[KeyRange]) -> tuple[list[Entry], int]:
+        query = (
+            "SELECT key, CAST(value AS BLOB) FROM entries WHERE key >= ? AND key < ?"
+            " ORDER BY key LIMIT coalesce(?, -1)"
+        )
         with self._lock, self._translate_errors():
-            return self._select_value(key)
+            entries = [row for item in ranges for row in self._connection.execute(query, item)]
+            return entries, self._select_revision()
 
-    def read_range(self, prefix: str, after: str, limit: int) -> list[tuple[str, bytes]]:
-        query = "SELECT key, value FROM entries WHERE key >= ? AND key < ? ORDER BY key LIMIT ?"
-        parameters = (max(prefix, after + "\x01"), get_prefix_end(prefix), limit)
-        with self._lock, self._translate_errors():
-            return self._connection.execute(query, parameters).fetchall()
-
-    def apply(self, transaction: Transaction) -> Outcome:
+    def apply_stored(self, transaction: Transaction) -> tuple[Outcome, int]:
         with self._lock, self._translate_errors(), self._connection as connection:
             connection.execute("BEGIN IMMEDIATE")
+            revision = self._select_revision()
             values = {key: self._select_value(key) for key in transaction.conditions}
             if values != transaction.conditions:
-                return Outcome(False, values)
+                return Outcome(False, values), revision
             connection.executemany(
                 "DELETE FROM entries WHERE key >= ? AND key < ?",
                 [(prefix, get_prefix_end(prefix)) for prefix in transaction.deleted_prefixes],
             )
+            connection.executemany(
+                "DELETE FROM entries WHERE key = ?", [(key,) for key in transaction.deleted_keys]
+            )
             connection.executemany("REPLACE INTO entries VALUES (?, ?)", transaction.puts.items())
-            return Outcome(True)
+            connection.execute(
+                "REPLACE INTO revision (rowid, number) VALUES (1, ?)", (revision + 1,)
+            )
+            return Outcome(True), revision + 1
 
     def compact(self) -> None:
         with self._lock, self._translate_errors():
@@ -66,8 +82,29 @@ class SqliteStore:
             self._connection.close()
 
     def _select_value(self, key: str) -> bytes | None:
-        row = self._connection.execute("SELECT value FROM entries WHERE key = ?", (key,)).fetchone()
+        query = "SELECT CAST(value AS BLOB) FROM entries WHERE key = ?"
+        row = self._connection.execute(query, (key,)).fetchone()
         return None if row is None else row[0]
+
+    def _select_revision(self) -> int:
+        return self._connection.execute("SELECT coalesce(max(number), 1) FROM revision").fetchone()[
+            0
+        ]
+
+    def _rebuild_table(self) -> None:
+        """SQLite stores each key in the table and its index. The checksums say which is right."""
+        logger.warning("%s fails its integrity check, and is rebuilt from its rows", self._path)
+        query = "SELECT CAST(key AS BLOB), CAST(value AS BLOB) FROM entries NOT INDEXED"
+        with self._connection as connection:
+            connection.execute("BEGIN IMMEDIATE")
+            rows = [row for row in connection.execute(query) if None not in row]
+            connection.execute("DELETE FROM entries")
+            for stored_key, stored in rows:
+                entry = correct_entry(stored_key, stored)
+                key = (entry[0] if entry else stored_key).decode(errors="replace")
+                connection.execute("REPLACE INTO entries VALUES (?, ?)", (key, stored))
+                if key.encode() != stored_key:
+                    self.repaired_keys.add(key)
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:

@@ -1,5 +1,6 @@
 """The contract of a metadata store: linearizable reads and compare-and-swap on byte values."""
 
+from collections.abc import Sequence
 from typing import Protocol
 
 import msgspec
@@ -14,15 +15,24 @@ class MetadataUnavailableError(SoapstoneError):
     """The store did not answer. A transaction may have been applied, or may be applied later."""
 
 
+class DeposedError(SoapstoneError):
+    """Another controller has taken over, or has changed a record."""
+
+
+class RolledBackError(DeposedError):
+    """The store has lost writes that this controller has seen, as after a restore."""
+
+
 class Transaction(msgspec.Struct, frozen=True):
     """If every key of `conditions` has the given value (None: is absent), change keys atomically.
 
-    No key of `puts` may start with one of `deleted_prefixes`.
+    No key of `puts` may be in `deleted_keys`, or start with one of `deleted_prefixes`.
     """
 
     conditions: dict[str, bytes | None] = {}
     puts: dict[str, bytes] = {}
     deleted_prefixes: tuple[str, ...] = ()
+    deleted_keys: tuple[str, ...] = ()
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -40,6 +50,9 @@ class MetadataStore(Protocol):
 
     def read_range(self, prefix: str, after: str, limit: int) -> list[tuple[str, bytes]]:
         """Return the first `limit` entries whose keys have `prefix` and sort after `after`."""
+
+    def read_prefixes(self, prefixes: Sequence[str]) -> list[tuple[str, bytes]]:
+        """Return all entries of each of fewer than `MAX_OPERATIONS` `prefixes` in turn."""
 
     def apply(self, transaction: Transaction) -> Outcome:
         """Apply `transaction` durably if its conditions hold."""

@@ -1,0 +1,196 @@
+"""One member of etcd, through its JSON gateway."""
+
+import math
+import re
+from base64 import b64decode, b64encode
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+from urllib.parse import urljoin, urlsplit
+
+import requests
+from etcd3gw.client import Etcd3Client
+from etcd3gw.exceptions import Etcd3Exception
+
+from soapstone.controller.metadata.checksummed_store import Entry, KeyRange
+from soapstone.controller.metadata.store import Transaction, get_prefix_end
+from soapstone.controller.options import EtcdOptions
+from soapstone.spec.errors import InputError
+
+_ABSENT_KEY = "absent"
+
+
+class MemberError(Exception):
+    """The member did not answer, or refused the request."""
+
+
+class MissingRevisionError(MemberError):
+    """The member has not reached the requested revision, or has compacted it."""
+
+
+class ResponseTooLargeError(Exception):
+    """The JSON gateway of some etcd 3.4 releases limits a response to 4 MiB."""
+
+
+class RangeResult(NamedTuple):
+    """The `entries` at the member's `revision`, and the revision that wrote each of them."""
+
+    entries: list[Entry]
+    modification_revisions: list[int]
+    revision: int
+
+
+class EtcdMember:
+    """A client of the member at `endpoint`. Any request may raise `MemberError`."""
+
+    def __init__(self, endpoint: str, options: EtcdOptions) -> None:
+        self.endpoint = endpoint
+        self._options = options
+        self._client = _build_client(endpoint, options)
+
+    def read_ranges(
+        self, ranges: Sequence[KeyRange], revision: int | None = None, uses_log: bool = False
+    ) -> RangeResult:
+        """Read `ranges` at `revision`, or at the newest one.
+
+        A plain read can be stale after an etcd process has paused (etcd issue 20418). One that
+        `uses_log` cannot: it deletes an absent key, so Raft orders it like a write.
+        """
+        operations = [
+            {"request_range": self._encode_range(r) | {"limit": r.limit, "revision": revision}}
+            for r in ranges
+        ]
+        if uses_log:
+            operations.append({"request_delete_range": {"key": self._encode_key(_ABSENT_KEY)}})
+        response = self.post_request("/kv/txn", {"success": operations})
+        results = response["responses"][: len(ranges)]
+        items = [item for result in results for item in result["response_range"].get("kvs", ())]
+        return RangeResult(
+            [
+                (self._decode_key(item.get("key", "")), b64decode(item.get("value", "")))
+                for item in items
+            ],
+            [int(item.get("mod_revision", 0)) for item in items],
+            int(response["header"]["revision"]),
+        )
+
+    def apply_transaction(self, transaction: Transaction) -> tuple[bool, int]:
+        """Return whether the conditions held on this member, and its revision."""
+        deleted = [
+            self._encode_range(KeyRange(prefix, get_prefix_end(prefix)))
+            for prefix in transaction.deleted_prefixes
+        ]
+        deleted += [{"key": self._encode_key(key)} for key in transaction.deleted_keys]
+        puts = [
+            {"request_put": {"key": self._encode_key(key), "value": b64encode(value).decode()}}
+            for key, value in transaction.puts.items()
+        ]
+        request = {
+            "compare": [self._build_comparison(*item) for item in transaction.conditions.items()],
+            "success": [{"request_delete_range": keys} for keys in deleted] + puts,
+        }
+        response = self.post_request("/kv/txn", request)
+        return bool(response.get("succeeded")), int(response["header"]["revision"])
+
+    def read_used_fraction(self) -> float:
+        """Return the fraction of the member's quota that is in use."""
+        try:
+            used_bytes, quota_bytes = read_space_bytes(
+                self._client.session, self.endpoint, self._options.timeout_seconds
+            )
+        except requests.RequestException as error:
+            raise MemberError(f"no quota was reported ({error})") from error
+        return used_bytes / quota_bytes
+
+    def post_request(self, path: str, request: dict[str, Any]) -> dict[str, Any]:
+        """Send `request` to `path` of the API, and return the response."""
+        try:
+            return self._post_with_token(path, request)
+        except (Etcd3Exception, requests.RequestException) as error:
+            message = _describe_error(error)
+            if "larger than max" in message and "compare" not in request:
+                raise ResponseTooLargeError(message) from error
+            is_missing = "required revision" in message
+            raise (MissingRevisionError if is_missing else MemberError)(message) from error
+
+    def close(self) -> None:
+        """Close the connections."""
+        self._client.session.close()
+
+    def _encode_key(self, key: str) -> str:
+        return b64encode((self._options.prefix + key).encode()).decode()
+
+    def _decode_key(self, text: str) -> str:
+        return b64decode(text).decode(errors="replace").removeprefix(self._options.prefix)
+
+    def _encode_range(self, key_range: KeyRange) -> dict[str, Any]:
+        return {
+            "key": self._encode_key(key_range.start),
+            "range_end": self._encode_key(key_range.end),
+        }
+
+    def _build_comparison(self, key: str, value: bytes | None) -> dict[str, Any]:
+        comparison = {"key": self._encode_key(key), "result": "EQUAL"}
+        if value is None:
+            return comparison | {"target": "CREATE", "create_revision": 0}
+        return comparison | {"target": "VALUE", "value": b64encode(value).decode()}
+
+    def _post_with_token(self, path: str, request: dict[str, Any]) -> Any:
+        """Send `request`, logging in first if there is no token, or again if it has expired."""
+        client = self._client
+        if self._options.user is not None and "Authorization" not in client.session.headers:
+            self._log_in()
+        try:
+            return client.post(client.get_url(path), json=request)
+        except Etcd3Exception as error:
+            if self._options.user is None or "auth" not in _describe_error(error):
+                raise
+        self._log_in()
+        return client.post(client.get_url(path), json=request)
+
+    def _log_in(self) -> None:
+        client = self._client
+        credentials = {"name": self._options.user, "password": self._options.password}
+        response = client.post(
+            client.get_url("/auth/authenticate"), json=credentials, headers={"Authorization": None}
+        )
+        client.session.headers["Authorization"] = response["token"]
+
+
+def read_space_bytes(
+    session: requests.Session, endpoint: str, timeout_seconds: float
+) -> tuple[float, float]:
+    """Return the bytes in use and the quota, from the metrics of the member at `endpoint`.
+
+    Its status lacks the quota, and some versions give it only to root (etcd issue 21663).
+    """
+    response = session.get(urljoin(endpoint, "/metrics"), timeout=timeout_seconds)
+    response.raise_for_status()
+    values = dict(re.findall(r"^etcd_(\w+) (\S+)", response.text, re.MULTILINE))
+    used_bytes = float(values.get("mvcc_db_total_size_in_use_in_bytes", 0))
+    return used_bytes, max(0, float(values.get("server_quota_backend_bytes", 0))) or math.inf
+
+
+def _build_client(endpoint: str, options: EtcdOptions) -> Etcd3Client:
+    url = urlsplit(endpoint)
+    try:
+        is_valid = url.scheme in ("http", "https") and url.hostname and url.port
+    except ValueError:
+        is_valid = False
+    if not is_valid:
+        raise InputError(f"etcd endpoint {endpoint!r} is not of the form http[s]://host:port")
+    client = Etcd3Client(
+        host=url.hostname,
+        port=url.port,
+        protocol=url.scheme,
+        ca_cert=options.ca_file and str(options.ca_file),
+        cert_cert=options.certificate_file and str(options.certificate_file),
+        cert_key=options.key_file and str(options.key_file),
+        timeout=options.timeout_seconds,
+        api_path="/v3/",
+    )
+    client.session.trust_env = False
+    return client
+
+
+def _describe_error(error: Exception) -> str:
+    return str(getattr(error, "detail_text", None) or error)
