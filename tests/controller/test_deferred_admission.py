@@ -1,5 +1,6 @@
 """Jobs that are submitted before any node has joined are checked once the nodes are there."""
 
+import pytest
 from msgspec.structs import replace
 
 from soapstone.client import Client
@@ -14,6 +15,8 @@ from tests.support.controllers import ControllerProcess
 from tests.support.engines import build_cluster
 from tests.support.jobs import build_tiny_job
 from tests.support.stub_nodes import run_stub_nodes
+
+pytestmark = pytest.mark.process
 
 
 def test_early_jobs_are_checked_for_fit_and_quotas(tmp_path):

@@ -22,6 +22,8 @@ from soapstone.transport.frames import encode_frame
 from tests.simulation.world import build_node
 from tests.support.jobs import build_tiny_job
 
+pytestmark = pytest.mark.process
+
 
 @pytest.fixture
 def job(tmp_path):

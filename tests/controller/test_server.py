@@ -23,6 +23,8 @@ from tests.support.commands import wait_until
 from tests.support.controllers import SECRET, TOKEN, ControllerProcess
 from tests.support.etcd import write_certificate
 
+pytestmark = pytest.mark.process
+
 
 @pytest.fixture(scope="module")
 def controller(tmp_path_factory):

@@ -4,6 +4,8 @@ import contextlib
 import os
 import signal
 
+import pytest
+
 from soapstone.client import Client
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.sqlite_store import SqliteStore
@@ -18,6 +20,8 @@ from tests.support.commands import (
     write_job_file,
 )
 from tests.support.commit_gate import block_commit, get_metadata_path
+
+pytestmark = pytest.mark.exclusive
 
 LOCAL_NODE_COUNT, LOST_NODE_COUNT, LAST_STEP = 200, 10, 6
 

@@ -23,6 +23,8 @@ from tests.formats.fixture_job import NODE_OPTIONS, SNAPSHOT_INTERVALS
 from tests.support.commands import get_refusal, read_json, read_steps, run_command
 from tests.support.commit_gate import get_metadata_path
 
+pytestmark = pytest.mark.process
+
 FIXTURE_PATHS = sorted(fixture_job.FIXTURES_PATH.iterdir(), key=lambda path: int(path.name))
 
 

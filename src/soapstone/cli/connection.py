@@ -9,7 +9,7 @@ from pathlib import Path
 from soapstone.client import Client
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.identity import JOB_ID_PREFIX
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import InputError, warn_user
 
 TOKEN_VARIABLE = "SOAPSTONE_TOKEN"
 
@@ -42,6 +42,8 @@ def open_job(
             raise InputError(f"{reference!r} is not a job id or a directory of `soapstone train`")
         yield create_client(address, ca_file), reference
         return
+    if address and address != os.environ.get("SOAPSTONE_ADDRESS"):
+        warn_user(f"--address {address} is not used: {reference} is a directory of `train`")
     with _open_directory(OutputDirectory(Path(reference))) as client:
         statuses = client.list_jobs()
         if not statuses:

@@ -9,7 +9,7 @@ import typer
 
 from soapstone.cli import options
 from soapstone.protocol.checkpoint import HistoryRow
-from soapstone.spec.errors import InputError, prefix_errors
+from soapstone.spec.errors import InputError, prefix_errors, warn_user
 
 
 def run_reference(
@@ -32,6 +32,10 @@ def run_reference(
     from soapstone.outputs.step_log import StepLog
 
     job = resolve_job(job_path, overrides or ())
+    if job.checkpoint.backup_url:
+        warn_user("checkpoint.backup_url: `reference` writes no backups")
+    if job.resources.time_limit_seconds:
+        warn_user("resources.time_limit: `reference` runs to the last step")
     memory_bytes = memory_bytes or read_available_bytes()
     directory = OutputDirectory(output)
     if directory.state_path.exists():

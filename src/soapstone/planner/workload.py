@@ -2,7 +2,9 @@
 
 from math import ceil, sqrt
 
+from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
+from soapstone.spec.plan import MAX_MICRO_BATCH_TOKENS
 
 _MAX_BUDGET_TOKENS = 16384
 """Kernels gain nothing from larger micro-batches, and only longer samples justify them."""
@@ -37,6 +39,11 @@ def get_fill(job: Job, budget_tokens: int) -> float:
 def list_token_budgets(job: Job) -> list[int]:
     """Return the token budgets worth trying, in ascending order."""
     longest, sample_count = job.data.max_sample_tokens, job.global_batch_size
+    if longest > MAX_MICRO_BATCH_TOKENS:
+        raise InputError(
+            f"data.sequence_length = {job.data.sequence_length}: a sample has {longest} tokens; "
+            f"the limit is {MAX_MICRO_BATCH_TOKENS}"
+        )
     multiples = range(1, min(sample_count, max(1, _MAX_BUDGET_TOKENS // longest)) + 1)
     if job.data.packing == "concatenate":
         return [count * longest for count in multiples if sample_count % count == 0]

@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from enum import IntEnum
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -10,6 +10,8 @@ from soapstone.spec.job import SnapshotInterval
 
 StrategyName = Literal["search", "data", "fsdp", "pipeline", "tensor", "3d", "random"]
 ExchangeName = Literal["direct", "ring", "host", "rack"]
+
+MAX_MICRO_BATCH_TOKENS = 1 << 24
 
 MIN_REASSIGNED_SHARE = 3
 """With fewer micro-batches a replica, all are claimed before any difference in speed shows."""
@@ -70,7 +72,7 @@ class Strategy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """
 
     stages: tuple[Stage, ...]
-    micro_batch_tokens: int
+    micro_batch_tokens: Annotated[int, msgspec.Meta(le=MAX_MICRO_BATCH_TOKENS)]
     gradient_exchange: ExchangeName = "direct"
     racks: tuple[int, ...] = ()
     hosts: tuple[int, ...] = ()
@@ -129,7 +131,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     """
 
     version: Literal[1] = 1
-    nodes: tuple[str, ...]
+    nodes: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
     node_count: int
     strategy: Strategy
     schedule: Schedule

@@ -29,6 +29,8 @@ from tests.support.history import generate_row, store_rows
 from tests.support.jobs import build_tiny_job
 from tests.support.stub_nodes import run_stub_nodes
 
+pytestmark = pytest.mark.exclusive
+
 MARKUP_NAME = '<img src=x onerror="document.title=1"> & <b>naïve</b>'
 BROWSER_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--disable-sync"]
 

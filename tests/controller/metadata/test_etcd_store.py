@@ -16,6 +16,8 @@ from tests.support.commands import wait_until
 from tests.support.controllers import TOKEN, ControllerProcess
 from tests.support.etcd import EtcdCluster, call_until_available
 
+pytestmark = pytest.mark.process
+
 
 def post_request(options, path, **body):
     with requests.Session() as session:
