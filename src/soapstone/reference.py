@@ -13,7 +13,7 @@ from numpy.typing import DTypeLike, NDArray
 
 from soapstone.data.job_reader import JobReader
 from soapstone.data.schedule import SampleId, SampleSchedule
-from soapstone.graph.batch import MicroBatch, PassContext, get_block_limit
+from soapstone.graph.batch import MicroBatch, PassContext, PassResults, get_block_limit
 from soapstone.graph.dimension import TreePath, count_merges
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.graph.operator import Access, Matrix, Operator, Pass
@@ -22,11 +22,12 @@ from soapstone.kernels.constants import LANE_COUNT, SCRATCH_BYTES_PER_THREAD
 from soapstone.kernels.rowwise.combine import combine_tree
 from soapstone.kernels.threadpool import pool
 from soapstone.models.build import build_graph
+from soapstone.models.non_finite import PassInspector, build_update_error
 from soapstone.models.weights import load_initial_state
 from soapstone.optimizer import adamw
 from soapstone.optimizer.scale import StepScale
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
-from soapstone.optimizer.step import StepTotals, run_step
+from soapstone.optimizer.step import StepTotals, build_totals, run_step
 from soapstone.spec.errors import DataChangedError, InputError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
@@ -95,12 +96,12 @@ class _GraphWalker:
         # A gradient at a fan-out has one buffer per term until it is read; others have one, at ().
         self._terms: dict[Tensor, dict[TreePath, Matrix]] = defaultdict(dict)
 
-    def run_micro_batch(self, context: PassContext) -> None:
+    def run_micro_batch(self, context: PassContext, inspector: PassInspector | None = None) -> None:
         """Add the loss to `context` and, when training, the gradients to the accumulators."""
         calls = self._list_calls(context)
         last_calls = {a.tensor: call for call in calls for a in call.work.reads + call.work.writes}
         for call in calls:
-            self._run_call(call, context)
+            self._run_call(call, context, inspector)
             for access in call.work.reads + call.work.writes:
                 if last_calls[access.tensor] is call:
                     self._release_buffers(access.tensor)
@@ -123,18 +124,22 @@ class _GraphWalker:
             backward[:0] = [call for call in calls if call.work.phase != Phase.FORWARD]
         return forward + backward
 
-    def _run_call(self, call: _Call, context: PassContext) -> None:
+    def _run_call(self, call: _Call, context: PassContext, inspector: PassInspector | None) -> None:
         work, batch = call.work, context.batch
         for read in work.reads:
             self._sum_terms(read.tensor, batch.row_count)
         paths = [self._graph.get_term_path(call.operator, write.tensor) for write in work.writes]
+        reads = [self._get_view(call, batch, read, ()) for read in work.reads]
+        writes = [self._get_view(call, batch, *t) for t in zip(work.writes, paths, strict=True)]
         work.run(
             context,
-            *(self._get_view(call, batch, read, ()) for read in work.reads),
+            *reads,
             *(self._weights[shard.parameter] for shard in work.weights),
-            *(self._get_view(call, batch, *term) for term in zip(work.writes, paths, strict=True)),
+            *writes,
             *(self._accumulators[shard.parameter] for shard in work.accumulators),
         )
+        if inspector:
+            inspector.check_pass(context, work, call.tokens, reads, writes)
 
     def _get_view(self, call: _Call, batch: MicroBatch, access: Access, path: TreePath) -> Matrix:
         """Return the rows of `access`. A tiled operator's private tensors hold only one tile."""
@@ -172,7 +177,7 @@ class _BufferMeter(_GraphWalker):
         super().__init__(graph, {}, {}, max_rows)
         self.used_bytes: dict[int, int] = defaultdict(int)
 
-    def _run_call(self, call: _Call, context: PassContext) -> None:
+    def _run_call(self, call: _Call, context: PassContext, inspector: PassInspector | None) -> None:
         for read in call.work.reads:
             if len(self._terms[read.tensor]) > 1:
                 total = self._acquire_buffer(read.tensor)
@@ -224,6 +229,7 @@ class ReferenceTrainer:
     """Trains `job` on `thread_count` threads, within `memory_bytes` if that is given.
 
     It starts from the job's initial state, or from a copy of `states`, given in chunk order.
+    `gradient_exponent` is the one with which the next step starts; set it along with `states`.
     """
 
     def __init__(
@@ -234,6 +240,7 @@ class ReferenceTrainer:
         memory_bytes: int | None = None,
     ) -> None:
         self._job, self._thread_count = job, thread_count
+        self.gradient_exponent = job.start_gradient_exponent
         self.graph = graph = build_graph(job)
         self._max_rows = choose_max_rows(job, graph, thread_count, memory_bytes)
         pool.start_threads(thread_count)
@@ -254,24 +261,35 @@ class ReferenceTrainer:
 
     def run_step(self, step: int) -> tuple[StepMetrics, str]:
         """Apply `step` to `states`, and return its metrics and the digest of the new state."""
-        return run_step(self._job, self, step, StepScale()), self.compute_digest(step)
+        metrics = run_step(self._job, self, step, self.gradient_exponent)
+        self.gradient_exponent = metrics.next_gradient_exponent
+        return metrics, self.compute_digest(step)
+
+    def has_samples(self, step: int) -> bool:
+        """Return whether `step` has any sample."""
+        return bool(self._schedule.get_step(step))
 
     def compute_gradients(self, step: int, scale: StepScale) -> StepTotals:
         """Leave the mean gradient of `step` in `gradients`."""
-        totals = self._run_batches([self._schedule.get_step(step)], training=True)
+        totals = self._run_batches(step, scale, [self._schedule.get_step(step)], training=True)
         chunks = zip(self.gradients, self._accumulators, strict=True)
-        return totals._replace(square_sum=adamw.convert_gradients(chunks, totals.target_tokens))
+        square_sum = adamw.convert_gradients(chunks, totals.target_tokens, scale.exponent)
+        return totals._replace(square_sum=square_sum)
 
     def apply_update(self, metrics: StepMetrics) -> None:
-        """Run AdamW on `states`."""
+        """Run AdamW on `states`, unless the step is skipped."""
+        if metrics.is_skipped:
+            return
         update = adamw.build_update(self._job, metrics)
         for chunk in self.graph.chunks:
             number = chunk.number
-            adamw.update_chunk(self.states[number], self.gradients[number], update, chunk)
+            if adamw.update_chunk(self.states[number], self.gradients[number], update, chunk):
+                raise build_update_error(self._job, metrics, chunk.parameter)
 
-    def compute_validation_totals(self, step: int) -> StepTotals:
+    def compute_validation_totals(self, step: int, scale: StepScale) -> StepTotals:
         """Return the totals of all validation samples."""
-        return self._run_batches(self._schedule.iterate_validation_batches(), training=False)
+        batches = self._schedule.iterate_validation_batches()
+        return self._run_batches(step, scale, batches, training=False)
 
     def compute_digest(self, step: int) -> str:
         """Return the digest of `states` as the state after `step`."""
@@ -298,23 +316,28 @@ class ReferenceTrainer:
             for target, values in zip(state, source, strict=True):
                 target[:] = values
 
-    def _run_batches(self, batches: Iterable[Sequence[SampleId]], training: bool) -> StepTotals:
+    def _run_batches(
+        self, step: int, scale: StepScale, batches: Iterable[Sequence[SampleId]], training: bool
+    ) -> StepTotals:
         """Return the totals of `batches`, without `square_sum`. Stop at the first overflow."""
+        job = self._job
         reader = self._reader if training else self._validation_reader
-        loss_sum = 0
+        inspector = PassInspector(job, step, scale) if scale.is_inspected else None
         target_tokens = 0
+        results = PassResults()
         for sample_ids in batches:
             lengths = reader.get_input_counts(sample_ids)
             target_tokens += sum(lengths)
-            block_limit = get_block_limit(sum(-(-n // self._job.token_block) for n in lengths))
+            block_count = sum(-(-length // job.token_block) for length in lengths)
+            block_limit = get_block_limit(block_count, self.graph.max_use_count)
             for group in _group_samples(lengths, self._max_rows):
-                batch = MicroBatch(reader.read_samples(sample_ids[group]), self._job.token_block)
-                context = PassContext(batch, self._job.seed, training, block_limit)
-                self._walker.run_micro_batch(context)
+                batch = MicroBatch(reader.read_samples(sample_ids[group]), job.token_block)
+                context = PassContext(batch, job.seed, training, block_limit, scale.factor)
+                self._walker.run_micro_batch(context, inspector)
+                results.add_results(context)
                 if context.overflow:
-                    return StepTotals(target_tokens, overflow_count=1)
-                loss_sum += context.loss_sum
-        return StepTotals(target_tokens, loss_sum)
+                    return build_totals(target_tokens, results)
+        return build_totals(target_tokens, results)
 
 
 def _group_samples(lengths: Sequence[int], max_rows: int) -> Iterator[slice]:

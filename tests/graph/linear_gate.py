@@ -110,7 +110,9 @@ class LinearGate(Operator):
 
         def accumulate(context, values, sums):
             blocks = context.batch.get_block_boundaries(tokens)
-            context.overflow |= accumulate_column_sums(sums, values, blocks, context.block_limit)
+            context.headroom_mask |= accumulate_column_sums(
+                sums, values, blocks, context.block_limit
+            )
 
         def build_pass(phase, run, reads, **accesses):
             return Pass(phase, run, cost, reads, is_gradient=phase != Phase.FORWARD, **accesses)

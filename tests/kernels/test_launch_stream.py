@@ -5,6 +5,7 @@ import os
 import numpy as np
 import pytest
 
+from soapstone.kernels.constants import OVERFLOW_MASK
 from soapstone.kernels.jit.compiler import Int64Array
 from soapstone.kernels.matmul.products import accumulate_product, multiply
 from soapstone.kernels.threadpool import pool
@@ -74,7 +75,7 @@ def test_threads_that_yield_their_cores_in_mid_job_lose_no_work_and_no_overflow(
             with stream.capture_launches():
                 multiply(values[index + 1], values[index], weights, *tree, transpose_right=True)
                 accumulate_product(sums, spiked, spiked, np.array([0, 128, 300]), 2.0**58)
-            flags.append(stream.pop_result())
+            flags.append(stream.pop_result() & OVERFLOW_MASK)
         return values.tobytes(), sums.tobytes(), flags
 
     thread_count = pool.get_thread_count()

@@ -6,7 +6,7 @@ import ml_dtypes
 import numpy as np
 import pytest
 
-from soapstone.kernels.constants import FIXED_POINT_BITS
+from soapstone.kernels.constants import FIXED_POINT_BITS, OVERFLOW_MASK
 from soapstone.kernels.matmul.products import accumulate_product, multiply
 from soapstone.kernels.threadpool import pool
 
@@ -165,7 +165,8 @@ def test_accumulate_product_equals_the_model(shape, block_lengths, thread_count,
         product = model_chain(left[start:stop].T, right[start:stop], bfloat16)
         expected[:-1, :-1] += np.rint(product * SCALE).astype(np.int64)
     accumulator = padded[:-1, :-1]
-    assert not accumulate_product(accumulator, left, right, boundaries, LIMIT, bfloat16=bfloat16)
+    mask = accumulate_product(accumulator, left, right, boundaries, LIMIT, bfloat16=bfloat16)
+    assert not mask & OVERFLOW_MASK
     np.testing.assert_array_equal(padded, expected)
 
 
@@ -180,17 +181,17 @@ def test_accumulate_product_is_close_to_float64():
 @pytest.mark.parametrize("bfloat16", [False, True])
 @pytest.mark.parametrize("position", [(0, 0), (11, 127), (12, 129)])
 @pytest.mark.parametrize(
-    ("value", "is_flagged"),
-    [(3.0, False), (4.0, True), (-4.0, True), (np.inf, True), (np.nan, True)],
+    ("value", "headroom"),
+    [(0.25, 4), (1.5, 2), (-2.0, 1), (3.0, 1), (4.0, 0), (-4.0, 0), (np.inf, 0), (np.nan, 0)],
 )
-def test_values_at_the_limit_are_flagged(value, is_flagged, position, bfloat16):
+def test_the_mask_gives_the_headroom_of_the_largest_value(value, headroom, position, bfloat16):
     left, right = np.zeros((3, 13), np.float32), np.zeros((3, 130), np.float32)
     left[1, position[0]], right[1, position[1]] = value, 1
     accumulator = np.zeros((13, 130), np.int64)
     boundaries = np.array([0, 2, 3])
     result = accumulate_product(accumulator, left, right, boundaries, 4 * SCALE, bfloat16=bfloat16)
-    assert result == is_flagged
-    assert accumulator.sum() == (0 if is_flagged else 3 * SCALE)
+    assert result & -result == 1 << headroom
+    assert accumulator.sum() == (value * SCALE if headroom else 0)
 
 
 @pytest.mark.parametrize(

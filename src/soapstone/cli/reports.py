@@ -64,7 +64,7 @@ def run_checkpoints(
     rows = [
         (
             str(checkpoint.row.metrics.step),
-            f"{checkpoint.row.metrics.loss:.4f}",
+            "skipped" if (loss := checkpoint.row.metrics.loss) is None else f"{loss:.4f}",
             time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(checkpoint.row.committed_at)),
             checkpoint.row.digest,
             ", ".join(checkpoint.pins),

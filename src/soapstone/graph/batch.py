@@ -7,6 +7,8 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
+from soapstone.kernels.constants import OVERFLOW_MASK
+
 Indices = NDArray[np.int64]
 
 
@@ -51,22 +53,46 @@ class MicroBatch:
         return bisect_left(self._boundary_list, min(budget_row, self.row_count))
 
 
-@dataclass
-class PassContext:
-    """What a pass needs besides its arrays, and the scalars that it reports.
+@dataclass(kw_only=True)
+class PassResults:
+    """The scalars that passes report.
 
-    `block_limit` bounds the magnitude of one token block's fixed-point value. Passes add their
-    blocks' fixed-point losses to `loss_sum`, and set `overflow` when a value exceeds the limit.
+    They add their blocks' fixed-point losses to `loss_sum`, and the results of their accumulating
+    kernels to `headroom_mask` (`kernels/headroom.py`).
+    """
+
+    loss_sum: int = 0
+    headroom_mask: int = 0
+    has_non_finite_loss: bool = False
+
+    @property
+    def overflow(self) -> bool:
+        """Whether a loss or gradient was not finite, or a gradient reached the block limit."""
+        return bool(self.headroom_mask & OVERFLOW_MASK)
+
+    def add_results(self, other: "PassResults") -> None:
+        """Include the results of `other`."""
+        self.loss_sum += other.loss_sum
+        self.headroom_mask |= other.headroom_mask
+        self.has_non_finite_loss |= other.has_non_finite_loss
+
+
+@dataclass
+class PassContext(PassResults):
+    """What a pass needs besides its arrays, and the results of the passes so far.
+
+    `block_limit` bounds the magnitude of one token block's fixed-point gradient. The logit gradient
+    is multiplied by `gradient_scale`.
     """
 
     batch: MicroBatch
     seed: int
     training: bool
     block_limit: float
-    loss_sum: int = 0
-    overflow: bool = False
+    gradient_scale: float = 1.0
 
 
-def get_block_limit(block_count: int) -> float:
-    """Return the limit that keeps a step's sum in int64, for up to two uses of a parameter."""
-    return float(1 << (62 - block_count.bit_length()))
+def get_block_limit(block_count: int, max_use_count: int) -> float:
+    """Return the limit that keeps a sum in int64, for up to `max_use_count` uses of a parameter."""
+    use_bits = max(1, (max_use_count - 1).bit_length())
+    return 2.0 ** (63 - use_bits - block_count.bit_length())

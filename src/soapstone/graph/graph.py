@@ -25,6 +25,7 @@ class Graph:
     def __init__(self, operators: Sequence[Operator]) -> None:
         self.operators = tuple(operators)
         self.use_counts = Counter(p for operator in operators for p in operator.parameters)
+        self.max_use_count = max(self.use_counts.values(), default=1)
         self.parameters = tuple(self.use_counts)
         self.parameter_count = sum(p.region.element_count for p in self.parameters)
         self._consumers: dict[Tensor, list[Operator]] = defaultdict(list)

@@ -90,8 +90,8 @@ def _run_cross_entropy() -> list[np.ndarray]:
     maxima, sums = np.zeros((40, 1), np.float32), np.zeros((40, 2), np.float32)
     cross_entropy.compute_row_maxima(maxima, logits)
     cross_entropy.sum_exponentials(sums, logits, maxima, targets, *_TREE)
-    loss, _ = cross_entropy.sum_losses(maxima, sums, _BLOCKS, _LIMIT)
-    cross_entropy.convert_logits_to_gradient(logits, maxima, sums, targets)
+    loss = cross_entropy.sum_losses(maxima, sums, _BLOCKS)
+    cross_entropy.convert_logits_to_gradient(logits, maxima, sums, targets, 1.0)
     return [np.array(loss), logits]
 
 

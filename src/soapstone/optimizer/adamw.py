@@ -18,7 +18,7 @@ from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 
 SQUARE_SUM_BITS = 256
-"""Sums of squares are scaled by 2 ** SQUARE_SUM_BITS, which makes each an integer below 2 ** 400.
+"""Sums of squares are scaled by 2 ** SQUARE_SUM_BITS, which makes each an integer below 2 ** 600.
 
 A nonzero mean gradient is a float32 of at least 2 ** -92, so its square is a multiple of 2 ** -230.
 """
@@ -39,13 +39,18 @@ class Update(NamedTuple):
 
 
 def convert_gradients(
-    chunks: Iterable[tuple[NDArray[np.float32], NDArray[np.int64]]], target_tokens: int
+    chunks: Iterable[tuple[NDArray[np.float32], NDArray[np.int64]]],
+    target_tokens: int,
+    exponent: int = 0,
 ) -> int:
     """For each (gradient, accumulator) of `chunks`, write the mean gradient and zero the latter.
 
-    Return their scaled sum of squares, which is a term of the `square_sum` of `build_metrics`.
+    The accumulators are scaled by 2 ** -`exponent`. Return the gradients' scaled sum of squares,
+    which is a term of the `square_sum` of `build_metrics`.
     """
-    scale, stream, sums = 1 / (target_tokens << FIXED_POINT_BITS), LaunchStream(), []
+    scale = (1 << exponent) / (target_tokens << FIXED_POINT_BITS)
+    stream = LaunchStream()
+    sums = []
     for gradient, accumulator in chunks:
         with stream.capture_launches():
             sums.append(convert_fixed_point(gradient, accumulator, scale))
@@ -74,6 +79,7 @@ def build_metrics(
 def build_update(job: Job, metrics: StepMetrics) -> Update:
     """Return the coefficients of the step. A `max_gradient_norm` of 0 or inf disables clipping."""
     settings, learning_rate = job.optimizer, metrics.learning_rate
+    assert metrics.gradient_norm is not None
     first_beta, second_beta = settings.betas
     max_norm = settings.max_gradient_norm or math.inf
     vector = Coefficients(
@@ -98,6 +104,9 @@ def _get_bias_correction(beta: float, step: int) -> float:
 
 def update_chunk(
     state: ChunkState, gradient: NDArray[np.float32], update: Update, chunk: Chunk
-) -> None:
-    """Apply the step to `state`, given the mean `gradient` from `convert_gradients`."""
-    apply_adamw(*state, gradient, update.get_coefficients(chunk))
+) -> int:
+    """Apply the step to `state`, given the mean `gradient` from `convert_gradients`.
+
+    Return 1 if the new state is not finite, and otherwise 0.
+    """
+    return apply_adamw(*state, gradient, update.get_coefficients(chunk))

@@ -1,9 +1,36 @@
-"""The power of two by which a step scales its gradients to fit the fixed-point range."""
+"""The power of two by which a step scales its gradients to fit the fixed-point range.
+
+`headroom` is that of the step's largest value (`kernels/headroom.py`). A power of two scales every
+value exactly, so the headroom at one exponent gives that at all others. journal/gradient-scale.md
+has the measurements behind the constants.
+"""
 
 from typing import NamedTuple
 
+from soapstone.spec.job import EXPONENT_INCREMENT
+
+MARGIN_BITS = 6
+"""The exponent falls only as far as leaves more headroom than this."""
+
 
 class StepScale(NamedTuple):
-    """The logit gradient is multiplied by 2 ** -`exponent`, and the sums by its inverse."""
+    """The logit gradient is multiplied by 2 ** -`exponent`, and the sums by its inverse.
+
+    With `is_inspected`, each pass is checked when it ends, and a non-finite activation or loss
+    raises GradientOverflowError. With `is_final` too, so does a gradient that overflows.
+    """
 
     exponent: int = 0
+    is_inspected: bool = False
+    is_final: bool = False
+
+    @property
+    def factor(self) -> float:
+        """The factor of the logit gradient."""
+        return 2.0**-self.exponent
+
+
+def find_lowest_exponent(exponent: int, headroom: int, margin_bits: int = 0) -> int:
+    """Return the lowest exponent, up to `exponent`, whose headroom exceeds `margin_bits`."""
+    decrement_count = max(0, headroom - margin_bits - 1) // EXPONENT_INCREMENT
+    return max(0, exponent - decrement_count * EXPONENT_INCREMENT)

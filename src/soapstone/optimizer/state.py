@@ -16,6 +16,10 @@ class ChunkState(NamedTuple):
     first_moment: NDArray[np.float32]
     second_moment: NDArray[np.float32]
 
+    def is_finite(self) -> bool:
+        """Return whether all weights and moments are finite."""
+        return all(np.isfinite(array).all() for array in self)
+
 
 def hash_chunk(chunk_number: int, step: int, buffers: Iterable[Any]) -> int:
     """Return the XXH3-128 hash of a chunk's number, step and state.

@@ -3,60 +3,151 @@
 Every decision depends only on the job and on exact totals, so all nodes of any plan make it alike.
 """
 
+import logging
 from typing import NamedTuple, Protocol
 
-import msgspec
+from msgspec.structs import replace
 
+from soapstone.graph.batch import PassResults
+from soapstone.kernels.constants import MAX_HEADROOM_BITS
 from soapstone.optimizer import adamw
-from soapstone.optimizer.scale import StepScale
-from soapstone.spec.errors import GradientOverflowError
-from soapstone.spec.job import Job
+from soapstone.optimizer.scale import MARGIN_BITS, StepScale, find_lowest_exponent
+from soapstone.optimizer.schedule import get_learning_rate
+from soapstone.spec.job import EXPONENT_INCREMENT, MAX_EXPONENT, Job
 from soapstone.spec.metrics import StepMetrics
+
+logger = logging.getLogger(__name__)
+
+_HISTOGRAM_DIGIT_BITS = 16
 
 
 class StepTotals(NamedTuple):
     """Exact integer sums over the samples and chunks of one node, or of all nodes.
 
-    `loss_sum` is in fixed point, and `square_sum` is scaled by 2 ** `adamw.SQUARE_SUM_BITS`.
-    Unless `overflow_count` is 0, the other totals are meaningless.
+    `loss_sum` is in fixed point, and `square_sum` is scaled by 2 ** `adamw.SQUARE_SUM_BITS`. Digit
+    h of `headroom_histogram` counts the nodes whose largest value has headroom h. After an
+    overflow, the loss and the gradient are meaningless.
     """
 
     target_tokens: int = 0
     loss_sum: int = 0
     square_sum: int = 0
-    overflow_count: int = 0
+    headroom_histogram: int = 0
+    non_finite_loss_count: int = 0
+
+    @property
+    def headroom(self) -> int:
+        """The headroom of the largest value of any token block."""
+        return _find_lowest_bit(self.headroom_histogram) // _HISTOGRAM_DIGIT_BITS
+
+    @property
+    def has_overflow(self) -> bool:
+        """Whether a loss or a gradient was not finite, or reached the fixed-point limit."""
+        return self.headroom == 0
+
+
+def build_totals(target_tokens: int, results: PassResults) -> StepTotals:
+    """Return the totals of one node, without `square_sum`, from the `results` of its passes."""
+    headroom = _find_lowest_bit(results.headroom_mask | 1 << MAX_HEADROOM_BITS)
+    return StepTotals(
+        target_tokens=target_tokens,
+        loss_sum=results.loss_sum,
+        headroom_histogram=1 << _HISTOGRAM_DIGIT_BITS * headroom,
+        non_finite_loss_count=int(results.has_non_finite_loss),
+    )
+
+
+def _find_lowest_bit(value: int) -> int:
+    return (value & -value).bit_length() - 1
 
 
 class StepBackend(Protocol):
-    """Computes the parts of a step, alone or with other nodes. Totals are those of all nodes."""
+    """Computes the parts of a step, alone or with other nodes. Totals are those of all nodes.
+
+    Each part raises GradientOverflowError for a value that no exponent can make finite.
+    """
+
+    def has_samples(self, step: int) -> bool:
+        """Return whether `step` has any sample. A resume without some files can remove all."""
 
     def compute_gradients(self, step: int, scale: StepScale) -> StepTotals:
         """Compute the mean gradient of `step`. This changes no state, so it may be repeated."""
 
     def apply_update(self, metrics: StepMetrics) -> None:
-        """Advance the state to `metrics.step`, with the gradient that was computed last."""
+        """Advance the state to `metrics.step`: with the last gradient, or unchanged if skipped."""
 
-    def compute_validation_totals(self, step: int) -> StepTotals:
+    def compute_validation_totals(self, step: int, scale: StepScale) -> StepTotals:
         """Return the totals of all validation samples for the weights of `step`."""
 
 
-def run_step(job: Job, backend: StepBackend, step: int, scale: StepScale) -> StepMetrics:
-    """Compute, apply and validate `step`, starting at `scale`, and return its metrics."""
-    totals = _check_totals(step, backend.compute_gradients(step, scale))
-    metrics = adamw.build_metrics(
-        job, step, totals.loss_sum, totals.square_sum, totals.target_tokens
-    )
+def run_step(job: Job, backend: StepBackend, step: int, exponent: int) -> StepMetrics:
+    """Compute, apply and validate `step`, and return its metrics.
+
+    `exponent` is the `next_gradient_exponent` of the previous step.
+    """
+    if step in job.skip_steps or not backend.has_samples(step):
+        metrics = StepMetrics(step, None, None, get_learning_rate(job, step), 0)
+        next_exponent = exponent
+    else:
+        exponent, totals = _compute_scaled_gradients(backend, step, exponent)
+        metrics = adamw.build_metrics(
+            job, step, totals.loss_sum, totals.square_sum, totals.target_tokens
+        )
+        next_exponent = find_lowest_exponent(exponent, totals.headroom, MARGIN_BITS)
+    metrics = replace(metrics, gradient_exponent=exponent, next_gradient_exponent=next_exponent)
     backend.apply_update(metrics)
     if not job.is_validation_step(step):
         return metrics
-    totals = _check_totals(step, backend.compute_validation_totals(step))
-    validation_loss = adamw.get_mean_loss(totals.loss_sum, totals.target_tokens)
-    return msgspec.structs.replace(metrics, validation_loss=validation_loss)
+    return replace(metrics, validation_loss=_compute_validation_loss(backend, metrics))
 
 
-def _check_totals(step: int, totals: StepTotals) -> StepTotals:
-    if totals.overflow_count:
-        raise GradientOverflowError(
-            f"a loss or gradient of step {step} is not finite or exceeds the fixed-point limit"
-        )
-    return totals
+def _compute_scaled_gradients(
+    backend: StepBackend, step: int, start_exponent: int
+) -> tuple[int, StepTotals]:
+    """Compute the gradient of `step`, and return its exponent and totals.
+
+    After a spike, `start_exponent` can be so high that an ordinary gradient rounds to zero. So the
+    step is repeated if its exponent could fall by more than one increment.
+    """
+    while True:
+        exponent, totals = _compute_without_overflow(backend, step, start_exponent)
+        lower_exponent = find_lowest_exponent(exponent, totals.headroom, MARGIN_BITS)
+        if exponent > start_exponent or lower_exponent >= exponent - EXPONENT_INCREMENT:
+            return exponent, totals
+        start_exponent = lower_exponent
+
+
+def _compute_without_overflow(
+    backend: StepBackend, step: int, start_exponent: int
+) -> tuple[int, StepTotals]:
+    """Compute the gradient at the lowest exponent from `start_exponent` on that does not overflow.
+
+    Another exponent gives other bits, and a flipped bit can cause an overflow. So one counts only
+    if the headroom at a higher exponent confirms it. One that recurs unconfirmed raises, and the
+    controller then repeats the step on other nodes.
+    """
+    scale = StepScale(start_exponent)
+    while True:
+        totals = backend.compute_gradients(step, scale)
+        if totals.has_overflow:
+            exponent = min(scale.exponent + EXPONENT_INCREMENT, MAX_EXPONENT)
+            is_final = exponent == MAX_EXPONENT
+            scale = StepScale(exponent, is_final or totals.non_finite_loss_count > 0, is_final)
+            logger.warning("step %d overflowed; repeating it at scale 2^-%d", step, exponent)
+            continue
+        exponent = max(start_exponent, find_lowest_exponent(scale.exponent, totals.headroom))
+        if exponent == scale.exponent:
+            return exponent, totals
+        scale = StepScale(exponent, is_inspected=True, is_final=True)
+        logger.warning("the overflow of step %d is not confirmed; repeating the step", step)
+
+
+def _compute_validation_loss(backend: StepBackend, metrics: StepMetrics) -> float | None:
+    """Return the validation loss. If it is not finite, raise, or for a skipped step return None."""
+    totals = backend.compute_validation_totals(metrics.step, StepScale())
+    if totals.has_overflow:
+        scale = StepScale(is_inspected=not metrics.is_skipped)
+        totals = backend.compute_validation_totals(metrics.step, scale)
+    if totals.has_overflow:
+        return None
+    return adamw.get_mean_loss(totals.loss_sum, totals.target_tokens)

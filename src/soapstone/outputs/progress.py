@@ -87,7 +87,9 @@ class ProgressDisplay:
         if not self._recent_rows:
             return ""
         metrics = self._recent_rows[-1].metrics
-        text = f"  loss {metrics.loss:.4f}"
+        text = "  skipped" if metrics.is_skipped else f"  loss {metrics.loss:.4f}"
+        if metrics.gradient_exponent:
+            text += f"  gradient scale 2^-{metrics.gradient_exponent}"
         if metrics.validation_loss is not None:
             text += f"  validation loss {metrics.validation_loss:.4f}"
         totals = RunTotals(self._recent_rows)

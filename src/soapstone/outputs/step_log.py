@@ -24,9 +24,11 @@ class StepLine(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     """One line of `steps.jsonl`."""
 
     step: int
-    loss: float
+    loss: float | None
     validation_loss: float | None = None
-    gradient_norm: float
+    gradient_norm: float | None
+    gradient_exponent: int = 0
+    next_gradient_exponent: int = 0
     learning_rate: float
     target_tokens: int
     samples: list[tuple[int, int]]

@@ -4,7 +4,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 from soapstone.runtime.monitor import Monitor
-from soapstone.runtime.peers import PartialSums, Peers, TotalSums
+from soapstone.runtime.peers import OverflowNotice, PartialSums, Peers, TotalSums
 
 FAN_OUT = 16
 
@@ -17,21 +17,39 @@ class AllReduce:
         first_child = FAN_OUT * peers.node + 1
         self._children = range(first_child, min(first_child + FAN_OUT, node_count))
         self._received: dict[tuple[type, int], list[list[int]]] = defaultdict(list)
+        self._parents = [(peers.node - 1) // FAN_OUT] if peers.node else []
+        self._overflow_sequence = 0
+        peers.register(OverflowNotice, self._forward_notice)
         peers.register(PartialSums, self._handle_sums)
         peers.register(TotalSums, self._handle_sums)
+
+    @property
+    def has_overflow(self) -> bool:
+        """Whether any node has announced that its term of the next sum reports an overflow."""
+        return self._overflow_sequence > self._sequence
+
+    def announce_overflow(self) -> None:
+        """Set `has_overflow` on all nodes, without waiting for them."""
+        with self._monitor.lock:
+            self._forward_notice(self._peers.node, OverflowNotice(self._sequence + 1))
 
     def sum_integers(self, values: Sequence[int]) -> list[int]:
         """Return the elementwise sum of all nodes' `values`."""
         self._sequence += 1
         rows = [values, *self._receive_sums(PartialSums, len(self._children))]
         totals = [sum(column) for column in zip(*rows, strict=True)]
-        if self._peers.node:
-            parent = (self._peers.node - 1) // FAN_OUT
+        for parent in self._parents:
             self._peers.send(parent, PartialSums(self._sequence, [hex(total) for total in totals]))
             (totals,) = self._receive_sums(TotalSums, 1)
         for child in self._children:
             self._peers.send(child, TotalSums(self._sequence, [hex(total) for total in totals]))
         return totals
+
+    def _forward_notice(self, sender: int, notice: OverflowNotice) -> None:
+        if notice.sequence > self._overflow_sequence:
+            self._overflow_sequence = notice.sequence
+            for neighbor in {*self._parents, *self._children} - {sender}:
+                self._peers.send(neighbor, notice)
 
     def _receive_sums(self, message_type: type, count: int) -> list[list[int]]:
         key = (message_type, self._sequence)

@@ -7,11 +7,13 @@ from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
 from soapstone.data.schedule import SampleSchedule
+from soapstone.graph.batch import PassResults, get_block_limit
 from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.models.build import build_graph
+from soapstone.models.non_finite import PassInspector, build_update_error
 from soapstone.optimizer import adamw
 from soapstone.optimizer.scale import StepScale
-from soapstone.optimizer.step import StepTotals, run_step
+from soapstone.optimizer.step import StepTotals, build_totals, run_step
 from soapstone.program.arena_layout import ArenaLayout
 from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.program.lowering import lower_strategy
@@ -23,7 +25,7 @@ from soapstone.runtime.assignment import Assignment
 from soapstone.runtime.batches import Batch, BatchLoader
 from soapstone.runtime.channels import Channels
 from soapstone.runtime.claims import Claims
-from soapstone.runtime.executor import Executor
+from soapstone.runtime.executor import Executor, PassSettings
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.parameters import Parameters
 from soapstone.runtime.peers import Peers
@@ -51,7 +53,8 @@ class Engine:
     """Trains steps together with the plan's other nodes, and knows nothing of disks or commits.
 
     Fill `states` and call `start`. Then all nodes call `run_step` for each step, for which the
-    engine is the `StepBackend`. `work` describes the last step.
+    engine is the `StepBackend`. `work` describes the last step, and `overflow_count` is the number
+    of computations of the current one that overflowed.
     """
 
     def __init__(
@@ -93,8 +96,10 @@ class Engine:
             plan.has_limited_uplinks,
         )
         channels = Channels(self._peers, monitor)
-        self._executor = Executor(job.seed, arena, self._parameters, channels, monitor)
         self._all_reduce = AllReduce(self._peers, monitor, len(plan.nodes))
+        self._executor = Executor(
+            job.seed, arena, self._parameters, channels, monitor, self._all_reduce
+        )
         self._claims = Claims(self._peers, monitor) if plan.may_reassign else None
         attention_tokens = get_attention_tokens(job, self.graph)
         self._loaders = {
@@ -103,12 +108,14 @@ class Engine:
         }
         self._sample_schedule = SampleSchedule(job)
         self._reader = ThreadPoolExecutor(1, "sample-reader")
-        self._batches: dict[int, Future[Batch]] = {}
+        self._batches: dict[int, Future[Batch | None]] = {}
         self.states = self._parameters.states
         self.gradients = self._parameters.gradients
         self._meter, self.work = WorkMeter(job, templates, len(plan.nodes)), StepWork()
         self._step_end_time: float | None = None
         self._hooks = StepHooks()
+        self._gradient_exponent = 0
+        self.overflow_count = 0
         self._peers.connect(create_mesh)
 
     @property
@@ -138,23 +145,32 @@ class Engine:
         self._offered = self._reader.submit(self._prepare_assignment, number, schedule)
         return self._offered
 
-    def start(self, step: int) -> None:
-        """Declare that `states` hold the update of `step`."""
+    def start(self, step: int, gradient_exponent: int = 0) -> None:
+        """Declare that `states` hold the update of `step`, which left `gradient_exponent`."""
+        self._gradient_exponent = gradient_exponent
         self._parameters.exchange.publish_chunks(step, len(self.graph.chunks))
         self._prepare_step_after(step)
 
     def run_step(self, step: int, hooks: StepHooks | None = None) -> StepMetrics:
         """Apply `step` to `states`, and return its metrics."""
         self._hooks = hooks or StepHooks()
-        return run_step(self._job, self, step, StepScale())
+        metrics = run_step(self._job, self, step, self._gradient_exponent)
+        self._gradient_exponent = metrics.next_gradient_exponent
+        self.overflow_count = 0
+        return metrics
+
+    def has_samples(self, step: int) -> bool:
+        """Return whether `step` has any sample."""
+        return self._get_batch(step) is not None
 
     def compute_gradients(self, step: int, scale: StepScale) -> StepTotals:
         """Leave the mean gradient of `step` in the owners' `gradients`. Only reads `states`."""
         start_time = self._step_end_time or time.monotonic()
-        batch = self._batches.pop(step).result()
+        batch = self._get_batch(step)
+        assert batch is not None
         self._prefetch_batch(step + 1)
         self._meter.start_step(start_time, is_idle=not self._assignment.micro_batches[1])
-        loss_sum, overflow = self._run_batch(batch, training=True)
+        results = self._run_batch(step, scale, batch, training=True)
         self._hooks.before_overwrite()
         # The backward pass completes the last chunks first.
         collector = self._parameters.collector
@@ -162,48 +178,48 @@ class Engine:
             (gradient, collector.wait_for_chunk(step, number, batch.coverage).reshape(-1))
             for number, gradient in reversed(self.gradients.items())
         )
-        square_sum = adamw.convert_gradients(chunks, batch.target_tokens)
+        square_sum = adamw.convert_gradients(chunks, batch.target_tokens, scale.exponent)
         collector.check_step_end()
         offered = self._get_ready_assignment()
-        totals = StepTotals(batch.target_tokens, loss_sum, square_sum, overflow)
+        totals = build_totals(batch.target_tokens, results)._replace(square_sum=square_sum)
         totals, votes = self._sum_over_nodes(totals, offered.number, offered.number**2)
         self._step_end_time = time.monotonic()
         timings = self._executor.timings
         self.work = self._meter.measure_step(step, timings, start_time, self._step_end_time)
+        if totals.has_overflow:
+            self.overflow_count += 1
         # The nodes' numbers are all equal exactly if their variance is zero.
         if offered is not self._assignment and votes[0] ** 2 == self._node_count * votes[1]:
             self._assignment = offered
-            if stale := self._batches.pop(step + 1, None):
-                stale.cancel()
+            while self._batches:
+                self._batches.popitem()[1].cancel()
         return totals
 
     def apply_update(self, metrics: StepMetrics) -> None:
         """Run AdamW on `states`, and publish each chunk's weights as soon as it is updated."""
+        if metrics.is_skipped:
+            self._sum_over_nodes(StepTotals())  # No node still fetches the previous step's weights.
+            self._step_end_time = None
+            self.work = StepWork()
         self._hooks.before_update()
+        self._batches.pop(metrics.step, None)
         self._prepare_step_after(metrics.step)
         self._executor.completed_fraction = 0.0
-        update, stream = adamw.build_update(self._job, metrics), LaunchStream()
-        publish_chunks = self._parameters.exchange.publish_chunks
-        for number, state in self.states.items():
-            with stream.capture_launches():
-                adamw.update_chunk(state, self.gradients[number], update, self.graph.chunks[number])
-            stream.add_callback(functools.partial(publish_chunks, metrics.step, number))
-            self._monitor.progress_count += 1
-        stream.finish_launches()
+        if metrics.is_skipped:
+            self._parameters.exchange.publish_chunks(metrics.step, len(self.graph.chunks))
+        else:
+            self._update_states(metrics)
         self._hooks.after_update(metrics)
 
-    def compute_validation_totals(self, step: int) -> StepTotals:
+    def compute_validation_totals(self, step: int, scale: StepScale) -> StepTotals:
         """Return the totals of all validation samples for the weights of `step`."""
-        loss_sum = 0
+        results = PassResults()
         target_tokens = 0
-        overflow = False
         for sample_ids in self._sample_schedule.iterate_validation_batches():
             batch = self._loaders[False].load_batch(sample_ids, *self._assignment.micro_batches)
-            batch_loss, batch_overflow = self._run_batch(batch, training=False)
-            loss_sum += batch_loss
+            results.add_results(self._run_batch(step, scale, batch, training=False))
             target_tokens += batch.target_tokens
-            overflow |= batch_overflow
-        return self._sum_over_nodes(StepTotals(target_tokens, loss_sum, overflow_count=overflow))[0]
+        return self._sum_over_nodes(build_totals(target_tokens, results))[0]
 
     def close(self) -> None:
         """Close the mesh, and make blocked and later calls raise."""
@@ -212,14 +228,33 @@ class Engine:
         self._parameters.close()
         self._reader.shutdown(wait=False)
 
-    def _run_batch(self, batch: Batch, training: bool) -> tuple[int, bool]:
-        assignment, claims = self._assignment, self._claims
-        arguments = assignment.programs[training], assignment.node_programs[training], batch
+    def _update_states(self, metrics: StepMetrics) -> None:
+        update = adamw.build_update(self._job, metrics)
+        stream = LaunchStream()
+        publish_chunks = self._parameters.exchange.publish_chunks
+        for number, state in self.states.items():
+            with stream.capture_launches():
+                adamw.update_chunk(state, self.gradients[number], update, self.graph.chunks[number])
+            stream.add_callback(functools.partial(publish_chunks, metrics.step, number))
+            self._monitor.progress_count += 1
+        if stream.pop_result():
+            number = next(number for number, state in self.states.items() if not state.is_finite())
+            raise build_update_error(self._job, metrics, self.graph.chunks[number].parameter)
+
+    def _run_batch(self, step: int, scale: StepScale, batch: Batch, training: bool) -> PassResults:
+        assignment = self._assignment
+        claims = self._claims
+        settings = PassSettings(
+            get_block_limit(batch.coverage.block_count, self.graph.max_use_count),
+            scale.factor,
+            PassInspector(self._job, step, scale) if scale.is_inspected else None,
+        )
+        programs = assignment.programs[training], assignment.node_programs[training]
         if training and claims and (queues := assignment.list_queues(batch)):
             claims.open_step(queues)
             if self._node_index in queues:
-                return self._executor.run_claimed(*arguments, claims)
-        return self._executor.run_batch(*arguments)
+                return self._executor.run_claimed(*programs, batch, settings, claims)
+        return self._executor.run_batch(*programs, batch, settings)
 
     def _prepare_assignment(self, number: int, schedule: Schedule) -> Assignment:
         assignment = Assignment(self._lowerings, schedule, self._node_index, number)
@@ -243,10 +278,16 @@ class Engine:
         if step < self._job.last_step or self._job.is_validation_step(step):
             self._parameters.fetch_resident_weights(step)
 
+    def _get_batch(self, step: int) -> Batch | None:
+        self._prefetch_batch(step)
+        return self._batches[step].result()
+
     def _prefetch_batch(self, step: int) -> None:
         job = self._job
-        if step <= job.last_step and step not in self._batches:
-            sample_ids = self._sample_schedule.get_step(step)
-            self._batches[step] = self._reader.submit(
-                self._loaders[True].load_batch, sample_ids, *self._assignment.micro_batches
-            )
+        if step <= job.last_step and step not in self._batches and step not in job.skip_steps:
+            self._batches[step] = self._reader.submit(self._load_batch, step, self._assignment)
+
+    def _load_batch(self, step: int, assignment: Assignment) -> Batch | None:
+        if sample_ids := self._sample_schedule.get_step(step):
+            return self._loaders[True].load_batch(sample_ids, *assignment.micro_batches)
+        return None

@@ -9,11 +9,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from soapstone.graph.batch import PassContext, get_block_limit
+from soapstone.graph.batch import PassContext, PassResults
 from soapstone.graph.operator import Matrix
 from soapstone.kernels.rowwise.combine import combine_tree
 from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.kernels.threadpool.pool import Launch, get_thread_count, record_launches
+from soapstone.models.non_finite import PassInspector
 from soapstone.program.instructions import (
     Clear,
     Combine,
@@ -30,6 +31,7 @@ from soapstone.program.instructions import (
 )
 from soapstone.program.node_program import Action, ActionKind, NodeProgram, Program
 from soapstone.runtime.action_order import iterate_actions
+from soapstone.runtime.all_reduce import AllReduce
 from soapstone.runtime.arena import Arena
 from soapstone.runtime.batches import Batch, FilledBatch
 from soapstone.runtime.channels import Channels
@@ -63,6 +65,14 @@ class TaskTiming(NamedTuple):
         return self.stop_time - self.start_time - self.wait_seconds
 
 
+class PassSettings(NamedTuple):
+    """The fields of `PassContext` that one batch shares, and the inspector of its passes."""
+
+    block_limit: float
+    gradient_scale: float
+    inspector: PassInspector | None
+
+
 class _Binding(NamedTuple):
     """An action in one run of the schedule, with its micro-batch."""
 
@@ -71,34 +81,52 @@ class _Binding(NamedTuple):
     context: PassContext
     coverage: BatchCoverage
     fill: float
+    inspector: PassInspector | None
 
 
 class Executor:
-    """Runs instructions one at a time. Kernels use the thread pool; transfers are asynchronous."""
+    """Runs instructions one at a time. Kernels use the thread pool; transfers are asynchronous.
+
+    Once any node has seen an overflow, the batch's results are useless, so its remaining kernels
+    are skipped. Transfers and flushes still run, which leaves the exchanges ready for a repeat.
+    """
 
     def __init__(
-        self, seed: int, arena: Arena, parameters: Parameters, channels: Channels, monitor: Monitor
+        self,
+        seed: int,
+        arena: Arena,
+        parameters: Parameters,
+        channels: Channels,
+        monitor: Monitor,
+        all_reduce: AllReduce,
     ) -> None:
         self._seed, self._arena, self._parameters = seed, arena, parameters
         self._channels, self._monitor = channels, monitor
+        self._all_reduce = all_reduce
         self._stream, self._run_count = LaunchStream(), 0
         self._micro_batch_seconds: float | None = None
         self.completed_fraction = self._increment = 0.0
         self.timings: list[TaskTiming] = []
 
     def run_batch(
-        self, program: Program, node_program: NodeProgram, batch: Batch
-    ) -> tuple[int, bool]:
-        """Run the node's part of `batch`. Return its fixed-point loss and whether it overflowed."""
-        bindings, contexts = self._bind_actions(node_program, batch, program.lowering.training)
+        self, program: Program, node_program: NodeProgram, batch: Batch, settings: PassSettings
+    ) -> PassResults:
+        """Run the node's part of `batch`, and return the results of its passes."""
+        training = program.lowering.training
+        bindings, contexts = self._bind_actions(node_program, batch, settings, training)
         self._begin_batch(program, [binding.action for binding in bindings], 1)
         for _, run_bindings in itertools.groupby(bindings, lambda binding: binding.run):
             self._run_schedule(program, list(run_bindings))
-        return _sum_losses(contexts)
+        return _sum_results(contexts)
 
     def run_claimed(
-        self, program: Program, node_program: NodeProgram, batch: Batch, claims: Claims
-    ) -> tuple[int, bool]:
+        self,
+        program: Program,
+        node_program: NodeProgram,
+        batch: Batch,
+        settings: PassSettings,
+        claims: Claims,
+    ) -> PassResults:
         """Like `run_batch`, but after its first micro-batch the node runs those that it is given.
 
         All of them use the first one's actions and memory. A claim's answer is needed by the first
@@ -113,15 +141,17 @@ class Executor:
             claims.send_claim(self._micro_batch_seconds)
             get_next = functools.cache(functools.partial(self._await_claim, claims, flushes))
             micro_batch = scheduled.get(number) or batch.read_micro_batch(number)
-            context, coverage, fill = self._bind_micro_batch(micro_batch, batch, training=True)
-            contexts.append(context)
+            bound = self._bind_micro_batch(micro_batch, settings, training=True)
+            contexts.append(bound[0])
             for action in actions:
                 action = action._replace(task=Task(0, number, action.task.phase))
-                self._run_action(program, _Binding(0, action, context, coverage, fill), get_next)
-            self._micro_batch_seconds = sum(t.busy_seconds for t in self.timings[-len(actions) :])
+                self._run_action(program, _Binding(0, action, *bound), get_next)
+            if not self._all_reduce.has_overflow:
+                timings = self.timings[-len(actions) :]
+                self._micro_batch_seconds = sum(timing.busy_seconds for timing in timings)
             number = get_next()
         self._run_count += 1
-        return _sum_losses(contexts)
+        return _sum_results(contexts)
 
     def _run_schedule(self, program: Program, bindings: list[_Binding]) -> None:
         actions = [binding.action for binding in bindings]
@@ -164,8 +194,10 @@ class Executor:
                 self._monitor.progress_count += 1
                 self.completed_fraction += self._increment
         finally:
-            # The kernels of passes return True only for a fixed-point overflow.
-            binding.context.overflow |= self._stream.pop_result()
+            binding.context.headroom_mask |= self._stream.pop_result()
+        # An inspector would take the unwritten outputs of skipped kernels for results.
+        if binding.context.overflow and not binding.inspector:
+            self._all_reduce.announce_overflow()
         if binding.action.kind == ActionKind.RUN:
             waited = self._monitor.wait_seconds - earlier_wait_seconds
             task, cpu_seconds = binding.action.task, time.thread_time() - start_cpu_seconds
@@ -174,13 +206,15 @@ class Executor:
             )
 
     def _bind_micro_batch(
-        self, micro_batch: FilledBatch, batch: Batch, training: bool
-    ) -> tuple[PassContext, BatchCoverage, float]:
-        (tokens, fill), limit = micro_batch, get_block_limit(batch.coverage.block_count)
-        return PassContext(tokens, self._seed, training, limit), BatchCoverage(tokens), fill
+        self, micro_batch: FilledBatch, settings: PassSettings, training: bool
+    ) -> tuple[PassContext, BatchCoverage, float, PassInspector | None]:
+        tokens, fill = micro_batch
+        block_limit, gradient_scale, inspector = settings
+        context = PassContext(tokens, self._seed, training, block_limit, gradient_scale)
+        return context, BatchCoverage(tokens), fill, inspector
 
     def _bind_actions(
-        self, node_program: NodeProgram, batch: Batch, training: bool
+        self, node_program: NodeProgram, batch: Batch, settings: PassSettings, training: bool
     ) -> tuple[list[_Binding], list[PassContext]]:
         """Repeat the actions for each run of the schedule, without those of empty micro-batches."""
         bindings: list[_Binding] = []
@@ -188,9 +222,9 @@ class Executor:
         for micro_batches in batch.runs:
             self._run_count += 1
             bound = {
-                n: self._bind_micro_batch(b, batch, training) for n, b in micro_batches.items()
+                n: self._bind_micro_batch(b, settings, training) for n, b in micro_batches.items()
             }
-            contexts += [context for context, _, _ in bound.values()]
+            contexts += [context for context, *_ in bound.values()]
             bindings += [
                 _Binding(self._run_count, action, *bound[action.task.micro_batch])
                 for action in node_program.actions
@@ -212,6 +246,8 @@ class Executor:
             yield from [(item, self._record_launches(binding, item)) for item in window]
 
     def _record_launches(self, binding: _Binding, instruction: Instruction) -> list[Launch]:
+        if self._all_reduce.has_overflow:
+            return []
         with record_launches() as launches:
             if type(instruction) is Compute:
                 self._call_pass(binding, instruction)
@@ -272,9 +308,12 @@ class Executor:
             if not parameters.has_weights(use):
                 stream.finish_launches()
             parameters.wait_for_weights(use)
+        rows = binding.context.batch.get_rows(compute.tokens)
+        if rows.start == rows.stop:
+            return
         locks = []
         try:
-            for use in compute.accumulators if launches else ():
+            for use in compute.accumulators:
                 lock = parameters.locks[use.shard]
                 if not lock.acquire(blocking=False):
                     stream.finish_launches()
@@ -285,6 +324,14 @@ class Executor:
         finally:
             for lock in locks:
                 stream.add_callback(lock.release)
+        if binding.inspector:
+            self._inspect_pass(binding.inspector, binding, compute)
+
+    def _inspect_pass(self, inspector: PassInspector, binding: _Binding, compute: Compute) -> None:
+        binding.context.headroom_mask |= self._stream.pop_result()
+        reads = [self._get_matrix(binding, view) for view in compute.reads]
+        writes = [self._get_matrix(binding, view) for view in compute.writes]
+        inspector.check_pass(binding.context, compute.work, compute.tokens, reads, writes)
 
     def _start_launches(self, launches: list[Launch]) -> None:
         for launch in launches:
@@ -308,5 +355,8 @@ def _count_resident_flushes(actions: list[Action]) -> Counter[ParameterUse]:
     return Counter(i.use for i in instructions if type(i) is Flush and not i.use.buffer)
 
 
-def _sum_losses(contexts: list[PassContext]) -> tuple[int, bool]:
-    return sum(c.loss_sum for c in contexts), any(c.overflow for c in contexts)
+def _sum_results(contexts: list[PassContext]) -> PassResults:
+    results = PassResults()
+    for context in contexts:
+        results.add_results(context)
+    return results

@@ -111,6 +111,12 @@ class TotalSums(_Message):
     values: list[str]
 
 
+class OverflowNotice(_Message):
+    """A node has seen an overflow, so the passes before the sums of `sequence` can be skipped."""
+
+    sequence: int
+
+
 Message = (
     ActivationCredit
     | ActivationData
@@ -124,6 +130,7 @@ Message = (
     | ClaimAnswer
     | PartialSums
     | TotalSums
+    | OverflowNotice
 )
 _M = TypeVar("_M", bound=Message)
 _DECODER = msgspec.msgpack.Decoder(Message)

@@ -12,12 +12,15 @@ import msgspec
 from soapstone.spec.job import Dataset, InputFile, Job, Model, Optimizer, Segment, TokenFile
 
 _IGNORED_FIELDS: dict[type, set[str]] = {
-    Job: {"name", "checkpoint", "resources"},
+    Job: {"name", "checkpoint", "resources", "skip_steps"},
     Model: {"tokenizer", "attachments", "tokenizer_hashes", "generation_config", "sources"},
     Dataset: {"checked_at_ns"},
     InputFile: {"url", "version", "content_hash", "stamp", "blocks"},
 }
-"""Fields that do not affect the result. Files count by content, not by location."""
+"""Fields that do not affect the result. Files count by content, not by location.
+
+`skip_steps` may be extended while a job runs, so each checkpoint stores it instead.
+"""
 
 _VERSION_1_OPTIONAL_FIELDS: dict[type, set[str]] = {
     Job: {

@@ -14,8 +14,17 @@ from soapstone.spec.settings import (
 
 MAX_SNAPSHOT_INTERVAL = 32
 
+EXPONENT_INCREMENT = 8
+"""Every gradient exponent (`optimizer/scale.py`) is a multiple of this; an overflow adds it."""
+
+MAX_EXPONENT = 88
+"""With a larger one, a mean gradient could exceed float32, and the logit gradient underflow it."""
+
 SnapshotInterval = Annotated[int, msgspec.Meta(ge=1, le=MAX_SNAPSHOT_INTERVAL)]
 BlockId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$", max_length=32)]
+GradientExponent = Annotated[
+    int, msgspec.Meta(ge=0, le=MAX_EXPONENT, multiple_of=EXPONENT_INCREMENT)
+]
 Beta = Annotated[float, msgspec.Meta(ge=0, lt=1)]
 
 
@@ -263,6 +272,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     The job trains steps `start_step + 1` to `last_step`. Step N takes `global_batch_size`
     positions of the sample order from `start_position + (N - start_step - 1) * global_batch_size`,
     and none from `stop_position` on. Without `mixture`, the order has one source, `data`.
+    `skip_steps` consume their samples and apply no update.
     """
 
     name: str
@@ -281,6 +291,8 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     stop_position: int | None = None
     mixture: Mixture | None = None
     initial_state: InitialState | None = None
+    start_gradient_exponent: GradientExponent = 0
+    skip_steps: tuple[PositiveInt, ...] = ()
     validation: Dataset | None = None
     validate_every: int | None = None
     checkpoint: Checkpoint = Checkpoint()

@@ -3,12 +3,24 @@
 import msgspec
 
 
-class StepMetrics(msgspec.Struct, frozen=True):
-    """The scalars of one step. `gradient_norm` is the norm before clipping."""
+class StepMetrics(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The scalars of one step. `gradient_norm` is the norm before clipping.
+
+    A skipped step has no `loss`, no `gradient_norm` and no `target_tokens`. The step's gradient was
+    computed at scale 2 ** -`gradient_exponent`. `next_gradient_exponent` is part of the training
+    state: the next step starts with it.
+    """
 
     step: int
-    loss: float
-    gradient_norm: float
+    loss: float | None
+    gradient_norm: float | None
     learning_rate: float
     target_tokens: int
     validation_loss: float | None = None
+    gradient_exponent: int = 0
+    next_gradient_exponent: int = 0
+
+    @property
+    def is_skipped(self) -> bool:
+        """Whether the step left the weights and moments unchanged."""
+        return self.loss is None

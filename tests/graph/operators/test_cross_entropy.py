@@ -58,7 +58,7 @@ def test_non_finite_logit_is_flagged(value, degree):
     assert run_loss((source, weight), degree=degree, training=False)[0].overflow
 
 
-def test_block_loss_above_the_limit_is_flagged():
-    assert run_loss(generate_loss_inputs(), training=False, limit=2.0**FIXED_POINT_BITS * 50)[
-        0
-    ].overflow
+def test_the_loss_has_no_fixed_point_limit():
+    context = run_loss(generate_loss_inputs(), training=False, limit=2.0**FIXED_POINT_BITS * 50)[0]
+    assert not context.overflow
+    assert context.loss_sum == run_loss(generate_loss_inputs())[0].loss_sum

@@ -17,13 +17,15 @@ class Point(msgspec.Struct, frozen=True, kw_only=True):
     """`step_count` consecutive steps that end at `step`.
 
     `loss` and `step_seconds` are means. `validation_loss` is the last one among the steps.
+    The losses leave out the `skipped_count` skipped steps, and are None if those are all.
     """
 
     step: int
     step_count: int
-    loss: float
-    min_loss: float
-    max_loss: float
+    skipped_count: int
+    loss: float | None
+    min_loss: float | None
+    max_loss: float | None
     validation_loss: float | None
     target_tokens: int
     step_seconds: float
@@ -42,6 +44,7 @@ def summarize_row(row: HistoryRow) -> Point:
     return Point(
         step=metrics.step,
         step_count=1,
+        skipped_count=int(metrics.is_skipped),
         loss=metrics.loss,
         min_loss=metrics.loss,
         max_loss=metrics.loss,
@@ -55,13 +58,17 @@ def merge_points(first: Point, second: Point) -> Point:
     """Return the point of the steps of `first` followed by those of `second`."""
     step_count = first.step_count + second.step_count
     weight = second.step_count / step_count
+    skipped_count = first.skipped_count + second.skipped_count
+    points = (first, second)
+    loss_sum = sum((p.loss or 0.0) * (p.step_count - p.skipped_count) for p in points)
     validated = first if second.validation_loss is None else second
     return Point(
         step=second.step,
         step_count=step_count,
-        loss=first.loss + weight * (second.loss - first.loss),
-        min_loss=min(first.min_loss, second.min_loss),
-        max_loss=max(first.max_loss, second.max_loss),
+        skipped_count=skipped_count,
+        loss=loss_sum / (step_count - skipped_count) if skipped_count < step_count else None,
+        min_loss=min((p.min_loss for p in points if p.min_loss is not None), default=None),
+        max_loss=max((p.max_loss for p in points if p.max_loss is not None), default=None),
         validation_loss=validated.validation_loss,
         target_tokens=first.target_tokens + second.target_tokens,
         step_seconds=first.step_seconds + weight * (second.step_seconds - first.step_seconds),

@@ -28,7 +28,7 @@ class Bias(Operator):
             from soapstone.kernels.rowwise.bias import compute_bias_gradients
 
             blocks = context.batch.get_block_boundaries(tokens)
-            context.overflow |= compute_bias_gradients(
+            context.headroom_mask |= compute_bias_gradients(
                 source_gradient, sums, gradient, blocks, context.block_limit
             )
 

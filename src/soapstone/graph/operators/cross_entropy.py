@@ -7,6 +7,7 @@ from soapstone.graph.dimension import build_uncut_dimension
 from soapstone.graph.operator import Cost, Matrix, Operator, Pass, Shard, build_access
 from soapstone.graph.operators.linear import Linear
 from soapstone.graph.tensor import Parameter, Tensor
+from soapstone.kernels.constants import OVERFLOW_MASK
 from soapstone.spec.plan import Phase
 
 _MIN_TILE_TOKENS = 1024
@@ -72,27 +73,38 @@ class LinearCrossEntropy(Operator):
             from soapstone.kernels.rowwise.cross_entropy import sum_losses
             from soapstone.kernels.threadpool.pool import submit_launch
 
-            def add_loss() -> bool:
-                blocks = context.batch.get_block_boundaries(tokens)
-                loss_sum, overflow = sum_losses(maxima, sums, blocks, context.block_limit)
+            def add_loss() -> int:
+                loss_sum = sum_losses(maxima, sums, context.batch.get_block_boundaries(tokens))
+                if loss_sum is None:
+                    context.has_non_finite_loss = True
+                    return OVERFLOW_MASK
                 context.loss_sum += loss_sum
-                return overflow
+                return 0
 
             if vocabulary.start == 0:
-                context.overflow |= submit_launch(add_loss)
+                context.headroom_mask |= submit_launch(add_loss)
 
         def run_gradient(
             context: PassContext, logits: Matrix, maxima: Matrix, sums: Matrix
         ) -> None:
             from soapstone.kernels.rowwise.cross_entropy import convert_logits_to_gradient
 
-            convert_logits_to_gradient(logits, maxima, sums, get_targets(context))
+            targets = get_targets(context)
+            convert_logits_to_gradient(logits, maxima, sums, targets, context.gradient_scale)
 
         def run_fused(context: PassContext, logits: Matrix, maxima: Matrix, sums: Matrix) -> None:
             from soapstone.kernels.rowwise.cross_entropy import compute_softmax
 
             targets = get_targets(context)
-            compute_softmax(maxima, sums, logits, targets, *tree, convert=context.training)
+            compute_softmax(
+                maxima,
+                sums,
+                logits,
+                targets,
+                *tree,
+                convert=context.training,
+                scale=context.gradient_scale,
+            )
 
         def build_cost(flops_per_logit: float, bytes_per_logit: float) -> Cost:
             logit_count = len(tokens) * vocabulary.size

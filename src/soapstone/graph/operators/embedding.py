@@ -64,7 +64,7 @@ class Embedding(Operator):
             from soapstone.kernels.rowwise.embedding import accumulate_rows
 
             token_limit = context.block_limit / self._token_block
-            context.overflow |= accumulate_rows(
+            context.headroom_mask |= accumulate_rows(
                 sums, gradient, get_indices(context), rows.start, token_limit, self._padding_index
             )
 

@@ -79,7 +79,7 @@ class Linear(Operator):
             from soapstone.kernels.matmul.products import accumulate_product
 
             blocks = context.batch.get_block_boundaries(tokens)
-            context.overflow |= accumulate_product(
+            context.headroom_mask |= accumulate_product(
                 sums, left, right, blocks, context.block_limit, bfloat16=self._bfloat16
             )
 

@@ -44,7 +44,7 @@ class _Norm(Operator):
             from soapstone.kernels.rowwise.norm import compute_norm_gradients
 
             blocks = context.batch.get_block_boundaries(tokens)
-            context.overflow |= compute_norm_gradients(
+            context.headroom_mask |= compute_norm_gradients(
                 source_gradient,
                 sums,
                 gradient,

@@ -138,8 +138,8 @@ def _get_empty_block() -> Block:
 @inline_function
 def _run_unit(
     product: _Product, unit: _Unit, share: float, scratch: int, stack: int, pipelines: Any
-) -> tuple[bool, Any]:
-    """Multiply the tiles of a unit; return the overflow flag and the advanced pipelines.
+) -> tuple[int, Any]:
+    """Multiply the tiles of a unit; return the headroom mask and the advanced pipelines.
 
     It packs the fraction `share` of what is missing of the next right operand.
     """
@@ -160,7 +160,7 @@ def _run_unit(
         unit.left.index_count,
         unit.right.index_count * element_bytes,
     )
-    is_flagged = multiply_strip(
+    mask = multiply_strip(
         scratch,
         steps[unit.left.first_step : unit.left.stop_step],
         left.buffer,
@@ -171,7 +171,7 @@ def _run_unit(
         (start, end),
         (product.accumulate, product.limit, product.left.bfloat16, product.tile_locks),
     )
-    return is_flagged, (left, right)
+    return mask, (left, right)
 
 
 @inline_function
@@ -188,11 +188,11 @@ def _wait_for_inputs(product: _Product, unit: _Unit, index: int, queue: int) -> 
 
 @inline_function
 def _drain_queue(
-    product: _Product, queue: int, control: int, scratch: int, stack: int, is_flagged: bool
-) -> tuple[bool, bool]:
+    product: _Product, queue: int, control: int, scratch: int, stack: int, mask: int
+) -> tuple[int, bool]:
     """Claim and run units of the queue table's row at the address `queue` until none is left.
 
-    Return the updated overflow flag `is_flagged`, and whether the thread still has its ticket.
+    Return the updated headroom mask `mask`, and whether the thread still has its ticket.
     """
     empty, steps = _get_empty_block(), product.steps
     buffer = scratch + partition.PACKED_LEFT
@@ -218,16 +218,16 @@ def _drain_queue(
             _wait_for_inputs(product, unit, index, queue)
         # Other threads have claimed the units in between, and will presumably keep doing so.
         share = (next_index - index) * STRIP_ROWS / (unit.stop_row - unit.left.first_index)
-        flag, (left, right) = _run_unit(product, unit, share, scratch, stack, (left, right))
-        is_flagged |= flag
+        unit_mask, (left, right) = _run_unit(product, unit, share, scratch, stack, (left, right))
+        mask |= unit_mask
         system.atomic_exchange(product.finished_flags + 8 * index, 1)
         system.atomic_add(queue + 8 * partition.FINISHED_UNIT, 1)
         index = next_index
         if will_yield:
-            if not dispatch.yield_ticket(control, scratch, np.int64(is_flagged)):
-                return is_flagged, False
+            if not dispatch.yield_ticket(control, scratch, mask):
+                return mask, False
             index = system.atomic_add(queue + 8 * partition.NEXT_UNIT, 1)
-    return is_flagged, True
+    return mask, True
 
 
 @inline_function
@@ -273,7 +273,7 @@ def multiply_queues(
     finished_flags: Int64Array,
     tile_locks: int,
     control: int,
-) -> bool:
+) -> int:
     """Drain one queue, then steal units from others.
 
     Queue i's block stack is in the scratch memory of thread i, whichever threads drain it.
@@ -317,13 +317,15 @@ def multiply_queues(
     )
     thread = dispatch.get_thread_index(control, scratch)
     own_index = _claim_queue(queues, thread)
-    is_flagged, index, has_work = False, own_index, True
+    mask = 0
+    index = own_index
+    has_work = True
     while has_work:
         queue = simd.get_row_address(queues, index)
         system.atomic_add(queue + 8 * partition.THIEF_COUNT, index != own_index)
         stack = scratch + (index - thread) * SCRATCH_BYTES_PER_THREAD + partition.BLOCK_STACK
-        is_flagged, has_ticket = _drain_queue(product, queue, control, scratch, stack, is_flagged)
+        mask, has_ticket = _drain_queue(product, queue, control, scratch, stack, mask)
         if not has_ticket:
             break
         index, has_work = _find_fullest_queue(queues)
-    return is_flagged
+    return mask

@@ -52,16 +52,16 @@ def accumulate_product(
     limit: float,
     *,
     bfloat16: bool = False,
-) -> bool:
+) -> int:
     """Add `left[block].T @ right[block]` in fixed point, rounded half to even, for each row block.
 
-    Each block's sum is one FMA chain from +0 in increasing row order. Return True if any scaled
-    value is not finite or has a magnitude of at least `limit`; such a value adds zero.
+    Each block's sum is one FMA chain from +0 in increasing row order. Return the headroom mask. A
+    scaled value that is not finite or has a magnitude of at least `limit` adds zero.
     """
     _check_output(accumulator, np.int64, (left.shape[1], right.shape[1]))
     _check_boundaries(block_boundaries, len(left), len(right))
     if len(left) == 0:
-        return False
+        return 0
     schedule = build_schedule(_get_bytes(block_boundaries), None, bfloat16)
     return _run_schedule(
         schedule, accumulator, left, right, len(left), False, True, limit, bfloat16
@@ -99,9 +99,9 @@ def _run_schedule(
     accumulate: bool,
     limit: float,
     bfloat16: bool,
-) -> bool:
+) -> int:
     if output.size == 0:
-        return False
+        return 0
     threads = pool.get_pool()
     partition = build_partition(
         (*output.shape, sum_length),

@@ -5,7 +5,8 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from soapstone.kernels import simd
-from soapstone.kernels.constants import FIXED_POINT_BITS
+from soapstone.kernels.constants import OVERFLOW_MASK
+from soapstone.kernels.headroom import compute_headroom_mask, update_peaks
 from soapstone.kernels.jit.compiler import inline_function, native_function
 from soapstone.kernels.matmul.packing import (
     PANEL_ROW_BYTES,
@@ -76,9 +77,9 @@ def _prefetch_output(output: Region) -> None:
 
 
 @inline_function
-def _write_output(output: Region, source: int, accumulate: bool, limit: float) -> bool:
-    """Copy a stored tile to the output, or add it in fixed point; return the overflow flag."""
-    is_flagged = False
+def _write_output(output: Region, source: int, accumulate: bool, limit: float) -> int:
+    """Copy a stored tile to the output, or add it in fixed point; return the headroom mask."""
+    peaks = simd.broadcast(np.int32, 0)
     column_count = output.row_bytes >> (3 if accumulate else 2)
     for row in range(output.row_count):
         address = output.address + row * output.stride
@@ -86,12 +87,12 @@ def _write_output(output: Region, source: int, accumulate: bool, limit: float) -
             values = simd.load(np.float32, source + row * PANEL_ROW_BYTES + 4 * column)
             count = column_count - column
             if accumulate:
-                is_flagged |= simd.accumulate_fixed_point(
-                    address + 8 * column, values, limit, count
-                )
+                simd.accumulate_fixed_point(address + 8 * column, values, limit, count)
+                is_valid = simd.get_lane_indices(np.int32) < count
+                peaks = simd.select(is_valid, update_peaks(peaks, values), peaks)
             else:
                 simd.store_masked(address + 4 * column, values, count)
-    return is_flagged
+    return compute_headroom_mask(peaks, limit) if accumulate else 0
 
 
 @inline_function
@@ -110,13 +111,12 @@ def _multiply_tile(
     output: Region,
     patches: _Patches,
     options: Any,
-) -> tuple[bool, _Patches]:
-    """Run one group's steps for one tile; return the overflow flag and the advanced `patches`."""
+) -> tuple[int, _Patches]:
+    """Run one group's steps for one tile; return the headroom mask and the advanced `patches`."""
     accumulate, limit, bfloat16, tile_locks = options
     is_whole = output.row_count == TILE_ROWS and output.row_bytes == PANEL_ROW_BYTES << accumulate
-    # A tile whose norm is below half the limit needs no check of each value.
-    square_bound = np.float32((min(limit, 2.0**63) * 0.5 ** (FIXED_POINT_BITS + 1)) ** 2)
-    is_flagged, lock = False, _get_tile_lock(tile_locks, output)
+    headroom_mask = 0
+    lock = _get_tile_lock(tile_locks, output)
     if tile_locks:
         simd.prefetch_for_write(lock)
     for index in range(len(steps)):
@@ -140,19 +140,23 @@ def _multiply_tile(
         destination = steps[index, DESTINATION]
         stack = block_stack if destination == TO_BLOCK_STACK else local_stack
         is_direct = destination == TO_OUTPUT and is_whole
+        tile_mask = 0
+        if is_direct and accumulate:
+            tile_mask = compute_headroom_mask(tiles.get_tile_peaks(tile), limit)
         while tile_locks and system.atomic_exchange(lock, 1):
             system.pause_cpu()  # A call, such as `yield_cpu`, would make LLVM spill every tile.
         if is_direct and not accumulate:
             tiles.store_tile(output.address, output.stride, tile)
-        elif is_direct and tiles.is_tile_below(tile, square_bound):
+        elif is_direct and tile_mask != OVERFLOW_MASK:
             tiles.accumulate_tile(output.address, output.stride, tile)
         else:
             tiles.store_tile(stack + level * TILE_BYTES, PANEL_ROW_BYTES, tile)
             if destination == TO_OUTPUT:
-                is_flagged |= _write_output(output, stack + level * TILE_BYTES, accumulate, limit)
+                tile_mask = _write_output(output, stack + level * TILE_BYTES, accumulate, limit)
+        headroom_mask |= tile_mask
         if tile_locks:
             system.atomic_store(lock, 0)
-    return is_flagged, patches
+    return headroom_mask, patches
 
 
 class Stacks(NamedTuple):
@@ -175,7 +179,7 @@ def multiply_strip(
     has_output: bool,
     patch_list: tuple[int, int],
     options: Any,
-) -> bool:
+) -> int:
     """Run one group's steps for the tiles of `output`, and pack the patches of `patch_list`.
 
     The rows of `panels` are the right operand's panels. The patches are spread over the whole time.
@@ -189,7 +193,9 @@ def multiply_strip(
     is_emulated = bfloat16 and not HAS_BFLOAT16_PAIRS
     interval = max(1, word_count // (_ITERATION_WORDS * (patch_count + 1)))
     patches = _Patches(entry, entry if is_emulated else end, interval, interval)
-    is_flagged, stack, row_bytes = False, stacks.address, PANEL_ROW_BYTES << accumulate
+    headroom_mask = 0
+    stack = stacks.address
+    row_bytes = PANEL_ROW_BYTES << accumulate
     for row in range(0, output.row_count, TILE_ROWS):
         for index in range(panels.row_count):
             tile_output = Region(
@@ -202,7 +208,7 @@ def multiply_strip(
                 _prefetch_output(tile_output)
             for offset in range(stacks.first_byte, stacks.stop_byte, 64):
                 simd.prefetch_for_write(stack + stacks.stride + offset)
-            flag, patches = _multiply_tile(
+            tile_mask, patches = _multiply_tile(
                 scratch + LOCAL_STACK,
                 steps,
                 left + row * PACKED_LEFT_STRIDE,
@@ -212,10 +218,11 @@ def multiply_strip(
                 patches,
                 options,
             )
-            is_flagged, stack = is_flagged | flag, stack + stacks.stride
+            headroom_mask |= tile_mask
+            stack += stacks.stride
             if is_emulated:
                 stop = min(patches.entry + (patch_count // tile_count + 1) * PATCH_BYTES, end)
                 run_patches(patches.entry, stop, bfloat16)
                 patches = _Patches(stop, stop, interval, interval)
     run_patches(patches.entry, end, bfloat16)
-    return is_flagged
+    return headroom_mask

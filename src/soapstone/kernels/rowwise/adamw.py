@@ -97,9 +97,11 @@ def _update_segment(
     step_size: np.float32,
     root_scale: np.float32,
     epsilon: np.float32,
-) -> None:
+) -> bool:
     start = item * _SEGMENT_ELEMENTS
     stop = min(start + _SEGMENT_ELEMENTS, len(gradient))
+    # A product with zero is NaN exactly if its other factor is not finite.
+    zeros = simd.broadcast(np.float32, 0.0)
     for index in range(start, stop, LANE_COUNT):
         clipped = load_columns(simd.get_address(gradient), index, stop) * gradient_scale
         first = load_columns(simd.get_address(first_moment), index, stop)
@@ -112,6 +114,8 @@ def _update_segment(
         store_columns(simd.get_address(first_moment), index, stop, first)
         store_columns(simd.get_address(second_moment), index, stop, second)
         store_columns(simd.get_address(weights), index, stop, values)
+        zeros = simd.fma(values * 0.0, second, zeros)  # `first` is finite if `values` is.
+    return simd.any_lane(zeros != 0.0)
 
 
 def apply_adamw(
@@ -120,7 +124,10 @@ def apply_adamw(
     second_moment: Float32Array,
     gradient: Float32Array,
     coefficients: Coefficients,
-) -> None:
-    """Update `weights` and both moments in place, with the formulas of `Coefficients`."""
+) -> int:
+    """Update `weights` and both moments in place, with the formulas of `Coefficients`.
+
+    Return 1 if a new weight or moment is not finite, and otherwise 0.
+    """
     arrays = (weights, first_moment, second_moment, gradient)
-    _update_segment.run(_count_segments(*arrays), *arrays, *coefficients)
+    return _update_segment.run(_count_segments(*arrays), *arrays, *coefficients)

@@ -20,7 +20,7 @@ def compute_bias_gradients(
     gradient: Float32Matrix,
     boundaries: Int64Array,
     limit: float,
-) -> bool:
-    """Write `source_gradient` and add to the bias's `sums`; return whether a block overflowed."""
+) -> int:
+    """Write `source_gradient` and add to the bias's `sums`; return the headroom mask."""
     copy_matrix(gradient, source_gradient)
     return accumulate_column_sums(sums, gradient, boundaries, limit)

@@ -8,6 +8,7 @@ import numpy as np
 
 from soapstone.kernels import simd
 from soapstone.kernels.constants import LANE_COUNT
+from soapstone.kernels.headroom import compute_headroom_mask, update_peaks
 from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matrix
 from soapstone.kernels.rowwise.rows import get_vector, load_columns
 from soapstone.kernels.simd import system
@@ -32,11 +33,12 @@ def _accumulate_strip(
     limit: float,
     strip_columns: int,
     item_blocks: int,
-) -> bool:
+) -> int:
     block_range, strip = divmod(item, -(-len(sums) // strip_columns))
     start, first_block = strip * strip_columns, block_range * item_blocks
     width = min(strip_columns, len(sums) - start)
-    overflow, rows_ahead = False, _PREFETCH_COLUMNS // width + 1
+    peaks = simd.broadcast(np.int32, 0)
+    rows_ahead = _PREFETCH_COLUMNS // width + 1
     integers = scratch + 4 * _MAX_STRIP_COLUMNS
     for column in range(0, width, LANE_COUNT):
         simd.store(integers + 8 * column, simd.broadcast(np.int64, 0))
@@ -60,11 +62,12 @@ def _accumulate_strip(
         for column in range(0, width, LANE_COUNT):
             total = simd.load(np.float32, scratch + 4 * column)
             address = integers + 8 * column
-            overflow |= simd.accumulate_fixed_point(address, total, limit, width - column)
+            simd.accumulate_fixed_point(address, total, limit, width - column)
+            peaks = update_peaks(peaks, total)
     for column in range(width):
         integer = simd.load_scalar(np.int64, integers + 8 * column)
         system.atomic_add(simd.get_address(sums) + 8 * (start + column), integer)
-    return overflow
+    return compute_headroom_mask(peaks, limit)
 
 
 def accumulate_column_sums(
@@ -73,8 +76,8 @@ def accumulate_column_sums(
     boundaries: Int64Array,
     limit: float,
     normalization: tuple[Float32Matrix, Float32Matrix] | None = None,
-) -> bool:
-    """Add the column sums of each block of `gradient` to `sums`; return whether one overflowed.
+) -> int:
+    """Add the column sums of each block of `gradient` to `sums`; return the headroom mask.
 
     With `normalization` = (source, statistics), each element is first multiplied by
     `(source - mean) * scale`, where a row of `statistics` is (mean, scale).

@@ -9,8 +9,10 @@ import math
 import numpy as np
 
 from soapstone.kernels import simd
+from soapstone.kernels.constants import FIXED_POINT_BITS
 from soapstone.kernels.elementary import exp, log
 from soapstone.kernels.jit.compiler import (
+    Float32Array,
     Float32Matrix,
     Int64Array,
     inline_function,
@@ -37,21 +39,31 @@ def sum_exponentials(
 
 
 def sum_losses(
-    maxima: Float32Matrix, sums: Float32Matrix, block_boundaries: Int64Array, block_limit: float
-) -> tuple[int, bool]:
-    """Return the sum of the token blocks' fixed-point losses, and whether one was out of range."""
-    loss_sum, block_count = np.zeros(1, np.int64), len(block_boundaries) - 1
-    overflow = _add_block_loss.run_serial(
-        block_count, loss_sum, maxima, sums, block_boundaries, block_limit
-    )
-    return int(loss_sum[0]), overflow
+    maxima: Float32Matrix, sums: Float32Matrix, block_boundaries: Int64Array
+) -> int | None:
+    """Return the sum of the token blocks' fixed-point losses, or None if one is not finite.
+
+    The sum is a Python integer, so it has no limit.
+    """
+    losses = np.empty(len(block_boundaries) - 1, np.float32)
+    _sum_block_loss.run_serial(len(losses), losses, maxima, sums, block_boundaries)
+    if not np.isfinite(losses).all():
+        return None
+    return sum(round(math.ldexp(loss, FIXED_POINT_BITS)) for loss in losses.tolist())
 
 
 def convert_logits_to_gradient(
-    logits: Float32Matrix, maxima: Float32Matrix, sums: Float32Matrix, targets: Int64Array
+    logits: Float32Matrix,
+    maxima: Float32Matrix,
+    sums: Float32Matrix,
+    targets: Int64Array,
+    scale: float,
 ) -> None:
-    """Replace `logits` by the gradient of the summed loss: the softmax, minus 1 at the target."""
-    _convert_row.run(len(logits), logits, maxima, sums, targets)
+    """Replace `logits` by the gradient of the summed loss: the softmax, minus 1 at the target.
+
+    The gradient is multiplied by `scale`, which is a power of two.
+    """
+    _convert_row.run(len(logits), logits, maxima, sums, targets, scale)
 
 
 def compute_softmax(
@@ -63,13 +75,14 @@ def compute_softmax(
     merge_counts: Int64Array,
     *,
     convert: bool,
+    scale: float,
 ) -> None:
     """Run the passes above for the whole vocabulary, on each row while it is in the cache.
 
-    With `convert`, this includes `convert_logits_to_gradient`.
+    With `convert`, this includes `convert_logits_to_gradient` with `scale`.
     """
     tree = boundaries, merge_counts
-    _run_fused_row.run(len(logits), maxima, sums, logits, targets, *tree, convert)
+    _run_fused_row.run(len(logits), maxima, sums, logits, targets, *tree, convert, scale)
 
 
 @kernel
@@ -124,19 +137,18 @@ def _sum_row(
 
 
 @kernel
-def _add_block_loss(
+def _sum_block_loss(
     block: int,
     scratch: int,
-    loss_sum: Int64Array,
+    losses: Float32Array,
     maxima: Float32Matrix,
     sums: Float32Matrix,
     block_boundaries: Int64Array,
-    block_limit: float,
-) -> bool:
+) -> None:
     loss = simd.broadcast(np.float32, 0.0)
     for row in range(block_boundaries[block], block_boundaries[block + 1]):
         loss += log(simd.broadcast(np.float32, sums[row, 0])) + (maxima[row, 0] - sums[row, 1])
-    return simd.accumulate_fixed_point(simd.get_address(loss_sum), loss, block_limit, 1)
+    losses[block] = loss[0]
 
 
 @kernel
@@ -147,9 +159,11 @@ def _convert_row(
     maxima: Float32Matrix,
     sums: Float32Matrix,
     targets: Int64Array,
+    scale: np.float32,
 ) -> None:
     start, count = simd.get_row_address(logits, row), logits.shape[1]
-    maximum, factor = maxima[row, 0], np.float32(1) / sums[row, 0]
+    maximum = maxima[row, 0]
+    factor = scale / sums[row, 0]
     remainder = count % simd.LANE_COUNT
     stop = start + 4 * (count - remainder)
     for address in range(start, stop, 4 * simd.LANE_COUNT):
@@ -157,7 +171,7 @@ def _convert_row(
     values = simd.load_masked(np.float32, stop, remainder)
     simd.store_masked(stop, exp(values - maximum) * factor, remainder)
     if 0 <= targets[row] < count:
-        logits[row, targets[row]] -= np.float32(1)
+        logits[row, targets[row]] -= scale
 
 
 _find_maximum, _sum_exponentials, _convert_logits = (
@@ -177,8 +191,9 @@ def _run_fused_row(
     boundaries: Int64Array,
     merge_counts: Int64Array,
     convert: bool,
+    scale: np.float32,
 ) -> None:
     _find_maximum(row, scratch, maxima, logits)
     _sum_exponentials(row, scratch, sums, logits, maxima, targets, boundaries, merge_counts)
     if convert:
-        _convert_logits(row, scratch, logits, maxima, sums, targets)
+        _convert_logits(row, scratch, logits, maxima, sums, targets, scale)

@@ -4,6 +4,7 @@ import numpy as np
 
 from soapstone.kernels import simd
 from soapstone.kernels.constants import LANE_COUNT
+from soapstone.kernels.headroom import compute_headroom_mask, update_peaks
 from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matrix
 from soapstone.kernels.rowwise.rows import (
     count_row_items,
@@ -46,9 +47,9 @@ def _accumulate_rows(
     has_padding: bool,
     padding_index: int,
     item_count: int,
-) -> bool:
+) -> int:
     width = gradient.shape[1]
-    overflow = False
+    peaks = simd.broadcast(np.int32, 0)
     for row in range(len(indices)):
         table_row = indices[row] - first_index
         if table_row & (item_count - 1) != item or not 0 <= table_row < sums.shape[0]:
@@ -58,8 +59,9 @@ def _accumulate_rows(
         for column in range(0, width, LANE_COUNT):
             values = load_columns(simd.get_row_address(gradient, row), column, width)
             address = simd.get_row_address(sums, table_row) + 8 * column
-            overflow |= simd.accumulate_fixed_point(address, values, limit, width - column)
-    return overflow
+            simd.accumulate_fixed_point(address, values, limit, width - column)
+            peaks = update_peaks(peaks, values)
+    return compute_headroom_mask(peaks, limit)
 
 
 def _check_shapes(tokens: Float32Matrix, indices: Int64Array, table_width: int) -> None:
@@ -84,10 +86,10 @@ def accumulate_rows(
     first_index: int,
     limit: float,
     padding_index: int | None = None,
-) -> bool:
+) -> int:
     """Add `gradient[i]` in fixed point to row `indices[i] - first_index` of `sums`, if it exists.
 
-    Tokens with `padding_index` are skipped. Return whether a scaled value reached `limit`.
+    Tokens with `padding_index` are skipped. Return the headroom mask for `limit`.
     """
     _check_shapes(gradient, indices, sums.shape[1])
     # Each item owns the rows of one residue modulo a power of two, so no two write the same row.

@@ -169,8 +169,8 @@ def compute_norm_gradients(
     epsilon: float,
     boundaries: Int64Array,
     limit: float,
-) -> bool:
-    """Write `source_gradient` and add to `sums`; return whether a token block overflowed.
+) -> int:
+    """Write `source_gradient` and add to `sums`; return the headroom mask.
 
     `sums` holds the accumulators of (weight,) for RMSNorm, or of (weight, bias) for LayerNorm.
     `source_gradient` must not share memory with `gradient` or `source`.
@@ -190,7 +190,7 @@ def compute_norm_gradients(
         *tree,
         epsilon,
     )
-    overflow = accumulate_column_sums(sums[0], gradient, boundaries, limit, (source, statistics))
+    mask = accumulate_column_sums(sums[0], gradient, boundaries, limit, (source, statistics))
     if is_centered:
-        overflow |= accumulate_column_sums(sums[1], gradient, boundaries, limit)
-    return overflow
+        mask |= accumulate_column_sums(sums[1], gradient, boundaries, limit)
+    return mask

@@ -12,7 +12,7 @@ from numba.extending import intrinsic
 from soapstone.kernels.simd.codegen import INT32, INT64, emit_call, emit_load
 
 IS_X86 = platform.machine() == "x86_64"
-EXCEPTION_STATUS = 256
+EXCEPTION_STATUS = 1 << 62
 """The status bit of a work item that raised an exception."""
 
 MAX_ARGUMENT_BYTES = 1920

@@ -23,8 +23,9 @@ from soapstone.kernels.simd.bfloat16 import (
 )
 from soapstone.kernels.simd.codegen import (
     FLOAT32_VECTOR,
+    INT32,
     INT64,
-    emit_any,
+    Vector,
     emit_broadcast,
     emit_load,
     emit_math,
@@ -96,18 +97,17 @@ def store_tile(typing: Any, address: Any, row_stride: Any, tile: Any) -> Any:
 
 
 @intrinsic
-def is_tile_below(typing: Any, tile: Any, bound: Any) -> Any:
-    """Return whether the squares of `tile` sum to less than `bound` in each lane; not for NaN."""
+def get_tile_peaks(typing: Any, tile: Any) -> Any:
+    """Return the largest magnitude in each lane of `tile`, as `headroom.update_peaks` does."""
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        sums = [_FLOATS(None)] * TILE_VECTORS
-        for index, vector in enumerate(cgutils.unpack_tuple(builder, values[0])):
-            column = index % TILE_VECTORS
-            sums[column] = emit_math(builder, "fma", vector, vector, sums[column])
-        total, bounds = functools.reduce(builder.fadd, sums), emit_broadcast(builder, values[1])
-        return builder.not_(emit_any(builder, builder.fcmp_unordered(">=", total, bounds)))
+        magnitudes = [
+            builder.bitcast(emit_math(builder, "fabs", vector), ir.VectorType(INT32, LANE_COUNT))
+            for vector in cgutils.unpack_tuple(builder, values[0])
+        ]
+        return functools.reduce(functools.partial(emit_math, builder, "smax"), magnitudes)
 
-    return types.boolean(_TILE, types.float32), lower
+    return Vector(types.int32)(_TILE), lower
 
 
 @intrinsic

@@ -15,13 +15,13 @@ class LaunchStream:
 
     def __init__(self) -> None:
         self._jobs: deque[tuple[Job, list[Callable[[], object]]]] = deque()
-        self._has_true_result = False
+        self._result = 0
 
     def start_launch(self, launch: Launch) -> None:
         """Start `launch`. Its arrays are in use until `finish_launches`, or a callback after it."""
         if type(launch) is not Job or launch.pool.thread_count == 1:
             self.finish_launches()
-            self._has_true_result |= launch()
+            self._result |= launch()
             return
         if self._jobs and self._jobs[-1][0].pool is not launch.pool:
             self.finish_launches()
@@ -51,10 +51,11 @@ class LaunchStream:
             job.pool.finish_job(job)
             self._remove_ended_jobs()
 
-    def pop_result(self) -> bool:
-        """Finish the launches, and return whether any returned True since the last call."""
+    def pop_result(self) -> int:
+        """Finish the launches, and return the bitwise OR of their results since the last call."""
         self.finish_launches()
-        result, self._has_true_result = self._has_true_result, False
+        result = self._result
+        self._result = 0
         return result
 
     def _remove_ended_jobs(self) -> None:
@@ -62,4 +63,4 @@ class LaunchStream:
             job, callbacks = self._jobs.popleft()
             for callback in callbacks:
                 callback()
-            self._has_true_result |= job.get_result()
+            self._result |= job.get_result()

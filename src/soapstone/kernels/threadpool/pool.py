@@ -13,8 +13,9 @@
 A kernel's first two parameters are the index of its work item and the address of the running
 thread's `SCRATCH_BYTES_PER_THREAD` bytes of page-aligned scratch memory, with arbitrary content.
 The others are annotated `int`, `float` (float64), `bool`, a NumPy scalar type or an array type of
-`compiler`. It returns None or a bool, runs with flush-to-zero and denormals-are-zero, and cannot
-allocate. Claiming an item costs about 0.1 us with contention, so an item should take 5 us or more.
+`compiler`. It returns None, a bool or a mask of up to 62 bits, runs with flush-to-zero and
+denormals-are-zero, and cannot allocate. Claiming an item costs about 0.1 us with contention, so an
+item should take 5 us or more.
 """
 
 import atexit
@@ -208,15 +209,15 @@ def get_pool() -> Pool:
     return _state.pool or _state.get_serial_pool()
 
 
-Launch = Callable[[], bool]
-"""A kernel's job with checked arguments. It returns whether any item returned True."""
+Launch = Callable[[], int]
+"""A kernel's job with checked arguments. It returns the bitwise OR of its items' results."""
 
 
 @contextlib.contextmanager
 def record_launches() -> Iterator[list[Launch]]:
     """Collect this thread's jobs instead of running them, except those of `run_serial`.
 
-    The recorded calls return False. The same thread must then call each launch once, in order.
+    The recorded calls return 0. The same thread must then call each launch once, in order.
     """
     launches: list[Launch] = []
     _state.local.launches = launches
@@ -226,12 +227,12 @@ def record_launches() -> Iterator[list[Launch]]:
         del _state.local.launches
 
 
-def submit_launch(launch: Launch) -> bool:
+def submit_launch(launch: Launch) -> int:
     """Call `launch` now, or record it. Python code that reads a job's output goes through this."""
     if (launches := getattr(_state.local, "launches", None)) is None:
         return launch()
     launches.append(launch)
-    return False
+    return 0
 
 
 @dataclass(slots=True)
@@ -245,17 +246,17 @@ class Job:
     number: int = 0
     status: int | None = None
 
-    def __call__(self) -> bool:
+    def __call__(self) -> int:
         self.pool.start_job(self)
         self.pool.finish_job(self)
         return self.get_result()
 
-    def get_result(self) -> bool:
-        """Return whether any item of the ended job returned True."""
+    def get_result(self) -> int:
+        """Return the bitwise OR of the results of the ended job's items."""
         assert self.status is not None
         if self.status & EXCEPTION_STATUS:
             raise RuntimeError(f"a work item of {self.name} raised an exception")
-        return bool(self.status)
+        return self.status
 
 
 class Kernel:
@@ -276,8 +277,8 @@ class Kernel:
         """Compile the kernel or load it from the disk cache, and return its launch function."""
         if self._launch is None:
             body = compile_function(self.function, self.parameter_types, is_python_callable=False)
-            if body.signature.return_type not in (types.none, types.boolean):
-                raise TypeError(f"{self.name} returns {body.signature.return_type}, not a bool")
+            if body.signature.return_type not in (types.none, types.boolean, types.int64):
+                raise TypeError(f"{self.name} returns {body.signature.return_type}, not an int")
             self._body = body  # Owns the machine code, which the launcher calls by address.
             self._launch = functools.partial(
                 _compile_launcher(self.parameter_types[2:]).entry_point,
@@ -286,22 +287,22 @@ class Kernel:
             )
         return self._launch
 
-    def run(self, item_count: int, *arguments: Any) -> bool:
-        """Run items 0 to `item_count` - 1 on the pool; return whether any of them returned True."""
+    def run(self, item_count: int, *arguments: Any) -> int:
+        """Run items 0 to `item_count` - 1 on the pool; return the bitwise OR of their results."""
         pool = get_pool() if item_count > 1 else _state.get_serial_pool()
         return self.run_on(pool, item_count, arguments)
 
-    def run_in_order(self, item_count: int, *arguments: Any) -> bool:
+    def run_in_order(self, item_count: int, *arguments: Any) -> int:
         """Like `run`, but no item starts before all earlier ones have, so it may wait for them."""
         return self.run_on(get_pool(), item_count, arguments, is_ordered=True)
 
-    def run_serial(self, item_count: int, *arguments: Any) -> bool:
+    def run_serial(self, item_count: int, *arguments: Any) -> int:
         """Like `run`, in order on the calling thread. Safe on any thread while the pool is busy."""
         return self._build_launch(_state.get_serial_pool(), item_count, arguments, True)()
 
     def run_on(
         self, pool: Pool, item_count: int, arguments: tuple[Any, ...], *, is_ordered: bool = False
-    ) -> bool:
+    ) -> int:
         """Like `run` or `run_in_order`, on the result of `get_pool`."""
         return submit_launch(self._build_launch(pool, item_count, arguments, is_ordered))
 
@@ -310,7 +311,7 @@ class Kernel:
     ) -> Launch:
         self._check_arrays(arguments)
         if item_count <= 0:
-            return lambda: False
+            return lambda: 0
         ticket_count = min(item_count, pool.thread_count)
         counts = item_count, ticket_count, 1 if is_ordered else ticket_count
         launch = functools.partial(self.load(), pool.control, *counts)
