@@ -67,6 +67,8 @@ class Agent(Process):
                 self.store.delete_job(message.job_id)
             case messages.CopyChunks() | messages.WriteBackup():
                 self.schedule(self.queue.draw_delay(0.2), self._copy_chunks, session, message)
+            case messages.DiscardChunks():
+                self.send(self.store.discard(message))
             case messages.StartWorker():
                 if not (is_same_job and worker.generation >= message.generation):
                     self.kill_worker()
@@ -100,6 +102,8 @@ class Agent(Process):
 
         if (values := self.read_chunks(request.source)) is None:
             report_result(False)
+        elif isinstance(request, messages.WriteBackup) and "hung" in request.url:
+            self.schedule(request.timeout_seconds, report_result, False)
         elif isinstance(request, messages.WriteBackup):
             self.world.backups[request.url] = training.compute_digest(
                 values, request.source.key.step

@@ -51,6 +51,19 @@ class Checker:
         is_intact = chunks == [disk.list_valid_chunks(job_id, other) for other in later]
         require(is_intact, f"P1: a store deleted {key}, a link of one of {later}")
 
+    @contextmanager
+    def check_discard(self, job_id, key, disk):
+        """The body deletes surplus chunks of `key` from `disk`."""
+        needed = [stored.checkpoint.key for stored in self.records[job_id].list_checkpoints()]
+        before = {other: disk.list_valid_chunks(job_id, other) for other in needed}
+        yield
+        for other, chunks in before.items():
+            for chunk in chunks - disk.list_valid_chunks(job_id, other):
+                require(other == key, f"P1: a store deleted {key}, a link of {other}")
+                disks = (agent.store.disk for agent in self._world.agents.values())
+                has_copy = any(chunk in item.list_valid_chunks(job_id, key) for item in disks)
+                require(has_copy, f"P1: a store deleted the last copy of chunk {chunk} of {key}")
+
     def check_job_deletion(self, job_id):
         require(self.records[job_id].is_deleted, f"a store deleted the live job {job_id}")
 

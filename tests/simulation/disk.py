@@ -79,6 +79,24 @@ class Store:
                 with self._world.checker.check_deletion(retain.job_id, segment_id.key, self.disk):
                     self.disk.segments[retain.job_id].pop(segment_id, None)
 
+    def discard(self, request):
+        job_id, key = request.job_id, request.holding.key
+        ledger = self._ledgers.get(job_id) or Ledger(StoreRecord())
+        is_accepted = ledger.accepts_generation(request.generation) and not self.disk.is_failing
+        discardable = ledger.find_discardable(request.holding) if is_accepted else {}
+        with self._world.checker.check_discard(job_id, key, self.disk):
+            for segment_id, chunks in discardable.items():
+                kept = ledger.valid_chunks[segment_id] - chunks
+                segments = self.disk.segments[job_id]
+                values = {c: v for c, v in segments.pop(segment_id).items() if c in kept}
+                ledger.remove_segment(segment_id)
+                if values:
+                    segments[segment_id] = values
+                    ledger.add_segment(segment_id, values, *self.disk.logged[segment_id])
+        return messages.ChunksDiscarded(
+            job_id=job_id, generation=request.generation, remaining=ledger.get_holding(key)
+        )
+
     def delete_job(self, job_id):
         self._world.checker.check_job_deletion(job_id)
         for table in (self._ledgers, self.disk.records, self.disk.segments):

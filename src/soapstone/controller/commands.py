@@ -10,12 +10,16 @@ from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.queue import admission
 from soapstone.controller.replication import retention
+from soapstone.controller.replication.backup_schedule import (
+    record_missing_backup,
+    reschedule_backups,
+)
 from soapstone.protocol import api
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import OPERATOR, derive_job_id, hash_bytes
 from soapstone.protocol.record import FINAL_STATES, JobRecord, Origin, Sizing
 from soapstone.protocol.versions import VERSIONS
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import Job
 from soapstone.spec.job_checks import MAX_NAME_LENGTH, check_job_values
@@ -24,6 +28,10 @@ from soapstone.spec.job_file import check_checkpoint_keys
 
 class UnknownJobError(InputError):
     """No job has the requested id."""
+
+
+class BackupPendingError(SoapstoneError):
+    """A job cannot be deleted until its backups are written. The client repeats the request."""
 
 
 def find_job(coordinator: Coordinator, job_id: str) -> JobMachine:
@@ -101,6 +109,8 @@ def update_job(
         return
     if specification.job.checkpoint != machine.job.checkpoint:
         check_checkpoint_keys(f"job {machine.record.job_id}", specification.job.checkpoint)
+    reschedule_backups(machine.writer, machine.job, specification.job)
+    machine.writer.update(pins=retention.apply_keep_latest(specification.job, machine.record.pins))
     specification_id = machine.writer.add_blob(compress_value(specification))
     machine.writer.update(
         specification_id=specification_id, name=specification.job.name, sizing=sizing
@@ -142,8 +152,8 @@ def rebuild_job(machine: JobMachine) -> None:
     _queue_again(machine, f"rebuilding step {record.step}")
 
 
-def delete_job(coordinator: Coordinator, job_id: str) -> RecordWriter:
-    """Remove a job that has ended."""
+def delete_job(coordinator: Coordinator, job_id: str, is_forced: bool = False) -> RecordWriter:
+    """Remove a job that has ended. Unless `is_forced`, its backups must be complete."""
     if job_id not in coordinator.deleted:
         record = find_job(coordinator, job_id).record
         if record.state not in FINAL_STATES:
@@ -152,9 +162,23 @@ def delete_job(coordinator: Coordinator, job_id: str) -> RecordWriter:
             if pin.name.startswith(ORIGIN_PIN_PREFIX):
                 child_id = pin.name.removeprefix(ORIGIN_PIN_PREFIX)
                 raise InputError(f"job {child_id} still needs step {pin.stored.step} of {job_id}")
+        if not is_forced:
+            _check_backups(find_job(coordinator, job_id))
         writer = coordinator.deleted[job_id] = coordinator.jobs.pop(job_id).writer
         writer.update(is_deleted=True, latest=None, pins=(), plan_id=None)
     return coordinator.deleted[job_id]
+
+
+def _check_backups(machine: JobMachine) -> None:
+    if (pin := retention.find_backup_pin(machine.record.pins)) is None:
+        return
+    backup = f"the backup of step {pin.stored.step} of job {machine.record.job_id}"
+    if machine.backups.error is None:
+        raise BackupPendingError(f"{backup} is being written")
+    raise InputError(
+        f"{backup} has failed: {machine.backups.error}. `update` can set another "
+        "checkpoint.backup_url, and `delete --force` deletes the job without the backup"
+    )
 
 
 def pin_step(machine: JobMachine, name: str, request: api.PinRequest) -> None:
@@ -172,6 +196,9 @@ def pin_step(machine: JobMachine, name: str, request: api.PinRequest) -> None:
 def unpin_step(machine: JobMachine, name: str) -> None:
     """Remove the pin `name`, which may be that of a kept checkpoint or a pending backup."""
     _check_pin_name(name)
+    for pin in retention.list_backup_pins(machine.record.pins):
+        if pin.name == name:
+            record_missing_backup(machine.writer, pin.stored.step)
     machine.writer.update(pins=tuple(pin for pin in machine.record.pins if pin.name != name))
 
 

@@ -1,9 +1,12 @@
 """What the coordinator reports to users."""
 
+from collections.abc import Mapping
 from statistics import median
 
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.replication.backup_schedule import list_missing_steps
+from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.controller.replication.retention import find_backup_pin
 from soapstone.protocol import api
 from soapstone.protocol.record import JobRecord
@@ -54,6 +57,9 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         nodes=run.outline.nodes if run else (),
         pending_backup_step=backup_pin.stored.step if backup_pin else None,
         backup_error=machine.backups.error,
+        missing_backup_count=record.missing_backups.count,
+        missing_backup_steps=list_missing_steps(record.missing_backups),
+        kept_copy_counts=count_kept_copies(machine),
         recovery_count=record.recovery_count,
         moved_bytes=machine.moved_bytes,
         peak_memory_bytes=max(record.peak_memory_bytes, run.peak_memory_bytes if run else 0),
@@ -63,14 +69,27 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     )
 
 
-def list_checkpoints(record: JobRecord) -> list[api.CheckpointStatus]:
-    """Describe the stored steps of a job, oldest first."""
+def count_kept_copies(machine: JobMachine) -> dict[int, int]:
+    """Return the copy count of each earlier stored step that is known to have too few copies."""
+    survey = machine.replicas.survey
+    if not (survey.is_complete and machine.context.membership.has_started()):
+        return {}
+    earlier = reversed(machine.record.list_checkpoints()[1:])
+    counts = {stored.step: survey.count_copies(stored.checkpoint) for stored in earlier}
+    return {step: count for step, count in counts.items() if count < COPY_COUNT}
+
+
+def list_checkpoints(
+    record: JobRecord, kept_copy_counts: Mapping[int, int] = {}
+) -> list[api.CheckpointStatus]:
+    """Describe the stored steps of a job, oldest first, except kept ones that have no copy."""
     return [
         api.CheckpointStatus(
             stored.checkpoint.row,
             tuple(pin.name for pin in record.pins if pin.stored.step == stored.step),
         )
         for stored in reversed(record.list_checkpoints())
+        if kept_copy_counts.get(stored.step) != 0
     ]
 
 

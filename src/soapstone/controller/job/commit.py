@@ -9,6 +9,7 @@ from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job.supervision import find_preemption
 from soapstone.controller.replication import retention
+from soapstone.controller.replication.backup_schedule import schedule_backup
 from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, StateKey
 from soapstone.protocol.record import StoredCheckpoint
 from soapstone.spec import checkpoint_steps
@@ -60,6 +61,11 @@ def _find_restart(machine: "JobMachine", run: Run) -> Restart | None:
     return None
 
 
+def _has_disk(context: JobContext, run: Run) -> bool:
+    holders = [context.membership.members[name] for name in run.holdings]
+    return retention.has_disk_for_checkpoint(holders, run.outline.state_bytes)
+
+
 def commit_step(context: JobContext, job: Job, job_hash: str, run: Run, step: StoredStep) -> None:
     """Make `step` the record's latest, with its history row, and keep it if it is due."""
     writer = context.writer
@@ -79,12 +85,11 @@ def commit_step(context: JobContext, job: Job, job_hash: str, run: Run, step: St
     )
     latest = StoredCheckpoint(checkpoint, writer.add_blob(run.encoded_placement))
     pins = writer.desired.pins
+    has_disk = checkpoint_steps.is_checkpoint_step(job, latest.step) and _has_disk(context, run)
     if latest.step % checkpoint_steps.get_kept_interval(job) == 0 and latest.step < job.last_step:
-        holders = [context.membership.members[name] for name in run.holdings]
-        has_disk = retention.has_disk_for_checkpoint(holders, run.outline.state_bytes)
         pins = retention.keep_checkpoint(job, pins, latest, has_disk)
-    pins = retention.add_backup_pin(job, pins, latest)
     writer.update(latest=latest, pins=pins, used_seconds=writer.desired.used_seconds + step.seconds)
+    schedule_backup(writer, job, has_disk)
     writer.append_row(row)
 
 

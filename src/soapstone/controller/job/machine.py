@@ -110,9 +110,13 @@ class JobMachine:
             case messages.Inventory():
                 self._apply_restart(reconcile_inventory(self, name, message))
             case messages.CopyFinished():
-                self.replicas.repair.handle_copy_finished(name, message)
+                self.replicas.handle_report(name, message)
                 self.backups.handle_copy_finished(message)
+            case messages.ChunksFound() | messages.ChunksDiscarded():
+                self.replicas.handle_report(name, message)
             case messages.ChunksLost():
+                if message.has_failed_replay:
+                    self.replicas.survey.failed_replays.add(message.holding.key)
                 reconcile_loss(self, name, message.holding)
             case _ if self.run is not None and isinstance(message, messages.FromWorker):
                 self._handle_worker_message(self.run, name, message)

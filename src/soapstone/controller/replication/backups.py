@@ -2,7 +2,7 @@
 
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.replication.repair import Transfer
-from soapstone.controller.replication.retention import find_backup_pin
+from soapstone.controller.replication.retention import list_backup_pins
 from soapstone.controller.replication.survey import Survey
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.messages import CopyFinished, WriteBackup
@@ -28,22 +28,25 @@ class Backups:
         self._retry_at = 0.0
 
     def advance(self, job: Job, survey: Survey) -> None:
-        """Start the oldest pending backup, unless one is being written."""
+        """Start the oldest pending backup whose step is available, unless one is being written."""
         context, url = self._context, job.checkpoint.backup_url
-        if url != self._attempted_backup_url:  # Failures at an earlier URL no longer count.
-            self.error, self._failure_count, self._retry_at = None, 0, 0.0
+        if url != self._attempted_backup_url:  # Attempts at an earlier URL no longer count.
+            self._active = self.error = None
+            self._failure_count = 0
+            self._retry_at = 0.0
         if self._active is not None:
             transfer = self._active[1]
-            if transfer.has_stalled(context):
+            if transfer.has_stalled():
                 self._note_failure(f"node {transfer.target} made no progress")
             return
-        pin = find_backup_pin(context.writer.desired.pins)
-        if pin is None:
+        pins = list_backup_pins(context.writer.desired.pins)
+        if not pins:
             self.error = None
         elif url is None:
-            self._remove_pin(pin)
+            self._remove_pin(pins[0])
         elif survey.is_complete and context.environment.get_time() >= self._retry_at:
-            self._start_backup(job, url, pin, survey)
+            available = (pin for pin in pins if survey.is_available(pin.stored.checkpoint))
+            self._start_backup(job, url, next(available, pins[0]), survey)
 
     def handle_copy_finished(self, message: CopyFinished) -> None:
         """Release the pin of a backup that has been written."""
@@ -71,6 +74,7 @@ class Backups:
             return
         members.sort(key=lambda member: member.heartbeat.worker is not None)
         target = members[self._failure_count % len(members)].node.name
+        timeout_seconds = context.timeouts.stall_seconds * self._get_backoff_factor()
         message = WriteBackup(
             job_id=context.job_id,
             generation=survey.generation,
@@ -79,16 +83,21 @@ class Backups:
             job=compress_value(job),
             digest=checkpoint.row.digest,
             url=f"{url.rstrip('/')}/{context.job_id}/step-{pin.stored.step}",
+            user=record.user,
+            timeout_seconds=timeout_seconds,
         )
         self._url = message.url
-        self._active = (message.copy_id, Transfer(context, target), pin)
+        transfer = Transfer(context, target, 2 * timeout_seconds)  # The node reports first.
+        self._active = (message.copy_id, transfer, pin)
         context.environment.send([target], message)
+
+    def _get_backoff_factor(self) -> float:
+        """The timeout doubles too, so that a destination that is only slow finally succeeds."""
+        return 2.0 ** min(self._failure_count, MAX_RETRY_DOUBLINGS)
 
     def _note_failure(self, error: str) -> None:
         context = self._context
-        seconds = context.timeouts.retry_seconds * 2 ** min(
-            self._failure_count, MAX_RETRY_DOUBLINGS
-        )
+        seconds = context.timeouts.retry_seconds * self._get_backoff_factor()
         self._retry_at = context.environment.get_time() + seconds
         self._active, self.error = None, error
         self._failure_count += 1

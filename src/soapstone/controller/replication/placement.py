@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from itertools import pairwise
+from itertools import combinations, pairwise
 
 from soapstone.controller.membership import Member
 from soapstone.protocol.checkpoint import Placement, Shard
@@ -138,6 +138,21 @@ def plan_copies(
             copies[target.node.name].append(shard)
             loads[target.node.name] += count_chunks(shard.chunks)
     return copies
+
+
+def choose_keepers(holders: Sequence[Member]) -> tuple[str, ...]:
+    """Return the reliable `holders` on separate hosts whose copies suffice, or none.
+
+    Separate racks come first, and then long sessions: the node that has returned gives up its copy.
+    """
+    reliable = sorted((m for m in holders if m.is_reliable_holder), key=lambda m: m.joined_at)
+    groups = combinations((member.node for member in reliable), COPY_COUNT)
+    keepers = max(
+        (group for group in groups if count_hosts(group) == COPY_COUNT),
+        key=lambda group: len({node.rack for node in group}),
+        default=(),
+    )
+    return tuple(node.name for node in keepers)
 
 
 def count_hosts(nodes: Iterable[Node]) -> int:

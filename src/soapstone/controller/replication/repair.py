@@ -1,6 +1,6 @@
 """Restores two copies of every chunk of a job's committed and pinned steps."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -9,6 +9,7 @@ from soapstone.controller.job.context import JobContext
 from soapstone.controller.membership import Member
 from soapstone.controller.replication.placement import COPY_COUNT, plan_copies
 from soapstone.controller.replication.survey import Survey
+from soapstone.protocol.checkpoint import Shard, StateKey
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.messages import CopyChunks, CopyFinished, Holding
 from soapstone.protocol.ranges import merge_ranges
@@ -18,32 +19,58 @@ from soapstone.protocol.record import StoredCheckpoint
 class Transfer:
     """A copy or a backup that node `target` is working on."""
 
-    def __init__(self, context: JobContext, target: str) -> None:
+    def __init__(self, context: JobContext, target: str, timeout_seconds: float) -> None:
         self.target = target
+        self._context = context
+        self._timeout_seconds = timeout_seconds
         self._progress_count = context.membership.members[target].heartbeat.store_progress_count
         self._progressed_at = context.environment.get_time()
 
-    def has_stalled(self, context: JobContext) -> bool:
-        """Return whether the target's store has made no progress for `repair_seconds`."""
-        now = context.environment.get_time()
-        count = context.membership.members[self.target].heartbeat.store_progress_count
+    def has_stalled(self) -> bool:
+        """Return whether the target's store has made no progress for `timeout_seconds`."""
+        now = self._context.environment.get_time()
+        count = self._context.membership.members[self.target].heartbeat.store_progress_count
         if count != self._progress_count:
             self._progress_count, self._progressed_at = count, now
-        return now - self._progressed_at > context.timeouts.stall_seconds
+        return now - self._progressed_at > self._timeout_seconds
 
 
 class Copy(NamedTuple):
     """A transfer, and what its target will hold after it."""
 
+    copy_id: int
     transfer: Transfer
     holding: Holding
+
+
+def start_copy(
+    context: JobContext,
+    survey: Survey,
+    target: str,
+    key: StateKey,
+    shards: Sequence[Shard],
+    reserved_bytes: int = 0,
+) -> Copy:
+    """Have node `target` verify the chunks of `shards` that it holds, and copy the others."""
+    message = CopyChunks(
+        job_id=context.job_id,
+        generation=survey.generation,
+        copy_id=next(context.copy_ids),
+        source=survey.build_location(key, shards),
+        reserved_bytes=reserved_bytes,
+        checks_replay=key in survey.failed_replays,
+    )
+    context.environment.send([target], message)
+    chunks = merge_ranges(span for shard in shards for span in shard.chunks)
+    transfer = Transfer(context, target, context.timeouts.stall_seconds)
+    return Copy(message.copy_id, transfer, Holding(key, chunks))
 
 
 class Repair:
     """Copies chunks from store to store in rounds, and then records the new placement.
 
     A target keeps `count_reserved_bytes` of its disk free. What does not fit goes to other targets,
-    and the full one gets no copy for the stall timeout.
+    and the full one gets no copy for the stall timeout. A target that has failed is tried last.
     """
 
     def __init__(
@@ -53,13 +80,23 @@ class Repair:
         self._survey = survey
         self._count_reserved_bytes = count_reserved_bytes
         self._full_targets: set[str] = set()
+        self._failed_targets: set[str] = set()
         self._full_until = 0.0
         self._copies: dict[int, Copy] = {}
         self._checked_versions: tuple[int, int] | None = None
         self._retry_at = 0.0
 
-    def advance(self) -> None:
-        """Start a round of copies if the last one has ended and the holders have changed."""
+    @property
+    def is_idle(self) -> bool:
+        """Whether no copy is running or due."""
+        versions = (self._survey.version, self._context.membership.version)
+        return versions == self._checked_versions and not (self._copies or self._full_targets)
+
+    def advance(self, busy_nodes: set[str]) -> None:
+        """Start a round of copies if the last one has ended and the holders have changed.
+
+        `busy_nodes` get no copy.
+        """
         self._expire_copies()
         self._expire_full_targets()
         versions = (self._survey.version, self._context.membership.version)
@@ -69,7 +106,7 @@ class Repair:
             return
         self._checked_versions = versions
         for stored in self._context.writer.desired.list_checkpoints():
-            self._start_copies(stored)
+            self._start_copies(stored, busy_nodes | self._full_targets)
             if self._survey.count_copies(stored.checkpoint) >= COPY_COUNT:
                 self._record_placement(stored)
 
@@ -98,31 +135,27 @@ class Repair:
             key: copy for key, copy in self._copies.items() if copy.transfer.target != name
         }
 
-    def _start_copies(self, stored: StoredCheckpoint) -> None:
+    def _start_copies(self, stored: StoredCheckpoint, excluded: set[str]) -> None:
         context, key = self._context, stored.checkpoint.key
         members = context.membership.members
         placement = self._survey.get_placement(stored.checkpoint)
         writable = context.membership.list_writable()
-        candidates = [member for member in writable if member.node.name not in self._full_targets]
-        copies = plan_copies(placement, members, candidates)
+        candidates = [member for member in writable if member.node.name not in excluded]
+        preferred = [m for m in candidates if m.node.name not in self._failed_targets]
+        copies = plan_copies(placement, members, preferred)
+        if self._failed_targets and not copies:
+            copies = plan_copies(placement, members, candidates)
+            self._failed_targets = set() if copies else self._failed_targets
         if not self._survey.fence(copies):
             return
         for target, shards in copies.items():
-            copy_id = next(context.copy_ids)
-            chunks = merge_ranges(span for shard in shards for span in shard.chunks)
-            self._copies[copy_id] = Copy(Transfer(context, target), Holding(key, chunks))
-            message = CopyChunks(
-                job_id=context.job_id,
-                generation=self._survey.generation,
-                copy_id=copy_id,
-                source=self._survey.build_location(key, shards),
-                reserved_bytes=self._count_reserved_bytes(members[target]),
-            )
-            context.environment.send([target], message)
+            reserved_bytes = self._count_reserved_bytes(members[target])
+            copy = start_copy(context, self._survey, target, key, shards, reserved_bytes)
+            self._copies[copy.copy_id] = copy
 
     def _expire_copies(self) -> None:
         for copy_id, copy in list(self._copies.items()):
-            if copy.transfer.has_stalled(self._context):
+            if copy.transfer.has_stalled():
                 self._abandon_copy(copy_id)
 
     def _expire_full_targets(self) -> None:
@@ -131,7 +164,7 @@ class Repair:
             self._full_targets, self._checked_versions = set(), None
 
     def _abandon_copy(self, copy_id: int) -> None:
-        del self._copies[copy_id]
+        self._failed_targets.add(self._copies.pop(copy_id).transfer.target)
         self._checked_versions = None
         self._retry_at = self._context.environment.get_time() + self._context.timeouts.retry_seconds
 

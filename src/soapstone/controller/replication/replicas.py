@@ -6,9 +6,16 @@ from soapstone.controller.job.context import JobContext
 from soapstone.controller.membership import Member
 from soapstone.controller.replication.repair import Repair
 from soapstone.controller.replication.survey import Survey
+from soapstone.controller.replication.trimming import Trimming
 from soapstone.protocol.checkpoint import Checkpoint, Shard
 from soapstone.protocol.encoding import compress_value
-from soapstone.protocol.messages import Inventory, Retain
+from soapstone.protocol.messages import (
+    ChunksDiscarded,
+    ChunksFound,
+    CopyFinished,
+    Inventory,
+    Retain,
+)
 from soapstone.protocol.record import StoredCheckpoint
 
 
@@ -21,6 +28,7 @@ class Replicas:
 
     survey: Survey
     repair: Repair
+    trimming: Trimming
 
     def __init__(self, context: JobContext, count_reserved_bytes: Callable[[Member], int]) -> None:
         self.is_verified = False
@@ -36,6 +44,11 @@ class Replicas:
         confirmed = self._context.writer.confirmed
         return confirmed is not None and confirmed.generation == self.survey.generation
 
+    @property
+    def is_idle(self) -> bool:
+        """Whether every store has answered, and no copy or deletion is running or due."""
+        return self.survey.is_complete and self.repair.is_idle and self.trimming.is_idle
+
     def raise_generation(self, floor: int = 0) -> None:
         """Begin a generation above both the current one and `floor`, and forget all inventories."""
         writer = self._context.writer
@@ -45,6 +58,7 @@ class Replicas:
     def _begin_survey(self) -> None:
         self.survey = Survey(self._context, self._context.writer.desired.generation)
         self.repair = Repair(self._context, self.survey, self._count_reserved_bytes)
+        self.trimming = Trimming(self._context, self.survey)
         self._retain: Retain | None = None
         self._informed: set[str] = set()
 
@@ -58,7 +72,22 @@ class Replicas:
             self.is_verified, self.is_adopting = True, False
         self.send_retain()
         if may_repair and has_started:
-            self.repair.advance()
+            self.repair.advance(busy_nodes=self.trimming.discarding_nodes)
+            self.trimming.advance()
+
+    def handle_report(
+        self, name: str, report: CopyFinished | ChunksDiscarded | ChunksFound
+    ) -> None:
+        """Count the copies that the store of node `name` has gained or deleted."""
+        match report:
+            case CopyFinished():
+                self.repair.handle_copy_finished(name, report)
+                self.trimming.handle_copy_finished(name, report)
+            case ChunksDiscarded():
+                self.trimming.handle_discarded(name, report)
+            case ChunksFound():
+                for holding in report.holdings:
+                    self.survey.add_holding(name, holding)
 
     def send_retain(self, is_repeat: bool = False) -> None:
         """Send the confirmed record's checkpoints to each fenced store that has not had them.
@@ -90,6 +119,7 @@ class Replicas:
         """Drop what is known about node `name`, whose session has ended."""
         self.survey.forget_node(name)
         self.repair.forget_node(name)
+        self.trimming.forget_node(name)
         self._informed.discard(name)
 
     def is_behind(self, inventory: Inventory) -> bool:

@@ -9,7 +9,6 @@ from soapstone.protocol.record import JobRecord, Pin, StoredCheckpoint
 from soapstone.spec.checkpoint_steps import (
     DEFAULT_KEPT_COUNT,
     MAX_KEPT_COUNT,
-    get_backup_interval,
 )
 from soapstone.spec.cluster import Node
 from soapstone.spec.errors import InputError
@@ -58,25 +57,30 @@ def keep_checkpoint(
         count = MAX_KEPT_COUNT if has_disk else max(len(kept), 1)
     else:
         count = DEFAULT_KEPT_COUNT if has_disk else len(kept)
-    kept.append(Pin(f"{KEPT_PREFIX}{stored.step}", stored))
+    return _limit_kept((*pins, Pin(f"{KEPT_PREFIX}{stored.step}", stored)), count)
+
+
+def apply_keep_latest(job: Job, pins: tuple[Pin, ...]) -> tuple[Pin, ...]:
+    """Return `pins` without the oldest kept checkpoints beyond the job's `keep_latest`."""
+    keep_latest = job.checkpoint.keep_latest
+    return pins if keep_latest is None else _limit_kept(pins, keep_latest)
+
+
+def _limit_kept(pins: tuple[Pin, ...], count: int) -> tuple[Pin, ...]:
+    kept = [pin for pin in pins if pin.name.startswith(KEPT_PREFIX)]
+    kept.sort(key=lambda pin: pin.stored.step)
     others = [pin for pin in pins if not pin.name.startswith(KEPT_PREFIX)]
     return (*others, *kept[max(0, len(kept) - count) :])
 
 
-def add_backup_pin(job: Job, pins: tuple[Pin, ...], stored: StoredCheckpoint) -> tuple[Pin, ...]:
-    """Return `pins` with one that keeps `stored` until it is backed up, if a backup is due.
-
-    A periodic backup is skipped while an earlier one is pending. The last step's never is.
-    """
-    is_due = stored.step % get_backup_interval(job) == 0 and find_backup_pin(pins) is None
-    if job.checkpoint.backup_url is None or not (is_due or stored.step == job.last_step):
-        return pins
-    return (*pins, Pin(f"{BACKUP_PREFIX}{stored.step}", stored))
+def list_backup_pins(pins: tuple[Pin, ...]) -> list[Pin]:
+    """Return the pins of the pending backups, in the order in which they are written."""
+    return [pin for pin in pins if pin.name.startswith(BACKUP_PREFIX)]
 
 
 def find_backup_pin(pins: tuple[Pin, ...]) -> Pin | None:
     """Return the pin of the oldest pending backup, if there is one."""
-    return next((pin for pin in pins if pin.name.startswith(BACKUP_PREFIX)), None)
+    return next(iter(list_backup_pins(pins)), None)
 
 
 def add_pin(
@@ -87,7 +91,7 @@ def add_pin(
     Without a `step`, an existing pin keeps its step and a new one takes the latest.
     """
     others = tuple(pin for pin in record.pins if pin.name != name)
-    if len(others) >= MAX_PIN_COUNT:
+    if len(others) - len(list_backup_pins(others)) >= MAX_PIN_COUNT:
         raise InputError(f"job {record.job_id} has the maximum of {MAX_PIN_COUNT} pins")
     if step is None:
         step = next((pin.stored.step for pin in record.pins if pin.name == name), record.step)

@@ -24,13 +24,16 @@ class Survey:
     """The copies that connected nodes have reported or acknowledged in `generation`.
 
     `fenced` are the nodes whose stores have fsynced the generation. `version` rises whenever
-    an inventory or a loss changes what is known.
+    an inventory or a loss changes what is known. A copy of each state in `failed_replays` has
+    failed replay, and `has_confirmed_step` is true if any store has been told of a commit.
     """
 
     def __init__(self, context: JobContext, generation: int) -> None:
         self.generation = generation
         self.fenced: set[str] = set()
         self.version = 0
+        self.failed_replays: set[StateKey] = set()
+        self.has_confirmed_step = False
         self._context = context
         self._fence_sent_at: dict[str, float] = {}
         self._awaited: set[str] = set()
@@ -77,6 +80,7 @@ class Survey:
         else:
             self._context.membership.exclude(name, UNFENCED_REASON)
         self._remove_holdings(name)
+        self.has_confirmed_step |= inventory.confirmed is not None
         for holding in inventory.holdings:
             self.add_holding(name, holding)
         return True
@@ -99,6 +103,19 @@ class Survey:
         holdings = self._holdings[holding.key]
         holdings[name] = subtract_ranges(holdings.get(name, ()), holding.chunks)
         self._invalidate(holding.key)
+
+    def restrict_holding(self, name: str, holding: Holding) -> None:
+        """Note that node `name` has no chunk of `holding.key` outside `holding`."""
+        lost = subtract_ranges(self._holdings[holding.key].get(name, ()), holding.chunks)
+        self.remove_holding(name, Holding(holding.key, lost))
+
+    def list_holdings(self, step: int) -> dict[StateKey, dict[str, ChunkRanges]]:
+        """Return the chunks on each node of every stored state of `step`."""
+        return {
+            key: {name: chunks for name, chunks in holdings.items() if chunks}
+            for key, holdings in self._holdings.items()
+            if key.step == step and any(holdings.values())
+        }
 
     def add_step(
         self, key: StateKey, holdings: Mapping[str, ChunkRanges], placement: Placement
@@ -143,12 +160,17 @@ class Survey:
         stores = membership.get_addresses(name for shard in ordered for name in shard.holders)
         return StateLocation(job_id=self._context.job_id, key=key, shards=ordered, stores=stores)
 
-    def describe_missing(self, stored: StoredCheckpoint) -> str:
-        """Name the chunks of `stored` that have no connected holder, and their recorded holders."""
+    def list_missing_holders(self, stored: StoredCheckpoint) -> list[str]:
+        """Return the recorded holders of the chunks of `stored` that have no connected one."""
         missing = get_missing_chunks(self.get_placement(stored.checkpoint))
         recorded = decompress_value(self._context.writer.blobs[stored.placement_id], Placement)
         (shards,) = split_placement(recorded, [missing])
-        names = sorted({name for shard in shards for name in shard.holders})
+        return sorted({name for shard in shards for name in shard.holders})
+
+    def describe_missing(self, stored: StoredCheckpoint) -> str:
+        """Name the chunks of `stored` that have no connected holder, and their recorded holders."""
+        missing = get_missing_chunks(self.get_placement(stored.checkpoint))
+        names = self.list_missing_holders(stored)
         holders = [f"{name} ({self._describe_holder(name)})" for name in names]
         return (
             f"chunks {format_ranges(missing)} of step {stored.step} have no reachable valid copy; "
@@ -167,7 +189,10 @@ class Survey:
         for name in names:
             self._fence_sent_at[name] = context.environment.get_time()
             context.membership.members[name].job_ids.add(context.job_id)
-        context.environment.send(names, Fence(job_id=context.job_id, generation=self.generation))
+        latest = context.writer.desired.latest
+        job_hash = latest.checkpoint.job_hash if latest else None
+        fence = Fence(job_id=context.job_id, generation=self.generation, job_hash=job_hash)
+        context.environment.send(names, fence)
 
     def _remove_holdings(self, name: str) -> None:
         self.version += 1

@@ -1,0 +1,102 @@
+"""Which steps wait for a backup, and which were due and have none."""
+
+from collections import deque
+from collections.abc import Iterable
+
+from soapstone.controller.job.writer import RecordWriter
+from soapstone.controller.replication.retention import BACKUP_PREFIX, list_backup_pins
+from soapstone.protocol.record import FINAL_STATES, MissingBackups, Pin, StoredCheckpoint
+from soapstone.spec.checkpoint_steps import get_backup_interval
+from soapstone.spec.job import Job
+
+# Steps that are stored only because they wait for a backup, if the disks have space.
+MAX_WAITING_STEP_COUNT = 4
+# The record is written at every commit, and a range takes about 8 bytes of it.
+MAX_MISSING_RANGE_COUNT = 250
+MAX_LISTED_STEP_COUNT = 1000
+
+
+def schedule_backup(writer: RecordWriter, job: Job, has_disk: bool) -> None:
+    """Pin the latest step if it is due for a backup, or record that it gets none.
+
+    The last step always gets one.
+    """
+    record = writer.desired
+    if record.latest is None or not _is_due(job, record.step):
+        return
+    kept_steps = {pin.stored.step for pin in record.pins if not pin.name.startswith(BACKUP_PREFIX)}
+    waiting_steps = {pin.stored.step for pin in list_backup_pins(record.pins)} - kept_steps
+    max_count = MAX_WAITING_STEP_COUNT if has_disk else 1
+    if len(waiting_steps) < max_count or record.step == job.last_step:
+        _pin_for_backup(writer, record.latest)
+    else:
+        record_missing_backup(writer, record.step)
+
+
+def reschedule_backups(writer: RecordWriter, previous: Job, job: Job) -> None:
+    """Back up the stored steps that are due at a new `backup_url`, after an update of `previous`.
+
+    A job that has ended also gets a backup of its latest step.
+    """
+    record = writer.desired
+    settings = job.checkpoint
+    if settings.backup_url is None:
+        writer.update(missing_backups=MissingBackups())
+    if settings.backup_url in (None, previous.checkpoint.backup_url):
+        return
+    last_step = record.step if record.state in FINAL_STATES else None
+    due = [s for s in record.list_checkpoints() if _is_due(job, s.step) or s.step == last_step]
+    for stored in reversed(due):
+        _pin_for_backup(writer, stored)
+    if previous.checkpoint.backup_url is None and (interval := settings.backup_every):
+        first_step = (record.start_step // interval + 1) * interval
+        spans = [range(first_step, record.step + 1, interval)]
+        for stored in due:
+            spans = _remove_step(spans, stored.step)
+        writer.update(missing_backups=_build_missing(sum(map(len, spans)), spans))
+
+
+def record_missing_backup(writer: RecordWriter, step: int) -> None:
+    """Add `step` to the record's missing backups."""
+    missing = writer.desired.missing_backups
+    spans = [range(*fields) for fields in missing.ranges]
+    last = spans[-1] if spans else range(0)
+    if len(last) == 1 and last[0] < step:
+        spans[-1] = range(last[0], step + 1, step - last[0])
+    elif last and step == last[-1] + last.step:
+        spans[-1] = range(last.start, step + 1, last.step)
+    else:
+        spans.append(range(step, step + 1))
+    writer.update(missing_backups=_build_missing(missing.count + 1, spans))
+
+
+def list_missing_steps(missing: MissingBackups) -> tuple[int, ...]:
+    """Return the newest `MAX_LISTED_STEP_COUNT` steps of `missing`, in ascending order."""
+    steps: deque[int] = deque(maxlen=MAX_LISTED_STEP_COUNT)
+    for fields in missing.ranges:
+        steps.extend(range(*fields)[-MAX_LISTED_STEP_COUNT:])
+    return tuple(sorted(steps))
+
+
+def _is_due(job: Job, step: int) -> bool:
+    is_named = step % get_backup_interval(job) == 0 or step == job.last_step
+    return job.checkpoint.backup_url is not None and is_named
+
+
+def _pin_for_backup(writer: RecordWriter, stored: StoredCheckpoint) -> None:
+    name = f"{BACKUP_PREFIX}{stored.step}"
+    if all(pin.name != name for pin in writer.desired.pins):
+        writer.update(pins=(*writer.desired.pins, Pin(name, stored)))
+
+
+def _remove_step(spans: Iterable[range], step: int) -> list[range]:
+    parts = []
+    for span in spans:
+        index = span.index(step) if step in span else len(span)
+        parts += [span[:index], span[index + 1 :]]
+    return list(filter(None, parts))
+
+
+def _build_missing(count: int, spans: Iterable[range]) -> MissingBackups:
+    ranges = tuple((span.start, span.stop, span.step) for span in spans if span)
+    return MissingBackups(count, ranges[-MAX_MISSING_RANGE_COUNT:])

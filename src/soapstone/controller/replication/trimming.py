@@ -1,0 +1,175 @@
+"""Deletes copies beyond the two that a chunk needs, and a first step that was never committed."""
+
+from collections import defaultdict
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from soapstone.controller.job.context import JobContext
+from soapstone.controller.membership import Member
+from soapstone.controller.replication.placement import COPY_COUNT, choose_keepers
+from soapstone.controller.replication.repair import Copy, start_copy
+from soapstone.controller.replication.survey import Survey
+from soapstone.protocol.checkpoint import Checkpoint, Placement, Shard, StateKey
+from soapstone.protocol.messages import ChunksDiscarded, CopyFinished, DiscardChunks, Holding
+from soapstone.protocol.ranges import ChunkRanges, merge_ranges
+from soapstone.protocol.record import FINAL_STATES
+
+MAX_ROUND_COUNT = 4
+
+
+class Trim(NamedTuple):
+    """By node, the shards of one state that stay, and the chunks that are deleted."""
+
+    kept: dict[str, list[Shard]]
+    surplus: dict[str, ChunkRanges]
+
+
+def plan_trim(placement: Placement, members: Mapping[str, Member]) -> Trim:
+    """Return what to delete so that each shard of `placement` is left with two reliable copies."""
+    trim = Trim(defaultdict(list), defaultdict(tuple))
+    for shard in placement:
+        if len(shard.holders) <= COPY_COUNT:
+            continue
+        keepers = choose_keepers([members[name] for name in shard.holders])
+        for name in shard.holders if keepers else ():
+            if name in keepers:
+                trim.kept[name].append(shard)
+            else:
+                trim.surplus[name] = merge_ranges(trim.surplus[name] + shard.chunks)
+    return trim
+
+
+class Trimming:
+    """Works in rounds: the copies that stay are read and verified, and then the others are deleted.
+
+    A copy stops counting when its deletion is sent. A store may keep it, so the delay before a
+    round doubles until none is left, or until `MAX_ROUND_COUNT` rounds have had the same inputs.
+    """
+
+    def __init__(self, context: JobContext, survey: Survey) -> None:
+        self._context = context
+        self._survey = survey
+        self._trims: dict[StateKey, Trim] = {}
+        self._verifications: dict[int, Copy] = {}
+        self._discards: dict[tuple[str, StateKey], DiscardChunks] = {}
+        self._repeat_at = 0.0
+        self._inputs: tuple[int, list[StateKey]] | None = None
+        self._survey_version: int | None = None
+        self._round_count = 0
+        self._due_at: float | None = None
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether no round is running or due, as of the last `advance`."""
+        return self._due_at is None and not (self._verifications or self._discards)
+
+    @property
+    def discarding_nodes(self) -> set[str]:
+        """The nodes that may delete a chunk at any time, and so must not be given a copy."""
+        return {name for name, _ in self._discards}
+
+    def advance(self) -> None:
+        """Start a round once there have been surplus copies for a while."""
+        if any(copy.transfer.has_stalled() for copy in self._verifications.values()):
+            self._abandon_round()
+        context = self._context
+        now = context.environment.get_time()
+        if self._discards and now >= self._repeat_at:
+            self._send_discards()
+        if self._verifications or self._discards or not self._survey.is_complete:
+            return
+        inputs = (context.membership.version, [item.key for item in self._list_checkpoints()])
+        if inputs != self._inputs:
+            self._inputs = inputs
+            self._survey_version = None
+            self._round_count = 0
+        if self._survey_version != self._survey.version:
+            self._survey_version = self._survey.version
+            if self._due_at is None and self._round_count < MAX_ROUND_COUNT and self._plan_trims():
+                self._due_at = now + context.timeouts.repair_seconds * 2**self._round_count
+        if self._due_at is not None and now >= self._due_at:
+            self._start_round()
+
+    def handle_copy_finished(self, name: str, message: CopyFinished) -> None:
+        """Delete the surplus copies once the last of those that stay is verified."""
+        copy = self._verifications.pop(message.copy_id, None)
+        if copy is None:
+            return
+        if message.error is not None:
+            self._abandon_round()
+            return
+        self._survey.add_holding(name, copy.holding)  # It has replaced any corrupt chunk.
+        if not self._verifications:
+            self._start_discards()
+
+    def handle_discarded(self, name: str, message: ChunksDiscarded) -> None:
+        """Count the chunks that node `name` has kept."""
+        if message.generation == self._survey.generation:
+            self._survey.restrict_holding(name, message.remaining)
+            if self._discards.pop((name, message.remaining.key), None):
+                self._survey.add_holding(name, message.remaining)
+
+    def forget_node(self, name: str) -> None:
+        """Stop waiting for node `name`, whose session has ended."""
+        self._discards = {key: item for key, item in self._discards.items() if key[0] != name}
+        if any(copy.transfer.target == name for copy in self._verifications.values()):
+            self._abandon_round()
+
+    def _list_checkpoints(self) -> list[Checkpoint]:
+        """Return the stored states whose chains no worker may be about to extend."""
+        record = self._context.writer.desired
+        if record.is_rebuilding or record.is_recomputing:
+            return []
+        is_stopped = record.state in FINAL_STATES or record.is_held
+        stored = record.list_checkpoints()
+        return [item.checkpoint for item in stored if is_stopped or item.step < record.step]
+
+    def _plan_trims(self) -> dict[StateKey, Trim]:
+        survey = self._survey
+        record = self._context.writer.desired
+        if record.latest is None and not survey.has_confirmed_step:
+            # Without a commit there is no `Retain`, which deletes every other aborted step.
+            return {
+                key: Trim({}, holdings)
+                for key, holdings in survey.list_holdings(record.start_step + 1).items()
+                if key.generation < survey.generation
+            }
+        members = self._context.membership.members
+        trims = {
+            c.key: plan_trim(survey.get_placement(c), members) for c in self._list_checkpoints()
+        }
+        return {key: trim for key, trim in trims.items() if trim.surplus}
+
+    def _start_round(self) -> None:
+        self._due_at = None
+        self._round_count += 1
+        self._trims = self._plan_trims()
+        for key, trim in self._trims.items():
+            for name, shards in trim.kept.items():
+                copy = start_copy(self._context, self._survey, name, key, shards)
+                self._verifications[copy.copy_id] = copy
+        if not self._verifications:
+            self._start_discards()
+
+    def _start_discards(self) -> None:
+        """Delete the surplus of each state whose holders have not changed during the round."""
+        survey = self._survey
+        self._survey_version = None
+        for key, trim in self._plan_trims().items():
+            for name, chunks in trim.surplus.items() if trim == self._trims.get(key) else ():
+                holding = Holding(key, chunks)
+                survey.remove_holding(name, holding)
+                self._discards[name, key] = DiscardChunks(
+                    job_id=self._context.job_id, generation=survey.generation, holding=holding
+                )
+        self._send_discards()
+
+    def _send_discards(self) -> None:
+        environment = self._context.environment
+        self._repeat_at = environment.get_time() + self._context.timeouts.stall_seconds
+        for (name, _), message in self._discards.items():
+            environment.send([name], message)
+
+    def _abandon_round(self) -> None:
+        self._verifications = {}
+        self._survey_version = None
