@@ -17,8 +17,8 @@ import msgspec
 import numpy as np
 
 from soapstone.data.dataset import freeze_dataset
-from soapstone.data.order import list_sample_ids
 from soapstone.data.reader import SampleReader
+from soapstone.data.selection import select_files
 from soapstone.data.tokenize import tokenize_files
 from soapstone.models.build import build_graph
 from soapstone.models.config import get_default_blocks, read_model
@@ -43,12 +43,12 @@ def time_corpus(directory: Path, _: argparse.Namespace) -> None:
             file.truncate(200_000_000)
     for _repeat in range(3):
         with report_seconds("open 10,000 files"):
-            patterns = [f"{directory}/*.bin"]
-            dataset = freeze_dataset(patterns, "uint16", 2048, "concatenate", None, 32000)
+            urls = select_files([f"{directory}/*.bin"], []).training
+            dataset = freeze_dataset(urls, "uint16", 2048, "concatenate", None, 32000)
     reader = SampleReader(dataset)
     for label in ("unverified", "verified"):
         with report_seconds(f"read 2,048 samples from {label} files"):
-            for _epoch, index in list_sample_ids(1, dataset.sample_count, range(2048)):
+            for index in np.random.default_rng(1).integers(0, dataset.sample_count, 2048).tolist():
                 reader.read_tokens(index)
 
 

@@ -54,6 +54,7 @@ def check_readable(readers):
         assert reader.read_tokens(1).tolist() == TOKENS[8:17].tolist()
 
 
+@pytest.mark.parametrize("path", ["full", "version_or_hash"], indirect=True)
 @pytest.mark.parametrize("time_ns", [WRITE_TIME_NS, WRITE_TIME_NS // 10**9 * 10**9])
 def test_a_copy_that_keeps_the_modification_time_is_the_same_data(path, time_ns):
     readers = open_readers(path)
@@ -123,9 +124,9 @@ def test_detects_a_changed_index(tmp_path):
 
 def test_a_missing_file_is_unavailable_until_it_returns(path):
     readers = open_readers(path)
-    moved = path.rename(path.with_name("moved"))
+    moved = path.parent.rename(f"{path.parent}-unmounted")
     for reader in readers:
         with pytest.raises(DataUnavailableError, match=r"a\.npy"):
             reader.read_tokens(1)
-    moved.rename(path)
+    moved.rename(path.parent)
     check_readable(readers)

@@ -75,7 +75,7 @@ def test_samples_span_empty_and_short_files_in_sorted_order(tmp_path):
         (write_llmc if number % 2 else write_headerless)(tmp_path / f"{number}.bin", [part])
     (tmp_path / "directory.bin").mkdir()
     dataset = freeze_paths(tmp_path / "*.bin", tmp_path / "7.bin", dtype="uint16")
-    assert read_samples(dataset) == list_expected_samples([stream, parts[7]])
+    assert read_samples(dataset) == list_expected_samples([stream])
 
 
 def test_globs_follow_symbolic_links_and_literal_brackets(tmp_path):

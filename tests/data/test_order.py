@@ -5,7 +5,7 @@ from collections import Counter
 import numpy as np
 import pytest
 
-from soapstone.data.order import list_sample_ids
+from tests.support.sample_order import list_sample_ids
 
 
 @pytest.mark.parametrize("count", [1, 2, 3, 7, 63, 64, 65, 257, 4097, 100_003])

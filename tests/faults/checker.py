@@ -8,10 +8,10 @@ from typing import NamedTuple
 
 import msgspec
 
-from soapstone.data.order import list_sample_ids
 from soapstone.outputs.step_log import StepLine
 from soapstone.spec.metrics import StepMetrics
 from tests.faults import history
+from tests.support.sample_order import list_sample_ids
 
 RECOVERY_LIMIT_SECONDS = 600.0
 UNAVAILABILITY_ERRORS = ("ClusterUnavailableError", "ChunksUnavailableError")

@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from soapstone.data.order import list_sample_ids
 from soapstone.jobs.resolve import resolve_job
 from soapstone.local.machine import divide_machine
 from soapstone.planner.planning import check_fit
@@ -22,6 +21,7 @@ from tests.support.commands import (
     write_job_file,
 )
 from tests.support.commit_gate import block_commit
+from tests.support.sample_order import list_sample_ids
 
 LONG_TOKENS = 16_384
 BATCH_SIZE = 8

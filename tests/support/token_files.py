@@ -6,6 +6,7 @@ import numpy as np
 
 from soapstone.data.dataset import freeze_dataset
 from soapstone.data.reader import SampleReader
+from soapstone.data.selection import select_files
 
 MEGATRON_CODES = {"uint8": 1, "int8": 2, "int16": 3, "int32": 4, "int64": 5, "uint16": 8}
 
@@ -65,11 +66,9 @@ def freeze_paths(
     vocabulary_size=100,
     full_hash=False,
 ):
-    """Call `freeze_dataset` with defaults."""
-    patterns = [str(path) for path in paths]
-    return freeze_dataset(
-        patterns, dtype, length, packing, eos_token_id, vocabulary_size, full_hash
-    )
+    """Freeze the files that the patterns `paths` select, with defaults."""
+    urls = select_files([str(path) for path in paths], []).training
+    return freeze_dataset(urls, dtype, length, packing, eos_token_id, vocabulary_size, full_hash)
 
 
 def read_samples(dataset):

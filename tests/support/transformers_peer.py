@@ -7,9 +7,9 @@ import torch
 import transformers
 from safetensors.torch import load_file
 
-from soapstone.data.order import list_sample_ids
 from soapstone.data.reader import SampleReader
 from soapstone.models.export import write_model
+from tests.support.sample_order import list_sample_ids
 
 torch.set_num_threads(1)
 transformers.logging.disable_progress_bar()

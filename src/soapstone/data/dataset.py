@@ -1,25 +1,28 @@
 """Freeze a job's token files at submission: list, validate and fingerprint them."""
 
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Literal
 
 import msgspec
 import numpy as np
 
+from soapstone.data.block_checksums import choose_block_bytes
 from soapstone.data.documents import DocumentSummary, summarize_documents
 from soapstone.data.files import (
     BLOCK_BYTES,
-    expand_pattern,
+    is_http_url,
     read_range,
     read_status,
     refuse_unreadable_files,
 )
-from soapstone.data.fingerprints import Check, choose_check
+from soapstone.data.fingerprints import Check, choose_check, freeze_file, get_check_time
 from soapstone.data.formats import TOKEN_DTYPES, freeze_token_file
 from soapstone.data.parallel import map_files
+from soapstone.data.selection import format_urls
 from soapstone.data.token_source import TokenSource
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import InputError, warn_user
 from soapstone.spec.job import Dataset, TokenFile
 
 FULL_SCAN_BYTES = 1 << 28
@@ -33,21 +36,22 @@ _MIN_SEGMENT_TOKENS = 1 << 18
 _LARGE_SEGMENT_TOKENS = 1 << 24
 _USUAL_SEGMENT_COUNT = 1 << 13
 _MAX_SEGMENT_COUNT = 1 << 16
-_METADATA_SUFFIXES = (".idx", ".ds.index", ".ds.metadata")
 
 
 def freeze_dataset(
-    patterns: Sequence[str],
+    urls: Sequence[str],
     dtype: str | None,
     sequence_length: int,
     packing: Literal["concatenate", "document"],
     eos_token_id: int | None,
     vocabulary_size: int,
     full_hash: bool = False,
+    checks_content: bool = True,
 ) -> Dataset:
-    """Return the dataset of the files that `patterns` (paths, URLs or globs) name, in order.
+    """Return the dataset of the files at `urls`, which are absolute paths or URLs.
 
-    With `full_hash`, every byte is hashed whatever the size of the corpus.
+    With `full_hash`, every byte is hashed whatever the size of the corpus. With `checks_content`,
+    files that are known not to hold tokens are refused.
     """
     if dtype is not None and dtype not in TOKEN_DTYPES:
         raise InputError(f"data.dtype = {dtype!r} is not one of {', '.join(TOKEN_DTYPES)}")
@@ -55,12 +59,16 @@ def freeze_dataset(
         raise InputError(
             f"data.eos_token_id = {eos_token_id} is outside vocab_size = {vocabulary_size}"
         )
-    urls = [url for pattern in patterns for url in _list_token_urls(pattern)]
+    start_time_ns = time.time_ns()
     with refuse_unreadable_files():
         total_bytes = sum(status.size_bytes for status in map_files(read_status, urls, urls, 0))
         is_small = total_bytes <= FULL_SCAN_BYTES
         check = Check.FULL if is_small else choose_check(total_bytes, full_hash)
-        freeze = partial(_freeze_checked_file, dtype, vocabulary_size, check)
+        freeze_part = partial(freeze_file, check=check, block_bytes=choose_block_bytes(total_bytes))
+        describe = partial(
+            freeze_token_file, dtype=dtype, freeze_file=freeze_part, checks_content=checks_content
+        )
+        freeze = partial(_freeze_checked_file, describe, vocabulary_size, check)
         files = map_files(freeze, urls, urls, total_bytes if check is Check.VERSION_OR_HASH else 0)
         token_count = sum(file.token_count for file in files)
         dataset = Dataset(
@@ -72,30 +80,30 @@ def freeze_dataset(
             sample_count=max(token_count - 1, 0) // sequence_length,
             max_sample_tokens=sequence_length,
             mean_sample_tokens=float(sequence_length),
+            checked_at_ns=get_check_time((file.file for file in files), start_time_ns),
         )
         if packing == "document":
             dataset = _divide_documents(dataset, token_count)
     if not dataset.sample_count:
         raise InputError(
-            f"the {token_count} tokens of {list(patterns)} give no sample with "
+            f"the {token_count} tokens of {format_urls(urls)} give no sample with "
             f"sequence_length = {sequence_length} and packing = {packing!r}"
+        )
+    if dtype and (others := [f"{f.file.url} ({f.dtype})" for f in files if f.dtype != dtype]):
+        warn_user(
+            f'data.dtype = "{dtype}": a header or index overrides it in {format_urls(others)}'
         )
     return dataset
 
 
-def _list_token_urls(pattern: str) -> list[str]:
-    urls = [url for url in expand_pattern(pattern) if not url.endswith(_METADATA_SUFFIXES)]
-    if not urls:
-        raise InputError(f"{pattern!r} names only index files; name the .bin or .ds files")
-    return urls
-
-
 def _freeze_checked_file(
-    dtype: str | None, vocabulary_size: int, check: Check, url: str
+    describe_file: Callable[[str], TokenFile], vocabulary_size: int, check: Check, url: str
 ) -> TokenFile:
     """Freeze one file, and check all its ids (`Check.FULL`) or the first ones."""
-    token_file = freeze_token_file(url, dtype, check)
+    token_file = describe_file(url)
     _check_dtype(token_file, vocabulary_size)
+    if is_http_url(url) and (size_bytes := token_file.file.size_bytes):
+        read_range(url, size_bytes - 1, size_bytes)  # It fails if the server ignores ranges.
     source = TokenSource(token_file, vocabulary_size)
     if check is Check.FULL:
         for _ in source.scan_tokens(0, token_file.token_count):

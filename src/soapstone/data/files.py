@@ -15,6 +15,7 @@ from urllib.parse import quote
 
 from soapstone.data.roots import check_access, check_descriptor, is_url
 from soapstone.spec.errors import DataChangedError, DataUnavailableError, InputError
+from soapstone.spec.job import FileStamp
 from soapstone.spec.units import format_bytes
 
 BLOCK_BYTES = 1 << 23
@@ -218,16 +219,12 @@ class FileStatus(NamedTuple):
     """What the file system or the server reports about a file.
 
     `version` changes with every write, but a copy or an editor can keep it: the modification time
-    of a local file, or the ETag or modification time of a remote one. Only a local file has the
-    other fields. No program can set `change_time_ns`. `attributes` are the mode, owner, group and
-    link count, whose changes also advance it.
+    of a local file, or the ETag or modification time of a remote one.
     """
 
     size_bytes: int
     version: str | None
-    inode: int | None = None
-    change_time_ns: int | None = None
-    attributes: str | None = None
+    stamp: FileStamp | None = None
 
 
 def read_status(url: str) -> FileStatus:
@@ -245,9 +242,8 @@ def _read_local_status(path: str) -> FileStatus | None:
         return None
     if not stat.S_ISREG(entry.st_mode):
         raise OSError(errno.ESPIPE, "it is a pipe, a socket or a device, not a regular file")
-    version = format_file_time(entry.st_mtime_ns)
-    attributes = f"{stat.S_IMODE(entry.st_mode):o}:{entry.st_uid}:{entry.st_gid}:{entry.st_nlink}"
-    return FileStatus(entry.st_size, version, entry.st_ino, entry.st_ctime_ns, attributes)
+    stamp = FileStamp(entry.st_ino, entry.st_ctime_ns)
+    return FileStatus(entry.st_size, format_file_time(entry.st_mtime_ns), stamp)
 
 
 def format_file_time(time_ns: int) -> str:

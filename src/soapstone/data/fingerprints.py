@@ -6,9 +6,16 @@ from enum import Enum, auto
 import xxhash
 from msgspec.structs import replace
 
+from soapstone.data.block_checksums import (
+    SMALL_BLOCK_BYTES,
+    hash_file,
+    list_block_indices,
+    read_verified_range,
+)
 from soapstone.data.files import (
-    BLOCK_BYTES,
     FileStatus,
+    format_file_time,
+    is_http_url,
     read_range,
     read_ranges,
     read_status,
@@ -16,7 +23,7 @@ from soapstone.data.files import (
 )
 from soapstone.data.roots import is_url
 from soapstone.spec.errors import DataChangedError, DataUnavailableError
-from soapstone.spec.job import InputFile
+from soapstone.spec.job import FileStamp, InputFile
 
 MAX_HASHED_BYTES = 1 << 31
 """Files of up to this size in all have every byte hashed at submission by default."""
@@ -24,6 +31,8 @@ MAX_HASHED_BYTES = 1 << 31
 _PROBE_BYTES = 4096
 _PROBE_COUNT = 5
 _MAX_READ_ATTEMPTS = 20
+_CLOCK_TICK_NS = 10**7
+"""The clock that sets change times lags the system clock by up to this much."""
 
 
 class Check(Enum):
@@ -32,9 +41,9 @@ class Check(Enum):
     FULL = auto()
     """The hash of every byte."""
     VERSION_OR_HASH = auto()
-    """The probes; and the hash of every byte if the version differs."""
+    """The probes; and the hash of every byte if the version or the stamp differs."""
     VERSION = auto()
-    """The probes and the version."""
+    """The probes, the version and the change time."""
 
 
 def choose_check(total_bytes: int, full_hash: bool = False) -> Check:
@@ -42,15 +51,33 @@ def choose_check(total_bytes: int, full_hash: bool = False) -> Check:
     return Check.VERSION_OR_HASH if full_hash or total_bytes <= MAX_HASHED_BYTES else Check.VERSION
 
 
-def freeze_file(url: str, check: Check) -> "FrozenFile":
-    """Record what `check` compares, and return a reader that need not verify it again."""
+def freeze_file(url: str, check: Check, block_bytes: int | None = None) -> "FrozenFile":
+    """Record what `check` compares, and return a reader that need not verify it again.
+
+    With `block_bytes`, a check that reads every byte also records block checksums.
+    """
     with refuse_unreadable_files():
         status = read_status(url)
         size = status.size_bytes
-        fingerprint = _compute_fingerprint(url, size, check is Check.FULL)
-        version = None if check is Check.FULL else status.version
-        content_hash = _hash_content(url, size) if check is Check.VERSION_OR_HASH else None
-    return FrozenFile(InputFile(url, size, fingerprint, version, content_hash), status)
+        content_hash = blocks = None
+        if check is not Check.VERSION:
+            content_hash, blocks = hash_file(url, size, block_bytes)
+        if check is Check.FULL:
+            return FrozenFile(InputFile(url, size, f"full:{content_hash}", blocks=blocks), status)
+        fingerprint = compute_fingerprint(url, size, is_full=False)
+    frozen = InputFile(url, size, fingerprint, status.version, content_hash, status.stamp, blocks)
+    return FrozenFile(frozen, status)
+
+
+def has_full_fingerprint(frozen: InputFile) -> bool:
+    """Return whether the fingerprint of `frozen` covers every byte."""
+    return frozen.fingerprint.startswith("full:")
+
+
+def get_content_hash(frozen: InputFile) -> str | None:
+    """Return the hash of every byte of `frozen`, if submission computed one."""
+    is_full = has_full_fingerprint(frozen)
+    return frozen.fingerprint.removeprefix("full:") if is_full else frozen.content_hash
 
 
 def is_same_version(frozen: InputFile, version: str | None) -> bool:
@@ -71,71 +98,144 @@ def describe_new_version(frozen: InputFile, version: str | None) -> str:
     )
 
 
+def describe_unconfirmed_change(
+    frozen: InputFile,
+    status: FileStatus,
+    checked_at_ns: int | None,
+    known_stamp: FileStamp | None,
+) -> str | None:
+    """Return the reason for refusing a file that has no hash, or None if nothing shows a change.
+
+    `known_stamp` is one that this machine's copy has had. Without it, a node's own copy is accepted
+    if it has not changed after `checked_at_ns`.
+    """
+    stamp = status.stamp
+    if frozen.version is None:
+        return None
+    if not is_same_version(frozen, status.version):
+        return describe_new_version(frozen, status.version)
+    if stamp is None or stamp == frozen.stamp:
+        return None
+    # A mounted bucket reports the modification time as the change time, and has no stable inodes.
+    if format_file_time(stamp.change_time_ns) == status.version:
+        return None
+    if known_stamp is not None:
+        is_changed = stamp != known_stamp
+    elif checked_at_ns is not None:
+        is_changed = stamp.change_time_ns > checked_at_ns
+    else:
+        is_changed = frozen.stamp is not None and frozen.stamp.inode == stamp.inode
+    if not is_changed:
+        return None
+    return (
+        f"{frozen.url} has changed or been replaced since submission: its modification time is "
+        "the same, but its change time or inode is new. If its content is the same, as after "
+        "`chmod` or `cp -p`, pass --accept-timestamps to `train` or `resume`"
+    )
+
+
+def get_check_time(files: Iterable[InputFile], start_time_ns: int) -> int | None:
+    """Return `checked_at_ns` for `files`, whose status was read from `start_time_ns` on."""
+    if all(file.stamp is None or file.content_hash is not None for file in files):
+        return None
+    return start_time_ns - _CLOCK_TICK_NS
+
+
 def accept_version(frozen: InputFile) -> InputFile:
-    """Return `frozen` with the file's present version, if nothing else shows a change."""
+    """Return `frozen` with the file's present version and stamp, if nothing else shows a change."""
     with refuse_unreadable_files():
         status = read_status(frozen.url)
-        if frozen.version in (None, status.version):
+        if frozen.version is None or _has_frozen_status(frozen, status):
             return frozen
         _check_content(frozen, status, frozen.content_hash is not None)
-    return replace(frozen, version=status.version)
+    return replace(frozen, version=status.version, stamp=status.stamp)
 
 
 class FrozenFile:
-    """Reads a file that must be as it was at submission. `verified_status` needs no check."""
+    """Reads a file that must be as it was at submission. `verified_status` needs no check.
 
-    def __init__(self, frozen: InputFile, verified_status: FileStatus | None = None) -> None:
-        self.frozen, self.url, self.size_bytes = frozen, frozen.url, frozen.size_bytes
+    `checked_at_ns` is that of the file's `Dataset`.
+    """
+
+    def __init__(
+        self,
+        frozen: InputFile,
+        verified_status: FileStatus | None = None,
+        checked_at_ns: int | None = None,
+    ) -> None:
+        self.frozen = frozen
+        self.url = frozen.url
+        self.size_bytes = frozen.size_bytes
         self._verified_status = verified_status
+        self._checked_at_ns = checked_at_ns
+        self._has_large_blocks = bool(
+            frozen.blocks and frozen.blocks.block_bytes > SMALL_BLOCK_BYTES
+        )
+        self._verified_block_bits = 0
 
     def read(self, start: int, stop: int) -> bytes:
         """Return the bytes from `start` to `stop`, read while the file had a verified status."""
         for _ in range(_MAX_READ_ATTEMPTS):
-            if self._verified_status is None:
-                self._verify(read_status(self.url))
+            verified_status = self._verified_status or self._verify(read_status(self.url))
             try:
-                content = read_range(self.url, start, stop)
+                content = self._read_range(start, stop, verified_status)
             except DataUnavailableError:
                 self._verify(read_status(self.url))  # Tells truncated from unreachable.
                 raise
-            if (status := read_status(self.url)) == self._verified_status:
+            if (status := read_status(self.url)) == verified_status:
                 return content
             self._verify(status)
         raise DataUnavailableError(f"cannot read {self.url}: it is being written")
 
-    def _verify(self, status: FileStatus) -> None:
-        frozen, is_same = self.frozen, is_same_version(self.frozen, status.version)
-        _check_content(frozen, status, frozen.content_hash is not None and not is_same)
-        if not is_same and frozen.version is not None and frozen.content_hash is None:
-            raise DataChangedError(describe_new_version(frozen, status.version))
+    def _read_range(self, start: int, stop: int, status: FileStatus) -> bytes:
+        """Verify small blocks always, and large ones once unless `status` is the frozen one."""
+        blocks = self.frozen.blocks
+        if blocks is None or start == stop:
+            return read_range(self.url, start, stop)
+        if not self._has_large_blocks:
+            return read_verified_range(self.frozen, blocks, start, stop)
+        # Many HTTP servers derive the ETag from the size and the modification time.
+        is_identified = _has_frozen_status(self.frozen, status) and not is_http_url(self.url)
+        bits = sum(1 << index for index in list_block_indices(blocks, start, stop))
+        if is_identified or self._verified_block_bits & bits == bits:
+            return read_range(self.url, start, stop)
+        content = read_verified_range(self.frozen, blocks, start, stop)
+        self._verified_block_bits |= bits
+        return content
+
+    def _verify(self, status: FileStatus) -> FileStatus:
+        frozen = self.frozen
+        is_hashed = frozen.content_hash is not None
+        skips_hash = self._has_large_blocks or _has_frozen_status(frozen, status)
+        _check_content(frozen, status, is_hashed and not skips_hash)
+        known_stamp = self._verified_status.stamp if self._verified_status else None
+        if not is_hashed and (
+            reason := describe_unconfirmed_change(frozen, status, self._checked_at_ns, known_stamp)
+        ):
+            raise DataChangedError(reason)
+        self._verified_block_bits = 0
         self._verified_status = status
+        return status
+
+
+def _has_frozen_status(frozen: InputFile, status: FileStatus) -> bool:
+    return is_same_version(frozen, status.version) and frozen.stamp == status.stamp
 
 
 def _check_content(frozen: InputFile, status: FileStatus, compares_hash: bool) -> None:
     url, size = frozen.url, frozen.size_bytes
     if status.size_bytes != size:
         raise DataChangedError(f"{url} has {status.size_bytes} bytes, but had {size} at submission")
-    is_full = frozen.fingerprint.startswith("full:")
-    if _compute_fingerprint(url, size, is_full) != frozen.fingerprint or (
-        compares_hash and _hash_content(url, size) != frozen.content_hash
+    if compute_fingerprint(url, size, has_full_fingerprint(frozen)) != frozen.fingerprint or (
+        compares_hash and hash_file(url, size)[0] != frozen.content_hash
     ):
         raise DataChangedError(f"the content of {url} has changed since submission")
 
 
-def _compute_fingerprint(url: str, size: int, is_full: bool) -> str:
+def compute_fingerprint(url: str, size: int, is_full: bool) -> str:
+    """Return the fingerprint of every byte if `is_full`, and otherwise that of the probes."""
     if is_full or size <= _PROBE_COUNT * _PROBE_BYTES:
-        return f"{'full' if is_full else 'sampled'}:{_hash_content(url, size)}"
+        return f"{'full' if is_full else 'sampled'}:{hash_file(url, size)[0]}"
     starts = [(size - _PROBE_BYTES) * probe // (_PROBE_COUNT - 1) for probe in range(_PROBE_COUNT)]
-    return "sampled:" + _hash_blocks(read_ranges(url, [(s, s + _PROBE_BYTES) for s in starts]))
-
-
-def _hash_content(url: str, size: int) -> str:
-    starts = range(0, size, BLOCK_BYTES)
-    return _hash_blocks(read_range(url, start, min(start + BLOCK_BYTES, size)) for start in starts)
-
-
-def _hash_blocks(blocks: Iterable[bytes]) -> str:
-    digest = xxhash.xxh3_64()
-    for block in blocks:
-        digest.update(block)
-    return digest.hexdigest()
+    probes = read_ranges(url, [(start, start + _PROBE_BYTES) for start in starts])
+    return "sampled:" + xxhash.xxh3_64_hexdigest(b"".join(probes))

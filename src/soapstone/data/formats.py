@@ -4,12 +4,14 @@ import io
 import math
 import struct
 import tokenize
+from collections.abc import Callable
 
 import numpy as np
 from numpy.typing import NDArray
 
+from soapstone.data.content_types import describe_non_token_file
 from soapstone.data.files import exists, read_range
-from soapstone.data.fingerprints import Check, FrozenFile, freeze_file
+from soapstone.data.fingerprints import FrozenFile
 from soapstone.data.indexes import DatatroveIndex, MegatronIndex, get_megatron_index_url
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile, TokenFile
@@ -21,18 +23,23 @@ _LLMC_DTYPES = {20240520: "uint16", 20240801: "uint32"}
 _MAX_HEADER_BYTES = 4096
 
 
-def freeze_token_file(url: str, dtype: str | None, check: Check) -> TokenFile:
-    """Describe the token file at `url`. `dtype` applies if its format does not state one."""
-    file = freeze_file(url, check).frozen
+def freeze_token_file(
+    url: str, dtype: str | None, freeze_file: Callable[[str], FrozenFile], checks_content: bool
+) -> TokenFile:
+    """Describe the token file at `url`. `dtype` applies if its format does not state one.
+
+    With `checks_content`, a headerless file is refused if it is of another known type.
+    """
+    file = freeze_file(url).frozen
     megatron_url, datatrove_url = get_megatron_index_url(url), url + ".index"
     if "?" not in url and exists(megatron_url):
-        index_file = freeze_file(megatron_url, check)
+        index_file = freeze_file(megatron_url)
         index = MegatronIndex(index_file)
         token_file = TokenFile(file, index.dtype, 0, index.token_count, index_file.frozen)
     elif url.endswith(".ds") and exists(datatrove_url):
-        token_file = _describe_datatrove(file, freeze_file(datatrove_url, check), dtype)
+        token_file = _describe_datatrove(file, freeze_file(datatrove_url), dtype)
     else:
-        token_file = _describe_unindexed(file, dtype)
+        token_file = _describe_unindexed(file, dtype, checks_content)
     token_bytes = np.dtype(token_file.dtype).itemsize
     expected_bytes = token_file.header_bytes + token_file.token_count * token_bytes
     if file.size_bytes != expected_bytes:
@@ -51,13 +58,16 @@ def _describe_datatrove(file: InputFile, index_file: FrozenFile, dtype: str | No
     return TokenFile(file, dtype, 0, token_count, index_file.frozen)
 
 
-def _describe_unindexed(file: InputFile, dtype: str | None) -> TokenFile:
+def _describe_unindexed(file: InputFile, dtype: str | None, checks_content: bool) -> TokenFile:
     header = read_range(file.url, 0, min(file.size_bytes, _MAX_HEADER_BYTES))
     if header.startswith(np.lib.format.MAGIC_PREFIX):
         return _describe_numpy(file, header)
     magic, _, token_count = struct.unpack_from("<III", header.ljust(12, b"\0"))
     if magic in _LLMC_DTYPES and not header[12:_LLMC_HEADER_BYTES].strip(b"\0"):
         return TokenFile(file, _LLMC_DTYPES[magic], _LLMC_HEADER_BYTES, token_count)
+    allows_text = dtype in ("uint8", "int8")
+    if checks_content and (kind := describe_non_token_file(file.url, file.size_bytes, allows_text)):
+        raise InputError(f"{file.url} is not a token file: it is {kind}")
     if dtype is None:
         raise InputError(f'{file.url} has no header or index: set data.dtype, such as "uint16"')
     token_count, extra_bytes = divmod(file.size_bytes, np.dtype(dtype).itemsize)

@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 from soapstone.data.reader import SampleReader
 from soapstone.data.schedule import SampleId
+from soapstone.data.sources import get_mixture, get_source_dataset
 from soapstone.data.token_source import Tokens
 from soapstone.spec.job import Job
 
@@ -12,7 +13,11 @@ class JobReader:
     """Reads the training or the validation samples of `job`. It raises as `SampleReader` does."""
 
     def __init__(self, job: Job, training: bool) -> None:
-        self._readers = [SampleReader(job.data if training else job.validation or job.data)]
+        if training:
+            datasets = [get_source_dataset(job.data, item) for item in get_mixture(job).sources]
+        else:
+            datasets = [job.validation] if job.validation else []
+        self._readers = list(map(SampleReader, datasets))
 
     def get_input_counts(self, sample_ids: Iterable[SampleId]) -> list[int]:
         """Return the number of inputs of each sample, which is also its number of targets."""

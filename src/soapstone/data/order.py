@@ -1,39 +1,66 @@
-"""The sample order: a keyed permutation of the sample indices for each epoch, with no table."""
+"""Keyed permutations of any size, with no table."""
 
-from typing import Any
+from collections.abc import Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+Positions = NDArray[np.int64]
+
 _ROUND_COUNT = 12
 _MIN_HALF_BITS = 3
 
 
-def list_sample_ids(seed: int, sample_count: int, positions: range) -> list[tuple[int, int]]:
-    """Return the (epoch, sample index) at each of the consecutive `positions` of the order."""
-    sample_ids: list[tuple[int, int]] = []
-    for epoch in range(positions.start // sample_count, -(-positions.stop // sample_count)):
-        start = max(positions.start - epoch * sample_count, 0)
-        stop = min(positions.stop - epoch * sample_count, sample_count)
-        indices = _permute(np.arange(start, stop, dtype=np.uint64), sample_count, seed, epoch)
-        sample_ids += [(epoch, index) for index in indices.tolist()]
-    return sample_ids
+class Permutation(NamedTuple):
+    """Permutes the values from `start` to `stop` according to `key`, and keeps all others."""
+
+    key: str
+    start: int
+    stop: int
 
 
-def _permute(values: NDArray[Any], count: int, seed: int, epoch: int) -> NDArray[Any]:
-    """Apply a Feistel network in place, repeatedly to values that land outside `range(count)`."""
-    half_bits = np.uint64(max(_MIN_HALF_BITS, ((count - 1).bit_length() + 1) // 2))
-    mask = np.uint64((1 << half_bits) - 1)
-    keys = [xxhash.xxh3_64_intdigest(f"{seed}/{epoch}/{n}".encode()) for n in range(_ROUND_COUNT)]
-    pending = np.arange(len(values))
+def apply_permutations(requests: Sequence[tuple[Permutation, Positions]]) -> None:
+    """Apply each permutation to its array, in place. All share the fixed cost of NumPy's calls."""
+    if not requests:
+        return
+    rows: dict[Permutation, int] = {}
+    row_indices = [rows.setdefault(permutation, len(rows)) for permutation, _ in requests]
+    lengths = [len(array) for _, array in requests]
+    table = np.array([_derive_parameters(permutation) for permutation in rows], np.uint64)
+    values = np.concatenate([array for _, array in requests]).astype(np.uint64)
+    _permute_values(values, table.T.copy(), np.repeat(row_indices, lengths))
+    offset = 0
+    for _, array in requests:
+        array[:] = values[offset : offset + len(array)]
+        offset += len(array)
+
+
+def _derive_parameters(permutation: Permutation) -> list[int]:
+    key, start, stop = permutation
+    half_bits = max(_MIN_HALF_BITS, ((stop - start - 1).bit_length() + 1) // 2)
+    round_keys = [xxhash.xxh3_64_intdigest(f"{key}/{n}".encode()) for n in range(_ROUND_COUNT)]
+    return [start, stop, half_bits, *round_keys]
+
+
+def _permute_values(values: NDArray[Any], parameters: NDArray[Any], columns: Positions) -> None:
+    """Apply a Feistel network in place, repeatedly to values that land outside their range.
+
+    `columns` has each value's column of `parameters`.
+    """
+    starts, stops, half_bit_counts, *round_keys = parameters
+    pending = np.flatnonzero((starts[columns] <= values) & (values < stops[columns]))
     while len(pending):
-        left, right = values[pending] >> half_bits, values[pending] & mask
-        for key in keys:
-            left, right = right, (left + _mix_bits(right ^ np.uint64(key))) & mask
-        values[pending] = left << half_bits | right
-        pending = pending[values[pending] >= count]
-    return values
+        selected = columns[pending]
+        half_bits = half_bit_counts[selected]
+        mask = (np.uint64(1) << half_bits) - np.uint64(1)
+        offsets = values[pending] - starts[selected]
+        left, right = offsets >> half_bits, offsets & mask
+        for keys in round_keys:
+            left, right = right, (left + _mix_bits(right ^ keys[selected])) & mask
+        values[pending] = (left << half_bits | right) + starts[selected]
+        pending = pending[values[pending] >= stops[selected]]
 
 
 def _mix_bits(values: NDArray[Any]) -> NDArray[Any]:

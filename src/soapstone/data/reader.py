@@ -24,8 +24,10 @@ def estimate_reader_bytes(dataset: Dataset) -> int:
     """Return the memory that `dataset` and a reader of it can come to use."""
     segment_count = sum(len(file.segments) for file in dataset.files)
     cache_bytes = min(MAX_CACHE_BYTES, dataset.sample_count * _CACHED_DOCUMENT_BYTES)
+    files = dataset.list_input_files()
     return (
         len(dataset.files) * _FILE_BYTES
+        + sum(len(file.blocks.checksums) for file in files if file.blocks)
         + segment_count * _SEGMENT_BYTES
         + (cache_bytes if segment_count else 0)
     )
@@ -40,7 +42,10 @@ class SampleReader:
 
     def __init__(self, dataset: Dataset) -> None:
         self._dataset = dataset
-        self._sources = [TokenSource(file, dataset.vocabulary_size) for file in dataset.files]
+        self._sources = [
+            TokenSource(file, dataset.vocabulary_size, dataset.checked_at_ns)
+            for file in dataset.files
+        ]
         self._file_starts = list(accumulate((f.token_count for f in dataset.files), initial=0))
         self._segments: list[tuple[TokenSource, int, Segment]] = []
         for source in self._sources:

@@ -10,7 +10,7 @@ from soapstone.data.files import BLOCK_BYTES
 from soapstone.data.fingerprints import FrozenFile
 from soapstone.data.indexes import DatatroveIndex, MegatronIndex, Offsets, open_index
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import TokenFile
+from soapstone.spec.job import InputFile, TokenFile
 
 Tokens = NDArray[np.integer]
 
@@ -18,17 +18,20 @@ Tokens = NDArray[np.integer]
 class TokenSource:
     """A token file whose ids are checked against `vocabulary_size` as they are read."""
 
-    def __init__(self, token_file: TokenFile, vocabulary_size: int) -> None:
+    def __init__(
+        self, token_file: TokenFile, vocabulary_size: int, checked_at_ns: int | None = None
+    ) -> None:
         self.token_file = token_file
         self._vocabulary_size = vocabulary_size
-        self._file = FrozenFile(token_file.file)
+        self._checked_at_ns = checked_at_ns
+        self._file = self._open_file(token_file.file)
         self._dtype = np.dtype(token_file.dtype)
 
     @cached_property
     def index(self) -> MegatronIndex | DatatroveIndex | None:
         """The document index, if the file has one."""
         index_file = self.token_file.index
-        return None if index_file is None else open_index(FrozenFile(index_file))
+        return None if index_file is None else open_index(self._open_file(index_file))
 
     def read_tokens(self, start: int, stop: int) -> Tokens:
         """Return the tokens at the offsets from `start` to `stop`."""
@@ -69,3 +72,6 @@ class TokenSource:
             for offset, tokens in self.scan_tokens(start, stop - 1)
         ]
         return np.concatenate([[start], *ends, [stop]])
+
+    def _open_file(self, file: InputFile) -> FrozenFile:
+        return FrozenFile(file, checked_at_ns=self._checked_at_ns)

@@ -7,6 +7,7 @@ from typing import NamedTuple
 import msgspec
 import xxhash
 
+from soapstone.data.sources import find_epoch, get_mixture
 from soapstone.spec.job import Dataset, InputFile, Job
 
 
@@ -20,11 +21,14 @@ class Change(NamedTuple):
 
 def list_changes(old: Job, new: Job) -> list[Change]:
     """Return every difference that can alter a result. Files are compared by content."""
-    return [
+    changes = [
         *_compare_values(_get_training_values(old), _get_training_values(new)),
         *list_model_changes(old, new),
-        *list_data_changes(old, new),
+        *_compare_values(_get_file_values(old.data), _get_file_values(new.data)),
+        *list_layout_changes(old, new),
     ]
+    # With equal keys, only the jobs that they continue can give them different orders.
+    return changes or _compare_values(_get_order_values(old), _get_order_values(new))
 
 
 def list_model_changes(old: Job, new: Job) -> list[Change]:
@@ -32,9 +36,9 @@ def list_model_changes(old: Job, new: Job) -> list[Change]:
     return _compare_values(_get_model_values(old), _get_model_values(new))
 
 
-def list_data_changes(old: Job, new: Job) -> list[Change]:
-    """Return the differences in the training samples."""
-    return _compare_values(_get_data_values(old.data), _get_data_values(new.data))
+def list_layout_changes(old: Job, new: Job) -> list[Change]:
+    """Return the differences in how token files are divided into samples."""
+    return _compare_values(_get_layout_values(old.data), _get_layout_values(new.data))
 
 
 def format_changes(changes: Iterable[Change]) -> str:
@@ -58,7 +62,7 @@ def _get_training_values(job: Job) -> dict[str, object]:
     return {
         "seed": job.seed,
         "steps": job.last_step,
-        "epochs": job.stop_position and job.stop_position // job.data.sample_count,
+        "epochs": job.stop_position and find_epoch(get_mixture(job), job.stop_position) + 1,
         "model.init_from": _describe_files(job.model.weights),
         "data.validation_paths": job.validation and _describe_dataset_files(job.validation),
         "training.global_batch_size": job.global_batch_size,
@@ -78,10 +82,20 @@ def _get_model_values(job: Job) -> dict[str, object]:
     }
 
 
-def _get_data_values(data: Dataset) -> dict[str, object]:
+def _get_order_values(job: Job) -> dict[str, object]:
+    order_hash = xxhash.xxh3_64_hexdigest(msgspec.json.encode(job.mixture))
+    return {"--resume-from": f"position {job.start_position} of sample order {order_hash}"}
+
+
+def _get_file_values(data: Dataset) -> dict[str, object]:
     return {
         "data.paths": _describe_dataset_files(data),
         "data.dtype": ", ".join(sorted({file.dtype for file in data.files})),
+    }
+
+
+def _get_layout_values(data: Dataset) -> dict[str, object]:
+    return {
         "data.sequence_length": data.sequence_length,
         "data.packing": data.packing,
         "data.eos_token_id": data.eos_token_id if data.packing == "document" else None,
@@ -89,8 +103,7 @@ def _get_data_values(data: Dataset) -> dict[str, object]:
 
 
 def _describe_dataset_files(data: Dataset) -> str | None:
-    files = [part for file in data.files for part in (file.file, file.index) if part is not None]
-    return _describe_files(files)
+    return _describe_files(data.list_input_files())
 
 
 def _describe_files(files: Iterable[InputFile]) -> str | None:

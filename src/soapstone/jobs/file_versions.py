@@ -1,24 +1,43 @@
 """Compare and renew the versions of a job's input files, when the job resumes."""
 
+import time
+
 from msgspec.structs import replace
 
-from soapstone.data.fingerprints import accept_version, describe_new_version, is_same_version
+from soapstone.data.block_checksums import hash_file
+from soapstone.data.files import FileStatus, refuse_unreadable_files
+from soapstone.data.fingerprints import accept_version, describe_unconfirmed_change, get_check_time
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Dataset, InputFile, Job
 
 
 def check_same_files(old: Job, new: Job, accepts_timestamps: bool) -> None:
     """Refuse the changes of token files that their fingerprints do not show."""
-    for old_file, new_file in zip(_list_token_files(old), _list_token_files(new), strict=False):
-        if old_file.fingerprint != new_file.fingerprint:
-            return  # `list_changes` reports it, with the job's other changes.
-        if old_file.content_hash is not None and new_file.content_hash is not None:
-            if old_file.content_hash != new_file.content_hash:
-                raise InputError(f"the content of {new_file.url} has changed since submission")
-        elif old_file.version is not None and not accepts_timestamps:
-            moved_file = replace(old_file, url=new_file.url)
-            if not is_same_version(moved_file, new_file.version):
-                raise InputError(describe_new_version(moved_file, new_file.version))
+    for old_data, new_data in ((old.data, new.data), (old.validation, new.validation)):
+        if old_data is None or new_data is None:
+            continue
+        pairs = zip(old_data.list_input_files(), new_data.list_input_files(), strict=False)
+        for old_file, new_file in pairs:
+            if old_file.fingerprint != new_file.fingerprint:
+                return  # `list_changes` reports it, with the job's other changes.
+            if old_file.content_hash is not None:
+                _check_same_hash(old_file, new_file)
+            elif not accepts_timestamps:
+                _check_same_status(old_file, new_file)
+
+
+def _check_same_hash(old: InputFile, new: InputFile) -> None:
+    with refuse_unreadable_files():
+        content_hash = new.content_hash or hash_file(new.url, new.size_bytes)[0]
+    if content_hash != old.content_hash:
+        raise InputError(f"the content of {new.url} has changed since submission")
+
+
+def _check_same_status(old: InputFile, new: InputFile) -> None:
+    status = FileStatus(new.size_bytes, new.version, new.stamp)
+    moved = replace(old, url=new.url)
+    if reason := describe_unconfirmed_change(moved, status, None, old.stamp):
+        raise InputError(reason)
 
 
 def accept_versions(job: Job, committed_step: int) -> Job:
@@ -31,15 +50,12 @@ def accept_versions(job: Job, committed_step: int) -> Job:
 
 
 def _accept_dataset_versions(dataset: Dataset) -> Dataset:
+    start_time_ns = time.time_ns()
     files = tuple(
         replace(
             item, file=accept_version(item.file), index=item.index and accept_version(item.index)
         )
         for item in dataset.files
     )
-    return replace(dataset, files=files)
-
-
-def _list_token_files(job: Job) -> list[InputFile]:
-    items = (*job.data.files, *(job.validation.files if job.validation else ()))
-    return [file for item in items for file in (item.file, item.index) if file is not None]
+    checked_at_ns = get_check_time((item.file for item in files), start_time_ns)
+    return replace(dataset, files=files, checked_at_ns=checked_at_ns)

@@ -1,7 +1,8 @@
 """Turns a job file into a `Job`: resolves paths, freezes files and fills in every default."""
 
 import glob
-import math
+import os
+import re
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -11,16 +12,21 @@ from soapstone.data.dataset import freeze_dataset
 from soapstone.data.files import get_absolute_url
 from soapstone.data.hub import is_hub_id
 from soapstone.data.roots import is_url
+from soapstone.data.selection import Selection, find_stored_files, select_files
 from soapstone.data.tokenizer import BYTES_TOKENIZER
-from soapstone.jobs.compare import format_changes, list_data_changes, list_model_changes
+from soapstone.jobs.compare import format_changes, list_model_changes
+from soapstone.jobs.continuation import continue_order
 from soapstone.jobs.file_versions import check_same_files
 from soapstone.jobs.ineffective_keys import warn_of_ineffective_keys
+from soapstone.jobs.length import apply_length
 from soapstone.kernels.constants import ARITHMETIC_VERSION
 from soapstone.models.config import get_default_blocks, get_vocabulary_size, read_model
 from soapstone.spec.errors import InputError, prefix_errors, refuse_invalid_unicode
 from soapstone.spec.job import Dataset, Job, Model
 from soapstone.spec.job_file import JobFile, read_job_file
 from soapstone.spec.settings import format_setting
+
+_MALFORMED_URL = re.compile(r"(\w+::)*[A-Za-z][\w+.-]*://")
 
 
 @refuse_invalid_unicode()
@@ -42,24 +48,29 @@ def resolve_job(
     file = read_job_file(path, overrides)
     if not reads_data and file.epochs is not None:
         raise InputError(f"{path}: epochs = {file.epochs} needs the data; use --set steps=N")
-    job = _build_job(path, file, previous or (origin[0] if origin else None), reads_data)
+    with prefix_errors(path):
+        selection = _select_token_files(path, file, previous) if reads_data else None
+    job = _build_job(path, file, previous or (origin[0] if origin else None), selection)
     with prefix_errors(path):
         if previous is not None:
             check_same_files(previous, job, accepts_timestamps)
-            job = replace(
-                job,
-                start_step=previous.start_step,
-                start_position=previous.start_position,
-                initial_state=previous.initial_state,
-            )
-        elif origin is not None:
-            job = _continue_from(job, *origin)
-        job = _apply_length(job, file)
+            job = _restore_start(job, file, previous)
+        else:
+            job = apply_length(_continue_from(job, *origin) if origin else job, file)
     warn_of_ineffective_keys(job)
     return job
 
 
-def _build_job(path: Path, file: JobFile, pinned: Job | None, reads_data: bool) -> Job:
+def _select_token_files(path: Path, file: JobFile, previous: Job | None) -> Selection:
+    training, validation = (
+        [_resolve_pattern(path.absolute().parent, pattern) for pattern in patterns]
+        for patterns in (file.data.paths, file.data.validation_paths)
+    )
+    stored = previous and find_stored_files(training, validation, previous)
+    return stored or select_files(training, validation)
+
+
+def _build_job(path: Path, file: JobFile, pinned: Job | None, selection: Selection | None) -> Job:
     """Return the job from step 0, with a length of one step."""
     directory = path.absolute().parent
     with prefix_errors(path):
@@ -71,18 +82,19 @@ def _build_job(path: Path, file: JobFile, pinned: Job | None, reads_data: bool) 
             token_block = pinned.token_block
 
     def freeze(key: str, patterns: list[str]) -> Dataset:
-        if not reads_data:
+        if selection is None:
             length, vocabulary_size = file.data.sequence_length, get_vocabulary_size(model.config)
             return Dataset((), length, "concatenate", None, vocabulary_size, 1, length, length)
         with prefix_errors(f"{path}: {format_setting(key, patterns)}"):
             return freeze_dataset(
-                [_resolve_pattern(directory, pattern) for pattern in patterns],
+                selection.training if key == "data.paths" else selection.validation,
                 file.data.dtype,
                 file.data.sequence_length,
                 file.data.packing,
                 file.data.eos_token_id,
                 get_vocabulary_size(model.config),
                 file.data.full_hash,
+                checks_content=not selection.is_stored,
             )
 
     validation_paths = file.data.validation_paths
@@ -121,44 +133,43 @@ def _read_model(directory: Path, file: JobFile) -> Model:
 
 
 def _resolve_path(directory: Path, name: str) -> str:
-    url = name if is_url(name) else get_absolute_url(str(directory / Path(name).expanduser()))
+    url = name if is_url(name) else get_absolute_url(_join_path(directory, name))
     url.encode()  # A job is stored as UTF-8, so other bytes fail here, before any work.
     return url
 
 
 def _resolve_pattern(directory: Path, pattern: str) -> str:
     """Characters such as `[` in the name of `directory` are not part of the pattern."""
-    is_glob = glob.has_magic(pattern) and not (directory / pattern).exists()
-    return _resolve_path(Path(glob.escape(str(directory))) if is_glob else directory, pattern)
+    if is_url(pattern):
+        return pattern
+    is_glob = glob.has_magic(pattern) and not os.path.lexists(directory / pattern)
+    return _join_path(Path(glob.escape(str(directory))) if is_glob else directory, pattern)
+
+
+def _join_path(directory: Path, name: str) -> str:
+    if _MALFORMED_URL.match(name):
+        raise InputError(f"{name!r}: a URL must start with one lowercase protocol, such as s3://")
+    try:
+        return str(directory / Path(name).expanduser())
+    except RuntimeError:
+        raise InputError(f"{name!r}: {name.partition('/')[0]} has no home directory") from None
 
 
 def _continue_from(job: Job, origin: Job, step: int) -> Job:
-    """Other data is read from its start; the same data continues at the origin's position."""
     if changes := list_model_changes(origin, job):
         raise InputError(f"--resume-from cannot change the model: {format_changes(changes)}")
-    is_same_data = not list_data_changes(origin, job)
-    position = origin.get_positions(step).stop if is_same_data else 0
-    return replace(job, start_step=step, start_position=position)
+    return continue_order(job, origin, step)
 
 
-def _apply_length(job: Job, file: JobFile) -> Job:
-    """Steps, tokens and epochs are totals: they include what precedes `job.start_step`."""
-    stop_position = None
-    if file.steps is not None:
-        setting, last_step = format_setting("steps", file.steps), file.steps
-    else:
-        if file.epochs is not None:
-            setting = format_setting("epochs", file.epochs)
-            sample_count = stop_position = file.epochs * job.data.sample_count
-        else:
-            assert file.tokens is not None
-            setting = format_setting("tokens", file.tokens)
-            sample_count = math.ceil(file.tokens / job.data.mean_sample_tokens)
-        step_count = -((job.start_position - sample_count) // job.global_batch_size)
-        last_step = job.start_step + step_count
-    if last_step <= job.start_step:
-        raise InputError(f"{setting}: leaves nothing to train after step {job.start_step}")
-    job = replace(job, last_step=last_step, stop_position=stop_position)
-    if job.get_positions(last_step).stop >= 2**63:
-        raise InputError(f"{setting}: expected fewer than 2^63 samples")
-    return job
+def _restore_start(job: Job, file: JobFile, previous: Job) -> Job:
+    """Return `job` with the starting point of `previous`, and the length that `file` asks for."""
+    resumed = replace(
+        job,
+        start_step=previous.start_step,
+        start_position=previous.start_position,
+        initial_state=previous.initial_state,
+        mixture=previous.mixture,
+        # The mixture refers to the stored files, and `list_changes` reports other ones.
+        data=previous.data if previous.mixture else job.data,
+    )
+    return replace(apply_length(resumed, file), data=job.data)

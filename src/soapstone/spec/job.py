@@ -29,14 +29,10 @@ Beta = Annotated[float, msgspec.Meta(ge=0, lt=1)]
 
 
 class FileStamp(msgspec.Struct, frozen=True, array_like=True):
-    """The metadata of a local file that no copy and no edit can preserve.
-
-    `attributes` are the mode, owner, group and link count, whose changes also set the change time.
-    """
+    """The metadata of a local file that no copy and no edit can preserve."""
 
     inode: int
     change_time_ns: int
-    attributes: str
 
 
 class BlockChecksums(msgspec.Struct, frozen=True, array_like=True):
@@ -104,6 +100,10 @@ class Dataset(msgspec.Struct, frozen=True):
     mean_sample_tokens: float
     checked_at_ns: int | None = None
 
+    def list_input_files(self) -> list[InputFile]:
+        """Return each token file, followed by its index if it has one."""
+        return [part for file in self.files for part in (file.file, file.index) if part is not None]
+
 
 SampleRanges = tuple[int, ...]
 """A set of sample indices: the ascending starts and stops of its ranges, alternately."""
@@ -143,13 +143,15 @@ class SampleSource(msgspec.Struct, frozen=True):
     """Token files whose `sample_count` samples have their own indices, order and epochs.
 
     A file is an index into `Job.data.files`, or the description of a removed file. Epochs after
-    that of `order` use `Job.seed`. Sources with different names have independent orders.
+    that of `order` use `Job.seed`. Logs count its samples from `first_index`. Sources with
+    different names have independent orders.
     """
 
     files: tuple[NonNegativeInt | TokenFile, ...]
     sample_count: NonNegativeInt
     order: EpochOrder
     removed_samples: SampleRanges = ()
+    first_index: NonNegativeInt = 0
     name: str = ""
 
 

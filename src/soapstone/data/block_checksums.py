@@ -1,0 +1,69 @@
+"""Checksums of a file's blocks, with which a reader verifies a range without reading the rest."""
+
+from collections.abc import Iterator
+
+import xxhash
+
+from soapstone.data.files import BLOCK_BYTES, read_range
+from soapstone.spec.errors import DataChangedError
+from soapstone.spec.job import BlockChecksums, InputFile
+
+SMALL_BLOCK_BYTES = 1 << 18
+"""Blocks of this size are cheap enough to verify at every read."""
+
+MAX_SMALL_BLOCK_COUNT = 1 << 16
+
+_MIN_LARGE_BLOCK_BYTES = 1 << 20
+_MAX_BLOCK_COUNT = 1 << 19
+"""The job stores the checksums, which take at most 2 MiB, and 4 bytes more for each file."""
+
+_CHECKSUM_BYTES = 4
+
+
+def choose_block_bytes(total_bytes: int) -> int:
+    """Return the block size, a power of two, for a corpus of `total_bytes`."""
+    if total_bytes <= MAX_SMALL_BLOCK_COUNT * SMALL_BLOCK_BYTES:
+        return SMALL_BLOCK_BYTES
+    return max(_MIN_LARGE_BLOCK_BYTES, 1 << ((total_bytes - 1) // _MAX_BLOCK_COUNT).bit_length())
+
+
+def hash_file(
+    url: str, size_bytes: int, block_bytes: int | None = None
+) -> tuple[str, BlockChecksums | None]:
+    """Return the hash of every byte and, with `block_bytes`, the checksums. It reads once."""
+    digest = xxhash.xxh3_64()
+    checksums: list[bytes] = []
+    read_bytes = max(BLOCK_BYTES, block_bytes or 0)
+    for start in range(0, size_bytes, read_bytes):
+        content = read_range(url, start, min(start + read_bytes, size_bytes))
+        digest.update(content)
+        if block_bytes:
+            checksums += _compute_checksums(content, block_bytes)
+    blocks = BlockChecksums(block_bytes, b"".join(checksums)) if block_bytes else None
+    return digest.hexdigest(), blocks
+
+
+def list_block_indices(blocks: BlockChecksums, start: int, stop: int) -> range:
+    """Return the indices of the blocks that hold the bytes from `start` to `stop`."""
+    return range(start // blocks.block_bytes, -(-stop // blocks.block_bytes))
+
+
+def read_verified_range(frozen: InputFile, blocks: BlockChecksums, start: int, stop: int) -> bytes:
+    """Return the bytes from `start` to `stop`, or raise DataChangedError if a block differs."""
+    block_bytes = blocks.block_bytes
+    indices = list_block_indices(blocks, start, stop)
+    offset = indices.start * block_bytes
+    content = read_range(frozen.url, offset, min(indices.stop * block_bytes, frozen.size_bytes))
+    for index, checksum in zip(indices, _compute_checksums(content, block_bytes), strict=True):
+        if not blocks.checksums.startswith(checksum, index * _CHECKSUM_BYTES):
+            raise DataChangedError(
+                f"the content of {frozen.url} has changed since submission, in the "
+                f"{block_bytes} bytes from offset {index * block_bytes}"
+            )
+    return content[start - offset : stop - offset]
+
+
+def _compute_checksums(content: bytes, block_bytes: int) -> Iterator[bytes]:
+    view = memoryview(content)
+    for start in range(0, len(view), block_bytes):
+        yield xxhash.xxh3_64_digest(view[start : start + block_bytes])[:_CHECKSUM_BYTES]

@@ -1,0 +1,118 @@
+"""The sources of a job's samples: their files, the lengths of their epochs and their weights."""
+
+from collections.abc import Sequence
+from itertools import accumulate, pairwise
+
+from msgspec.structs import replace
+
+from soapstone.data.interleaving import Interleaving, build_weighted_interleaving
+from soapstone.spec.job import (
+    Dataset,
+    DroppedSamples,
+    EpochOrder,
+    Job,
+    Mixture,
+    SampleRanges,
+    SampleSource,
+    TokenFile,
+)
+
+
+def get_mixture(job: Job) -> Mixture:
+    """Return the mixture of `job`, which by default has one source with all files."""
+    if job.mixture is not None:
+        return job.mixture
+    files = tuple(range(len(job.data.files)))
+    return Mixture((SampleSource(files, job.data.sample_count, EpochOrder(job.seed)),))
+
+
+def build_source(
+    data: Dataset, files: Sequence[int | TokenFile], order: EpochOrder
+) -> SampleSource:
+    """Return the source of `files`, which are indices into `data.files` or removed files."""
+    token_files = list_token_files(data, files)
+    if data.packing == "document":
+        counts = (sum(segment.sample_count for segment in file.segments) for file in token_files)
+        ranges = list(pairwise(accumulate(counts, initial=0)))
+        sample_count = ranges[-1][1]
+    else:
+        length = data.sequence_length
+        offsets = list(accumulate((file.token_count for file in token_files), initial=0))
+        sample_count = max(offsets[-1] - 1, 0) // length
+        # Sample i has the tokens from i * length to (i + 1) * length, inclusive.
+        ranges = [
+            (max(start - 1, 0) // length, min((stop - 1) // length + 1, sample_count))
+            for start, stop in pairwise(offsets)
+        ]
+    removed: list[int] = []
+    for file, (start, stop) in zip(files, ranges, strict=True):
+        if isinstance(file, TokenFile) and file.token_count and start < stop:
+            if removed and start <= removed[-1]:
+                removed[-1] = stop
+            else:
+                removed += [start, stop]
+    return SampleSource(tuple(files), sample_count, order, tuple(removed))
+
+
+def list_token_files(data: Dataset, files: Sequence[int | TokenFile]) -> list[TokenFile]:
+    """Return the descriptions of a source's `files`, including the removed ones."""
+    return [data.files[file] if isinstance(file, int) else file for file in files]
+
+
+def get_source_dataset(data: Dataset, source: SampleSource) -> Dataset:
+    """Return the dataset in which the sample indices of `source` count."""
+    files = tuple(list_token_files(data, source.files))
+    return replace(data, files=files, sample_count=source.sample_count)
+
+
+def count_range_samples(ranges: SampleRanges) -> int:
+    """Return the number of indices in `ranges`."""
+    return sum(ranges[1::2]) - sum(ranges[::2])
+
+
+def count_kept_samples(source: SampleSource) -> int:
+    """Return the number of samples that touch no removed file."""
+    return source.sample_count - count_range_samples(source.removed_samples)
+
+
+def count_epoch_positions(source: SampleSource) -> int:
+    """Return the length of the epoch of `source.order`. Later ones have `sample_count`."""
+    appended = (edit for edit in source.order.edits if isinstance(edit, DroppedSamples))
+    return source.sample_count + sum(edit.stop - edit.start for edit in appended)
+
+
+def list_epoch_periods(mixture: Mixture) -> tuple[list[int], list[int]]:
+    """Return each source's positions in the rest of the current epoch, and in each later one.
+
+    A source without kept samples takes no position.
+    """
+    remaining_counts = [0] * len(mixture.sources)
+    sample_counts = [0] * len(mixture.sources)
+    for index, source in enumerate(mixture.sources):
+        if count_kept_samples(source):
+            remaining_counts[index] = count_epoch_positions(source) - source.order.position
+            sample_counts[index] = source.sample_count
+    return remaining_counts, sample_counts
+
+
+def get_epoch_stop(mixture: Mixture, epoch: int) -> int:
+    """Return the position at which the job's `epoch` ends."""
+    remaining_count, sample_count = map(sum, list_epoch_periods(mixture))
+    return remaining_count + (epoch - mixture.epoch) * sample_count
+
+
+def find_epoch(mixture: Mixture, position: int) -> int:
+    """Return the job's first epoch that ends at or after `position`."""
+    remaining_count, sample_count = map(sum, list_epoch_periods(mixture))
+    return mixture.epoch - min(remaining_count - position, 0) // sample_count
+
+
+def build_interleaving(mixture: Mixture) -> Interleaving:
+    """Return the assignment of positions to the sources of `mixture`."""
+    if not mixture.phases:
+        return Interleaving(list_epoch_periods(mixture))
+    lengths = [
+        (following.start_step - phase.start_step) * phase.global_batch_size
+        for phase, following in pairwise(mixture.phases)
+    ]
+    return build_weighted_interleaving([phase.weights for phase in mixture.phases], lengths)

@@ -1,0 +1,51 @@
+"""Find the token files of an earlier job among those of a new one, whatever their names."""
+
+import functools
+from collections import defaultdict, deque
+from collections.abc import Hashable, Sequence
+
+from soapstone.data.files import refuse_unreadable_files
+from soapstone.data.fingerprints import compute_fingerprint, get_content_hash, has_full_fingerprint
+from soapstone.spec.job import InputFile, TokenFile
+
+
+def match_files(old_files: Sequence[TokenFile], new_files: Sequence[TokenFile]) -> dict[int, int]:
+    """Map indices of `old_files` to distinct indices of `new_files` that have the same tokens.
+
+    Among equal files, the one at the same URL is preferred, and then the earliest.
+    """
+    matches: dict[int, int] = {}
+    compute_once = functools.cache(compute_fingerprint)
+
+    def has_same_samples(old: TokenFile, new: TokenFile) -> bool:
+        if old.segments and old.index and new.index and not has_same_content(old.index, new.index):
+            return False
+        return has_same_content(old.file, new.file)
+
+    def has_same_content(old: InputFile, new: InputFile) -> bool:
+        if get_content_hash(old) and get_content_hash(new):
+            return get_content_hash(old) == get_content_hash(new)
+        is_full = has_full_fingerprint(old)
+        if is_full == has_full_fingerprint(new):
+            return old.fingerprint == new.fingerprint
+        # The kind of fingerprint depends on the size of the whole corpus, which has changed.
+        with refuse_unreadable_files():
+            return old.fingerprint == compute_once(new.url, new.size_bytes, is_full)
+
+    # The first two passes keep the work linear for a corpus of equally large files.
+    for attribute in ("url", "fingerprint", "size_bytes"):
+        candidates: dict[Hashable, deque[int]] = defaultdict(deque)
+        for index in sorted(set(range(len(new_files))) - set(matches.values())):
+            candidates[_get_key(new_files[index], attribute)].append(index)
+        for index in sorted(set(range(len(old_files))) - set(matches)):
+            group = candidates[_get_key(old_files[index], attribute)]
+            same = (n for n in group if has_same_samples(old_files[index], new_files[n]))
+            if (match := next(same, None)) is not None:
+                matches[index] = match
+                group.remove(match)
+    return matches
+
+
+def _get_key(file: TokenFile, attribute: str) -> Hashable:
+    sample_count = sum(segment.sample_count for segment in file.segments)
+    return getattr(file.file, attribute), file.header_bytes, file.token_count, sample_count

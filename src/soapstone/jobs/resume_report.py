@@ -1,0 +1,89 @@
+"""What a resumed job will do, in words for the user."""
+
+from collections.abc import Iterator
+
+from soapstone.data.selection import format_urls
+from soapstone.data.sources import (
+    count_epoch_positions,
+    count_kept_samples,
+    get_epoch_stop,
+    list_token_files,
+)
+from soapstone.jobs.compare import format_changes, list_layout_changes
+from soapstone.jobs.continuation import advance_mixture
+from soapstone.optimizer.schedule import get_learning_rate
+from soapstone.spec.job import Job, Mixture
+
+
+def describe_resume(job: Job, origin: Job) -> str:
+    """Return lines about the steps of `job`, and about its changes from `origin`."""
+    summary = describe_remaining_steps(job, job.start_step)
+    if job.start_step:
+        summary += f" (was {get_learning_rate(origin, job.start_step):.4g})"
+    return "\n".join([summary, *_describe_changes(job, origin)])
+
+
+def describe_remaining_steps(job: Job, step: int) -> str:
+    """Return the number of steps after `step`, with the next data position and learning rate."""
+    mixture = advance_mixture(job, job.get_positions(step).stop)
+    sources = list(filter(count_kept_samples, mixture.sources))
+    consumed_count = sum(source.order.position for source in sources)
+    return (
+        f"resuming after step {step}: {job.last_step - step} steps remaining, to step "
+        f"{job.last_step}; data position {consumed_count} of "
+        f"{sum(map(count_epoch_positions, sources))} samples in epoch {mixture.epoch}; "
+        f"learning rate {get_learning_rate(job, step + 1):.4g}"
+    )
+
+
+def _describe_changes(job: Job, origin: Job) -> Iterator[str]:
+    old = advance_mixture(origin, origin.get_positions(job.start_step).stop)
+    new = advance_mixture(job, job.start_position)
+    if changes := list_layout_changes(origin, job):
+        text = f"{format_changes(changes)}: a new epoch starts, epoch {new.epoch}"
+        if new.interrupted_epoch == old.epoch:
+            text += f"; epoch {old.epoch} ends {get_epoch_stop(old, old.epoch)} samples early"
+        yield text
+        return
+    if job.seed != origin.seed:
+        yield (
+            f"seed (was {origin.seed}, now {job.seed}): the new seed orders the "
+            f"{get_epoch_stop(new, new.epoch)} samples that remain in this epoch, and later epochs"
+        )
+    yield from _describe_file_changes(job, old, new)
+    sources = list(filter(count_kept_samples, new.sources))
+    sample_count = sum(source.sample_count for source in sources)
+    if dropped_count := sample_count - sum(map(count_kept_samples, sources)):
+        yield (
+            f"{dropped_count} of each epoch's {sample_count} samples touch removed files and are "
+            f"dropped, so steps can have fewer than global_batch_size = {job.global_batch_size}"
+        )
+
+
+def _describe_file_changes(job: Job, old: Mixture, new: Mixture) -> Iterator[str]:
+    # Sources without samples can share `first_index` with the next one.
+    old_sources = {source.first_index: source for source in old.sources if source.sample_count}
+    removed_urls: list[str] = []
+    restored_urls: list[str] = []
+    for source in new.sources:
+        urls = [file.file.url for file in list_token_files(job.data, source.files)]
+        if not source.sample_count:
+            if any(isinstance(file, int) for file in source.files):
+                yield f"{format_urls(urls)}: too few tokens for a sample"
+        elif source.first_index not in old_sources:
+            yield (
+                f"added {format_urls(urls)}: a further source of {source.sample_count} samples, "
+                f"from index {source.first_index} on, which ends with epoch {new.epoch}"
+            )
+        else:
+            old_files = old_sources[source.first_index].files
+            for url, old_file, file in zip(urls, old_files, source.files, strict=True):
+                if isinstance(old_file, int) != isinstance(file, int):
+                    (restored_urls if isinstance(file, int) else removed_urls).append(url)
+    if removed_urls:
+        yield f"removed or changed: {format_urls(removed_urls)}"
+    if restored_urls:
+        yield (
+            f"restored {format_urls(restored_urls)}: this epoch visits again the positions at "
+            "which it dropped samples, and trains only those"
+        )
