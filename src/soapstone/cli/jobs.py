@@ -41,6 +41,7 @@ def run_submit(
     from soapstone.cli.origin import OriginOptions
     from soapstone.jobs.backup import Backup
     from soapstone.jobs.resolve import resolve_job
+    from soapstone.jobs.resume_report import describe_resume
 
     if output is not None and not wait:
         raise InputError(f"--output {output} requires --wait; `logs --output` writes files later")
@@ -68,6 +69,8 @@ def run_submit(
                 plan=planning.plan,
                 origin=origin,
             )
+            if source is not None:
+                print(describe_resume(job, source.job), file=sys.stderr)
         print(job_id, flush=True)
         if wait:
             _mirror_job(client, job_id, job, directory, sys.stderr, follow=True, list_steps=False)

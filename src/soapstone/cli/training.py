@@ -17,6 +17,7 @@ from soapstone.client import Client
 from soapstone.jobs.backup import Backup, read_backup
 from soapstone.jobs.compare import format_changes, list_changes
 from soapstone.jobs.resolve import resolve_job
+from soapstone.jobs.resume_report import describe_remaining_steps, describe_resume
 from soapstone.local.launcher import EmbeddedCluster
 from soapstone.local.machine import MachineShares
 from soapstone.models.export import remove_partial_exports
@@ -93,6 +94,7 @@ class Training:
             stack.enter_context(self.directory)
             if origin is None:
                 return job
+            print(describe_resume(job, origin.job), flush=True)
             backup = origin if isinstance(origin, Backup) else self._copy_origin(origin)
             return replace(job, initial_state=backup.state)
 
@@ -127,7 +129,7 @@ class Training:
         status = self._submit_or_resume(client, specification)
         write_json(self.directory.job_path, specification.job)
         if status.start_step < status.step < status.last_step:
-            print(f"resuming after step {status.step}", flush=True)
+            print(describe_remaining_steps(specification.job, status.step), flush=True)
         cluster.wait_for_nodes(functools.partial(print, flush=True))
         monitor = _ClusterMonitor(cluster, self.pause_timeout_seconds)
         polling_client = cluster.create_client(POLL_TIMEOUT_SECONDS)

@@ -11,7 +11,6 @@ from soapstone.data.sources import (
 )
 from soapstone.jobs.compare import format_changes, list_layout_changes
 from soapstone.jobs.continuation import advance_mixture
-from soapstone.optimizer.schedule import get_learning_rate
 from soapstone.spec.job import Job, Mixture
 
 
@@ -19,7 +18,7 @@ def describe_resume(job: Job, origin: Job) -> str:
     """Return lines about the steps of `job`, and about its changes from `origin`."""
     summary = describe_remaining_steps(job, job.start_step)
     if job.start_step:
-        summary += f" (was {get_learning_rate(origin, job.start_step):.4g})"
+        summary += f" (was {_format_learning_rate(origin, job.start_step)})"
     return "\n".join([summary, *_describe_changes(job, origin)])
 
 
@@ -32,8 +31,15 @@ def describe_remaining_steps(job: Job, step: int) -> str:
         f"resuming after step {step}: {job.last_step - step} steps remaining, to step "
         f"{job.last_step}; data position {consumed_count} of "
         f"{sum(map(count_epoch_positions, sources))} samples in epoch {mixture.epoch}; "
-        f"learning rate {get_learning_rate(job, step + 1):.4g}"
+        f"learning rate {_format_learning_rate(job, step + 1)}"
     )
+
+
+def _format_learning_rate(job: Job, step: int) -> str:
+    # This module imports Numba, which a command that resumes nothing should not wait for.
+    from soapstone.optimizer.schedule import get_learning_rate
+
+    return f"{get_learning_rate(job, step):.4g}"
 
 
 def _describe_changes(job: Job, origin: Job) -> Iterator[str]:

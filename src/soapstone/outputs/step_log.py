@@ -10,6 +10,9 @@ from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.job import Job
 
+_GROUP_SAMPLES = 1 << 12
+"""The sample order is computed for this many samples at once, since each call has a fixed cost."""
+
 SCALAR_NAMES = (
     "loss",
     "validation_loss",
@@ -40,14 +43,17 @@ class StepLine(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 def build_step_lines(job: Job, rows: Sequence[HistoryRow]) -> Iterator[StepLine]:
     """Yield the lines of the committed `rows`, whose steps may have gaps."""
     schedule = SampleSchedule(job)
-    for row in rows:
-        yield StepLine(
-            **msgspec.structs.asdict(row.metrics),
-            samples=[(epoch, index) for _, epoch, index in schedule.get_step(row.metrics.step)],
-            digest=row.digest,
-            node_count=row.node_count,
-            committed_at=row.committed_at,
-        )
+    group_size = max(1, _GROUP_SAMPLES // job.global_batch_size)
+    for group in (rows[start : start + group_size] for start in range(0, len(rows), group_size)):
+        step_samples = schedule.get_steps(row.metrics.step for row in group)
+        for row, samples in zip(group, step_samples, strict=True):
+            yield StepLine(
+                **msgspec.structs.asdict(row.metrics),
+                samples=schedule.list_labels(samples),
+                digest=row.digest,
+                node_count=row.node_count,
+                committed_at=row.committed_at,
+            )
 
 
 class StepLog:
