@@ -4,7 +4,7 @@ import pytest
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
 from soapstone.outputs.directory import OutputDirectory
-from soapstone.outputs.step_log import StepLog
+from soapstone.outputs.step_log import StepLog, build_step_lines
 from soapstone.outputs.summary import RunTotals, build_summary
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.metrics import StepMetrics
@@ -45,6 +45,10 @@ def test_lines_and_events(tmp_path, job):
     assert [(event.step, event.wall_time) for event in events.Scalars("validation_loss")] == [
         (2, 102)
     ]
+
+
+def test_steps_after_a_gap_keep_their_samples(job):
+    assert list(build_step_lines(job, ROWS[::2])) == list(build_step_lines(job, ROWS))[::2]
 
 
 @pytest.mark.parametrize("suffix", [b"", b"\0\0\0\n", b"\xff\n"])

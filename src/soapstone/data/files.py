@@ -175,7 +175,15 @@ def expand_pattern(pattern: str) -> list[str]:
 def _glob_local_files(pattern: str) -> list[str]:
     """Match as a shell does. fsspec's glob would not descend into linked directories."""
     names = glob.glob(str(Path(pattern)), recursive=True)  # noqa: PTH207
-    return [get_absolute_url(name) for name in names if not Path(name).is_dir()]
+    return [get_absolute_url(name) for name in names if _may_be_file(Path(name))]
+
+
+def _may_be_file(path: Path) -> bool:
+    """A dangling link is a missing file. Below a link to its own directory, `**` meets ELOOP."""
+    try:
+        return not stat.S_ISDIR(path.stat().st_mode)
+    except OSError as error:
+        return error.errno != errno.ELOOP
 
 
 def _glob_remote_files(pattern: str) -> list[str]:

@@ -13,24 +13,36 @@ from soapstone.spec.job import Dataset, InputFile, Job
 
 def check_same_files(old: Job, new: Job, accepts_timestamps: bool) -> None:
     """Refuse the changes of token files that their fingerprints do not show."""
-    for old_data, new_data in ((old.data, new.data), (old.validation, new.validation)):
+    for key, old_data, new_data in (
+        ("data.paths", old.data, new.data),
+        ("data.validation_paths", old.validation, new.validation),
+    ):
         if old_data is None or new_data is None:
             continue
         pairs = zip(old_data.list_input_files(), new_data.list_input_files(), strict=False)
         for old_file, new_file in pairs:
-            if old_file.fingerprint != new_file.fingerprint:
+            is_same_name = (old_file.url, old_file.size_bytes) == (
+                new_file.url,
+                new_file.size_bytes,
+            )
+            if old_file.fingerprint != new_file.fingerprint and not is_same_name:
                 return  # `list_changes` reports it, with the job's other changes.
-            if old_file.content_hash is not None:
-                _check_same_hash(old_file, new_file)
-            elif not accepts_timestamps:
+            _check_same_content(key, old_file, new_file)
+            if old_file.content_hash is None and not accepts_timestamps:
                 _check_same_status(old_file, new_file)
 
 
-def _check_same_hash(old: InputFile, new: InputFile) -> None:
+def _check_same_content(key: str, old: InputFile, new: InputFile) -> None:
     with refuse_unreadable_files():
-        content_hash = new.content_hash or hash_file(new.url, new.size_bytes)[0]
-    if content_hash != old.content_hash:
-        raise InputError(f"the content of {new.url} has changed since submission")
+        is_same = old.fingerprint == new.fingerprint and (
+            old.content_hash is None
+            or old.content_hash == (new.content_hash or hash_file(new.url, new.size_bytes)[0])
+        )
+    if not is_same:
+        raise InputError(
+            f"{key}: the content of {new.url} has changed since submission. Restore it, or "
+            "continue on the changed data as a new job, with --resume-from"
+        )
 
 
 def _check_same_status(old: InputFile, new: InputFile) -> None:
