@@ -63,6 +63,8 @@ class Agent(Process):
                 self.send(self.store.fence(message))
             case messages.Retain():
                 self.store.retain(message)
+            case messages.StoreManifest():
+                self.store.store_manifest(message)
             case messages.DeleteJob():
                 self.store.delete_job(message.job_id)
             case messages.CopyChunks() | messages.WriteBackup():

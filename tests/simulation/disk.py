@@ -5,9 +5,13 @@ import functools
 from collections import defaultdict
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
+from soapstone.protocol.lineage import contains_version, get_version
 from soapstone.protocol.ranges import build_ranges
+from soapstone.protocol.record import Manifest
 from soapstone.storage.ledger import Ledger, SegmentId, StoreRecord
 from tests.simulation.training import apply_gradient
 
@@ -30,6 +34,7 @@ class Disk:
     def __init__(self, disk_id):
         self.disk_id = disk_id
         self.records = {}
+        self.manifests = {}
         self.segments = defaultdict(dict)
         self.logged = {}
         self.is_failing = False
@@ -69,7 +74,23 @@ class Store:
         ledger = self._ledgers.setdefault(fence.job_id, Ledger(StoreRecord()))
         if (record := ledger.decide_fence(fence)) and not self.disk.is_failing:
             ledger.record = self.disk.records[fence.job_id] = record
-        return ledger.build_inventory(fence)
+        return self.attach_manifest(ledger.build_inventory(fence), fence.lineage)
+
+    def attach_manifest(self, inventory, lineage):
+        if (manifest := self.disk.manifests.get(inventory.job_id)) is None:
+            return inventory
+        version = get_version(manifest.record.lineage)
+        is_known = lineage is None or contains_version(lineage, version)
+        return replace(inventory, manifest_version=version, manifest=None if is_known else manifest)
+
+    def store_manifest(self, request):
+        ledger = self._ledgers.get(request.job_id)
+        if ledger and ledger.accepts_generation(request.generation) and not self.disk.is_failing:
+            previous = self.disk.manifests.get(request.job_id)
+            specification = request.specification
+            if previous and previous.record.specification_id == request.record.specification_id:
+                specification = specification or previous.specification
+            self.disk.manifests[request.job_id] = Manifest(request.record, specification)
 
     def retain(self, retain):
         ledger = self._ledgers.get(retain.job_id)
@@ -99,7 +120,7 @@ class Store:
 
     def delete_job(self, job_id):
         self._world.checker.check_job_deletion(job_id)
-        for table in (self._ledgers, self.disk.records, self.disk.segments):
+        for table in (self._ledgers, self.disk.records, self.disk.segments, self.disk.manifests):
             table.pop(job_id, None)
 
     def write(self, job_id, generation, key, values, on_result):

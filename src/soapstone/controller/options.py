@@ -7,6 +7,8 @@ from soapstone.controller.timeouts import Timeouts
 
 ETCD_QUOTA_BYTES = 8 * 2**30
 """The largest quota that etcd recommends. Its default is 2 GiB."""
+ETCD_CHECK_SECONDS = 600
+"""The interval at which etcd's leader compares the hashes of the members' databases."""
 
 
 @dataclass(frozen=True, kw_only=True)

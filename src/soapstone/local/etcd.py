@@ -1,12 +1,12 @@
 """A local etcd cluster: its credentials, its command lines, and the replacement of a member."""
 
 from collections.abc import Collection, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from soapstone.atomic_files import write_atomically
 from soapstone.controller.metadata.store import MetadataUnavailableError
-from soapstone.controller.options import ETCD_QUOTA_BYTES, EtcdOptions
+from soapstone.controller.options import ETCD_CHECK_SECONDS, ETCD_QUOTA_BYTES, EtcdOptions
 from soapstone.spec.errors import InputError
 
 
@@ -57,6 +57,7 @@ def build_etcd_command(
         f"--initial-cluster={peers}",
         f"--initial-cluster-state={'existing' if is_replacement else 'new'}",
         f"--quota-backend-bytes={ETCD_QUOTA_BYTES}",
+        f"--experimental-corrupt-check-time={ETCD_CHECK_SECONDS}s",
         *(tls_arguments if options.certificate_file else ()),
     )
 
@@ -76,6 +77,31 @@ def list_wiped_members(directory: Path, names: Collection[str], has_jobs: bool) 
             "the remaining member may lack committed steps; restore one of the directories"
         )
     return []
+
+
+def list_lagging_members(directory: Path, names: Collection[str]) -> list[str]:
+    """Return the members that must not start before the others have elected a leader.
+
+    A disk that was rolled back has forgotten writes that it acknowledged. With a member that never
+    had them, it could elect a leader that discards them. So the first majority is one in which the
+    member with the newest log has a veto.
+    """
+    from soapstone.local.etcd_log import read_log_position
+
+    positions = {name: read_log_position(directory / name) for name in names}
+    minority = sorted(names, key=positions.__getitem__)[: (len(names) - 1) // 2]
+    return [name for name in minority if positions[name] < max(positions.values())]
+
+
+def is_available(options: EtcdOptions) -> bool:
+    """Return whether etcd commits a log entry."""
+    from soapstone.controller.metadata.etcd_member import EtcdMember, MemberError
+
+    for endpoint in options.endpoints:
+        with closing(EtcdMember(endpoint, options)) as member, suppress(MemberError):
+            member.read_ranges([], uses_log=True)
+            return True
+    return False
 
 
 def try_replace_member(name: str, options: EtcdOptions) -> bool:

@@ -19,6 +19,8 @@ from soapstone.controller.timeouts import Timeouts
 from soapstone.local.etcd import (
     build_etcd_command,
     create_etcd_options,
+    is_available,
+    list_lagging_members,
     list_wiped_members,
     try_replace_member,
 )
@@ -145,7 +147,7 @@ class EmbeddedCluster:
         self._cleanup.callback(stop_members, self._etcd_members)
         self._cleanup.callback(stop_members, self._controllers)
         self._cleanup.callback(directory.cluster_path.unlink, missing_ok=True)
-        etcd = self._start_etcd() if self._controller_count > 1 else None
+        etcd = self._create_etcd_options() if self._controller_count > 1 else None
         for index, port in enumerate(ports):
             name = f"controller{index}"
             options = ControllerOptions(
@@ -160,7 +162,7 @@ class EmbeddedCluster:
             )
             self._controllers.append(self._start_member(name, ControllerRole(options)))
         if etcd is not None:
-            self._replace_wiped_etcd_members(etcd)
+            self._start_etcd(etcd)
 
     def _list_node_indices(self) -> list[int]:
         """A single node gets a second store, which computes nothing, for its second copies."""
@@ -182,23 +184,31 @@ class EmbeddedCluster:
         node = self._shares.build_node(index, options) if self._shares else LocalNode(options)
         return replace(node, log_path=self._get_log_path(name))
 
-    def _start_etcd(self) -> EtcdOptions:
-        """Start every member but those that have lost their data."""
-        state_path = self._directory.state_path
+    def _create_etcd_options(self) -> EtcdOptions:
         endpoints = tuple(f"https://{LOOPBACK_HOST}:{self._reserve_port(0)}" for _ in ETCD_NAMES)
-        options = create_etcd_options(state_path, endpoints)
+        for name in ETCD_NAMES:  # They tell a later start which store the controllers use.
+            (self._directory.state_path / name).mkdir(0o700, exist_ok=True)
+        return create_etcd_options(self._directory.state_path, endpoints)
+
+    def _start_etcd(self, options: EtcdOptions) -> None:
+        """Start the members with lost or old data only after the others have a leader."""
+        state_path = self._directory.state_path
         has_jobs = any(state_path.glob("node*/jobs/*"))
         wiped_names = list_wiped_members(state_path, ETCD_NAMES, has_jobs)
+        late_names = wiped_names or list_lagging_members(state_path, ETCD_NAMES)
         for name in ETCD_NAMES:
-            if name not in wiped_names:
+            if name not in late_names:
                 self._start_etcd_member(name, options, is_replacement=False)
-        return options
-
-    def _replace_wiped_etcd_members(self, options: EtcdOptions) -> None:
-        for name in set(ETCD_NAMES) - {member.name for member in self._etcd_members}:
-            self._wait_until(functools.partial(try_replace_member, name, options))
-            self._start_etcd_member(name, options, is_replacement=True)
-        self._etcd_members.sort(key=lambda member: member.name)
+        members = self._etcd_members
+        for name in late_names:
+            if wiped_names:
+                self._wait_until(functools.partial(try_replace_member, name, options))
+            else:
+                self._wait_until(
+                    lambda: any(m.has_exited for m in members) or is_available(options)
+                )
+            self._start_etcd_member(name, options, is_replacement=bool(wiped_names))
+        members.sort(key=lambda member: member.name)
 
     def _start_etcd_member(self, name: str, options: EtcdOptions, is_replacement: bool) -> None:
         command = build_etcd_command(name, ETCD_NAMES, options, is_replacement)

@@ -94,7 +94,7 @@ class Session:
                 self.service.set_controller_time(message.unix_time)
             case messages.MeasureLinks():
                 self._loop.run_in_executor(None, self._measure_links, message)
-            case messages.Retain():
+            case messages.Retain() | messages.StoreManifest() | messages.StoreAccounts():
                 self.service.submit_request(message, self.send_from_thread)
             case messages.Fence():
                 self.supervisor.stop_job_worker(message.job_id, message.generation - 1)

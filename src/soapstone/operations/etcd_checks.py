@@ -1,17 +1,25 @@
 """Checks each member of etcd directly, so that they work while no controller is active."""
 
+import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
+from dataclasses import replace
 from typing import NamedTuple
 
 import requests
 
 from soapstone.controller.metadata.etcd_member import read_space_bytes
+from soapstone.controller.metadata.etcd_scrub import scrub_pages
+from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.options import EtcdOptions
 from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, report_items
+from soapstone.protocol.api import MetadataHealth
 from soapstone.spec.units import format_bytes
 
 MIN_MEMBER_COUNT = 3
 MAX_QUOTA_FRACTION = 0.7
+MAX_COMPARISON_SECONDS = 5.0
+"""The controllers compare the rest of a larger database in the background."""
 
 
 class MemberStatus(NamedTuple):
@@ -26,12 +34,51 @@ class MemberStatus(NamedTuple):
 
 
 def check_etcd(options: EtcdOptions | None) -> list[Finding]:
-    """Check that all members answer, form one cluster with a leader, and have space."""
+    """Check that all members answer, form one cluster with a leader, agree and have space."""
     if options is None:
         return [Finding("etcd", "warning", "not checked: pass --etcd or set ETCDCTL_ENDPOINTS")]
     with ThreadPoolExecutor() as executor:
         results = executor.map(lambda url: _read_member(options, url), options.endpoints)
-        return judge_members(dict(zip(options.endpoints, results, strict=True)))
+        statuses = dict(zip(options.endpoints, results, strict=True))
+    findings = judge_members(statuses)
+    endpoints = tuple(url for url, status in statuses.items() if not isinstance(status, str))
+    corrupt_members = _compare_members(replace(options, endpoints=endpoints)) if endpoints else {}
+    if errors := _report_corrupt_members("etcd", corrupt_members):
+        return errors + [finding for finding in findings if finding.level != "ok"]
+    return findings
+
+
+def judge_metadata(health: MetadataHealth) -> list[Finding]:
+    """Return the findings for what the active controller knows about its metadata."""
+    repaired_title = "values with a corrupt byte were corrected; check the disk"
+    lost_title = "corrupt values were lost; jobs and accounts are restored from the nodes"
+    awaited_title = "restored metadata is not served until these nodes join or are drained"
+    unknown_title = "jobs that only the nodes know; submit them with their idempotency keys"
+    findings = [
+        *_report_corrupt_members("metadata", health.corrupt_members),
+        *report_items("metadata", "error", lost_title, health.lost_keys),
+        *report_items("metadata", "error", awaited_title, health.awaited_nodes),
+        *report_items("metadata", "warning", repaired_title, health.repaired_keys),
+        *report_items("metadata", "warning", unknown_title, health.unknown_job_ids),
+    ]
+    if health.has_alarm and not health.corrupt_members:
+        message = "etcd's last corruption check failed; its leader's log names the member"
+        findings.append(Finding("metadata", "warning", message))
+    return findings or [Finding("metadata", "ok", "no corrupt value or member has been found")]
+
+
+def _compare_members(options: EtcdOptions) -> dict[str, str]:
+    deadline = time.monotonic() + MAX_COMPARISON_SECONDS
+    with closing(EtcdStore(options)) as store:
+        for _ in scrub_pages(store):
+            if time.monotonic() > deadline:
+                break
+        return store.corrupt_members
+
+
+def _report_corrupt_members(check: str, evidence: dict[str, str]) -> list[Finding]:
+    members = [f"{endpoint} ({reason})" for endpoint, reason in evidence.items()]
+    return report_items(check, "error", "corrupt etcd members, to be wiped and replaced", members)
 
 
 def judge_members(results: dict[str, MemberStatus | str]) -> list[Finding]:

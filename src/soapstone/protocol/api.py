@@ -250,10 +250,12 @@ class MetadataHealth(msgspec.Struct, frozen=True, kw_only=True):
     `corrupt_members` has the evidence against each etcd member that is not used, by endpoint. The
     values of `repaired_keys` were corrected, and those of `lost_keys` could not be. Restored
     metadata is not served before the `awaited_nodes` have reported. Nodes store the jobs
-    `unknown_job_ids`, which have neither a record nor a manifest.
+    `unknown_job_ids`, which have neither a record nor a manifest. `has_alarm` is true if etcd's own
+    last corruption check failed.
     """
 
     corrupt_members: dict[str, str] = {}
+    has_alarm: bool = False
     repaired_keys: tuple[str, ...] = ()
     lost_keys: tuple[str, ...] = ()
     awaited_nodes: tuple[str, ...] = ()

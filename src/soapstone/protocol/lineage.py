@@ -8,7 +8,7 @@ Lineage = tuple[tuple[int, int], ...]
 """Inclusive ranges of versions, in order. The last version is the record's own."""
 
 INITIAL_LINEAGE: Lineage = ((0, 0),)
-MAX_RANGE_COUNT = 8
+MAX_RANGE_COUNT = 16
 
 
 def get_version(lineage: Lineage) -> int:
@@ -27,11 +27,12 @@ def choose_version(previous: int, unix_time: float) -> int:
 
 
 def merge_lineages(*lineages: Lineage) -> Lineage:
-    """Return the union of `lineages`: its first range and its newest `MAX_RANGE_COUNT`."""
+    """Return the union of `lineages`. Beyond `MAX_RANGE_COUNT`, the oldest ranges become one."""
     ranges: list[tuple[int, int]] = []
     for first, last in sorted(item for lineage in lineages for item in lineage):
         if ranges and first <= ranges[-1][1] + 1:
             ranges[-1] = (ranges[-1][0], max(ranges[-1][1], last))
         else:
             ranges.append((first, last))
-    return (ranges[0], *ranges[1:][-MAX_RANGE_COUNT:])
+    surplus_count = max(0, len(ranges) - MAX_RANGE_COUNT)
+    return ((ranges[0][0], ranges[surplus_count][1]), *ranges[surplus_count + 1 :])

@@ -160,6 +160,20 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         by_key = {item.checkpoint.key: item for item in stored}
         return [by_key[key] for key in sorted(by_key, reverse=True)]
 
+    def list_lasting_pins(self) -> list[Pin]:
+        """Return the pins that do not expire."""
+        return [pin for pin in self.pins if pin.lifetime_seconds is None]
+
+    def get_versioned_values(self) -> tuple[object, ...]:
+        """Return the values of which a change adds a version to `lineage`."""
+        return (
+            self.specification_id,
+            self.is_held,
+            self.state if self.state in FINAL_STATES else None,
+            self.wrong_step,
+            self.list_lasting_pins(),
+        )
+
     def get_blob_ids(self) -> set[str]:
         """Return the ids of all blobs that the record refers to."""
         if self.is_deleted:
@@ -172,7 +186,8 @@ class Manifest(msgspec.Struct, frozen=True):
     """A store's copy of a job's record and specification blob, from which lost metadata recovers.
 
     It is written when the job's settings or lasting pins change, not at every commit.
+    `specification` is None if the store has lost it.
     """
 
     record: JobRecord
-    specification: bytes
+    specification: bytes | None

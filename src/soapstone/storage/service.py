@@ -15,6 +15,8 @@ from soapstone.protocol.messages import (
     DiscardChunks,
     Fence,
     Retain,
+    StoreAccounts,
+    StoreManifest,
     ToController,
     WriteBackup,
 )
@@ -22,6 +24,7 @@ from soapstone.protocol.ranges import build_ranges
 from soapstone.spec.errors import SoapstoneError
 from soapstone.storage.discarding import discard_chunks
 from soapstone.storage.errors import CopySpaceError, DiskError
+from soapstone.storage.manifests import ManifestFiles
 from soapstone.storage.read_monitor import ReadMonitor
 from soapstone.storage.server import StoreServer
 from soapstone.storage.store import ChunkStore
@@ -32,6 +35,7 @@ HEALTH_INTERVAL_SECONDS = 1.0
 MAX_CONCURRENT_COPIES = 4
 SCRUB_BYTES_PER_SECOND = 32 << 20
 
+OrderedRequest = Fence | Retain | DeleteJob | StoreManifest | StoreAccounts
 Reply = Callable[[ToController], None]
 CopyFunction = Callable[[ChunkStore, CopyChunks, str, threading.Event], int]
 """Takes the store, the request, the cluster secret and an event that cancels it. Returns the bytes
@@ -75,9 +79,10 @@ class StoreService:
 
     def __init__(self, store: ChunkStore, secret: str, scrub_interval_seconds: float) -> None:
         self.store = store
+        self.manifests = ManifestFiles(store)
         self._secret, self._scrub_interval_seconds = secret, scrub_interval_seconds
         self._server: StoreServer | None = None
-        self._requests: queue.SimpleQueue[tuple[Fence | Retain | DeleteJob, Reply] | None]
+        self._requests: queue.SimpleQueue[tuple[OrderedRequest, Reply] | None]
         self._requests = queue.SimpleQueue()
         self._latest_retains: dict[str, Retain] = {}
         self._copy_slots = threading.Semaphore(MAX_CONCURRENT_COPIES)
@@ -98,7 +103,7 @@ class StoreService:
         if self._server is not None:
             self._server.set_controller_time(unix_time)
 
-    def submit_request(self, request: Fence | Retain | DeleteJob, reply: Reply) -> None:
+    def submit_request(self, request: OrderedRequest, reply: Reply) -> None:
         """Queue `request` behind the earlier ones. `reply` is called on another thread."""
         if isinstance(request, Retain):
             self._latest_retains[request.job_id] = request
@@ -142,7 +147,12 @@ class StoreService:
         for request, reply in iter(self._requests.get, None):
             try:
                 if isinstance(request, Fence):
-                    reply(self.store.apply_fence(request))
+                    inventory = self.store.apply_fence(request)
+                    reply(self.manifests.attach_manifest(inventory, request.lineage))
+                elif isinstance(request, StoreManifest):
+                    self.manifests.store_manifest(request)
+                elif isinstance(request, StoreAccounts):
+                    self.manifests.store_accounts(request)
                 elif isinstance(request, DeleteJob):
                     self.store.delete_job(request.job_id)
                 elif request is self._latest_retains[request.job_id]:  # Else it is superseded.

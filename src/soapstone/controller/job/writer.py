@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from soapstone.controller.environment import Environment, RecordWrite
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.identity import hash_bytes
+from soapstone.protocol.lineage import choose_version, get_version, merge_lineages
 from soapstone.protocol.record import JobRecord
 
 
@@ -26,6 +27,7 @@ class RecordWriter:
         self._environment = environment
         self._in_flight: JobRecord | None = None
         self._rows: list[HistoryRow] = []
+        self._own_version: int | None = None
 
     @property
     def is_idle(self) -> bool:
@@ -37,9 +39,21 @@ class RecordWriter:
         return self.confirmed is not None and self.confirmed.sequence >= sequence
 
     def update(self, **changes: Any) -> None:
-        """Change fields of the desired record."""
-        if any(getattr(self.desired, name) != value for name, value in changes.items()):
-            self.desired = replace(self.desired, sequence=self.desired.sequence + 1, **changes)
+        """Change fields of the desired record, and add a version if its manifest changes."""
+        previous = self.desired
+        if all(getattr(previous, name) == value for name, value in changes.items()):
+            return
+        self.desired = replace(previous, sequence=previous.sequence + 1, **changes)
+        has_changed = self.desired.get_versioned_values() != previous.get_versioned_values()
+        if has_changed and "lineage" not in changes:
+            self.add_version()
+
+    def add_version(self) -> None:
+        """Extend this writer's range of the lineage. Another's may continue in a lost history."""
+        previous = get_version(self.desired.lineage)
+        unix_time = 0.0 if previous == self._own_version else self._environment.get_unix_time()
+        version = self._own_version = choose_version(previous, unix_time)
+        self.update(lineage=merge_lineages(self.desired.lineage, ((version, version),)))
 
     def append_row(self, row: HistoryRow) -> None:
         """Write `row` in the same transaction as the next record."""

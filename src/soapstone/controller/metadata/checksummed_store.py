@@ -1,6 +1,7 @@
 """What SQLite and etcd share: a checksum on every value, and a revision that never decreases."""
 
 import logging
+import math
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -50,11 +51,13 @@ class ChecksummedStore(ABC):
     as absent (`lost_keys`), and the controller restores what it can from the nodes. Once the
     store's revision has fallen below `mark`, every call raises `RolledBackError`.
     `corrupt_members` has the evidence against each replica that is no longer used.
+    `alarm_seen_at` is the monotonic time at which the store's own corruption check last failed.
     """
 
     def __init__(self, mark: HighWaterMark | None) -> None:
         self.mark = mark or HighWaterMark()
         self.corrupt_members: dict[str, str] = {}
+        self.alarm_seen_at = -math.inf
         self.repaired_keys: set[str] = set()
         self.lost_keys: set[str] = set()
 

@@ -91,6 +91,13 @@ class EtcdMember:
         response = self.post_request("/kv/txn", request)
         return bool(response.get("succeeded")), int(response["header"]["revision"])
 
+    def read_name(self) -> str:
+        """Return the name under which the member was started."""
+        response = self.post_request("/cluster/member/list", {})
+        member_id = response["header"]["member_id"]
+        names = {member["ID"]: member.get("name") for member in response["members"]}
+        return names.get(member_id) or f"{int(member_id):x}"
+
     def read_used_fraction(self) -> float:
         """Return the fraction of the member's quota that is in use."""
         try:

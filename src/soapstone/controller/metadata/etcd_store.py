@@ -44,7 +44,6 @@ class EtcdStore(ChecksummedStore):
 
     A call tries each member once. A transaction that times out on one member may thus be
     applied by it while the next reports that the conditions fail, with the values it wrote.
-    `alarm_seen_at` is the monotonic time at which etcd's own corruption check last failed.
     """
 
     def __init__(self, options: EtcdOptions, mark: HighWaterMark | None = None) -> None:
@@ -52,7 +51,6 @@ class EtcdStore(ChecksummedStore):
             raise InputError("the list of etcd endpoints is empty")
         super().__init__(mark)
         self.members = [EtcdMember(endpoint, options) for endpoint in options.endpoints]
-        self.alarm_seen_at: float | None = None
         self._failed_at = dict.fromkeys(self.members, -math.inf)
         self._compaction_revision: int | None = None
 
@@ -92,6 +90,8 @@ class EtcdStore(ChecksummedStore):
         if member.endpoint not in self.corrupt_members:
             logger.error("etcd member %s is corrupt: %s", member.endpoint, evidence)
             self.corrupt_members[member.endpoint] = evidence
+            with suppress(MemberError):
+                self.corrupt_members[member.endpoint] = f"{member.read_name()}: {evidence}"
 
     def close(self) -> None:
         for member in self.members:

@@ -7,8 +7,12 @@ from soapstone.controller.membership import Member
 from soapstone.controller.replication.repair import Repair
 from soapstone.controller.replication.survey import Survey
 from soapstone.controller.replication.trimming import Trimming
-from soapstone.protocol.checkpoint import Checkpoint, Shard
-from soapstone.protocol.encoding import compress_value
+from soapstone.controller.restore.manifests import (
+    ManifestPublisher,
+    locate_checkpoint,
+    merge_manifest,
+)
+from soapstone.protocol.checkpoint import Checkpoint
 from soapstone.protocol.messages import (
     ChunksDiscarded,
     ChunksFound,
@@ -16,7 +20,7 @@ from soapstone.protocol.messages import (
     Inventory,
     Retain,
 )
-from soapstone.protocol.record import StoredCheckpoint
+from soapstone.protocol.record import Manifest
 
 
 class Replicas:
@@ -59,6 +63,7 @@ class Replicas:
         self.survey = Survey(self._context, self._context.writer.desired.generation)
         self.repair = Repair(self._context, self.survey, self._count_reserved_bytes)
         self.trimming = Trimming(self._context, self.survey)
+        self.manifests = ManifestPublisher(self._context)
         self._retain: Retain | None = None
         self._informed: set[str] = set()
 
@@ -96,9 +101,10 @@ class Replicas:
         been restored from a backup, and be behind the stores.
         """
         record = self._context.writer.confirmed
-        if record is None or record.latest is None or not self.is_verified:
+        if record is None or not (self.is_verified and self.is_generation_confirmed):
             return
-        if not self.is_generation_confirmed:
+        self.manifests.publish_record(record, self.survey.fenced)
+        if record.latest is None:
             return
         checkpoint = record.latest.checkpoint
         if self._retain is None and not self._is_found(checkpoint) and not record.is_rebuilding:
@@ -127,14 +133,18 @@ class Replicas:
         is_stale = inventory.store_generation > self.survey.generation
         return is_stale or self._is_ahead(inventory.confirmed)
 
+    def adopt_manifest(self, manifest: Manifest) -> None:
+        """Merge a store's `manifest`, whose version the record lacks, into the record."""
+        merge_manifest(self._context.writer, manifest)
+        if manifest.record.latest is not None:
+            self.adopt_checkpoint(manifest.record.latest.checkpoint)
+
     def adopt_checkpoint(self, checkpoint: Checkpoint | None) -> None:
         """Make a store's confirmed `checkpoint` the record's latest, if it is ahead of that."""
         if checkpoint is None or not self._is_ahead(checkpoint):
             return
         writer = self._context.writer
-        unknown_holders = (Shard(((0, checkpoint.chunk_count),), ()),)
-        placement_id = writer.add_blob(compress_value(unknown_holders))
-        writer.update(latest=StoredCheckpoint(checkpoint, placement_id))
+        writer.update(latest=locate_checkpoint(writer, checkpoint))
         writer.append_row(checkpoint.row)
         self.is_verified, self.is_adopting = False, True
 

@@ -191,7 +191,12 @@ class Survey:
             context.membership.members[name].job_ids.add(context.job_id)
         latest = context.writer.desired.latest
         job_hash = latest.checkpoint.job_hash if latest else None
-        fence = Fence(job_id=context.job_id, generation=self.generation, job_hash=job_hash)
+        fence = Fence(
+            job_id=context.job_id,
+            generation=self.generation,
+            job_hash=job_hash,
+            lineage=context.writer.desired.lineage,
+        )
         context.environment.send(names, fence)
 
     def _remove_holdings(self, name: str) -> None:

@@ -1,0 +1,126 @@
+"""Keeps the stores' manifests of one job current, and merges one that the record does not know."""
+
+from collections import defaultdict
+from collections.abc import Set
+from typing import Any
+
+from msgspec.structs import asdict, replace
+
+from soapstone.controller.job.context import JobContext
+from soapstone.controller.job.writer import RecordWriter
+from soapstone.protocol.api import Specification
+from soapstone.protocol.checkpoint import Checkpoint, Shard
+from soapstone.protocol.encoding import compress_value, decompress_value
+from soapstone.protocol.lineage import contains_version, get_version, merge_lineages
+from soapstone.protocol.messages import StoreManifest
+from soapstone.protocol.record import JobRecord, Manifest, Pin, StoredCheckpoint
+from soapstone.spec.fingerprint import compute_job_fingerprint
+
+MAX_ADOPTED_ROWS = 16
+"""The history rows of adopted pins share one transaction with the deletions of released ones."""
+
+_SPECIFICATION_FIELDS = ("specification_id", "name", "sizing")
+_STATE_FIELDS = ("state", "reason", "is_held", "is_input_error", "wrong_step", "missing_backups")
+
+
+class ManifestPublisher:
+    """Sends the confirmed record to the stores that have an earlier version, in one generation."""
+
+    def __init__(self, context: JobContext) -> None:
+        self._context = context
+        self._version: int | None = None
+        self._outdated: set[str] = set()
+        self._specification_ids: dict[str, str | None] = {}
+
+    def add_store(self, name: str, manifest_version: int | None) -> None:
+        """Note the inventory of node `name`, whose manifest has nothing that the record lacks."""
+        record = self._context.writer.confirmed
+        if record is not None and manifest_version == get_version(record.lineage):
+            self._specification_ids[name] = record.specification_id
+            self._version = manifest_version if self._version is None else self._version
+        else:
+            self._specification_ids[name] = None
+            self._outdated.add(name)
+
+    def publish_record(self, record: JobRecord, fenced: Set[str]) -> None:
+        """Send `record` to those of the `fenced` stores that lack it. Call it before `Retain`."""
+        if (version := get_version(record.lineage)) != self._version:
+            self._version = version
+            self._outdated = set(self._specification_ids)
+        names_by_specification_id = defaultdict(list)
+        for name in sorted(self._outdated & fenced):
+            names_by_specification_id[self._specification_ids[name]].append(name)
+            self._specification_ids[name] = record.specification_id
+            self._outdated.remove(name)
+        for specification_id, names in names_by_specification_id.items():
+            specification = self._context.writer.blobs[record.specification_id]
+            message = StoreManifest(
+                job_id=record.job_id,
+                generation=record.generation,
+                record=record,
+                specification=None
+                if specification_id == record.specification_id
+                else specification,
+            )
+            self._context.environment.send(names, message)
+
+
+def describes_job(manifest: Manifest, job_hash: str) -> bool:
+    """Return whether `manifest` is known to be that of the job with the fingerprint `job_hash`."""
+    if manifest.record.latest is not None:
+        return manifest.record.latest.checkpoint.job_hash == job_hash
+    if manifest.specification is None:
+        return False
+    specification = decompress_value(manifest.specification, Specification)
+    return compute_job_fingerprint(specification.job) == job_hash
+
+
+def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
+    """Add to the record what it has forgotten of `manifest`, except for the latest step.
+
+    If the manifest descends from the record, it replaces the record's settings and lasting pins.
+    Otherwise both have changed: the later settings apply, and no pin of either is released.
+    """
+    record = writer.desired
+    stored = manifest.record
+    is_descendant = contains_version(stored.lineage, get_version(record.lineage))
+    changes: dict[str, Any] = {}
+    if get_version(stored.lineage) > get_version(record.lineage):
+        changes = {name: getattr(stored, name) for name in _STATE_FIELDS}
+        if stored.recomputation and stored.is_recomputing and stored.recomputation.previous:
+            changes |= asdict(stored.recomputation.previous)
+        if manifest.specification is not None:
+            writer.add_blob(manifest.specification)
+            changes |= {name: getattr(stored, name) for name in _SPECIFICATION_FIELDS}
+    writer.update(
+        pins=_merge_pins(writer, stored, is_descendant),
+        used_seconds=max(record.used_seconds, stored.used_seconds),
+        lineage=merge_lineages(record.lineage, stored.lineage),
+        **changes,
+    )
+    if not is_descendant:
+        writer.add_version()
+
+
+def locate_checkpoint(writer: RecordWriter, checkpoint: Checkpoint) -> StoredCheckpoint:
+    """Return `checkpoint` with the placement that the record has for it, or without holders."""
+    for stored in writer.desired.list_checkpoints():
+        if stored.checkpoint.key == checkpoint.key:
+            return stored
+    placement = (Shard(((0, checkpoint.chunk_count),), ()),)
+    return StoredCheckpoint(checkpoint, writer.add_blob(compress_value(placement)))
+
+
+def _merge_pins(writer: RecordWriter, stored: JobRecord, is_descendant: bool) -> tuple[Pin, ...]:
+    """Return the merged pins in order of step, and append the history rows of the new ones."""
+    record = writer.desired
+    pins = {
+        pin.name: replace(pin, stored=locate_checkpoint(writer, pin.stored.checkpoint))
+        for pin in stored.list_lasting_pins()
+    }
+    rows = {pin.stored.step: pin.stored.checkpoint.row for pin in pins.values()}
+    for step in sorted(step for step in rows if step > record.step)[-MAX_ADOPTED_ROWS:]:
+        writer.append_row(rows[step])
+    released = record.list_lasting_pins() if is_descendant else []
+    pins |= {pin.name: pin for pin in record.pins if pin not in released}
+    return tuple(sorted(pins.values(), key=lambda pin: pin.stored.step))
