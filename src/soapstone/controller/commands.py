@@ -18,6 +18,7 @@ from soapstone.protocol import api
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import OPERATOR, derive_job_id, hash_bytes
 from soapstone.protocol.record import FINAL_STATES, JobRecord, Origin, Sizing
+from soapstone.protocol.skip_steps import check_skip_steps
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.fingerprint import compute_job_fingerprint
@@ -98,13 +99,19 @@ def check_limits(
 def update_job(
     machine: JobMachine, specification: api.Specification, sizing: Sizing | None = None
 ) -> None:
-    """Replace the specification by one with the same mathematics, and re-plan if it differs."""
+    """Replace the specification by one with the same mathematics, and re-plan if it differs.
+
+    `skip_steps` may change after the committed step. The restart fences the workers that have the
+    old ones. A failed job that gains a skipped step runs again.
+    """
     check_specification(specification)
     if compute_job_fingerprint(specification.job) != machine.job_hash:
         raise InputError(
             f"job {machine.record.job_id}: only the name, resources, checkpoint settings, planning "
-            "options and locations of files can change"
+            "options, locations of files and uncommitted skip_steps can change"
         )
+    check_skip_steps(machine.job, specification.job, machine.record.step)
+    has_new_skips = not set(specification.job.skip_steps).issubset(machine.job.skip_steps)
     if specification == machine.specification:
         return
     if specification.job.checkpoint != machine.job.checkpoint:
@@ -118,6 +125,8 @@ def update_job(
     machine.plans.max_unfit_count = 0
     if machine.is_active:
         machine.restart("queued", "the job was updated")
+    elif machine.record.state == "failed" and has_new_skips:
+        _queue_again(machine, "the job was updated")
 
 
 def pause_job(machine: JobMachine) -> None:

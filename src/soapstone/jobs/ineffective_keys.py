@@ -1,11 +1,16 @@
 """Warnings about job-file keys that are valid, but do less than they appear to."""
 
+import math
 from collections.abc import Iterator
 
+from soapstone.kernels.constants import FIXED_POINT_BITS
 from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT, get_kept_interval
 from soapstone.spec.errors import warn_user
 from soapstone.spec.job import Job
 from soapstone.spec.settings import format_setting
+
+_MIN_EPSILON_RATIO = 100
+"""With an `epsilon` of this many rounding errors, rounding changes an update by about 1%."""
 
 _Finding = tuple[str, object, str]
 """A key, its value, and what the job does instead."""
@@ -13,8 +18,9 @@ _Finding = tuple[str, object, str]
 
 def warn_of_ineffective_keys(job: Job) -> None:
     """Issue an InputWarning for each key of `job` that cannot take its full effect."""
-    for key, value, effect in (*_check_schedule(job), *_check_intervals(job), *_check_data(job)):
-        warn_user(f"{format_setting(key, value)}: {effect}")
+    for check in (_check_schedule, _check_epsilon, _check_intervals, _check_data):
+        for key, value, effect in check(job):
+            warn_user(f"{format_setting(key, value)}: {effect}")
 
 
 def _check_schedule(job: Job) -> Iterator[_Finding]:
@@ -49,6 +55,22 @@ def _describe_decay(job: Job, decay_steps: int) -> str | None:
     return None
 
 
+def _check_epsilon(job: Job) -> Iterator[_Finding]:
+    """Compare `epsilon` with the standard deviation of the mean gradient's rounding error."""
+    sample_tokens = job.data.mean_sample_tokens
+    token_count = job.global_batch_size * sample_tokens
+    block_count = job.global_batch_size * math.ceil(sample_tokens / job.token_block)
+    rounding_error = math.sqrt(block_count / 12) / token_count / 2**FIXED_POINT_BITS
+    min_epsilon = _MIN_EPSILON_RATIO * rounding_error
+    if job.optimizer.epsilon < min_epsilon:
+        effect = (
+            f"at {token_count:,.0f} tokens a step, fixed-point sums round the mean gradient by "
+            f"about {rounding_error:.0e}, so weights with gradients near that get other updates "
+            f"than in PyTorch, or none; use at least {10.0 ** math.ceil(math.log10(min_epsilon)):g}"
+        )
+        yield "optimizer.epsilon", job.optimizer.epsilon, effect
+
+
 def _check_intervals(job: Job) -> Iterator[_Finding]:
     def count_multiples(interval: int) -> int:
         return job.last_step // interval - job.start_step // interval
@@ -62,6 +84,8 @@ def _check_intervals(job: Job) -> Iterator[_Finding]:
     ):
         if interval and not count_multiples(interval):
             yield key, interval, f"{steps} include no multiple, so only the last is {action}"
+    if late_steps := [step for step in job.skip_steps if step > job.last_step]:
+        yield "training.skip_steps", late_steps, f"the job ends at step {job.last_step}"
     kept_interval = get_kept_interval(job)
     due_count = count_multiples(kept_interval)
     if settings.keep_latest and settings.keep_every is None and settings.keep_latest > due_count:

@@ -23,7 +23,7 @@ from soapstone.kernels.constants import ARITHMETIC_VERSION
 from soapstone.models.config import get_default_blocks, get_vocabulary_size, read_model
 from soapstone.spec.errors import InputError, prefix_errors, refuse_invalid_unicode
 from soapstone.spec.job import Dataset, Job, Model
-from soapstone.spec.job_file import JobFile, read_job_file
+from soapstone.spec.job_file import JobFile, normalize_skip_steps, read_job_file
 from soapstone.spec.settings import format_setting
 
 _MALFORMED_URL = re.compile(r"(\w+::)*[A-Za-z][\w+.-]*://")
@@ -107,6 +107,7 @@ def _build_job(path: Path, file: JobFile, pinned: Job | None, selection: Selecti
         data=freeze("data.paths", file.data.paths),
         validation=freeze("data.validation_paths", validation_paths) if validation_paths else None,
         validate_every=file.training.validate_every,
+        skip_steps=normalize_skip_steps(file.training.skip_steps),
         global_batch_size=file.training.global_batch_size,
         token_block=file.training.token_block or token_block,
         feature_block=file.training.feature_block or feature_block,

@@ -1,6 +1,5 @@
-"""The settings of a submitted job that can change, because no result depends on them."""
+"""The settings of a submitted job that can change, because no committed result depends on them."""
 
-import re
 from collections.abc import Sequence
 
 import msgspec
@@ -10,26 +9,38 @@ from soapstone.data.files import get_absolute_url
 from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Job
-from soapstone.spec.job_file import JobFile, JobName, ResourcesTable, check_scheduling_keys
-from soapstone.spec.settings import convert_settings
+from soapstone.spec.job_file import (
+    JobFile,
+    JobName,
+    ResourcesTable,
+    check_scheduling_keys,
+    normalize_skip_steps,
+)
+from soapstone.spec.settings import PositiveInt, convert_settings
+
+
+class _TrainingSettings(msgspec.Struct, frozen=True):
+    skip_steps: list[PositiveInt] = []
 
 
 class _Settings(msgspec.Struct, frozen=True):
     name: JobName
+    training: _TrainingSettings
     checkpoint: Checkpoint
     resources: ResourcesTable
 
 
-_FIXED_KEYS = set(JobFile.__struct_fields__) - set(_Settings.__struct_fields__)
+_FIXED_KEYS = set(JobFile.__struct_fields__) - {"name", "checkpoint", "resources"}
 
 
 def update_settings(job: Job, overrides: Sequence[str]) -> Job:
-    """Return `job` after the `key=value` `overrides` of its name, resources and checkpoints."""
+    """Return `job` after the `key=value` `overrides` of the settings that can change."""
     for override in overrides:
-        if re.split(r"[.=]", override)[0].strip() in _FIXED_KEYS:
+        key = override.partition("=")[0].strip()
+        if key.partition(".")[0] in _FIXED_KEYS and key != "training.skip_steps":
             raise InputError(
-                f"--set {override}: only name, resources.* and checkpoint.* can change; "
-                "`submit --resume-from` starts a new job with other settings"
+                f"--set {override}: only name, resources.* and checkpoint.* can change, and "
+                "training.skip_steps; `submit --resume-from` starts a new job with other settings"
             )
     resources = asdict(job.resources)
     if (seconds := resources.pop("time_limit_seconds")) is not None:
@@ -37,13 +48,20 @@ def update_settings(job: Job, overrides: Sequence[str]) -> Job:
     checkpoint = asdict(job.checkpoint)
     if job.checkpoint.keep_latest is not None:  # A stored job may ask for more than it can keep.
         checkpoint["keep_latest"] = min(job.checkpoint.keep_latest, MAX_KEPT_COUNT)
-    table = {"name": job.name, "checkpoint": checkpoint, "resources": resources}
+    training = {"skip_steps": list(job.skip_steps)}
+    table = {
+        "name": job.name,
+        "training": training,
+        "checkpoint": checkpoint,
+        "resources": resources,
+    }
     settings = convert_settings("update", table, _Settings, overrides)
     check_scheduling_keys("update", settings.checkpoint, settings.resources)
     backup_url = settings.checkpoint.backup_url
     return replace(
         job,
         name=settings.name,
+        skip_steps=normalize_skip_steps(settings.training.skip_steps),
         checkpoint=replace(
             settings.checkpoint, backup_url=backup_url and get_absolute_url(backup_url)
         ),

@@ -34,12 +34,16 @@ class HistoryRow(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
-    """A committed state of `chunk_count` chunks. `job_hash` identifies the job's mathematics."""
+    """A committed state of `chunk_count` chunks. `job_hash` identifies the job's mathematics.
+
+    That excludes `skip_steps`: the (start, stop) ranges of the steps that were skipped so far.
+    """
 
     key: StateKey
     chunk_count: int
     job_hash: str
     row: HistoryRow
+    skip_steps: tuple[tuple[int, int], ...] = ()
 
 
 class Shard(msgspec.Struct, frozen=True, array_like=True):

@@ -112,6 +112,7 @@ class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True):
     `progress_count` rises with any work: loading, instructions, messages and stored bytes.
     `step_fraction` of `step` is computed. `is_waiting` is true while the worker is blocked on
     another worker or on the controller. A long step has done `work` in its first `work_seconds`.
+    `overflow_count` computations of `step` have overflowed so far.
     """
 
     job_id: str
@@ -123,6 +124,7 @@ class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True):
     silent_seconds: float = 0.0
     work: "StepWork | None" = None
     work_seconds: float = 0.0
+    overflow_count: int = 0
 
 
 class Heartbeat(Message, frozen=True, kw_only=True):
@@ -264,13 +266,14 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
 
     `job` is a compressed `Job` of `user`, and `digest` the committed one. `store_progress_count`
     rises meanwhile. A complete backup with that digest at `url` is left as it is. The backup fails
-    after `timeout_seconds` without progress.
+    after `timeout_seconds` without progress. `gradient_exponent` is that of the next step.
     """
 
     copy_id: int
     source: StateLocation
     job: bytes
     digest: str
+    gradient_exponent: int = 0
     url: str
     user: str = OPERATOR
     timeout_seconds: float = math.inf
@@ -329,7 +332,7 @@ class StartWorker(JobMessage, frozen=True, kw_only=True):
     with the state of `step`. It reads its own chunks from `source`, whose job may be another one,
     or initializes them if `source` is None. It writes each later step N under
     `StateKey(N, generation)` to the two stores in `holders`, of which the first is its own node's.
-    `holders` is empty if the worker owns no chunk.
+    `holders` is empty if the worker owns no chunk. The first step starts at `gradient_exponent`.
     """
 
     job: bytes
@@ -338,6 +341,7 @@ class StartWorker(JobMessage, frozen=True, kw_only=True):
     step: int
     source: StateLocation | None
     holders: dict[str, Address]
+    gradient_exponent: int = 0
 
 
 class WorkerListening(JobMessage, frozen=True, kw_only=True):

@@ -107,7 +107,7 @@ class _Worker:
         self._snapshots = SnapshotSchedule(
             job, start.step + 1, self._plan.snapshot_interval, sizes, chains
         )
-        engine.start(start.step)
+        engine.start(start.step, start.gradient_exponent)
         self._link.handle_reschedule = lambda message: engine.offer_schedule(
             message.number, decompress_broadcast(message.schedule, Schedule)
         )
@@ -142,6 +142,7 @@ class _Worker:
                 is_waiting=self._link.is_waiting or bool(engine and engine.is_waiting),
                 work=work,
                 work_seconds=work_seconds,
+                overflow_count=engine.overflow_count if engine else 0,
             )
             arena_bytes = engine.arena.resident_bytes if engine else self._settings.reserved_bytes
             self._link.send_message(ProgressReport(progress=progress, arena_bytes=arena_bytes))
@@ -219,6 +220,8 @@ class _Worker:
     def _get_logged_gradients(
         self, job: Job, engine: Engine, metrics: StepMetrics
     ) -> dict[int, AppliedGradient]:
+        if metrics.is_skipped:  # It has no gradient, so it is stored as snapshots.
+            return {}
         update, chunks = build_update(job, metrics), engine.graph.chunks
         return {
             number: AppliedGradient(

@@ -7,7 +7,13 @@ import msgspec
 
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Dataset, Job
-from soapstone.spec.job_file import DataTable, JobFile, ResourcesTable, TrainingTable
+from soapstone.spec.job_file import (
+    DataTable,
+    JobFile,
+    ResourcesTable,
+    TrainingTable,
+    normalize_skip_steps,
+)
 from soapstone.spec.nesting import check_nested_values
 from soapstone.spec.settings import convert_value, format_setting
 
@@ -23,7 +29,8 @@ def check_job_values(job: Job) -> None:
         raise InputError(f"name has {len(job.name)} characters; the limit is {MAX_NAME_LENGTH}")
     _check_fields("", job, JobFile, ("name", "seed"))
     training_keys = ("global_batch_size", "token_block", "feature_block", "validate_every")
-    _check_fields("", job, TrainingTable, training_keys)
+    _check_fields("", job, TrainingTable, (*training_keys, "skip_steps"))
+    normalize_skip_steps(job.skip_steps)
     if job.validate_every is not None and job.validation is None:
         raise InputError(f"validate_every = {job.validate_every}: requires validation")
     _check_dataset("data.", job.data)

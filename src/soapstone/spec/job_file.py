@@ -20,6 +20,9 @@ from soapstone.spec.settings import (
 
 JobName = Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
 
+MAX_SKIPPED_RANGES = 256
+"""Each checkpoint in a job's record stores the ranges of `skip_steps`, so this bounds its size."""
+
 
 class ModelTable(msgspec.Struct, frozen=True):
     """The `[model]` table."""
@@ -49,6 +52,7 @@ class TrainingTable(msgspec.Struct, frozen=True):
     token_block: PositiveInt | None = None
     feature_block: Annotated[int, msgspec.Meta(ge=2, le=2**30, multiple_of=2)] | None = None
     validate_every: PositiveInt | None = None
+    skip_steps: list[PositiveInt] = []
 
 
 class ResourcesTable(msgspec.Struct, frozen=True):
@@ -113,6 +117,18 @@ def _check_related_keys(source: str, file: JobFile) -> None:
             source, "optimizer.min_learning_rate", optimizer.min_learning_rate, reason
         )
     check_scheduling_keys(source, file.checkpoint, file.resources)
+
+
+def normalize_skip_steps(steps: Sequence[int]) -> tuple[int, ...]:
+    """Return `steps` in order and without repeats, or raise InputError if they are too many."""
+    unique_steps = set(steps)
+    range_count = sum(step - 1 not in unique_steps for step in unique_steps)
+    if range_count > MAX_SKIPPED_RANGES:
+        raise InputError(
+            f"training.skip_steps has {range_count} ranges of consecutive steps; the limit is "
+            f"{MAX_SKIPPED_RANGES}"
+        )
+    return tuple(sorted(unique_steps))
 
 
 def check_checkpoint_keys(source: str, checkpoint: Checkpoint) -> None:

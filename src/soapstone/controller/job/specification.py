@@ -7,6 +7,8 @@ from msgspec.structs import replace
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import decompress_value
+from soapstone.protocol.record import StoredCheckpoint
+from soapstone.protocol.skip_steps import restore_skip_steps
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import TokenFile
 
@@ -23,6 +25,7 @@ class SpecificationCache:
     def __init__(self, writer: RecordWriter) -> None:
         self._writer = writer
         self._decoded: tuple[str, Specification] | None = None
+        self._skips_checked_for: tuple[str, StoredCheckpoint] | None = None
         self._fingerprint: str | None = None
 
     def get_specification(self) -> Specification:
@@ -32,6 +35,12 @@ class SpecificationCache:
             specification = decompress_value(self._writer.blobs[blob_id], Specification)
             job = specification.job
             job = replace(job, data=replace(job.data, files=_intern_files(job.data.files)))
+            self._decoded = (blob_id, replace(specification, job=job))
+        specification = self._decoded[1]
+        latest = self._writer.desired.latest
+        if self._skips_checked_for != (blob_id, latest) and latest is not None:
+            self._skips_checked_for = (blob_id, latest)
+            job = restore_skip_steps(specification.job, latest.checkpoint)
             self._decoded = (blob_id, replace(specification, job=job))
         return self._decoded[1]
 

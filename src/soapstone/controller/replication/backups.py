@@ -82,6 +82,7 @@ class Backups:
             source=survey.build_location(checkpoint.key, survey.get_placement(checkpoint), target),
             job=compress_value(job),
             digest=checkpoint.row.digest,
+            gradient_exponent=checkpoint.row.metrics.next_gradient_exponent,
             url=f"{url.rstrip('/')}/{context.job_id}/step-{pin.stored.step}",
             user=record.user,
             timeout_seconds=timeout_seconds,
