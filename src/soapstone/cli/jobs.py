@@ -150,7 +150,7 @@ def run_update(
     address: options.Address = None,
     ca_file: options.CaFile = None,
 ) -> None:
-    """Change a job's name, resources.*, checkpoint.* or plan. No result changes."""
+    """Change a job's name, resources.*, checkpoint.*, plan or uncommitted training.skip_steps."""
     from soapstone.jobs.update import update_settings
 
     if not overrides and (strategy, search_seed, plan_path) == (None, None, None):

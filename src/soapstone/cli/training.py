@@ -26,6 +26,7 @@ from soapstone.outputs.export import PinnedStep
 from soapstone.outputs.follow import JobFollower, check_backup, check_finished
 from soapstone.outputs.progress import ProgressDisplay
 from soapstone.protocol.api import JobStatus, Planning, Specification
+from soapstone.protocol.skip_steps import check_skip_steps
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import Job
 
@@ -150,6 +151,7 @@ class Training:
         for status in client.list_jobs():
             stored = client.get_specification(status.job_id)
             if not list_changes(stored.job, specification.job):
+                check_skip_steps(stored.job, specification.job, status.step)
                 if stored != specification and (
                     status.state != "finished" or status.pending_backup_step is not None
                 ):

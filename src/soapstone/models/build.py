@@ -146,10 +146,18 @@ class _GraphBuilder:
 
     def _add_norm(self, name: str, source: Tensor) -> Tensor:
         weight = Parameter(f"{name}.weight", self._hidden, None, 1.0, 0.0)
-        if self._model.norm == "rms":
-            return self._add(RmsNorm(name, source, weight, self._model.norm_epsilon))
+        model = self._model
+        if model.norm == "rms":
+            has_offsets = (
+                model.has_query_key_value_bias
+                or model.has_attention_output_bias
+                or model.has_mlp_bias
+                or model.position_count is not None
+            )
+            padding_index = None if has_offsets else model.padding_index
+            return self._add(RmsNorm(name, source, weight, model.norm_epsilon, padding_index))
         bias = Parameter(f"{name}.bias", self._hidden, None, 0.0, 0.0)
-        return self._add(LayerNorm(name, source, weight, bias, self._model.norm_epsilon))
+        return self._add(LayerNorm(name, source, weight, bias, model.norm_epsilon))
 
     def _add_rotary(self, name: str, source: Tensor) -> Tensor:
         if self._model.rotary is None:

@@ -1,7 +1,6 @@
 """The product of an activation and a weight matrix."""
 
 from soapstone.graph.batch import PassContext
-from soapstone.graph.dimension import Subtree
 from soapstone.graph.operator import (
     Accumulator,
     Cost,
@@ -47,8 +46,9 @@ class Linear(Operator):
         flops = 2.0 * len(tokens) * region.element_count
         activation_bytes = 4.0 * len(tokens) * (inputs.size + outputs.size)
 
-        def build_product(phase: Phase, left: Tensor, result: Tensor, summed: Subtree) -> Pass:
-            kept = outputs if summed is inputs else inputs
+        def build_product(phase: Phase, left: Tensor, result: Tensor) -> Pass:
+            is_forward = phase == Phase.FORWARD
+            summed, kept = (inputs, outputs) if is_forward else (outputs, inputs)
 
             def run(_: PassContext, operand: Matrix, weights: Matrix, product: Matrix) -> None:
                 from soapstone.kernels.matmul.products import multiply
@@ -59,7 +59,7 @@ class Linear(Operator):
                     weights,
                     summed.boundaries,
                     summed.merge_counts,
-                    transpose_right=summed is columns,
+                    transpose_right=is_forward == self._rows_are_outputs,
                     bfloat16=self._bfloat16,
                 )
 
@@ -70,7 +70,7 @@ class Linear(Operator):
                 reads=(build_access(left, tokens, summed),),
                 weights=weight,
                 writes=(build_access(result, tokens, kept)._replace(path=summed.path),),
-                is_gradient=phase != Phase.FORWARD,
+                is_gradient=not is_forward,
             )
 
         def accumulate(
@@ -84,8 +84,8 @@ class Linear(Operator):
             )
 
         return [
-            build_product(Phase.FORWARD, source, self.output, inputs),
-            build_product(Phase.INPUT_GRADIENT, self.output.gradient, source.gradient, outputs),
+            build_product(Phase.FORWARD, source, self.output),
+            build_product(Phase.INPUT_GRADIENT, self.output.gradient, source.gradient),
             Pass(
                 Phase.WEIGHT_GRADIENT,
                 accumulate,

@@ -1,6 +1,8 @@
 """Normalization of each token over its features."""
 
-from soapstone.graph.batch import PassContext
+import numpy as np
+
+from soapstone.graph.batch import MicroBatch, PassContext
 from soapstone.graph.operator import Accumulator, Matrix, Operator, Pass, Shard
 from soapstone.graph.operators.rowwise import build_rowwise_pass, check_operands
 from soapstone.graph.tensor import Parameter, Tensor
@@ -22,6 +24,7 @@ class _Norm(Operator):
         self.name, self.inputs, self.parameters = name, (source,), parameters
         self.output = Tensor(name, source.features)
         self._epsilon = epsilon
+        self._padding_index: int | None = None
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the norm, and one pass for all gradients that recomputes the row statistics."""
@@ -55,6 +58,8 @@ class _Norm(Operator):
                 blocks,
                 context.block_limit,
             )
+            if self._padding_index is not None:
+                _clear_padding(context.batch, tokens, self._padding_index, values, source_gradient)
 
         return [
             build_rowwise_pass(
@@ -82,10 +87,24 @@ class _Norm(Operator):
 
 
 class RmsNorm(_Norm):
-    """Compute `source / sqrt(mean(source ** 2) + epsilon) * weight` for each token."""
+    """Compute `source / sqrt(mean(source ** 2) + epsilon) * weight` for each token.
 
-    def __init__(self, name: str, source: Tensor, weight: Parameter, epsilon: float) -> None:
+    Set `padding_index` only in a model without biases, whose embedding gives that id no gradient.
+    If its embedding is zero, so are all activations of the padding that starts a sample, and their
+    gradient adds exactly zero to every parameter. But each norm multiplies it by 1 / sqrt(epsilon),
+    until it is infinite and its products with zero are NaN. So that gradient is set to zero.
+    """
+
+    def __init__(
+        self,
+        name: str,
+        source: Tensor,
+        weight: Parameter,
+        epsilon: float,
+        padding_index: int | None = None,
+    ) -> None:
         super().__init__(name, source, (weight,), epsilon)
+        self._padding_index = padding_index
 
 
 class LayerNorm(_Norm):
@@ -95,3 +114,23 @@ class LayerNorm(_Norm):
         self, name: str, source: Tensor, weight: Parameter, bias: Parameter, epsilon: float
     ) -> None:
         super().__init__(name, source, (weight, bias), epsilon)
+
+
+def _clear_padding(
+    batch: MicroBatch, tokens: range, padding_index: int, values: Matrix, gradient: Matrix
+) -> None:
+    """Zero the `gradient` of each sample's leading padding, where its `values` are all zero."""
+    from soapstone.kernels.threadpool.pool import submit_launch
+
+    if padding_index not in batch.inputs[batch.sample_boundaries[:-1]]:
+        return
+    rows = np.arange(batch.row_count)
+    last_text_rows = np.maximum.accumulate(np.where(batch.inputs == padding_index, -1, rows))
+    is_leading = last_text_rows < rows - batch.positions
+    leading_rows = np.flatnonzero(is_leading[batch.get_rows(tokens)])
+
+    def clear_rows() -> int:
+        gradient[leading_rows[~values[leading_rows].any(axis=1)]] = 0
+        return 0
+
+    submit_launch(clear_rows)
