@@ -1,13 +1,14 @@
 """Real etcd clusters on loopback, and certificates for them."""
 
 import contextlib
-import dataclasses
 import re
 import signal
 import socket
 import subprocess
 from pathlib import Path
 
+from soapstone.controller.metadata.checksummed_store import select_key
+from soapstone.controller.metadata.etcd_member import EtcdMember, MemberError
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.controller.options import EtcdOptions
@@ -94,15 +95,25 @@ class EtcdCluster:
     def stop_members(self, *indices):
         """Stop the members `indices` cleanly for the body, and return once they answer again."""
         for index in indices:
+            self._wait_for_member(index)
+        for index in indices:
             self.processes[index].terminate()
             self.processes[index].wait()
         yield
         for index in indices:
             self.start_member(index)
         for index in indices:
-            options = dataclasses.replace(self.options, endpoints=(self.options.endpoints[index],))
-            with contextlib.closing(EtcdStore(options)) as store:
-                call_until_available(store.read_value, "absent")
+            self._wait_for_member(index)
+
+    def _wait_for_member(self, index):
+        """Return once the member has applied every committed write."""
+
+        def read_key():
+            with contextlib.suppress(MemberError):
+                return member.read_ranges([select_key("absent")])
+
+        with contextlib.closing(EtcdMember(self.options.endpoints[index], self.options)) as member:
+            wait_until(read_key, timeout_seconds=120)
 
     def _start_members(self):
         scheme = "https" if self._has_tls else "http"

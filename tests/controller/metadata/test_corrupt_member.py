@@ -1,0 +1,107 @@
+"""One corrupt byte in the database of one of three real etcd members."""
+
+import contextlib
+import itertools
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from soapstone.controller.metadata.etcd_scrub import scrub_pages
+from soapstone.controller.metadata.etcd_store import EtcdStore
+from soapstone.controller.metadata.store import Transaction
+from soapstone.local.etcd import list_lagging_members
+from soapstone.operations.etcd_checks import check_etcd
+from tests.support.commands import wait_until
+from tests.support.etcd import EtcdCluster, call_until_available, flip_database_byte
+
+pytestmark = pytest.mark.process
+
+KEY = "jobs/record-key"
+
+
+@contextlib.contextmanager
+def run_cluster(directory, arguments=()):
+    with EtcdCluster(directory, arguments=arguments) as cluster:
+        yield cluster
+    for name in cluster.names:  # Each preallocates 128 MB.
+        shutil.rmtree(directory / name)
+
+
+def corrupt_member(cluster, directory, index, pattern):
+    call_until_available(EtcdStore(cluster.options).apply, Transaction(puts={KEY: b"record-0"}))
+    with cluster.stop_members(index):
+        assert flip_database_byte(directory / cluster.names[index], pattern) > 0
+
+
+def commit_steps(store, first_step, last_step):
+    for step in range(first_step, last_step + 1):
+        puts = {KEY: b"record-%d" % step, f"history/{step}": b"row"}
+        transaction = Transaction({KEY: b"record-%d" % (step - 1)}, puts)
+        outcome = call_until_available(store.apply, transaction)
+        assert outcome.is_applied or outcome.values[KEY] == puts[KEY]
+
+
+def check_steps(store, step):
+    assert len(call_until_available(store.read_range, "history/", "", 100)) == step
+    assert call_until_available(store.read_value, KEY) == b"record-%d" % step
+
+
+@pytest.mark.parametrize(
+    ("index", "pattern"), [(0, b"record-0"), (0, b"record-key"), (2, b"record-0")]
+)
+def test_a_corrupt_member_is_outvoted_and_named(tmp_path, index, pattern):
+    """The member skips every commit, and its history, though empty, has no invalid checksum."""
+    with run_cluster(tmp_path) as cluster:
+        corrupt_member(cluster, tmp_path, index, pattern)
+        commit_steps(EtcdStore(cluster.options), 1, 5)
+        store = EtcdStore(cluster.options)
+        check_steps(store, 5)
+        (finding,) = [item for item in check_etcd(cluster.options) if "corrupt" in item.message]
+        assert finding.level == "error"
+        assert [name for name in cluster.names if name in finding.message] == [f"etcd{index}"]
+
+        wait_until(lambda: list(scrub_pages(store)) or store.corrupt_members)
+        cluster.processes[1].kill()
+        commit_steps(store, 6, 8)
+        check_steps(store, 8)
+
+
+def test_the_alarm_of_etcds_own_check_stops_no_write(tmp_path):
+    with run_cluster(tmp_path, ["--experimental-corrupt-check-time=1s"]) as cluster:
+        corrupt_member(cluster, tmp_path, 0, b"record-0")
+        store = EtcdStore(cluster.options)
+        wait_until(lambda: any("alarm:CORRUPT" in f.message for f in check_etcd(cluster.options)))
+        commit_steps(store, 1, 3)
+        check_steps(store, 3)
+        assert store.alarm_seen_at > 0
+
+
+def test_no_intact_member_is_suspected_while_keys_change(etcd_options):
+    store = EtcdStore(etcd_options)
+    store.apply(Transaction(puts={KEY: b"record-0"}))
+    with ThreadPoolExecutor() as executor:
+        commits = executor.submit(commit_steps, EtcdStore(etcd_options), 1, 300)
+        while not commits.done():
+            list(scrub_pages(store))
+            assert store.read_value(KEY).startswith(b"record-")
+            assert store.corrupt_members == {}
+        commits.result()
+
+
+def test_a_rolled_back_member_is_not_in_the_first_majority_with_a_stale_one(tmp_path):
+    with run_cluster(tmp_path) as cluster:
+        store = EtcdStore(cluster.options)
+        call_until_available(store.apply, Transaction(puts={KEY: b"record-0"}))
+        cluster.processes[0].kill()
+        shutil.copytree(
+            tmp_path / "etcd1", tmp_path / "old", ignore=shutil.ignore_patterns("*.tmp")
+        )
+        commit_steps(store, 1, 5)
+        for process in cluster.processes:
+            process.kill()
+            process.wait()
+        shutil.rmtree(tmp_path / "etcd1")
+        (tmp_path / "old").rename(tmp_path / "etcd1")
+        for names in itertools.permutations(cluster.names):
+            assert list_lagging_members(tmp_path, names) in (["etcd0"], ["etcd1"])
