@@ -13,6 +13,7 @@ from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.membership import Membership
 from soapstone.controller.node_identity import check_cluster
+from soapstone.controller.quarantine import quarantine_node
 from soapstone.controller.queue.job_queue import JobQueue
 from soapstone.controller.stragglers.links import request_link_measurements
 from soapstone.controller.timeouts import Timeouts
@@ -124,6 +125,8 @@ class Coordinator:
 
     def handle_message(self, name: str, message: messages.ToController) -> None:
         """Process a message from the connected node `name`."""
+        if isinstance(message, messages.WorkerFailed) and message.kind == "miscomputation":
+            quarantine_node(self, name, message.reason)
         if isinstance(message, messages.Heartbeat):
             self.membership.record_heartbeat(name, message)
             self.environment.send([name], messages.Ping(unix_time=self.environment.get_unix_time()))

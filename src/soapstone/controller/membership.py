@@ -6,15 +6,18 @@ from math import inf
 
 from msgspec.structs import replace
 
+from soapstone.controller.check_ledger import CheckLedger
 from soapstone.controller.environment import Environment
 from soapstone.controller.node_identity import unify_hosts
 from soapstone.controller.stragglers.speeds import SpeedTracker
 from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol.checkpoint import Address
 from soapstone.protocol.messages import Heartbeat, Join, LinksMeasured
+from soapstone.protocol.registry import Quarantine, Registry
 from soapstone.spec.cluster import Node
 
 MAX_EXCLUSION_DOUBLINGS = 6
+SUSPICION_SECONDS = 600.0
 MAX_SETTLE_PERIODS = 5
 MAX_NAMED_NODES = 20
 
@@ -41,7 +44,7 @@ class Member:
 
     @property
     def is_draining(self) -> bool:
-        """Whether the node joined only to serve its store, or an operator has drained it."""
+        """Whether the node joined only to serve its store, or is drained or quarantined."""
         return self.join.draining or self.is_drained
 
     @property
@@ -93,6 +96,8 @@ class Membership:
         self.members: dict[str, Member] = {}
         self.known = {node.name: node for node in known}
         self.drained: frozenset[str] = frozenset()
+        self.quarantines: dict[str, Quarantine] = {}
+        self.checks = CheckLedger()
         self.speeds = SpeedTracker()
         self.version = 0
         self._environment = environment
@@ -102,6 +107,7 @@ class Membership:
         self._previous_node_count = len(self.known)
         self._exclusions: dict[str, Exclusion] = {}
         self._excluded: set[str] = set()
+        self._suspicions: dict[str, tuple[str, float]] = {}
         self._names_by_disk_id: dict[str, str] = {}
         self._writable: tuple[int, list[Member]] = (self.version, [])
         self._has_started = False
@@ -133,9 +139,11 @@ class Membership:
         """Return the name of the member that joined with `disk_id`, if any."""
         return self._names_by_disk_id.get(disk_id)
 
-    def set_drained(self, names: Iterable[str]) -> None:
-        """Make `names` the nodes that an operator has drained."""
-        previous, self.drained = self.drained, frozenset(names)
+    def apply_registry(self, registry: Registry) -> None:
+        """Drain the nodes that `registry` lists as drained or quarantined, and no others."""
+        previous = self.drained
+        self.quarantines = registry.quarantines
+        self.drained = frozenset((*registry.drained_nodes, *registry.quarantines))
         for name in (previous ^ self.drained) & self.members.keys():
             self.members[name].is_drained = name in self.drained
             self.version += 1
@@ -192,6 +200,14 @@ class Membership:
         self._excluded.add(name)
         self.version += 1
 
+    def add_suspicion(self, name: str, user: str, reason: str) -> None:
+        """Note that a job of `user` avoids node `name`. Exclude it if another user's just did."""
+        now = self._environment.get_time()
+        other_user, suspected_at = self._suspicions.get(name, (user, now))
+        self._suspicions[name] = (user, now)
+        if other_user != user and now - suspected_at < SUSPICION_SECONDS:
+            self.exclude(name, reason)
+
     def end_exclusion(self, name: str, reason: str) -> None:
         """End the exclusion of node `name` if it was for `reason`, which no longer applies."""
         if name in self._excluded and self._exclusions[name].reason == reason:
@@ -225,6 +241,15 @@ class Membership:
         """Return the nodes that can run a worker, by name."""
         return [member.node for member in self.list_writable() if not member.is_draining]
 
+    def list_compute_names(self) -> list[str]:
+        """Return the nodes that can run a worker now, or once they are connected and trusted."""
+        return [
+            name
+            for name, node in self.known.items()
+            if node.gflops_per_core > 0 and name not in self.drained
+            if name not in self.members or not self.members[name].is_draining
+        ]
+
     def get_addresses(self, names: Iterable[str]) -> dict[str, Address]:
         """Return the store address of each of the connected nodes `names`."""
         return {name: self.members[name].join.store_address for name in names}
@@ -241,6 +266,8 @@ class Membership:
     def _explain_unavailability(self, name: str) -> str | None:
         if name not in self.members:
             return "disconnected"
+        if name in self.quarantines:
+            return f"quarantined: {self.quarantines[name].reason}"
         return self.get_problem(name) or ("drained" if name in self.drained else None)
 
     def is_complete(self) -> bool:

@@ -60,6 +60,11 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         missing_backup_count=record.missing_backups.count,
         missing_backup_steps=list_missing_steps(record.missing_backups),
         kept_copy_counts=count_kept_copies(machine),
+        quarantines={
+            name: quarantine
+            for name, quarantine in machine.context.membership.quarantines.items()
+            if any(steps.job_id == record.job_id for steps in quarantine.suspect_steps)
+        },
         recovery_count=record.recovery_count,
         moved_bytes=machine.moved_bytes,
         peak_memory_bytes=max(record.peak_memory_bytes, run.peak_memory_bytes if run else 0),
@@ -114,21 +119,29 @@ def list_nodes(coordinator: Coordinator) -> list[api.NodeStatus]:
     }
     compute_times = compare_compute_times(coordinator)
     speeds = membership.speeds.get_recent(membership.members)
+    drained = set(coordinator.queue.registry.drained_nodes)
     statuses = []
     for name, node in sorted(membership.known.items()):
         member = membership.members.get(name)
+        quarantine = membership.quarantines.get(name)
+        problem = quarantine.describe() if quarantine else None
         if member is None:
             statuses.append(
                 api.NodeStatus(
-                    node=node, is_connected=False, is_draining=name in membership.drained
+                    node=node,
+                    is_connected=False,
+                    is_draining=name in drained,
+                    problem=problem,
+                    quarantine=quarantine,
                 )
             )
             continue
         status = api.NodeStatus(
             node=node,
             is_connected=True,
-            is_draining=member.is_draining,
-            problem=membership.get_problem(name),
+            is_draining=member.join.draining or name in drained,
+            problem=problem or membership.get_problem(name),
+            quarantine=quarantine,
             job_id=job_ids.get(name),
             memory_bytes=member.heartbeat.memory_bytes,
             free_disk_bytes=member.heartbeat.free_disk_bytes,

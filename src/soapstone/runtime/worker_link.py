@@ -9,25 +9,12 @@ from typing import Any
 
 from soapstone.protocol import messages
 from soapstone.protocol.worker_messages import WorkerSettings
-from soapstone.spec import errors
-from soapstone.storage.errors import ChunksUnavailableError, StoreWriteError
+from soapstone.runtime.failure_kinds import classify_failure
+from soapstone.storage.errors import StoreWriteError
 from soapstone.transport.address import Address
 from soapstone.transport.connection import Connection
 
 logger = logging.getLogger(__name__)
-
-_FAILURE_KINDS: dict[type[Exception], messages.FailureKind] = {
-    errors.GradientOverflowError: "overflow",
-    errors.CorruptionError: "corruption",
-    errors.MiscomputationError: "miscomputation",
-    errors.DataUnavailableError: "data_unavailable",
-    errors.DataChangedError: "data_changed",
-    errors.InputError: "input",
-    MemoryError: "memory",
-    ChunksUnavailableError: "load",
-    StoreWriteError: "store",
-    ConnectionError: "peer",
-}
 
 
 @contextmanager
@@ -71,8 +58,7 @@ class AgentLink:
         if self._has_failed:
             return
         self._has_failed = True
-        kinds = (kind for base, kind in _FAILURE_KINDS.items() if isinstance(error, base))
-        kind = next(kinds, "internal")
+        kind = classify_failure(error)
         reason = repr(error) if kind == "internal" else str(error) or repr(error)
         peer = error.holder if isinstance(error, StoreWriteError) else None
         if kind in ("peer", "corruption") and mesh_peer is not None:

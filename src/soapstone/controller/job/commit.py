@@ -11,7 +11,9 @@ from soapstone.controller.job.supervision import find_preemption
 from soapstone.controller.replication import retention
 from soapstone.controller.replication.backup_schedule import schedule_backup
 from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, StateKey
+from soapstone.protocol.ranges import build_ranges
 from soapstone.protocol.record import StoredCheckpoint
+from soapstone.protocol.skip_steps import list_skipped_steps
 from soapstone.spec import checkpoint_steps
 from soapstone.spec.job import Job
 
@@ -23,10 +25,13 @@ def handle_stored_step(machine: "JobMachine", run: Run, step: StoredStep) -> Res
     """Commit `step` of `run`. Return the restart that is due at this step boundary, if any."""
     latest = machine.record.latest
     planning = machine.specification.planning
+    machine.policy.avoidance.exclude_defective_nodes(run.outline.nodes)
     machine.policy.reset()
-    machine.plans.observe_step(run, step, machine.queue_view.cluster, planning)
+    if not step.metrics.is_skipped:
+        machine.plans.observe_step(run, step, machine.queue_view.cluster, planning)
     if latest is None or step.metrics.step > latest.step:
         commit_step(machine.context, machine.job, machine.job_hash, run, step)
+        _record_workers(machine, run, step)
     elif step.metrics.step < latest.step:
         machine.replicas.send_retain(is_repeat=True)
         run.release_step()
@@ -41,6 +46,14 @@ def handle_stored_step(machine: "JobMachine", run: Run, step: StoredStep) -> Res
     machine.show_state("running", None)
     run.record_peak_memory()
     return _find_restart(machine, run)
+
+
+def _record_workers(machine: "JobMachine", run: Run, step: StoredStep) -> None:
+    context = machine.context
+    machine.participation.add_step(step.metrics.step, run.outline.nodes)
+    for name, report in step.reports.items():
+        count = report.work.recomputation_count
+        context.membership.checks.add_step(name, context.job_id, step.metrics.step, count)
 
 
 def _find_restart(machine: "JobMachine", run: Run) -> Restart | None:
@@ -82,6 +95,7 @@ def commit_step(context: JobContext, job: Job, job_hash: str, run: Run, step: St
         chunk_count=run.outline.chunk_count,
         job_hash=job_hash,
         row=row,
+        skip_steps=build_ranges(list_skipped_steps(job, step.metrics.step)),
     )
     latest = StoredCheckpoint(checkpoint, writer.add_blob(run.encoded_placement))
     pins = writer.desired.pins

@@ -1,21 +1,13 @@
 """What a job does after a fault: restart, avoid nodes, pause or stop."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 
 import msgspec
 
-from soapstone.controller.job.run import Fault
-from soapstone.controller.timeouts import Timeouts
+from soapstone.controller.job.avoidance import Avoidance
+from soapstone.controller.job.context import JobContext
+from soapstone.controller.job.fault_kinds import Fault, FaultCause
 
-# A job stops when one step has met this many faults of one kind. Other kinds never stop it.
-MAX_ATTEMPTS = {
-    "input": 1,
-    "data_changed": 1,
-    "overflow": 2,
-    "memory": 3,
-    "internal": 3,
-    "crash": 20,
-}
 MAX_RETRY_DOUBLINGS = 3
 # From this many faults without a commit, the job's status reports their count and the last one.
 REPORTED_FAULT_COUNT = 3
@@ -25,7 +17,7 @@ SUSPENSION_RETRY_PERIODS = 60
 
 
 class Reaction(msgspec.Struct, frozen=True, kw_only=True):
-    """Stop with `stop_reason`, or restart after `delay_seconds` without the nodes `excluded`.
+    """Stop with `stop_reason`, or restart after `delay_seconds`.
 
     With `pause_reason`, the job is shown as paused until it commits. If it `releases_nodes`, it
     asks the queue for none during the delay.
@@ -35,7 +27,6 @@ class Reaction(msgspec.Struct, frozen=True, kw_only=True):
     pause_reason: str | None = None
     releases_nodes: bool = False
     delay_seconds: float = 0.0
-    excluded: tuple[str, ...] = ()
 
 
 class FaultPolicy:
@@ -45,19 +36,22 @@ class FaultPolicy:
     shown as paused, also during its attempts.
     """
 
-    def __init__(self, timeouts: Timeouts) -> None:
+    def __init__(self, context: JobContext) -> None:
         self.warning: str | None = None
         self.pause_reason: str | None = None
-        self._timeouts = timeouts
+        self.avoidance = Avoidance(context)
+        self._timeouts = context.timeouts
+        self._membership = context.membership
         self._counts: Counter[str] = Counter()
-        self._suspicions: Counter[str] = Counter()
+        self._suspects: dict[str, set[str]] = defaultdict(set)
 
     def reset(self) -> None:
         """Forget all faults, because the job has made progress or a user has resumed it."""
         self.warning = None
         self.pause_reason = None
+        self.avoidance.end_step()
         self._counts.clear()
-        self._suspicions.clear()
+        self._suspects.clear()
 
     def get_silence_seconds(self) -> float:
         """Return the timeout for a worker's reports, which doubles like the stall timeout."""
@@ -67,37 +61,39 @@ class FaultPolicy:
         """Return the stall timeout, which doubles so that any slow operation finally completes."""
         return self._timeouts.stall_seconds * 2.0 ** self._counts["stall"]
 
-    def choose_reaction(self, fault: Fault, step: int) -> Reaction:
-        """Return the reaction to `fault`, which happened before `step` was committed."""
-        if fault.kind == "disconnect":
+    def add_fault(self, fault: Fault, step: int) -> Reaction:
+        """Count `fault`, which happened before `step` was committed, and return the reaction."""
+        if fault.kind in ("disconnect", "miscomputation"):  # The node cannot cause another.
             return Reaction()
         self._counts[fault.kind] += 1
+        self._suspects[fault.kind].update(fault.suspects)
+        reaction = self._choose_reaction(fault, step)
+        self.avoidance.add_fault(fault, reaction.delay_seconds)
+        return reaction
+
+    def _choose_reaction(self, fault: Fault, step: int) -> Reaction:
         count = self._counts[fault.kind]
-        if count == MAX_ATTEMPTS.get(fault.kind):
+        max_attempts = fault.rule.max_attempts
+        if max_attempts is not None and count >= max_attempts and self._is_caused_by_job(fault):
             prefix = f"step {step} failed {count} times: " if count > 1 else ""
             return Reaction(stop_reason=prefix + fault.reason)
-        fault_count, excluded = self._counts.total(), self._select_excluded(fault)
+        fault_count = self._counts.total()
         if fault_count >= REPORTED_FAULT_COUNT:
             self.warning = f"step {step} failed {fault_count} times, last: {fault.reason}"
         if fault_count >= SUSPENDING_FAULT_COUNT:
             delay = SUSPENSION_RETRY_PERIODS * self._timeouts.retry_seconds
             reason = f"{self.warning}; retrying every {delay:g} s"
-            return Reaction(
-                pause_reason=reason, releases_nodes=True, delay_seconds=delay, excluded=excluded
-            )
+            return Reaction(pause_reason=reason, releases_nodes=True, delay_seconds=delay)
         is_missing_data = fault.kind == "data_unavailable"
         retry_count = fault_count - (1 if is_missing_data else REPORTED_FAULT_COUNT)
         delay = self._timeouts.retry_seconds * 2.0 ** min(retry_count, MAX_RETRY_DOUBLINGS)
         return Reaction(
             pause_reason=fault.reason if is_missing_data else None,
+            releases_nodes=is_missing_data,
             delay_seconds=delay if retry_count >= 0 else 0.0,
-            excluded=excluded,
         )
 
-    def _select_excluded(self, fault: Fault) -> tuple[str, ...]:
-        """Return the suspects to avoid. One crash or broken connection proves nothing yet."""
-        if fault.kind in ("overflow", "memory", "stall"):
-            return fault.suspects
-        self._suspicions.update(fault.suspects)
-        repeated = [name for name in fault.suspects if self._suspicions[name] > 1]
-        return (max(repeated, key=self._suspicions.__getitem__),) if repeated else ()
+    def _is_caused_by_job(self, fault: Fault) -> bool:
+        if fault.rule.cause is FaultCause.JOB or not fault.suspects:
+            return True
+        return self._suspects[fault.kind].issuperset(self._membership.list_compute_names())

@@ -5,13 +5,15 @@ from typing import assert_never
 
 from soapstone.controller.job.commit import handle_stored_step
 from soapstone.controller.job.context import JobContext
+from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.faults import FaultPolicy
+from soapstone.controller.job.participation import Participation
 from soapstone.controller.job.phases import JobPhase, Restart, get_initial_phase
 from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.queue_view import QueueView
 from soapstone.controller.job.reconciliation import reconcile_inventory, reconcile_loss
 from soapstone.controller.job.recovery import BlockedReason, Source
-from soapstone.controller.job.run import Fault, Run
+from soapstone.controller.job.run import Run
 from soapstone.controller.job.specification import SpecificationCache
 from soapstone.controller.job.startup import Startup
 from soapstone.controller.job.supervision import can_reach_commit, detect_fault, find_preemption
@@ -58,7 +60,8 @@ class JobMachine:
         self.plans = PlanSelector(context)
         self.backups = Backups(context)
         self.pin_timers = PinTimers()
-        self.policy = FaultPolicy(context.timeouts)
+        self.policy = FaultPolicy(context)
+        self.participation = Participation(self.writer)
         self.queue_view = QueueView(self)
         self._specifications = SpecificationCache(self.writer)
         self._startup = Startup(self, get_job)
@@ -197,7 +200,7 @@ class JobMachine:
         self._supervise_run()
         if self.run is None:
             return
-        self.show_state("running", self.policy.warning)
+        self.show_state("running", self.policy.warning or self.run.describe_overflow())
         if find_preemption(self.run, self.queue_view, self.context.membership) is None:
             cluster = self.queue_view.cluster
             planning = self.specification.planning
@@ -265,13 +268,11 @@ class JobMachine:
             self._apply_restart(None if can_reach_commit(run, membership) else preemption)
 
     def _handle_fault(self, fault: Fault) -> None:
-        reaction = self.policy.choose_reaction(fault, self.record.step + 1)
+        reaction = self.policy.add_fault(fault, self.record.step + 1)
         if reaction.stop_reason is not None:
             self.restart("failed", reaction.stop_reason)
             self.writer.update(is_input_error=fault.kind == "input")
             return
-        for name in reaction.excluded:
-            self.context.membership.exclude(name, fault.reason)
         if reaction.pause_reason is not None:
             self.restart("paused", reaction.pause_reason)
             self.policy.pause_reason = reaction.pause_reason

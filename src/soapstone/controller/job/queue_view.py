@@ -1,5 +1,6 @@
 """What the queue reads from a job, and what it has granted the job."""
 
+from collections.abc import Collection
 from typing import TYPE_CHECKING
 
 from soapstone.controller.job.phases import JobPhase
@@ -57,6 +58,11 @@ class QueueView:
             return True
         now = self._machine.context.environment.get_time()
         return now < run.running_at + self.quantum_seconds
+
+    def select_avoided_nodes(self, usable: Collection[str], min_nodes: int) -> frozenset[str]:
+        """Return the `usable` nodes that the job should not get, leaving at least `min_nodes`."""
+        names = [name for name in self._machine.policy.avoidance.list_avoided() if name in usable]
+        return frozenset(names[: max(0, len(usable) - min_nodes)])
 
     def accept_grant(self, grant: Grant, cluster: Cluster) -> None:
         """Take the queue's decision. `cluster` describes `grant.available`."""

@@ -2,8 +2,8 @@
 
 from typing import TYPE_CHECKING
 
+from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.phases import Restart
-from soapstone.controller.job.run import Fault
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 

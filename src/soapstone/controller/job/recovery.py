@@ -48,7 +48,8 @@ class Recovery:
     """One evaluation of the conditions for a start. Planning, fencing and the survey overlap.
 
     `source` is None if the job starts from its initial weights or a backup. `waiting` is the
-    queue's explanation of a `cluster` without nodes.
+    queue's explanation of a `cluster` without nodes. `avoided_nodes` store second copies only if
+    no other node can.
     """
 
     context: JobContext
@@ -56,6 +57,7 @@ class Recovery:
     replicas: Replicas
     source: Source | None
     previous_partners: dict[str, str]
+    avoided_nodes: frozenset[str]
     cluster: Cluster
     waiting: BlockedReason
     find_plan: Callable[[], PlanOutline | PlanFailure | None]
@@ -125,7 +127,11 @@ class Recovery:
         membership, survey = self.context.membership, self.replicas.survey
         owned_chunks = zip(outline.nodes, outline.owned_chunks, strict=True)
         owners = [membership.known[name] for name, chunks in owned_chunks if chunks]
-        partners = choose_partners(owners, membership.list_writable(), self.previous_partners)
+        writable = membership.list_writable()
+        preferred = [member for member in writable if member.node.name not in self.avoided_nodes]
+        partners = choose_partners(owners, preferred, self.previous_partners)
+        if partners is None:
+            partners = choose_partners(owners, writable, self.previous_partners)
         if partners is None:
             return self._wait_for_nodes("no other host can store a second copy")
         is_fenced = survey.fence(sorted({*outline.nodes, *partners.values()}))
@@ -136,11 +142,13 @@ class Recovery:
     def _build_start(self, outline: PlanOutline) -> Start:
         if self.source is None:
             backup = self.job.initial_state
-            return Start(self.job.start_step, backup.digest if backup else None)
+            digest = backup.digest if backup else None
+            return Start(self.job.start_step, digest, None, self.job.start_gradient_exponent)
         survey, checkpoint = self.source.survey, self.source.stored.checkpoint
         parts = split_placement(survey.get_placement(checkpoint), outline.owned_chunks)
         sources = [
             survey.build_location(checkpoint.key, shards, reader=name)
             for name, shards in zip(outline.nodes, parts, strict=True)
         ]
-        return Start(checkpoint.key.step, checkpoint.row.digest, sources)
+        row = checkpoint.row
+        return Start(checkpoint.key.step, row.digest, sources, row.metrics.next_gradient_exponent)

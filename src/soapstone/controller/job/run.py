@@ -1,12 +1,13 @@
 """The workers of one generation: their start, and the reports that allow a step to commit."""
 
-from collections import defaultdict
-from typing import Literal
+from collections import Counter, defaultdict
 
 import msgspec
+from msgspec.structs import replace
 
 from soapstone.controller.environment import PlanOutline
 from soapstone.controller.job.context import JobContext
+from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.replication.placement import build_placement
 from soapstone.optimizer.state import sum_digests
 from soapstone.protocol import messages
@@ -15,14 +16,6 @@ from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.ranges import merge_ranges
 from soapstone.protocol.record import JobRecord
 from soapstone.spec.metrics import StepMetrics
-
-
-class Fault(msgspec.Struct, frozen=True):
-    """Why a run cannot continue, and the nodes that may have caused it."""
-
-    kind: messages.FailureKind | Literal["disconnect", "silence", "stall"]
-    reason: str
-    suspects: tuple[str, ...] = ()
 
 
 class StoredStep(msgspec.Struct, frozen=True):
@@ -40,10 +33,13 @@ class Start(msgspec.Struct, frozen=True):
     step: int
     digest: str | None = None
     sources: list[StateLocation] | None = None
+    gradient_exponent: int = 0
 
 
 BUSY_WEIGHT = 0.25
 REPRODUCIBLE_KINDS = ("overflow", "data_unavailable", "data_changed", "input")
+# Several workers may have these at once. One attempt finds them all, if it awaits their reports.
+COLLECTED_KINDS = ("system", "allocation", "internal", "data_unavailable")
 
 
 class Run:
@@ -102,6 +98,7 @@ class Run:
                 plan=self.outline.plan,
                 node_index=index,
                 step=start.step,
+                gradient_exponent=start.gradient_exponent,
                 source=start.sources[index] if start.sources else None,
                 holders=self._context.membership.get_addresses(self._holders[name]),
             )
@@ -172,12 +169,13 @@ class Run:
         """Return the fault that ends the run now, if any.
 
         An error that any retry would repeat waits for the commit of the step before it. A
-        broken connection waits briefly for the report of the worker that broke it.
+        broken connection waits briefly for the report of the worker that broke it, and one of the
+        `COLLECTED_KINDS` for those of the other workers.
         """
         now, fault = self._context.environment.get_time(), self._fault
-        if fault is not None and fault.kind == "peer":
-            is_due = now - self._failed_at >= self._context.timeouts.heartbeat_seconds
-            return fault if is_due else None
+        is_recent = now - self._failed_at < self._context.timeouts.heartbeat_seconds
+        if fault is not None and fault.kind in ("peer", *COLLECTED_KINDS) and is_recent:
+            return None
         if fault is not None and self._fault_step != self.step + 1:
             return fault
         for name, worker in self._progress.items():
@@ -194,6 +192,13 @@ class Run:
         """Return a holder whose disk is full, failing or stuck, if there is one."""
         members = self._context.membership.members
         return next((name for name in self.holdings if members[name].heartbeat.store_error), None)
+
+    def describe_overflow(self) -> str | None:
+        """Return a message if the workers are repeating a step after an overflow."""
+        steps = [worker.step for worker in self._progress.values() if worker.overflow_count]
+        if not steps or max(steps) <= self.step:
+            return None
+        return f"step {max(steps)} overflowed and is repeated at a smaller gradient scale"
 
     def get_step_fraction(self, step: int) -> float:
         """Return the mean part of `step` that the workers have computed."""
@@ -229,6 +234,8 @@ class Run:
     def _handle_stored(self, name: str, report: messages.StepStored) -> StoredStep | None:
         if not self.is_running or report.metrics.step != self.step + 1 or name in self._reports:
             return None
+        if self._fault is not None and self._fault.kind in ("corruption", "miscomputation"):
+            return None
         if set(report.holders) != set(self._holders[name]):
             reason = f"{name} stored on {report.holders}, expected {self._holders[name]}"
             self.report_fault(Fault("store", reason, (name,)))
@@ -238,13 +245,20 @@ class Run:
         self.busy_seconds[name] = average + BUSY_WEIGHT * (report.work.busy_seconds - average)
         if len(self._reports) < len(self._holders):
             return None
-        # Encoded values are compared, so that a NaN validation loss equals itself.
-        if len({msgspec.msgpack.encode(item.metrics) for item in self._reports.values()}) > 1:
+        if suspects := self._find_deviating_workers():
             reason = f"the workers disagree on the metrics of step {self.step + 1}"
-            self.report_fault(Fault("internal", reason))
+            self.report_fault(Fault("corruption", reason, suspects))
             return None
         digest = sum_digests(item.partial_digest for item in self._reports.values())
         return StoredStep(report.metrics, digest, self._end_phase(), self._reports)
+
+    def _find_deviating_workers(self) -> tuple[str, ...]:
+        """Encoded metrics are compared, so that a NaN validation loss equals itself."""
+        values = {
+            name: msgspec.msgpack.encode(item.metrics) for name, item in self._reports.items()
+        }
+        ((expected, _),) = Counter(values.values()).most_common(1)
+        return tuple(name for name, value in values.items() if value != expected)
 
     def _end_phase(self) -> float:
         now = self._context.environment.get_time()
@@ -253,11 +267,13 @@ class Run:
 
     def _handle_failure(self, name: str, failure: messages.WorkerFailed) -> None:
         is_reproducible = failure.kind in REPRODUCIBLE_KINDS
-        if self._fault is not None and (self._fault.kind != "peer" or failure.kind == "peer"):
+        fault = self._fault
+        if fault is not None and fault.kind == failure.kind in COLLECTED_KINDS:
+            self._fault = replace(fault, suspects=tuple(dict.fromkeys((*fault.suspects, name))))
+        if fault is not None and (fault.kind != "peer" or failure.kind == "peer"):
             return
         reason = failure.reason if is_reproducible else f"{name}: {failure.reason}"
-        suspects = (name,) if failure.peer is None else (failure.peer, name)
-        self._fault = Fault(failure.kind, reason, suspects)
+        self._fault = Fault(failure.kind, reason, (name,), failure.peer)
         self._failed_at = self._context.environment.get_time()
         self._fault_step = self.step + 1 if is_reproducible and name in self._reports else None
 

@@ -51,6 +51,7 @@ class Startup:
             machine.replicas,
             source,
             self._partners,
+            frozenset(machine.policy.avoidance.list_avoided()),
             view.cluster,
             BlockedReason("starting" if view.held_nodes else "queued", view.grant.reason),
             lambda: machine.plans.find_plan(view.cluster, self._is_urgent),

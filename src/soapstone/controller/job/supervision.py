@@ -1,9 +1,10 @@
 """Detects the faults of a job's run, and when the run must give up its nodes."""
 
+from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.faults import FaultPolicy
 from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.queue_view import QueueView
-from soapstone.controller.job.run import Fault, Run
+from soapstone.controller.job.run import Run
 from soapstone.controller.membership import Membership
 
 
@@ -12,6 +13,8 @@ def detect_fault(run: Run, policy: FaultPolicy, membership: Membership) -> Fault
     fault = run.find_fault(policy.get_silence_seconds(), policy.get_stall_seconds())
     if fault is None and (name := run.find_failed_store()) is not None:
         return Fault("store", f"node {name}: {membership.get_problem(name)}")
+    if fault is None and (names := membership.quarantines.keys() & run.outline.nodes):
+        return Fault("miscomputation", f"node {min(names)} is quarantined")
     return fault
 
 

@@ -4,6 +4,7 @@ from collections.abc import Mapping, Sequence
 from itertools import islice
 
 import msgspec
+from msgspec.structs import replace
 
 from soapstone.controller.queue.division import Claim
 from soapstone.protocol.identity import OPERATOR
@@ -19,7 +20,7 @@ class Demand(msgspec.Struct, frozen=True):
     If `is_running`, the job holds `plan_nodes`; otherwise it held them last. It `is_protected`
     during the first `quantum_seconds` of a run, and then neither grows nor yields to fair share.
     Unless it `can_grow`, it is offered only nodes that no other job can use. A job `is_new` until
-    its first commit.
+    its first commit. It gets none of its `avoided_nodes`.
     """
 
     job_id: str
@@ -31,6 +32,7 @@ class Demand(msgspec.Struct, frozen=True):
     can_grow: bool = False
     is_new: bool = False
     quantum_seconds: float = MIN_QUANTUM_SECONDS
+    avoided_nodes: frozenset[str] = frozenset()
 
     @property
     def min_nodes(self) -> int:
@@ -54,7 +56,10 @@ def build_claims(
     """Reduce `demands` to numbers. A job that was told to shrink remains the one that shrinks."""
     claims = []
     for demand in demands:
-        max_nodes = max(demand.min_nodes, demand.resources.max_nodes or node_count)
+        max_nodes = demand.resources.max_nodes or node_count
+        if demand.avoided_nodes:
+            max_nodes = min(max_nodes, node_count - len(demand.avoided_nodes))
+        max_nodes = max(demand.min_nodes, max_nodes)
         held_count = min(max(len(demand.held_nodes), demand.min_nodes), max_nodes)
         held_count = held_count if demand.is_running else 0
         claim = Claim(
@@ -78,24 +83,45 @@ def select_nodes(
     """Return `counts[job_id]` of the nodes `names` for each job, moving as few as possible.
 
     A job takes the nodes that it holds, then idle ones that it held last, then other idle ones,
-    and only then those that a running job must release. Waiting jobs choose first.
+    and only then those that a running job must release. Waiting jobs choose first. A job that
+    shrinks keeps the nodes that others avoid.
     """
     granted = [demand for demand in demands if counts[demand.job_id]]
     held = frozenset().union(*(demand.held_nodes for demand in demands))
+    avoided = frozenset().union(*(demand.avoided_nodes for demand in granted))
     free = dict.fromkeys(sorted(names, key=held.__contains__))
     selected: dict[str, list[str]] = {demand.job_id: [] for demand in demands}
 
     def take_nodes(demand: Demand, candidates: Sequence[str] | Mapping[str, None]) -> None:
         missing_count = counts[demand.job_id] - len(selected[demand.job_id])
-        taken = list(islice((name for name in candidates if name in free), missing_count))
+        eligible = (
+            name for name in candidates if name in free and name not in demand.avoided_nodes
+        )
+        taken = list(islice(eligible, missing_count))
         selected[demand.job_id] += taken
         for name in taken:
             del free[name]
 
     for demand in granted:
-        take_nodes(demand, sorted(demand.held_nodes))
+        take_nodes(demand, sorted(demand.held_nodes, key=lambda name: (name not in avoided, name)))
     for demand in granted:
         take_nodes(demand, sorted(demand.plan_nodes - held))
-    for demand in sorted(granted, key=lambda demand: (demand.is_running, not demand.is_new)):
+    for demand in sorted(granted, key=lambda d: (d.is_running, not d.avoided_nodes, not d.is_new)):
         take_nodes(demand, free)
     return {job_id: frozenset(names) for job_id, names in selected.items()}
+
+
+def limit_claims(claims: Sequence[Claim], max_counts: Mapping[str, int]) -> list[Claim]:
+    """Return `claims` for at most `max_counts` nodes by job id, without those that need more."""
+    limited = []
+    for claim in claims:
+        count = max_counts.get(claim.job_id)
+        if count is None:
+            limited.append(claim)
+        elif count >= claim.min_nodes:
+            held_count = min(claim.held_count, count)
+            kept_count = min(claim.kept_count, count)
+            limited.append(
+                replace(claim, max_nodes=count, held_count=held_count, kept_count=kept_count)
+            )
+    return limited

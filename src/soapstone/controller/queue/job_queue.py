@@ -37,14 +37,14 @@ class JobQueue:
         self._inputs: tuple[object, ...] = ()
         self._decided_at = 0.0
         self._clock_offset_seconds: float | None = None
-        membership.set_drained(registry.drained_nodes)
+        membership.apply_registry(registry)
 
     def update_registry(self, **changes: object) -> None:
         """Change fields of the registry, and bring its usage figures up to date."""
         scheduler, sequence = self.scheduler, self.registry.sequence + 1
         changes = {"usages": scheduler.usages, "charged_at": scheduler.charged_at} | changes
         self.registry = replace(self.registry, sequence=sequence, **changes)
-        self._membership.set_drained(self.registry.drained_nodes)
+        self._membership.apply_registry(self.registry)
 
     def has_unrecorded_usage(self) -> bool:
         """Return whether jobs have held nodes since the registry's usage was brought up to date."""
@@ -60,7 +60,8 @@ class JobQueue:
         active = [machine for machine in machines if machine.queue_view.needs_nodes]
         obstacles = self._find_obstacles(machines, active)
         admitted = [machine for machine in active if machine.record.job_id not in obstacles]
-        demands = [_build_demand(machine, len(usable), len(active) == 1) for machine in admitted]
+        nodes = {node.name: node for node in usable}
+        demands = [_build_demand(machine, nodes, len(active) == 1) for machine in admitted]
         inputs = (demands, obstacles, usable, self.registry.sequence)
         if inputs == self._inputs and now - self._decided_at < DECISION_SECONDS:
             return
@@ -73,7 +74,6 @@ class JobQueue:
         names = [node.name for node in largest_first if node.name not in stopping]
         unix_time = self._read_unix_time()
         self.grants = self.scheduler.schedule_jobs(demands, names, self.registry, unix_time)
-        nodes = {node.name: node for node in usable}
         for machine in machines:
             job_id = machine.record.job_id
             grant = self.grants.get(job_id) or Grant(reason=obstacles.get(job_id, Grant().reason))
@@ -100,11 +100,13 @@ class JobQueue:
         return obstacles
 
 
-def _build_demand(machine: JobMachine, usable_count: int, is_alone: bool) -> Demand:
+def _build_demand(machine: JobMachine, usable: Collection[str], is_alone: bool) -> Demand:
     record, plan, held = machine.record, machine.plans.current, machine.queue_view.held_nodes
+    resources = _resolve_resources(machine, len(usable), is_alone)
     return Demand(
         record.job_id,
-        _resolve_resources(machine, usable_count, is_alone),
+        resources,
+        avoided_nodes=machine.queue_view.select_avoided_nodes(usable, resources.min_nodes or 1),
         plan_nodes=held or frozenset(plan.outline.nodes if plan else ()),
         is_running=bool(held),
         user=record.user,

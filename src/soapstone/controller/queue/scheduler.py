@@ -11,6 +11,7 @@ from soapstone.controller.queue.allocation import (
     MIN_QUANTUM_SECONDS,
     Demand,
     build_claims,
+    limit_claims,
     select_nodes,
 )
 from soapstone.controller.queue.division import Claim, Division, Rules
@@ -59,11 +60,10 @@ class Scheduler:
         claims = build_claims(demands, len(names), self._counts)
         rules = self._build_rules(demands, len(names), registry, fmean(quanta))
         rules = self._aging.promote_jobs(claims, rules, max(quanta))
-        division = Division(claims, len(names), rules)
+        division, selected = _divide_nodes(demands, claims, names, rules)
         self._counts = division.counts
         self._aging.record_decision(claims, len(names), rules, division.counts)
         self._measure_shares(claims, division.reserved_counts, rules)
-        selected = select_nodes(demands, names, division.counts)
         return self._build_grants(demands, selected, rules, division.reserved_counts)
 
     def shift_clock(self, seconds: float) -> None:
@@ -129,6 +129,24 @@ class Scheduler:
             reason = _explain_wait(demand, bool(nodes), counts, rules, reserved)
             grants[demand.job_id] = Grant(nodes, available, reason)
         return grants
+
+
+def _divide_nodes(
+    demands: Sequence[Demand], claims: list[Claim], names: Sequence[str], rules: Rules
+) -> tuple[Division, dict[str, frozenset[str]]]:
+    """If only nodes that a job avoids are left for its share, other jobs get them."""
+    division = Division(claims, len(names), rules)
+    selected = select_nodes(demands, names, division.counts)
+    max_counts = {
+        demand.job_id: len(selected[demand.job_id])
+        for demand in demands
+        if demand.avoided_nodes and len(selected[demand.job_id]) < division.counts[demand.job_id]
+    }
+    if not max_counts:
+        return division, selected
+    division = Division(limit_claims(claims, max_counts), len(names), rules)
+    division.counts = dict.fromkeys(max_counts, 0) | division.counts
+    return division, select_nodes(demands, names, division.counts)
 
 
 def _find_light_jobs(

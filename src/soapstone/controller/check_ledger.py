@@ -1,0 +1,55 @@
+"""The committed steps that each node has computed since its last clean check."""
+
+from collections import defaultdict, deque
+from dataclasses import dataclass, field
+
+from soapstone.protocol.registry import SuspectSteps
+
+# A core that corrupts one result in 20 passes this many recomputations with a probability of 1%.
+CLEAN_RECOMPUTATION_COUNT = 90
+
+
+@dataclass
+class _Entry:
+    """Steps of one job, of which only the last had recomputations."""
+
+    job_id: str
+    first_step: int
+    last_step: int = 0
+    recomputation_count: int = 0
+
+
+@dataclass
+class _NodeLedger:
+    entries: deque[_Entry] = field(default_factory=deque)
+    recomputation_count: int = 0
+
+
+class CheckLedger:
+    """A step is clean for a node once `CLEAN_RECOMPUTATION_COUNT` of its checks have followed."""
+
+    def __init__(self) -> None:
+        self._ledgers: dict[str, _NodeLedger] = defaultdict(_NodeLedger)
+
+    def add_step(self, name: str, job_id: str, step: int, recomputation_count: int) -> None:
+        """Note a committed `step`, in which node `name` passed `recomputation_count` checks."""
+        ledger = self._ledgers[name]
+        entries = ledger.entries
+        if not entries or entries[-1].job_id != job_id or entries[-1].recomputation_count:
+            entries.append(_Entry(job_id, step))
+        entries[-1].last_step = step
+        entries[-1].recomputation_count = recomputation_count
+        ledger.recomputation_count += recomputation_count
+        surplus_count = ledger.recomputation_count - CLEAN_RECOMPUTATION_COUNT
+        while entries[0].recomputation_count <= surplus_count:
+            surplus_count -= entries[0].recomputation_count
+            ledger.recomputation_count -= entries.popleft().recomputation_count
+
+    def list_suspect_steps(self, name: str) -> list[SuspectSteps] | None:
+        """Return the steps after the last clean check of node `name`, or None if it had none."""
+        ledger = self._ledgers[name]
+        if ledger.recomputation_count < CLEAN_RECOMPUTATION_COUNT:
+            return None
+        first_steps = {entry.job_id: entry.first_step for entry in reversed(ledger.entries)}
+        last_steps = {entry.job_id: entry.last_step for entry in ledger.entries}
+        return [SuspectSteps(key, first_steps[key], last_steps[key]) for key in last_steps]

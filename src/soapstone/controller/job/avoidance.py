@@ -1,0 +1,90 @@
+"""The nodes that one job avoids, because its faults have pointed to them."""
+
+from collections import Counter, deque
+from collections.abc import Collection
+
+from soapstone.controller.job.context import JobContext
+from soapstone.controller.job.fault_kinds import Fault, FaultCause
+from soapstone.controller.membership import MAX_EXCLUSION_DOUBLINGS
+
+# A defective memory module or link corrupts only some steps, so its faults outlast commits.
+CORRUPTION_WINDOW_SECONDS = 600.0
+
+
+class Avoidance:
+    """A fault that follows the job to other nodes is the job's, and one that stays is the node's.
+
+    A node is avoided for `exclusion_seconds` after the last fault of the step. That time doubles
+    with each further step in which the node fails.
+    """
+
+    def __init__(self, context: JobContext) -> None:
+        self._context = context
+        self._suspicions: Counter[str] = Counter()
+        self._corruptions: deque[tuple[float, str]] = deque()
+        self._step_counts: Counter[str] = Counter()
+        self._blamed_in_step: set[str] = set()
+        self._system_errors: dict[str, str] = {}
+        self._ends_at: dict[str, float] = {}
+
+    def list_avoided(self) -> list[str]:
+        """Return the avoided nodes, the most recently blamed one first."""
+        now = self._context.environment.get_time()
+        return [name for name, ends_at in reversed(self._ends_at.items()) if now < ends_at]
+
+    def add_fault(self, fault: Fault, delay_seconds: float) -> None:
+        """Avoid the nodes that `fault` points to. The next attempt is in `delay_seconds`."""
+        context = self._context
+        for name in self._select_blamed(fault):
+            self._step_counts[name] += name not in self._blamed_in_step
+            self._blamed_in_step.add(name)
+            self._ends_at[name] = self._ends_at.pop(name, 0.0)
+            if fault.kind == "system":
+                self._system_errors[name] = fault.reason
+            if fault.rule.cause is not FaultCause.JOB:
+                context.membership.add_suspicion(name, context.writer.desired.user, fault.reason)
+        if self._blamed_in_step.issuperset(node.name for node in context.membership.list_usable()):
+            self.clear()  # No node is better than another.
+        starts_at = context.environment.get_time() + delay_seconds
+        for name in self._blamed_in_step:
+            doubling_count = min(self._step_counts[name] - 1, MAX_EXCLUSION_DOUBLINGS)
+            self._ends_at[name] = starts_at + context.timeouts.exclusion_seconds * 2**doubling_count
+
+    def exclude_defective_nodes(self, workers: Collection[str]) -> None:
+        """Withhold from all jobs the nodes that lacked resources for a step that `workers` did."""
+        for name in self._system_errors.keys() - workers:
+            self._context.membership.exclude(name, self._system_errors[name])
+
+    def end_step(self) -> None:
+        """Forget the suspicions of a step that has been stored."""
+        self._suspicions.clear()
+        self._blamed_in_step.clear()
+        self._system_errors.clear()
+
+    def clear(self) -> None:
+        """Let the job use every node again."""
+        self.end_step()
+        self._step_counts.clear()
+        self._ends_at.clear()
+
+    def _select_blamed(self, fault: Fault) -> list[str]:
+        """Of the two ends of a link, only the one with more faults is blamed."""
+        names = fault.suspects if fault.peer is None else (fault.peer, *fault.suspects)
+        if fault.kind == "corruption":
+            counts = self._count_corruptions(names)
+        else:
+            counts = self._suspicions
+            counts.update(names)
+        blamed = [name for name in names if counts[name] >= fault.rule.suspicion_count]
+        if blamed and fault.peer is not None:
+            blamed = [max(blamed, key=counts.__getitem__)]
+        if fault.kind == "corruption":
+            self._corruptions = deque(item for item in self._corruptions if item[1] not in blamed)
+        return blamed
+
+    def _count_corruptions(self, names: tuple[str, ...]) -> Counter[str]:
+        now = self._context.environment.get_time()
+        self._corruptions.extend((now, name) for name in names)
+        while self._corruptions and now - self._corruptions[0][0] > CORRUPTION_WINDOW_SECONDS:
+            self._corruptions.popleft()
+        return Counter(name for _, name in self._corruptions)

@@ -1,0 +1,66 @@
+"""The faults that end a run, and what each kind says about its cause. See journal/blame.md."""
+
+from enum import Enum, auto
+from typing import Literal, NamedTuple
+
+import msgspec
+
+from soapstone.protocol.messages import FailureKind
+
+FaultKind = FailureKind | Literal["disconnect", "silence", "stall"]
+
+
+class FaultCause(Enum):
+    """What a fault points to. Faults of a `JOB` never affect the nodes of other jobs."""
+
+    JOB = auto()
+    NODE = auto()
+    LINK = auto()
+    DISK = auto()
+
+
+class FaultRule(NamedTuple):
+    """How faults of one kind are treated.
+
+    The job avoids a node from its `suspicion_count`th fault. It may fail from `max_attempts`
+    faults in one step; unless the `cause` is the job, only once every node has had one.
+    """
+
+    cause: FaultCause
+    suspicion_count: int = 1
+    max_attempts: int | None = None
+
+
+FAULT_RULES: dict[FaultKind, FaultRule] = {
+    "input": FaultRule(FaultCause.JOB, max_attempts=1),
+    "data_changed": FaultRule(FaultCause.JOB, max_attempts=1),
+    "overflow": FaultRule(FaultCause.JOB, max_attempts=2),
+    "memory": FaultRule(FaultCause.JOB, max_attempts=3),
+    "data_unavailable": FaultRule(FaultCause.JOB, suspicion_count=2),
+    "stall": FaultRule(FaultCause.JOB),
+    "load": FaultRule(FaultCause.JOB, suspicion_count=3),
+    "system": FaultRule(FaultCause.NODE),
+    "allocation": FaultRule(FaultCause.NODE, max_attempts=3),
+    "internal": FaultRule(FaultCause.NODE, max_attempts=3),
+    "crash": FaultRule(FaultCause.NODE, suspicion_count=2, max_attempts=20),
+    "silence": FaultRule(FaultCause.NODE, suspicion_count=2),
+    "corruption": FaultRule(FaultCause.NODE, suspicion_count=3),
+    "miscomputation": FaultRule(FaultCause.NODE),
+    "disconnect": FaultRule(FaultCause.NODE),
+    "peer": FaultRule(FaultCause.LINK, suspicion_count=2),
+    "store": FaultRule(FaultCause.DISK, suspicion_count=2),
+}
+
+
+class Fault(msgspec.Struct, frozen=True):
+    """Why a run cannot continue. It occurred on the `suspects`, or between one and `peer`."""
+
+    kind: FaultKind
+    reason: str
+    suspects: tuple[str, ...] = ()
+    peer: str | None = None
+
+    @property
+    def rule(self) -> FaultRule:
+        """How the fault is treated."""
+        return FAULT_RULES[self.kind]
