@@ -3,7 +3,8 @@
 from typing import TYPE_CHECKING
 
 from soapstone.controller.job.fault_kinds import Fault
-from soapstone.controller.job.phases import Restart
+from soapstone.controller.job.phases import JobPhase, Restart, get_initial_phase
+from soapstone.controller.restore.manifests import describes_job, is_unknown
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 
@@ -23,14 +24,34 @@ def reconcile_inventory(
         if machine.record.state == "failed":
             return None
         return Restart("failed", f"node {name} stores a different job under this job's id")
-    if not replicas.is_behind(inventory):
+    restart = adopt_inventory(machine, name, inventory)
+    if restart is None:
+        replicas.manifests.add_store(name, inventory.manifest_version)
+    return restart
+
+
+def adopt_inventory(
+    machine: "JobMachine", name: str, inventory: messages.Inventory
+) -> Restart | None:
+    """Add to the record what only the store of node `name` knows, if anything."""
+    replicas = machine.replicas
+    manifest = inventory.manifest
+    if (
+        manifest
+        and is_unknown(manifest, machine.record)
+        and describes_job(manifest, machine.job_hash)
+    ):
+        replicas.adopt_manifest(manifest)
+    elif not replicas.is_behind(inventory):
         return None
-    replicas.adopt_checkpoint(confirmed)
+    replicas.adopt_checkpoint(inventory.confirmed)
     record = machine.record
     floor = inventory.store_generation
-    if record.step == record.last_step and not record.is_rebuilding:
+    if record.wrong_step is not None:
+        return Restart(record.state, record.reason, floor)
+    if record.step == record.last_step and not (record.is_rebuilding or record.is_recomputing):
         return Restart("finished", None, floor)
-    if machine.is_active:
+    if get_initial_phase(record) is JobPhase.PREPARING:
         return Restart("starting", f"catching up with the store of node {name}", floor)
     return Restart(record.state, record.reason, floor)
 

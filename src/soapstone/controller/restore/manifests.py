@@ -65,6 +65,11 @@ class ManifestPublisher:
             self._context.environment.send(names, message)
 
 
+def is_unknown(manifest: Manifest, record: JobRecord) -> bool:
+    """Return whether `manifest` has a version that `record` does not descend from."""
+    return not contains_version(record.lineage, get_version(manifest.record.lineage))
+
+
 def describes_job(manifest: Manifest, job_hash: str) -> bool:
     """Return whether `manifest` is known to be that of the job with the fingerprint `job_hash`."""
     if manifest.record.latest is not None:
