@@ -140,7 +140,7 @@ def test_wiped_etcd_member_is_replaced_and_carries_the_quorum(create_scenario):
 
 
 def test_restored_metadata_never_shows_an_earlier_step(create_scenario):
-    """The stores supply the last step. Only history rows and pins since the backup are lost."""
+    """The stores supply the last step and the pause. History rows and exports' pins are lost."""
     scenario = create_scenario()
     (controller,) = scenario.cluster.controllers
     with scenario.kill_members("kill controller", [controller]):
@@ -151,7 +151,9 @@ def test_restored_metadata_never_shows_an_earlier_step(create_scenario):
     scenario.wait_until(lambda: scenario.get_status().copy_count == 2)
     with scenario.kill_members("old metadata", [controller]):
         disks.restore_snapshot(controller)
-    assert scenario.get_status().step >= status.step
+    restored = scenario.get_status()
+    assert (restored.step, restored.reason) == (status.step, "paused by a user")
+    scenario.client.resume_job(status.job_id)
     scenario.wait_for_progress()
     violations = check_recorded_run(scenario.recorder)
     for promise, message in violations:

@@ -373,7 +373,9 @@ def test_old_or_lost_metadata_adopts_the_stores_step_before_it_is_served(world, 
     if is_lost:
         world.queue.run_for(10)
         world.submit_job(build_job(30))
-    assert world.wait_for_status(job_id).step == step
+    status = world.wait_for_status(job_id)
+    assert (status.step, status.reason) == (step, "paused by a user")
+    world.run_command(commands.resume_job, job_id)
     assert world.wait_for_status(job_id, "finished").step == 30
 
 

@@ -74,8 +74,8 @@ class World:
         self.add_node(agent.node, None if is_wiped else disk or agent.store.disk, draining)
 
     def find_store(self, reader, name):
-        agent = self.agents[name]
-        is_reachable = agent.is_responsive and self.network.is_reachable(reader, name)
+        agent = self.agents.get(name)
+        is_reachable = agent and agent.is_responsive and self.network.is_reachable(reader, name)
         return agent.store if is_reachable else None
 
     def count_slow_progress(self):
@@ -84,6 +84,7 @@ class World:
     def take_over(self):
         """Begin a term, whether or not the last one's controller is alive."""
         metadata = Metadata(self.store)
+        metadata.process_token = "simulated"
         try:
             term = metadata.begin_term(metadata.read_leadership(), f"c{next(self.sequence)}")
         except MetadataUnavailableError:
