@@ -88,7 +88,9 @@ def _store_account(coordinator: Coordinator, name: str, account: Account | None)
     versions = dict(registry.account_versions)
     unix_time = coordinator.environment.get_unix_time()
     versions[name] = choose_version(max(versions.values(), default=0), unix_time)
-    account_ids = {name: versions[name]} | registry.account_ids
+    account_ids = registry.account_ids
+    if name not in registry.accounts:
+        account_ids = account_ids | {name: versions[name]}
     if len(versions) > MAX_VERSION_COUNT:
         del versions[min(versions.keys() - accounts.keys(), key=versions.__getitem__)]
     coordinator.queue.update_registry(

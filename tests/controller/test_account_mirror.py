@@ -1,0 +1,82 @@
+"""The nodes' copies of the accounts, after a rollback of the registry."""
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.controller.queue import accounts
+from soapstone.controller.restore.account_mirror import AccountMirror
+from soapstone.protocol.identity import hash_token
+from soapstone.protocol.registry import Account, Limits, Registry
+from tests.simulation.world import World
+
+TOKEN = "operator token"
+
+
+class MirroredCluster:
+    """A coordinator that starts from `registry`. `copy` is what it last sent to a node."""
+
+    def __init__(self, registry, start_seconds):
+        world = World(seed=1, node_count=1)
+        world.queue.run_for(start_seconds)
+        self.copy = None
+        self.coordinator = world.coordinator
+        self.coordinator.queue.registry = registry
+        self.coordinator.environment.send = lambda _, sent: setattr(self, "copy", sent.accounts)
+        self._mirror = AccountMirror(self.coordinator, TOKEN)
+
+    def run_command(self, command, *arguments):
+        command(self.coordinator, *arguments)
+        self._mirror.publish_registry(self.coordinator.queue.registry)
+
+    def join_node(self, copy):
+        join = replace(self.coordinator.membership.members["node0"].join, accounts=copy)
+        self.run_command(lambda _: self._mirror.handle_join(join))
+
+    def find_users(self, *tokens):
+        return [accounts.find_user(self.coordinator.queue.registry, TOKEN, t) for t in tokens]
+
+
+@pytest.fixture
+def backup():
+    """Accounts of metadata version 1, which have no versions."""
+    return Registry(accounts={name: Account(hash_token(name)) for name in ("ada", "bob", "eve")})
+
+
+@pytest.fixture
+def original(backup):
+    cluster = MirroredCluster(backup, start_seconds=1)
+    cluster.run_command(accounts.remove_account, "eve")
+    cluster.run_command(accounts.set_token_hash, "ada", hash_token("ada 2"))
+    cluster.run_command(accounts.remove_account, "bob")
+    cluster.run_command(
+        accounts.add_account, "bob", Account(hash_token("bob 2"), Limits(node_quota=1))
+    )
+    return cluster
+
+
+def test_forgotten_changes_are_merged_with_those_since_the_rollback(backup, original):
+    restored = MirroredCluster(backup, start_seconds=2)
+    restored.run_command(accounts.add_account, "new", Account(hash_token("new")))
+    restored.join_node(original.copy)
+    assert restored.find_users("ada", "bob", "eve") == [None, None, None]
+    assert restored.find_users("ada 2", "bob 2", "new") == ["ada", "bob", "new"]
+    registry = restored.coordinator.queue.registry
+    assert (
+        registry.get_owner("bob") == original.coordinator.queue.registry.get_owner("bob") != "bob"
+    )
+    assert (registry.get_owner("ada"), registry.get_limits("bob").node_quota) == ("ada", 1)
+
+
+def test_an_old_copy_revives_no_account_and_is_replaced(original):
+    old_copy = original.copy
+    original.run_command(accounts.remove_account, "bob")
+    expected = original.copy
+    original.copy = None
+    original.join_node(old_copy)
+    assert (original.find_users("bob 2"), original.copy) == ([None], expected)
+
+
+def test_a_copy_with_an_invalid_signature_is_ignored(backup, original):
+    restored = MirroredCluster(backup, start_seconds=2)
+    restored.join_node(original.copy.replace(b"bob", b"rob"))
+    assert restored.coordinator.queue.registry.accounts == backup.accounts
