@@ -115,13 +115,14 @@ def test_transpose_pads_with_zeros(shape):
 @kernel
 def accumulate(item: int, scratch: int, totals: Int64Array, source: Float32Array, limit: float):
     values = simd.load(np.float32, simd.get_address(source))
-    return simd.accumulate_fixed_point(simd.get_address(totals), values, limit, len(totals))
+    integers = simd.accumulate_fixed_point(simd.get_address(totals), values, limit, len(totals))
+    return simd.sum_lanes(integers) % 2**60
 
 
 def test_fixed_point_rounds_ties_to_even_and_ignores_masked_lanes():
     source = np.float32([0.5, 1.5, -2.5, 2.0**40, *[np.nan] * 12]) / 2**FIXED_POINT_BITS
     totals = np.full(16, 10)
-    assert not accumulate.run(1, totals[:4], source, 2.0**40 + 1)
+    assert accumulate.run(1, totals[:4], source, 2.0**40 + 1) == 2**40
     assert totals.tolist() == [10, 12, 8, 2**40 + 10, *[10] * 12]
 
 
@@ -129,9 +130,9 @@ def test_fixed_point_rounds_ties_to_even_and_ignores_masked_lanes():
     ("value", "limit"),
     [(np.nan, 1e9), (np.inf, np.inf), (-1.0, 2.0**FIXED_POINT_BITS), (2.0**35, 1e30), (3e38, 1e9)],
 )
-def test_fixed_point_flags_values_beyond_the_limit(value, limit):
+def test_fixed_point_adds_no_values_beyond_the_limit(value, limit):
     totals = np.zeros(16, np.int64)
-    assert accumulate.run(1, totals, np.full(16, value, np.float32), limit)
+    assert accumulate.run(1, totals, np.full(16, value, np.float32), limit) == 0
     assert not totals.any()
 
 
@@ -141,7 +142,7 @@ def test_fixed_point_is_exact_at_every_magnitude():
     for exponent in range(-2, 63):
         scaled = np.outer([1, -1], np.float32(mantissas)).ravel() * 2.0**exponent
         totals = np.zeros(16, np.int64)
-        assert not accumulate.run(1, totals, np.float32(scaled / 2**FIXED_POINT_BITS), 2.0**63)
+        accumulate.run(1, totals, np.float32(scaled / 2**FIXED_POINT_BITS), 2.0**63)
         assert totals.tolist() == [round(value) for value in scaled.tolist()]
 
 

@@ -1,5 +1,6 @@
 """The tokens of one micro-batch, and the context in which passes run on them."""
 
+import copy
 from bisect import bisect_left
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -34,6 +35,16 @@ class MicroBatch:
         block_starts = np.flatnonzero(self.positions % token_block == 0)
         self.block_boundaries: Indices = np.append(block_starts, self.row_count)
         self._boundary_list: list[int] = self.block_boundaries.tolist()
+
+    def cut_blocks(self, rows: range) -> "MicroBatch":
+        """Return the same tokens, with further block boundaries at both ends of `rows`.
+
+        That changes sums over tokens, and no other result.
+        """
+        batch = copy.copy(self)
+        batch._boundary_list = sorted({*self._boundary_list, rows.start, rows.stop})
+        batch.block_boundaries = np.array(batch._boundary_list, np.int64)
+        return batch
 
     def get_row(self, budget_row: int) -> int:
         """Return the first token-block boundary at or after `budget_row`, or `row_count`."""

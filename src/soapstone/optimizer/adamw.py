@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Iterable
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -39,21 +39,22 @@ class Update(NamedTuple):
 
 
 def convert_gradients(
-    chunks: Iterable[tuple[NDArray[np.float32], NDArray[np.int64]]],
+    chunks: Iterable[tuple[NDArray[Any], ...]],
     target_tokens: int,
     exponent: int = 0,
 ) -> int:
     """For each (gradient, accumulator) of `chunks`, write the mean gradient and zero the latter.
 
     The accumulators are scaled by 2 ** -`exponent`. Return the gradients' scaled sum of squares,
-    which is a term of the `square_sum` of `build_metrics`.
+    which is a term of the `square_sum` of `build_metrics`. A third element of a chunk receives
+    the checksums of `convert_fixed_point`.
     """
     scale = (1 << exponent) / (target_tokens << FIXED_POINT_BITS)
     stream = LaunchStream()
     sums = []
-    for gradient, accumulator in chunks:
+    for gradient, accumulator, *checksums in chunks:
         with stream.capture_launches():
-            sums.append(convert_fixed_point(gradient, accumulator, scale))
+            sums.append(convert_fixed_point(gradient, accumulator, scale, *checksums))
     stream.finish_launches()
     return sum(int(math.ldexp(math.fsum(terms.tolist()), SQUARE_SUM_BITS)) for terms in sums)
 
@@ -103,10 +104,14 @@ def _get_bias_correction(beta: float, step: int) -> float:
 
 
 def update_chunk(
-    state: ChunkState, gradient: NDArray[np.float32], update: Update, chunk: Chunk
+    state: ChunkState,
+    gradient: NDArray[np.float32],
+    update: Update,
+    chunk: Chunk,
+    checksums: NDArray[np.int64] | None = None,
 ) -> int:
     """Apply the step to `state`, given the mean `gradient` from `convert_gradients`.
 
-    Return 1 if the new state is not finite, and otherwise 0.
+    Return 1 if the new state is not finite, and otherwise 0. `checksums` is as in `apply_adamw`.
     """
-    return apply_adamw(*state, gradient, update.get_coefficients(chunk))
+    return apply_adamw(*state, gradient, update.get_coefficients(chunk), checksums)

@@ -8,7 +8,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.graph.operator import ParameterShard, Pass
+from soapstone.graph.operator import ParameterShard, Pass, Shard
 from soapstone.graph.tensor import Reduction, Region
 from soapstone.spec.plan import Phase
 
@@ -70,15 +70,20 @@ class ParameterUse(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class Compute:
-    """Run a pass of operator number `operator` on the budget rows `tokens`."""
+    """Run a pass of operator number `operator` on `shard`."""
 
     operator: int
     work: Pass
-    tokens: range
+    shard: Shard
     reads: tuple[View, ...]
     weights: tuple[ParameterUse, ...]
     writes: tuple[View, ...]
     accumulators: tuple[ParameterUse, ...]
+
+    @property
+    def tokens(self) -> range:
+        """The budget rows of the shard."""
+        return self.shard.tokens
 
 
 @dataclass(frozen=True, slots=True)

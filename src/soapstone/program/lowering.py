@@ -167,7 +167,7 @@ class _Lowerer:
             compute = Compute(
                 operator,
                 work,
-                shard.tokens,
+                shard,
                 reads,
                 tuple(weights[rank, weight] for weight in work.weights),
                 tuple(dataflow.allocate_view(write.region) for write in work.writes),

@@ -6,7 +6,11 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import NamedTuple
 
+import numpy as np
+from msgspec.structs import replace
+
 from soapstone.data.schedule import SampleSchedule
+from soapstone.failpoints import reach_failpoint
 from soapstone.graph.batch import PassResults, get_block_limit
 from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.models.build import build_graph
@@ -26,6 +30,9 @@ from soapstone.runtime.batches import Batch, BatchLoader
 from soapstone.runtime.channels import Channels
 from soapstone.runtime.claims import Claims
 from soapstone.runtime.executor import Executor, PassSettings
+from soapstone.runtime.integrity.owned_chunks import OwnedChunkCheck
+from soapstone.runtime.integrity.recomputation import RecomputationCheck
+from soapstone.runtime.integrity.weight_copies import WeightCopyCheck
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.parameters import Parameters
 from soapstone.runtime.peers import Peers
@@ -97,8 +104,9 @@ class Engine:
         )
         channels = Channels(self._peers, monitor)
         self._all_reduce = AllReduce(self._peers, monitor, len(plan.nodes))
+        self._create_checks(layout)
         self._executor = Executor(
-            job.seed, arena, self._parameters, channels, monitor, self._all_reduce
+            job.seed, arena, self._parameters, channels, monitor, self._all_reduce, self._checks
         )
         self._claims = Claims(self._peers, monitor) if plan.may_reassign else None
         attention_tokens = get_attention_tokens(job, self.graph)
@@ -148,6 +156,8 @@ class Engine:
     def start(self, step: int, gradient_exponent: int = 0) -> None:
         """Declare that `states` hold the update of `step`, which left `gradient_exponent`."""
         self._gradient_exponent = gradient_exponent
+        self.chunk_check.record_states()
+        self._reach_failpoint("engine.started", step)
         self._parameters.exchange.publish_chunks(step, len(self.graph.chunks))
         self._prepare_step_after(step)
 
@@ -171,22 +181,25 @@ class Engine:
         self._prefetch_batch(step + 1)
         self._meter.start_step(start_time, is_idle=not self._assignment.micro_batches[1])
         results = self._run_batch(step, scale, batch, training=True)
+        self._reach_failpoint("engine.after_passes", step)
         self._hooks.before_overwrite()
         # The backward pass completes the last chunks first.
         collector = self._parameters.collector
-        chunks = (
-            (gradient, collector.wait_for_chunk(step, number, batch.coverage).reshape(-1))
-            for number, gradient in reversed(self.gradients.items())
+        sums = (
+            (number, collector.wait_for_chunk(step, number, batch.coverage))
+            for number in reversed(self.gradients)
         )
-        square_sum = adamw.convert_gradients(chunks, batch.target_tokens, scale.exponent)
+        square_sum = self.chunk_check.convert_gradients(sums, batch.target_tokens, scale.exponent)
         collector.check_step_end()
         offered = self._get_ready_assignment()
         totals = build_totals(batch.target_tokens, results)._replace(square_sum=square_sum)
         totals, votes = self._sum_over_nodes(totals, offered.number, offered.number**2)
         self._step_end_time = time.monotonic()
         timings = self._executor.timings
-        self.work = self._meter.measure_step(step, timings, start_time, self._step_end_time)
+        work = self._meter.measure_step(step, timings, start_time, self._step_end_time)
+        self.work = replace(work, recomputation_count=self.recomputation_check.pop_clean_count())
         if totals.has_overflow:
+            self._verify_weights(totals)
             self.overflow_count += 1
         # The nodes' numbers are all equal exactly if their variance is zero.
         if offered is not self._assignment and votes[0] ** 2 == self._node_count * votes[1]:
@@ -202,6 +215,7 @@ class Engine:
             self._step_end_time = None
             self.work = StepWork()
         self._hooks.before_update()
+        self._reach_failpoint("engine.before_update", metrics.step)
         self._batches.pop(metrics.step, None)
         self._prepare_step_after(metrics.step)
         self._executor.completed_fraction = 0.0
@@ -209,6 +223,7 @@ class Engine:
             self._parameters.exchange.publish_chunks(metrics.step, len(self.graph.chunks))
         else:
             self._update_states(metrics)
+        self._reach_failpoint("engine.after_update", metrics.step)
         self._hooks.after_update(metrics)
 
     def compute_validation_totals(self, step: int, scale: StepScale) -> StepTotals:
@@ -219,7 +234,9 @@ class Engine:
             batch = self._loaders[False].load_batch(sample_ids, *self._assignment.micro_batches)
             results.add_results(self._run_batch(step, scale, batch, training=False))
             target_tokens += batch.target_tokens
-        return self._sum_over_nodes(build_totals(target_tokens, results))[0]
+        totals, _ = self._sum_over_nodes(build_totals(target_tokens, results))
+        self._verify_weights(totals)
+        return totals
 
     def close(self) -> None:
         """Close the mesh, and make blocked and later calls raise."""
@@ -228,20 +245,49 @@ class Engine:
         self._parameters.close()
         self._reader.shutdown(wait=False)
 
+    def _create_checks(self, layout: ArenaLayout) -> None:
+        parameters = self._parameters
+        programs = self._assignment.programs.values()
+        templates = [t for p in programs for t in p.get_templates(self._node_index).values()]
+        scratch_memory = self.arena.get_array(
+            layout.recomputation_buffer, (layout.recomputation_bytes,), np.uint8
+        )
+        self.recomputation_check = RecomputationCheck(self.graph, scratch_memory)
+        self.chunk_check = OwnedChunkCheck(
+            self.graph, parameters.states, parameters.gradients, parameters.accumulator_check
+        )
+        self._checks = (
+            self.recomputation_check,
+            WeightCopyCheck(templates, parameters.list_weight_copies),
+            parameters.accumulator_check,
+        )
+
+    def _verify_weights(self, totals: StepTotals) -> None:
+        """Verify the owned weights behind `totals` that take effect before AdamW next does so."""
+        self.chunk_check.verify_weights()
+        if totals.has_overflow:
+            self._all_reduce.sum_integers([])  # No node acts on an overflow from a flipped bit.
+
+    def _reach_failpoint(self, name: str, step: int) -> None:
+        reach_failpoint(name, memory=self._parameters.memory, step=step, node=self._node_index)
+
     def _update_states(self, metrics: StepMetrics) -> None:
         update = adamw.build_update(self._job, metrics)
         stream = LaunchStream()
         publish_chunks = self._parameters.exchange.publish_chunks
-        for number, state in self.states.items():
+        for number in self.states:
             with stream.capture_launches():
-                adamw.update_chunk(state, self.gradients[number], update, self.graph.chunks[number])
+                self.chunk_check.update_chunk(number, update)
             stream.add_callback(functools.partial(publish_chunks, metrics.step, number))
             self._monitor.progress_count += 1
-        if stream.pop_result():
+        has_non_finite_value = stream.pop_result()
+        self.chunk_check.finish_update(update)
+        if has_non_finite_value:
             number = next(number for number, state in self.states.items() if not state.is_finite())
             raise build_update_error(self._job, metrics, self.graph.chunks[number].parameter)
 
     def _run_batch(self, step: int, scale: StepScale, batch: Batch, training: bool) -> PassResults:
+        self._reach_failpoint("engine.before_passes" if training else "engine.validating", step)
         assignment = self._assignment
         claims = self._claims
         settings = PassSettings(
@@ -268,6 +314,8 @@ class Engine:
     def _sum_over_nodes(self, totals: StepTotals, *votes: int) -> tuple[StepTotals, list[int]]:
         """Return the sums of all nodes' `totals` and `votes`. This is the step's barrier."""
         self._parameters.wait_for_transfers()
+        for check in self._checks:
+            check.verify_batch()
         if self._node_index:  # Each node has counted the targets of all nodes.
             totals = totals._replace(target_tokens=0)
         sums = self._all_reduce.sum_integers([*totals, *votes])

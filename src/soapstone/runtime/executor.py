@@ -4,13 +4,14 @@ import functools
 import itertools
 import time
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
 from soapstone.graph.batch import PassContext, PassResults
 from soapstone.graph.operator import Matrix
+from soapstone.kernels.checksums import track_accumulators
 from soapstone.kernels.rowwise.combine import combine_tree
 from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.kernels.threadpool.pool import Launch, get_thread_count, record_launches
@@ -37,6 +38,7 @@ from soapstone.runtime.batches import Batch, FilledBatch
 from soapstone.runtime.channels import Channels
 from soapstone.runtime.claims import Claims
 from soapstone.runtime.coverage import BatchCoverage
+from soapstone.runtime.integrity.check import IntegrityCheck, PassArrays, PassCall
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.parameters import Parameters
 from soapstone.spec.plan import Task
@@ -99,10 +101,12 @@ class Executor:
         channels: Channels,
         monitor: Monitor,
         all_reduce: AllReduce,
+        checks: Sequence[IntegrityCheck],
     ) -> None:
         self._seed, self._arena, self._parameters = seed, arena, parameters
         self._channels, self._monitor = channels, monitor
         self._all_reduce = all_reduce
+        self._checks = checks
         self._stream, self._run_count = LaunchStream(), 0
         self._micro_batch_seconds: float | None = None
         self.completed_fraction = self._increment = 0.0
@@ -260,13 +264,19 @@ class Executor:
     def _call_pass(self, binding: _Binding, compute: Compute) -> None:
         rows = binding.context.batch.get_rows(compute.tokens)
         if rows.start < rows.stop:
-            compute.work.run(
-                binding.context,
-                *(self._get_matrix(binding, view) for view in compute.reads),
-                *map(self._parameters.get_weights, compute.weights),
-                *(self._get_matrix(binding, view) for view in compute.writes),
-                *map(self._parameters.get_accumulator, compute.accumulators),
-            )
+            arrays = self._get_pass_arrays(binding, compute)
+            get_checksum = self._parameters.accumulator_check.get_kernel_checksum
+            checksums = [get_checksum(use.shard.parameter) for use in compute.accumulators]
+            with track_accumulators(list(zip(arrays.accumulators, checksums, strict=True))):
+                compute.work.run(binding.context, *itertools.chain(*arrays))
+
+    def _get_pass_arrays(self, binding: _Binding, compute: Compute) -> PassArrays:
+        return PassArrays(
+            [self._get_matrix(binding, view) for view in compute.reads],
+            list(map(self._parameters.get_weights, compute.weights)),
+            [self._get_matrix(binding, view) for view in compute.writes],
+            list(map(self._parameters.get_accumulator, compute.accumulators)),
+        )
 
     def _execute(
         self, program: Program, binding: _Binding, instruction: Instruction, launches: list[Launch]
@@ -308,8 +318,13 @@ class Executor:
             if not parameters.has_weights(use):
                 stream.finish_launches()
             parameters.wait_for_weights(use)
+        get_arrays = functools.partial(self._get_pass_arrays, binding, compute)
+        call = PassCall(compute, binding.context, get_arrays)
+        for check in self._checks:
+            launches = check.extend_launches(call, launches)
         rows = binding.context.batch.get_rows(compute.tokens)
         if rows.start == rows.stop:
+            self._start_launches(launches)
             return
         locks = []
         try:
@@ -329,8 +344,7 @@ class Executor:
 
     def _inspect_pass(self, inspector: PassInspector, binding: _Binding, compute: Compute) -> None:
         binding.context.headroom_mask |= self._stream.pop_result()
-        reads = [self._get_matrix(binding, view) for view in compute.reads]
-        writes = [self._get_matrix(binding, view) for view in compute.writes]
+        reads, _, writes, _ = self._get_pass_arrays(binding, compute)
         inspector.check_pass(binding.context, compute.work, compute.tokens, reads, writes)
 
     def _start_launches(self, launches: list[Launch]) -> None:

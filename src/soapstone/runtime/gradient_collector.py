@@ -9,12 +9,15 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from soapstone.failpoints import reach_failpoint
 from soapstone.graph.operator import Accumulator, ParameterShard
 from soapstone.kernels.integers import add_integers, add_packed_integers
 from soapstone.runtime.coverage import Coverage
+from soapstone.runtime.integrity.accumulators import AccumulatorCheck
 from soapstone.runtime.monitor import BackgroundQueue, Monitor
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import GradientCredit, GradientData, GradientOffer, Peers
+from soapstone.spec.errors import CorruptionError
 
 
 class Payload(NamedTuple):
@@ -25,10 +28,13 @@ class Payload(NamedTuple):
 
     def add_to(self, piece: Accumulator) -> None:
         """Add the integers to `piece`, which has the shape that they were sent from."""
-        if self.is_packed:
-            add_packed_integers(piece, self.data)
-        else:
+        if not self.is_packed:
             add_integers(piece, self.data.view(np.int64).reshape(piece.shape))
+            return
+        try:
+            add_packed_integers(piece, self.data)
+        except ValueError as error:
+            raise CorruptionError(f"a packed gradient changed in memory: {error}") from None
 
 
 AddPiece = Callable[[GradientOffer, int, Payload], None]
@@ -60,7 +66,9 @@ class GradientCollector:
         ownership: Ownership,
         owned: dict[int, OwnedAccumulator],
         buffers: list[NDArray[np.uint8]],
+        check: AccumulatorCheck,
     ) -> None:
+        self._check = check
         self._peers, self._monitor, self._ownership, self._owned = peers, monitor, ownership, owned
         self._buffers, self._free_slots = buffers, list(range(len(buffers)))
         self._offers: deque[tuple[int, GradientOffer, int]] = deque()
@@ -92,6 +100,7 @@ class GradientCollector:
         )
         if (coverage := self._coverage.pop(key)) != expected:
             raise RuntimeError(f"chunk {chunk} of step {step} has {coverage}, expected {expected}")
+        reach_failpoint("gradient.summed", arrays=[owned.matrix], step=step)
         return owned.matrix
 
     def check_step_end(self) -> None:
@@ -129,13 +138,17 @@ class GradientCollector:
         return [self._buffers[message.slot][:payload_bytes].data]
 
     def _handle_data(self, _: int, message: GradientData) -> None:
-        self._adder.submit(partial(self._add_slot, message.slot, message.is_packed))
+        self._adder.submit(partial(self._add_slot, message))
 
-    def _add_slot(self, slot: int, is_packed: bool) -> None:
+    def _add_slot(self, message: GradientData) -> None:
+        slot = message.slot
         offer, chunk = self._granted.pop(slot)
         add_piece = self.relays.get((chunk, offer.region), self._add_owned_piece)
         data = self._buffers[slot][: self._received_bytes.pop(slot)]
-        add_piece(offer, chunk, Payload(data, is_packed))
+        is_relayed = (chunk, offer.region) in self.relays
+        reach_failpoint("gradient.received", arrays=[data], step=offer.step, is_relayed=is_relayed)
+        self._check.add_checksum(self._ownership.get_parameter(chunk), message.checksum)
+        add_piece(offer, chunk, Payload(data, message.is_packed))
         with self._monitor.lock:
             self._free_slots.append(slot)
             self._grant_slots()

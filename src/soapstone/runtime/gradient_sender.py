@@ -10,13 +10,16 @@ from queue import SimpleQueue
 import numpy as np
 from numpy.typing import NDArray
 
+from soapstone.failpoints import reach_failpoint
 from soapstone.graph.operator import Accumulator, ParameterShard
 from soapstone.graph.tensor import Region
+from soapstone.kernels.checksums import compute_integer_checksum
 from soapstone.kernels.integers import pack_integers
 from soapstone.program.exchange_routes import ExchangeRoutes, Hop
 from soapstone.program.instructions import ParameterUse
 from soapstone.runtime.coverage import Coverage
 from soapstone.runtime.gradient_collector import GradientCollector, Payload
+from soapstone.runtime.integrity.accumulators import AccumulatorCheck
 from soapstone.runtime.monitor import BackgroundQueue, Monitor
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import (
@@ -52,7 +55,9 @@ class GradientSender:
         routes: ExchangeRoutes,
         collector: GradientCollector,
         buffers: list[NDArray[np.uint8]],
+        check: AccumulatorCheck,
     ) -> None:
+        self._check = check
         self._peers, self._monitor, self._ownership = peers, monitor, ownership
         self._routes, self._collector = routes, collector
         self._free_buffers: SimpleQueue[NDArray[np.uint8]] = SimpleQueue()
@@ -151,22 +156,25 @@ class GradientSender:
             self._finish_piece(flush, chunk)
 
     def _handle_credit(self, peer: int, credit: GradientCredit) -> None:
-        if self._routes.is_packed:
-            self._packer.submit(partial(self._send_packed_piece, peer, credit))
+        self._packer.submit(partial(self._send_piece, peer, credit))
+
+    def _send_piece(self, peer: int, credit: GradientCredit) -> None:
+        piece = self._pieces[credit.offer][credit.chunk]
+        message = GradientData(credit.slot, self._routes.is_packed, compute_integer_checksum(piece))
+        self._check.subtract_checksum(self._ownership.get_parameter(credit.chunk), message.checksum)
+        if message.is_packed:
+            buffer = self._free_buffers.get()
+            packed = buffer[: pack_integers(buffer, piece)]
+            reach_failpoint("gradient.sending", arrays=[packed])
+            self._peers.send(peer, message, [packed.data], partial(self._free_buffers.put, buffer))
+            self._finish_piece(credit.offer, credit.chunk)
         else:
-            payload = get_byte_views(self._pieces[credit.offer][credit.chunk])
+            reach_failpoint("gradient.sending", arrays=[piece])
             on_sent = partial(self._packer.submit, partial(self._clear_piece, credit))
-            self._peers.send(peer, GradientData(credit.slot, False), payload, on_sent)
+            self._peers.send(peer, message, get_byte_views(piece), on_sent)
 
     def _clear_piece(self, credit: GradientCredit) -> None:
         self._pieces[credit.offer][credit.chunk].fill(0)
-        self._finish_piece(credit.offer, credit.chunk)
-
-    def _send_packed_piece(self, peer: int, credit: GradientCredit) -> None:
-        buffer = self._free_buffers.get()
-        byte_count = pack_integers(buffer, self._pieces[credit.offer][credit.chunk])
-        release = partial(self._free_buffers.put, buffer)
-        self._peers.send(peer, GradientData(credit.slot, True), [buffer[:byte_count].data], release)
         self._finish_piece(credit.offer, credit.chunk)
 
     def _finish_piece(self, flush: int, chunk: int) -> None:

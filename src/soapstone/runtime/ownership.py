@@ -5,7 +5,7 @@ from typing import NamedTuple
 
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import ParameterShard
-from soapstone.graph.tensor import Region
+from soapstone.graph.tensor import Parameter, Region
 
 
 class Piece(NamedTuple):
@@ -33,6 +33,10 @@ class Ownership:
                     pieces[self._owners[chunk.number]].append(piece)
             self._pieces[shard] = dict(pieces)
         return self._pieces[shard]
+
+    def get_parameter(self, chunk: int) -> Parameter:
+        """Return the parameter that chunk number `chunk` is a part of."""
+        return self._graph.chunks[chunk].parameter
 
     def is_rounded(self, shard: ParameterShard) -> bool:
         """Return whether the weights of `shard` travel as bfloat16."""

@@ -2,8 +2,10 @@
 
 import threading
 from collections import Counter, defaultdict
+from typing import Any
 
 import numpy as np
+from numpy.typing import NDArray
 
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import Accumulator, Matrix, ParameterShard
@@ -15,17 +17,25 @@ from soapstone.runtime.arena import Arena
 from soapstone.runtime.coverage import Coverage
 from soapstone.runtime.gradient_collector import GradientCollector, OwnedAccumulator
 from soapstone.runtime.gradient_sender import GradientSender
+from soapstone.runtime.integrity.accumulators import AccumulatorCheck
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.ownership import Ownership
 from soapstone.runtime.peers import Peers
-from soapstone.runtime.weight_exchange import DEFAULT_WINDOW, UPLINK_WINDOW, Fetch, WeightExchange
+from soapstone.runtime.weight_exchange import (
+    DEFAULT_WINDOW,
+    UPLINK_WINDOW,
+    Fetch,
+    WeightCopy,
+    WeightExchange,
+)
 
 
 class Parameters:
     """Binds parameter uses to arena memory and to the exchanges with the owners.
 
     Resident weights are fetched once for each step, and resident accumulators are flushed once.
-    Others live in the task's scratch memory, which starts at offset 0.
+    Others live in the task's scratch memory, which starts at offset 0. `memory` lists the
+    arrays with fixed addresses by their content, for failpoints.
     """
 
     def __init__(
@@ -65,13 +75,29 @@ class Parameters:
         staging = [arena.get_array(offset, shape, np.uint16) for offset in layout.staging_buffers]
         window = UPLINK_WINDOW if has_limited_uplinks else DEFAULT_WINDOW
         self.exchange = WeightExchange(peers, monitor, ownership, routes, weights, staging, window)
-        self.collector = GradientCollector(peers, monitor, ownership, sums, receive_buffers)
+        self.accumulator_check = AccumulatorCheck(graph.parameters)
+        self.collector = GradientCollector(
+            peers, monitor, ownership, sums, receive_buffers, self.accumulator_check
+        )
         self.sender = GradientSender(
-            peers, monitor, ownership, routes, self.collector, send_buffers
+            peers, monitor, ownership, routes, self.collector, send_buffers, self.accumulator_check
         )
         for shard in layout.accumulators:
             matrix = self.get_accumulator(ParameterUse(shard, None))
             self.sender.route_shard(shard, matrix, self.locks[shard])
+        self.memory: dict[str, list[NDArray[Any]]] = {
+            name: [getattr(state, name) for state in self.states.values()]
+            for name in ChunkState._fields
+        }
+        self.memory |= {
+            "mean_gradient": list(self.gradients.values()),
+            "owned_accumulator": [owned.matrix for owned in sums.values()],
+            "resident_weights": [self.get_weights(ParameterUse(s, None)) for s in layout.weights],
+            "resident_accumulator": [
+                self.get_accumulator(ParameterUse(shard, None)) for shard in layout.accumulators
+            ],
+            "message_buffer": [*send_buffers, *receive_buffers, *staging],
+        }
         self._fetches: dict[ParameterUse, Fetch] = {}
         self._flushes: dict[ParameterUse, int] = {}
         self._coverage: dict[ParameterUse, Coverage] = defaultdict(Coverage)
@@ -101,6 +127,10 @@ class Parameters:
     def wait_for_weights(self, use: ParameterUse) -> None:
         """Block until the weights of `use` have arrived."""
         self.exchange.finish_fetch(self._fetches[use])
+
+    def list_weight_copies(self, use: ParameterUse) -> list[WeightCopy]:
+        """Return the copied pieces of the weights of `use`, after `wait_for_weights`."""
+        return self._fetches[use].copies
 
     def get_accumulator(self, use: ParameterUse) -> Accumulator:
         """Return the accumulator of `use`. Hold `locks[use.shard]` while adding to it."""

@@ -45,10 +45,11 @@ class WeightRequest(_Message):
 
 
 class WeightData(_Message):
-    """The payload that `request` asked for."""
+    """The payload that `request` asked for, and the owner's checksum of each of its pieces."""
 
     lane = 1
     request: int
+    checksums: list[int]
 
 
 class WeightAck(_Message):
@@ -77,11 +78,12 @@ class GradientCredit(_Message):
 
 
 class GradientData(_Message):
-    """The integers for `slot`: packed, or 8 bytes each in row-major order."""
+    """The integers for `slot`, whose sum is `checksum`: packed, or 8 bytes each, row by row."""
 
     lane = 1
     slot: int
     is_packed: bool
+    checksum: int
 
 
 class Claim(_Message):

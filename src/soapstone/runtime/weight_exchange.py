@@ -2,7 +2,7 @@
 
 import heapq
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 from itertools import count
 from typing import Any, NamedTuple
@@ -10,7 +10,9 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from soapstone.failpoints import reach_failpoint
 from soapstone.graph.operator import Matrix, ParameterShard
+from soapstone.kernels.checksums import compute_checksum
 from soapstone.kernels.rowwise.narrowing import convert_matrix, get_upper_half
 from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.runtime.monitor import Monitor
@@ -32,13 +34,26 @@ _PieceKey = tuple[int, tuple[int, ...]]
 """A chunk's number and a resident shard's region."""
 
 
+class WeightCopy(NamedTuple):
+    """A piece of a fetched shard, and the checksum that its owner computed from its own memory."""
+
+    matrix: Matrix
+    checksum: int
+
+
 @dataclass
 class Fetch:
-    """The filling of `matrix` with the weights of `shard`."""
+    """The filling of `matrix` with the weights of `shard`, as of the update of `step`.
 
+    `copies` are the pieces so far, without the owned chunks that are stored inside `matrix`.
+    """
+
+    step: int
     shard: ParameterShard
     matrix: Matrix
-    requests: list[int]
+    is_resident: bool
+    requests: list[int] = field(default_factory=list)
+    copies: list[WeightCopy] = field(default_factory=list)
     is_complete: bool = False
 
 
@@ -55,7 +70,7 @@ class _Pending(NamedTuple):
 class _Target(NamedTuple):
     """Where the answer to a request goes. Resident pieces have a key, so they can be relayed."""
 
-    step: int
+    fetch: Fetch
     pieces: list[Matrix]
     keys: list[_PieceKey]
     is_rounded: bool
@@ -74,6 +89,8 @@ class WeightExchange:
 
     Weights that are only used as bfloat16 are rounded into a `staging` buffer for each message,
     and widened in their destination.
+
+    Relays pass the owner's checksums on. The owner's memory is verified after all its readers.
     """
 
     def __init__(
@@ -91,7 +108,8 @@ class WeightExchange:
         self._sources: dict[tuple[ParameterShard, bool], list[tuple[int, list[Piece]]]] = {}
         self._targets: dict[int, _Target] = {}
         self._published: tuple[int, int] | None = None  # The last (step, chunk) that is ready.
-        self._arrived: dict[_PieceKey, tuple[int, Matrix]] = {}  # With the step of the values.
+        self._arrived: dict[_PieceKey, tuple[int, WeightCopy]] = {}  # With the values' step.
+        self._checksums: dict[_PieceKey, tuple[int, int]] = {}  # Of owned pieces, with the step.
         self._unpublished: list[_Pending] = []
         self._unarrived: dict[_PieceKey, list[_Pending]] = defaultdict(list)
         self._ready: list[_Pending] = []
@@ -105,12 +123,13 @@ class WeightExchange:
         self, step: int, shard: ParameterShard, matrix: Matrix, is_resident: bool
     ) -> Fetch:
         """Ask other nodes for the weights of `shard` as of the update of `step`."""
-        fetch, is_rounded = Fetch(shard, matrix, []), self._ownership.is_rounded(shard)
+        fetch = Fetch(step, shard, matrix, is_resident)
+        is_rounded = self._ownership.is_rounded(shard)
         for source, pieces in self._list_sources(shard, is_resident):
             request, chunks = next(self._request_ids), [piece.chunk for piece in pieces]
             fetch.requests.append(request)
             self._targets[request] = _Target(
-                step,
+                fetch,
                 [matrix[piece.shard_index] for piece in pieces],
                 [(chunk, shard.region) for chunk in chunks if is_resident],
                 is_rounded,
@@ -126,10 +145,16 @@ class WeightExchange:
         """Copy this node's own pieces, wait for the others' and return the weights."""
         if not fetch.is_complete:
             for piece in self._ownership.get_pieces(fetch.shard).get(self._peers.node, ()):
-                # NumPy skips the copy where the chunk is stored in the shard's own matrix.
-                fetch.matrix[piece.shard_index] = self._get_piece(piece.chunk, fetch.shard.region)
+                source = self._get_piece(piece.chunk, fetch.shard.region)
+                target = fetch.matrix[piece.shard_index]
+                if not np.may_share_memory(source, target):
+                    fetch.copies.append(WeightCopy(target, compute_checksum(source)))
+                    target[:] = source
             self._monitor.wait_until(lambda: self.has_arrived(fetch))
             fetch.is_complete = True
+            if fetch.copies:
+                name = "weights.resident" if fetch.is_resident else "weights.gathered"
+                reach_failpoint(name, arrays=[c.matrix for c in fetch.copies], step=fetch.step)
         return fetch.matrix
 
     def publish_chunks(self, step: int, last_chunk: int) -> None:
@@ -200,17 +225,29 @@ class WeightExchange:
 
     def _send_pieces(self, peer: int, request: WeightRequest) -> None:
         pieces: list[NDArray[Any]] = [self._get_piece(c, request.region) for c in request.chunks]
+        checksums = [self._get_checksum(chunk, request) for chunk in request.chunks]
         on_sent = None
         if request.is_rounded:
             (piece,), buffer = pieces, self._free_staging.pop()
             pieces = [buffer[: piece.size].reshape(piece.shape)]
             convert_matrix(pieces[0], piece, is_serial=True)
+            reach_failpoint("weights.rounded", arrays=pieces, step=request.step)
             on_sent = partial(self._release_staging, buffer)
         byte_count = sum(piece.nbytes for piece in pieces)
         self._unacknowledged_bytes[peer, request.request] = byte_count
         self._window_bytes += byte_count
         payload = [view for piece in pieces for view in get_byte_views(piece)]
-        self._peers.send(peer, WeightData(request.request), payload, on_sent)
+        self._peers.send(peer, WeightData(request.request, checksums), payload, on_sent)
+
+    def _get_checksum(self, chunk: int, request: WeightRequest) -> int:
+        """Return the checksum that the part of `chunk` in `request` has in its destination."""
+        key = (chunk, request.region)
+        if chunk not in self._owned:
+            return self._arrived[key][1].checksum
+        if key not in self._checksums or self._checksums[key][0] != request.step:
+            checksum = compute_checksum(self._get_piece(*key), is_rounded=request.is_rounded)
+            self._checksums[key] = (request.step, checksum)
+        return self._checksums[key][1]
 
     def _release_staging(self, buffer: NDArray[np.uint16]) -> None:
         with self._monitor.lock:
@@ -219,7 +256,7 @@ class WeightExchange:
 
     def _get_piece(self, chunk: int, shard_region: tuple[int, ...]) -> Matrix:
         if chunk not in self._owned:
-            return self._arrived[chunk, shard_region][1]
+            return self._arrived[chunk, shard_region][1].matrix
         return self._owned[chunk][self._ownership.get_chunk_index(chunk, shard_region)]
 
     def _get_buffers(self, message: WeightData, _: int) -> list[memoryview]:
@@ -230,10 +267,13 @@ class WeightExchange:
 
     def _handle_data(self, peer: int, message: WeightData) -> None:
         self._peers.send(peer, WeightAck(message.request))
-        step, pieces, keys, is_rounded = self._targets.pop(message.request)
+        fetch, pieces, keys, is_rounded = self._targets.pop(message.request)
         if is_rounded:
             convert_matrix(pieces[0], get_upper_half(pieces[0]), is_serial=True)
-        self._arrived.update((key, (step, piece)) for key, piece in zip(keys, pieces, strict=False))
+        copies = list(map(WeightCopy, pieces, message.checksums))
+        fetch.copies.extend(copies)
+        for key, copy in zip(keys, copies, strict=False):
+            self._arrived[key] = (fetch.step, copy)
         for key in keys:
             for pending in self._unarrived.pop(key, ()):
                 self._queue_relayed(pending)

@@ -6,14 +6,14 @@ import os
 import socket
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 
 from soapstone.data.roots import restrict_process
 from soapstone.kernels.threadpool import pool
 from soapstone.models.weights import load_initial_state
 from soapstone.optimizer.adamw import build_update
-from soapstone.optimizer.state import format_digest, hash_chunk
+from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import decompress_broadcast, decompress_value
@@ -21,6 +21,7 @@ from soapstone.protocol.worker_messages import ProgressReport, WorkerSettings
 from soapstone.runtime.engine import Engine, StepHooks
 from soapstone.runtime.reservation import Reservation
 from soapstone.runtime.worker_link import AgentLink, exit_on_disconnection
+from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Plan, Schedule
@@ -52,6 +53,11 @@ def run_worker(agent_socket: socket.socket) -> None:
     except Exception as error:
         worker.report_failure(error)
     link.wait_until_killed()
+
+
+def _compute_digest(step: int, states: Mapping[int, ChunkState]) -> str:
+    with ThreadPoolExecutor(pool.get_thread_count(), "digest") as threads:
+        return format_digest(sum(threads.map(lambda n: hash_chunk(n, step, states[n]), states)))
 
 
 class _PeerRecorder:
@@ -101,6 +107,10 @@ class _Worker:
             settings.secret,
             settings.peer_timeout_seconds,
             start.source.key if start.source else None,
+            functools.partial(
+                engine.chunk_check.verify_chunks,
+                includes_gradients=self._plan.snapshot_interval > 1,
+            ),
         )
         chains = select_extensible_chains(start, self._reader.link_counts if self._reader else {})
         sizes = {number: len(state.weights) for number, state in engine.states.items()}
@@ -108,6 +118,9 @@ class _Worker:
             job, start.step + 1, self._plan.snapshot_interval, sizes, chains
         )
         engine.start(start.step, start.gradient_exponent)
+        # The engine's checksums are those of the loaded state only if that is unchanged after them.
+        if _compute_digest(start.step, engine.states) != partial_digest:
+            raise CorruptionError(f"the state of step {start.step} changed while it was loaded")
         self._link.handle_reschedule = lambda message: engine.offer_schedule(
             message.number, decompress_broadcast(message.schedule, Schedule)
         )
@@ -181,9 +194,11 @@ class _Worker:
         start, settings = self._start, self._settings
         if start.source is None:
             load_initial_state(job, engine.graph, engine.states)
-            return format_digest(
-                sum(hash_chunk(n, start.step, s) for n, s in engine.states.items())
-            )
+            digest = _compute_digest(start.step, engine.states)
+            if job.initial_state is None and not job.model.weights:
+                # Drawn weights have no known digest, so a second draw must reproduce this one.
+                load_initial_state(job, engine.graph, engine.states)
+            return digest
         self._reader = StateReader(start.source, settings.secret, settings.peer_timeout_seconds)
         with self._reader as reader:
             reader.read_states(engine.states)

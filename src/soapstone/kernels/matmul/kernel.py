@@ -52,6 +52,7 @@ class _Product(NamedTuple):
     stack_depth: int
     finished_flags: int
     tile_locks: int
+    checksum_address: int
 
 
 class _Unit(NamedTuple):
@@ -160,7 +161,7 @@ def _run_unit(
         unit.left.index_count,
         unit.right.index_count * element_bytes,
     )
-    mask = multiply_strip(
+    mask, checksum = multiply_strip(
         scratch,
         steps[unit.left.first_step : unit.left.stop_step],
         left.buffer,
@@ -171,6 +172,8 @@ def _run_unit(
         (start, end),
         (product.accumulate, product.limit, product.left.bfloat16, product.tile_locks),
     )
+    if checksum:
+        system.atomic_add(product.checksum_address, checksum)
     return mask, (left, right)
 
 
@@ -259,6 +262,7 @@ def multiply_queues(
     scratch: int,
     output: Float32Matrix,
     accumulator: Int64Matrix,
+    checksum: Int64Array,
     left: Float32Matrix,
     right: Float32Matrix,
     transpose_right: bool,
@@ -314,9 +318,10 @@ def multiply_queues(
         stack_depth,
         simd.get_address(finished_flags),
         tile_locks,
+        simd.get_address(checksum),
     )
     thread = dispatch.get_thread_index(control, scratch)
-    own_index = _claim_queue(queues, thread)
+    own_index = _claim_queue(queues, dispatch.get_first_range(control, scratch))
     mask = 0
     index = own_index
     has_work = True

@@ -7,6 +7,7 @@ terms in pairs from its own start: the odd term, then the even one. An odd lengt
 
 import numpy as np
 
+from soapstone.kernels.checksums import get_accumulator_checksum
 from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matrix
 from soapstone.kernels.matmul.kernel import multiply_queues
 from soapstone.kernels.matmul.partition import FIRST_UNIT, build_partition
@@ -112,6 +113,7 @@ def _run_schedule(
     arguments = (
         _NO_OUTPUT if accumulate else output,
         output if accumulate else _NO_ACCUMULATOR,
+        get_accumulator_checksum(output),
         left,
         right,
         transpose_right,

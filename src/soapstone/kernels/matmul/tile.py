@@ -77,8 +77,9 @@ def _prefetch_output(output: Region) -> None:
 
 
 @inline_function
-def _write_output(output: Region, source: int, accumulate: bool, limit: float) -> int:
-    """Copy a stored tile to the output, or add it in fixed point; return the headroom mask."""
+def _write_output(output: Region, source: int, accumulate: bool, limit: float) -> tuple[int, int]:
+    """Copy a stored tile to the output, or add it; return the headroom mask and the checksum."""
+    lane_sums = simd.broadcast(np.int64, 0)
     peaks = simd.broadcast(np.int32, 0)
     column_count = output.row_bytes >> (3 if accumulate else 2)
     for row in range(output.row_count):
@@ -87,12 +88,12 @@ def _write_output(output: Region, source: int, accumulate: bool, limit: float) -
             values = simd.load(np.float32, source + row * PANEL_ROW_BYTES + 4 * column)
             count = column_count - column
             if accumulate:
-                simd.accumulate_fixed_point(address + 8 * column, values, limit, count)
+                lane_sums += simd.accumulate_fixed_point(address + 8 * column, values, limit, count)
                 is_valid = simd.get_lane_indices(np.int32) < count
                 peaks = simd.select(is_valid, update_peaks(peaks, values), peaks)
             else:
                 simd.store_masked(address + 4 * column, values, count)
-    return compute_headroom_mask(peaks, limit) if accumulate else 0
+    return compute_headroom_mask(peaks, limit) if accumulate else 0, simd.sum_lanes(lane_sums)
 
 
 @inline_function
@@ -111,11 +112,12 @@ def _multiply_tile(
     output: Region,
     patches: _Patches,
     options: Any,
-) -> tuple[int, _Patches]:
-    """Run one group's steps for one tile; return the headroom mask and the advanced `patches`."""
+) -> tuple[int, int, _Patches]:
+    """Run one group's steps for one tile; return the headroom mask, checksum and new `patches`."""
     accumulate, limit, bfloat16, tile_locks = options
     is_whole = output.row_count == TILE_ROWS and output.row_bytes == PANEL_ROW_BYTES << accumulate
     headroom_mask = 0
+    checksum = 0
     lock = _get_tile_lock(tile_locks, output)
     if tile_locks:
         simd.prefetch_for_write(lock)
@@ -148,15 +150,17 @@ def _multiply_tile(
         if is_direct and not accumulate:
             tiles.store_tile(output.address, output.stride, tile)
         elif is_direct and tile_mask != OVERFLOW_MASK:
-            tiles.accumulate_tile(output.address, output.stride, tile)
+            checksum += simd.sum_lanes(tiles.accumulate_tile(output.address, output.stride, tile))
         else:
             tiles.store_tile(stack + level * TILE_BYTES, PANEL_ROW_BYTES, tile)
             if destination == TO_OUTPUT:
-                tile_mask = _write_output(output, stack + level * TILE_BYTES, accumulate, limit)
+                source = stack + level * TILE_BYTES
+                tile_mask, tile_checksum = _write_output(output, source, accumulate, limit)
+                checksum += tile_checksum
         headroom_mask |= tile_mask
         if tile_locks:
             system.atomic_store(lock, 0)
-    return headroom_mask, patches
+    return headroom_mask, checksum, patches
 
 
 class Stacks(NamedTuple):
@@ -179,10 +183,11 @@ def multiply_strip(
     has_output: bool,
     patch_list: tuple[int, int],
     options: Any,
-) -> int:
+) -> tuple[int, int]:
     """Run one group's steps for the tiles of `output`, and pack the patches of `patch_list`.
 
     The rows of `panels` are the right operand's panels. The patches are spread over the whole time.
+    Return the headroom mask, and the checksum of the integers that were added.
     """
     system.prevent_inlining()
     (entry, end), (accumulate, _, bfloat16, _), last_step = patch_list, options, len(steps) - 1
@@ -194,6 +199,7 @@ def multiply_strip(
     interval = max(1, word_count // (_ITERATION_WORDS * (patch_count + 1)))
     patches = _Patches(entry, entry if is_emulated else end, interval, interval)
     headroom_mask = 0
+    checksum = 0
     stack = stacks.address
     row_bytes = PANEL_ROW_BYTES << accumulate
     for row in range(0, output.row_count, TILE_ROWS):
@@ -208,7 +214,7 @@ def multiply_strip(
                 _prefetch_output(tile_output)
             for offset in range(stacks.first_byte, stacks.stop_byte, 64):
                 simd.prefetch_for_write(stack + stacks.stride + offset)
-            tile_mask, patches = _multiply_tile(
+            tile_mask, tile_checksum, patches = _multiply_tile(
                 scratch + LOCAL_STACK,
                 steps,
                 left + row * PACKED_LEFT_STRIDE,
@@ -219,10 +225,11 @@ def multiply_strip(
                 options,
             )
             headroom_mask |= tile_mask
+            checksum += tile_checksum
             stack += stacks.stride
             if is_emulated:
                 stop = min(patches.entry + (patch_count // tile_count + 1) * PATCH_BYTES, end)
                 run_patches(patches.entry, stop, bfloat16)
                 patches = _Patches(stop, stop, interval, interval)
     run_patches(patches.entry, end, bfloat16)
-    return headroom_mask
+    return headroom_mask, checksum

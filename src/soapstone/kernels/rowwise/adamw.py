@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from soapstone.kernels import simd
+from soapstone.kernels.checksums import add_checksum_terms, get_checksum_terms
 from soapstone.kernels.constants import LANE_COUNT
 from soapstone.kernels.jit.compiler import Float32Array, Float64Array, Int64Array
 from soapstone.kernels.rowwise.rows import load_columns, store_columns
@@ -12,6 +13,10 @@ from soapstone.kernels.threadpool.pool import kernel
 
 _SEGMENT_ELEMENTS = 4096
 """The elements of one work item. The order of the sum of squares depends on this number."""
+
+UPDATE_CHECKSUM_COUNT = 7
+"""The weights, both moments and the gradient as an update read them, then the first three's new
+values."""
 
 
 class Coefficients(NamedTuple):
@@ -41,6 +46,12 @@ def _count_segments(*arrays: np.ndarray) -> int:
     return -(-lengths[0] // _SEGMENT_ELEMENTS)
 
 
+def _check_checksums(checksums: Int64Array | None, count: int) -> Int64Array:
+    if checksums is not None and len(checksums) != count:
+        raise ValueError(f"expected {count} checksums, got {len(checksums)}")
+    return np.zeros(count, np.int64) if checksums is None else checksums
+
+
 @kernel
 def _convert_segment(
     item: int,
@@ -48,11 +59,14 @@ def _convert_segment(
     gradient: Float32Array,
     accumulator: Int64Array,
     square_sums: Float64Array,
+    checksums: Int64Array,
     scale: float,
 ) -> None:
     start = item * _SEGMENT_ELEMENTS
     stop = min(start + _SEGMENT_ELEMENTS, len(gradient))
-    squares, zeros = simd.broadcast(np.float64, 0.0), simd.broadcast(np.int64, 0)
+    squares = simd.broadcast(np.float64, 0.0)
+    zeros = simd.broadcast(np.int64, 0)
+    integer_terms = gradient_terms = zeros
     for index in range(start, stop, LANE_COUNT):
         address = simd.get_address(accumulator) + 8 * index
         if index + LANE_COUNT <= stop:
@@ -65,18 +79,27 @@ def _convert_segment(
         store_columns(simd.get_address(gradient), index, stop, values)
         wide_values = simd.convert(np.float64, values)
         squares = simd.fma(wide_values, wide_values, squares)
+        integer_terms += integers
+        gradient_terms += get_checksum_terms(values, index, stop - index)
     square_sums[item] = simd.sum_lanes(squares)
+    add_checksum_terms(checksums, 0, integer_terms)
+    add_checksum_terms(checksums, 1, gradient_terms)
 
 
 def convert_fixed_point(
-    gradient: Float32Array, accumulator: Int64Array, scale: float
+    gradient: Float32Array,
+    accumulator: Int64Array,
+    scale: float,
+    checksums: Int64Array | None = None,
 ) -> Float64Array:
     """Write `accumulator * scale` to `gradient`, and zero `accumulator`.
 
-    Return the float64 sum of squares of each segment of `gradient`.
+    Return the float64 sum of squares of each segment of `gradient`. The checksums of the integers
+    that were read and of the gradient that was written are added to the two `checksums`.
     """
+    checksums = _check_checksums(checksums, 2)
     square_sums = np.empty(_count_segments(gradient, accumulator), np.float64)
-    _convert_segment.run(len(square_sums), gradient, accumulator, square_sums, scale)
+    _convert_segment.run(len(square_sums), gradient, accumulator, square_sums, checksums, scale)
     return square_sums
 
 
@@ -88,6 +111,8 @@ def _update_segment(
     first_moment: Float32Array,
     second_moment: Float32Array,
     gradient: Float32Array,
+    checksums: Int64Array,
+    is_dry_run: bool,
     gradient_scale: np.float32,
     first_decay: np.float32,
     first_rate: np.float32,
@@ -98,23 +123,44 @@ def _update_segment(
     root_scale: np.float32,
     epsilon: np.float32,
 ) -> bool:
+    if is_dry_run:
+        segment_count = (len(gradient) + _SEGMENT_ELEMENTS - 1) // _SEGMENT_ELEMENTS
+        item = (item + segment_count // 2) % segment_count
     start = item * _SEGMENT_ELEMENTS
     stop = min(start + _SEGMENT_ELEMENTS, len(gradient))
     # A product with zero is NaN exactly if its other factor is not finite.
     zeros = simd.broadcast(np.float32, 0.0)
+    weight_terms = first_terms = second_terms = gradient_terms = simd.broadcast(np.int64, 0)
+    new_weight_terms = new_first_terms = new_second_terms = simd.broadcast(np.int64, 0)
     for index in range(start, stop, LANE_COUNT):
-        clipped = load_columns(simd.get_address(gradient), index, stop) * gradient_scale
+        mean = load_columns(simd.get_address(gradient), index, stop)
         first = load_columns(simd.get_address(first_moment), index, stop)
         second = load_columns(simd.get_address(second_moment), index, stop)
         values = load_columns(simd.get_address(weights), index, stop)
+        weight_terms += get_checksum_terms(values, index, stop - index)
+        first_terms += get_checksum_terms(first, index, stop - index)
+        second_terms += get_checksum_terms(second, index, stop - index)
+        gradient_terms += get_checksum_terms(mean, index, stop - index)
+        clipped = mean * gradient_scale
         first = simd.fma(clipped, first_rate, first * first_decay)
         second = simd.fma(clipped * second_rate, clipped, second * second_decay)
         direction = first / simd.fma(simd.sqrt(second), root_scale, epsilon)
         values = simd.fma(direction, -step_size, values * weight_scale)
-        store_columns(simd.get_address(first_moment), index, stop, first)
-        store_columns(simd.get_address(second_moment), index, stop, second)
-        store_columns(simd.get_address(weights), index, stop, values)
+        if not is_dry_run:
+            store_columns(simd.get_address(first_moment), index, stop, first)
+            store_columns(simd.get_address(second_moment), index, stop, second)
+            store_columns(simd.get_address(weights), index, stop, values)
+        new_weight_terms += get_checksum_terms(values, index, stop - index)
+        new_first_terms += get_checksum_terms(first, index, stop - index)
+        new_second_terms += get_checksum_terms(second, index, stop - index)
         zeros = simd.fma(values * 0.0, second, zeros)  # `first` is finite if `values` is.
+    add_checksum_terms(checksums, 0, weight_terms)
+    add_checksum_terms(checksums, 1, first_terms)
+    add_checksum_terms(checksums, 2, second_terms)
+    add_checksum_terms(checksums, 3, gradient_terms)
+    add_checksum_terms(checksums, 4, new_weight_terms)
+    add_checksum_terms(checksums, 5, new_first_terms)
+    add_checksum_terms(checksums, 6, new_second_terms)
     return simd.any_lane(zeros != 0.0)
 
 
@@ -124,10 +170,16 @@ def apply_adamw(
     second_moment: Float32Array,
     gradient: Float32Array,
     coefficients: Coefficients,
+    checksums: Int64Array | None = None,
+    *,
+    is_dry_run: bool = False,
 ) -> int:
     """Update `weights` and both moments in place, with the formulas of `Coefficients`.
 
-    Return 1 if a new weight or moment is not finite, and otherwise 0.
+    Return 1 if a new weight or moment is not finite, and otherwise 0. The `UPDATE_CHECKSUM_COUNT`
+    checksums are added to `checksums`. A dry run changes nothing else, and gives each segment to
+    another thread than an update does.
     """
     arrays = (weights, first_moment, second_moment, gradient)
-    return _update_segment.run(_count_segments(*arrays), *arrays, *coefficients)
+    options = (_check_checksums(checksums, UPDATE_CHECKSUM_COUNT), is_dry_run)
+    return _update_segment.run(_count_segments(*arrays), *arrays, *options, *coefficients)

@@ -7,6 +7,7 @@ blocks, so that a thread mostly reads the rows that it wrote in the preceding ke
 import numpy as np
 
 from soapstone.kernels import simd
+from soapstone.kernels.checksums import add_checksum_terms, get_accumulator_checksum
 from soapstone.kernels.constants import LANE_COUNT
 from soapstone.kernels.headroom import compute_headroom_mask, update_peaks
 from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matrix
@@ -25,6 +26,7 @@ def _accumulate_strip(
     item: int,
     scratch: int,
     sums: Int64Array,
+    checksum: Int64Array,
     gradient: Float32Matrix,
     source: Float32Matrix,
     statistics: Float32Matrix,
@@ -38,6 +40,7 @@ def _accumulate_strip(
     start, first_block = strip * strip_columns, block_range * item_blocks
     width = min(strip_columns, len(sums) - start)
     peaks = simd.broadcast(np.int32, 0)
+    lane_sums = simd.broadcast(np.int64, 0)
     rows_ahead = _PREFETCH_COLUMNS // width + 1
     integers = scratch + 4 * _MAX_STRIP_COLUMNS
     for column in range(0, width, LANE_COUNT):
@@ -62,11 +65,12 @@ def _accumulate_strip(
         for column in range(0, width, LANE_COUNT):
             total = simd.load(np.float32, scratch + 4 * column)
             address = integers + 8 * column
-            simd.accumulate_fixed_point(address, total, limit, width - column)
+            lane_sums += simd.accumulate_fixed_point(address, total, limit, width - column)
             peaks = update_peaks(peaks, total)
     for column in range(width):
         integer = simd.load_scalar(np.int64, integers + 8 * column)
         system.atomic_add(simd.get_address(sums) + 8 * (start + column), integer)
+    add_checksum_terms(checksum, 0, lane_sums)
     return compute_headroom_mask(peaks, limit)
 
 
@@ -95,6 +99,7 @@ def accumulate_column_sums(
     return _accumulate_strip.run(
         range_count * -(-column_count // strip_columns),
         get_vector(sums, column_count),
+        get_accumulator_checksum(sums),
         gradient,
         *(normalization or (gradient, gradient)),
         normalization is not None,

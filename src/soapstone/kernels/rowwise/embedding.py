@@ -3,6 +3,7 @@
 import numpy as np
 
 from soapstone.kernels import simd
+from soapstone.kernels.checksums import add_checksum_terms, get_accumulator_checksum
 from soapstone.kernels.constants import LANE_COUNT
 from soapstone.kernels.headroom import compute_headroom_mask, update_peaks
 from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matrix
@@ -40,6 +41,7 @@ def _accumulate_rows(
     item: int,
     scratch: int,
     sums: Int64Matrix,
+    checksum: Int64Array,
     gradient: Float32Matrix,
     indices: Int64Array,
     first_index: int,
@@ -50,6 +52,7 @@ def _accumulate_rows(
 ) -> int:
     width = gradient.shape[1]
     peaks = simd.broadcast(np.int32, 0)
+    lane_sums = simd.broadcast(np.int64, 0)
     for row in range(len(indices)):
         table_row = indices[row] - first_index
         if table_row & (item_count - 1) != item or not 0 <= table_row < sums.shape[0]:
@@ -59,8 +62,9 @@ def _accumulate_rows(
         for column in range(0, width, LANE_COUNT):
             values = load_columns(simd.get_row_address(gradient, row), column, width)
             address = simd.get_row_address(sums, table_row) + 8 * column
-            simd.accumulate_fixed_point(address, values, limit, width - column)
+            lane_sums += simd.accumulate_fixed_point(address, values, limit, width - column)
             peaks = update_peaks(peaks, values)
+    add_checksum_terms(checksum, 0, lane_sums)
     return compute_headroom_mask(peaks, limit)
 
 
@@ -95,6 +99,7 @@ def accumulate_rows(
     # Each item owns the rows of one residue modulo a power of two, so no two write the same row.
     item_count = 1 << (min(2 * get_thread_count() - 1, count_row_items(gradient)) - 1).bit_length()
     padding = (padding_index is not None, padding_index or 0)
+    checksum = get_accumulator_checksum(sums)
     return _accumulate_rows.run(
-        item_count, sums, gradient, indices, first_index, limit, *padding, item_count
+        item_count, sums, checksum, gradient, indices, first_index, limit, *padding, item_count
     )

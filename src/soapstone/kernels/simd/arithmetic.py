@@ -14,7 +14,6 @@ from soapstone.kernels.simd.codegen import (
     INT32,
     INT64,
     Vector,
-    emit_any,
     emit_broadcast,
     emit_call,
     emit_conversion,
@@ -149,8 +148,8 @@ def emit_fixed_point_scaling(builder: Any, vector: Any) -> Any:
     return builder.fmul(vector, vector.type([2.0**FIXED_POINT_BITS] * LANE_COUNT))
 
 
-def _emit_fixed_point(builder: Any, vector: Any, limit: Any) -> tuple[Any, Any]:
-    """Emit the int64 fixed-point value of a float32 vector and the mask of its flagged lanes."""
+def _emit_fixed_point(builder: Any, vector: Any, limit: Any) -> Any:
+    """Emit the int64 fixed-point value of a float32 vector, with 0 in lanes that reach `limit`."""
     limit = builder.select(
         builder.fcmp_ordered("<", limit, limit.type(2.0**63)), limit, limit.type(2.0**63)
     )
@@ -162,23 +161,23 @@ def _emit_fixed_point(builder: Any, vector: Any, limit: Any) -> tuple[Any, Any]:
     scaled = emit_fixed_point_scaling(builder, vector)
     is_flagged = builder.fcmp_unordered(">=", emit_math(builder, "fabs", scaled), bound)
     scaled = builder.select(is_flagged, vector.type(None), scaled)
-    return emit_int64_rounding(builder, scaled), is_flagged
+    return emit_int64_rounding(builder, scaled)
 
 
 @intrinsic
 def accumulate_fixed_point(typing: Any, address: Any, vector: Any, limit: Any, count: Any) -> Any:
     """Add the lanes below `count`, scaled to fixed point and rounded, to the int64s at `address`.
 
-    Return True if any of these scaled lanes is not finite or has a magnitude of at least `limit`
-    (float64, positive). Such a lane adds zero.
+    Return the integers that were added. A scaled lane that is not finite or has a magnitude of at
+    least `limit` (float64, positive) adds zero.
     """
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
         address, vector, limit, count = values
         mask = emit_lane_mask(builder, count)
-        integers, is_flagged = _emit_fixed_point(builder, vector, limit)
+        integers = _emit_fixed_point(builder, vector, limit)
         total = builder.add(emit_load(builder, integers.type, address, mask), integers)
         emit_store(builder, address, total, mask)
-        return emit_any(builder, builder.and_(is_flagged, mask))
+        return builder.select(mask, integers, integers.type(None))
 
-    return types.boolean(types.int64, FLOAT32_VECTOR, types.float64, types.int64), lower
+    return Vector(types.int64)(types.int64, FLOAT32_VECTOR, types.float64, types.int64), lower

@@ -112,9 +112,13 @@ def get_tile_peaks(typing: Any, tile: Any) -> Any:
 
 @intrinsic
 def accumulate_tile(typing: Any, address: Any, row_stride: Any, tile: Any) -> Any:
-    """Add a tile in fixed point, without a range check, to int64 rows `row_stride` bytes apart."""
+    """Add a tile in fixed point, without a range check, to int64 rows `row_stride` bytes apart.
 
-    def lower(context: Any, builder: Any, signature: Any, values: Any) -> None:
+    Return the sum of the added integers in each lane.
+    """
+
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
+        lane_sums = context.get_constant_null(signature.return_type)
         for index, vector in enumerate(cgutils.unpack_tuple(builder, values[2])):
             row, column = divmod(index, TILE_VECTORS)
             address = _emit_offset(builder, values[0], row, values[1])
@@ -122,8 +126,10 @@ def accumulate_tile(typing: Any, address: Any, row_stride: Any, tile: Any) -> An
             integers = emit_int64_rounding(builder, emit_fixed_point_scaling(builder, vector))
             total = builder.add(emit_load(builder, integers.type, address), integers)
             emit_store(builder, address, total)
+            lane_sums = builder.add(lane_sums, integers)
+        return lane_sums
 
-    return types.none(types.int64, types.int64, _TILE), lower
+    return Vector(types.int64)(types.int64, types.int64, _TILE), lower
 
 
 @intrinsic(prefer_literal=True)

@@ -26,6 +26,7 @@ SLOT_COUNT = 32
 # Byte offsets in the control block. Words that different threads write have their own cache line.
 _UNCLAIMED = 0
 _ACTIVE_SLOT, FIRST_SCRATCH = 128, 136
+RANGE_ROTATION = 144
 _UNFINISHED = 256  # The job's number times _TICKET_LIMIT, plus its unreturned tickets.
 _PENDING_COUNT, _COMPLETED_COUNT = 384, 392
 _WAKE_COUNT, _SLEEPER_COUNT, _IS_STOPPING, _IS_CALLER_ASLEEP = 512, 520, 528, 536
@@ -65,6 +66,12 @@ def _get_slot(control: int, job_number: int) -> int:
 def get_thread_index(control: int, scratch: int) -> int:
     """Return the index of the thread whose scratch memory is at `scratch`."""
     return (scratch - load_scalar(np.int64, control + FIRST_SCRATCH)) // SCRATCH_BYTES_PER_THREAD
+
+
+@inline_function
+def get_first_range(control: int, scratch: int) -> int:
+    """Return the range that the thread with `scratch` starts on, modulo the number of ranges."""
+    return get_thread_index(control, scratch) + load_scalar(np.int64, control + RANGE_ROTATION)
 
 
 @inline_function
@@ -119,9 +126,10 @@ def _drain_ranges(control: int, scratch: int) -> bool:
     """Run items until no range has an unclaimed one; return whether the ticket is still held."""
     slot = load_scalar(np.int64, control + _ACTIVE_SLOT)
     range_count = load_scalar(np.int64, slot + _RANGE_COUNT)
-    thread, entry = get_thread_index(control, scratch), _get_thread_entry(control, scratch)
+    first_range = get_first_range(control, scratch)
+    entry = _get_thread_entry(control, scratch)
     store(entry + _HAS_TICKET, np.int64(1))
-    for index in range(thread, thread + range_count):
+    for index in range(first_range, first_range + range_count):
         items = control + _THREADS + _THREAD_BYTES * (index % range_count)
         stop = load_scalar(np.int64, items + _STOP_ITEM)
         while system.atomic_load(items + _NEXT_ITEM) < stop:

@@ -130,6 +130,10 @@ class Pool:
             os.sched_setaffinity(0, {self._caller_core})
             os.sched_setaffinity(0, allowed_cores)
 
+    def set_range_rotation(self, rotation: int) -> None:
+        """Make thread i start on the items of thread i + `rotation`."""
+        self._control_words[dispatch.RANGE_ROTATION // 8] = rotation
+
     def start_job(self, job: "Job") -> None:
         """Queue `job` behind the started ones. If the ring is full, first work off half of it."""
         with self._lock:
@@ -171,6 +175,9 @@ class _State:
         self.pool: Pool | None = None
         self.local = threading.local()
 
+    def get_shared_pool(self) -> Pool | None:
+        return None if hasattr(self.local, "is_serial") else self.pool
+
     def get_serial_pool(self) -> Pool:
         if not hasattr(self.local, "pool"):
             self.local.pool = Pool(1)
@@ -200,13 +207,34 @@ atexit.register(start_threads, 1)
 
 def get_thread_count() -> int:
     """Return the number of threads that run a kernel, the caller included."""
-    pool = _state.pool
+    pool = _state.get_shared_pool()
     return pool.thread_count if pool else 1
 
 
 def get_pool() -> Pool:
     """Return the pool, for a kernel whose items share scratch memory."""
-    return _state.pool or _state.get_serial_pool()
+    return _state.get_shared_pool() or _state.get_serial_pool()
+
+
+@contextlib.contextmanager
+def rotate_threads() -> Iterator[None]:
+    """Give each range of items to another thread than usual, in the jobs that run in the body."""
+    pool = get_pool()
+    pool.set_range_rotation(1)
+    try:
+        yield
+    finally:
+        pool.set_range_rotation(0)
+
+
+@contextlib.contextmanager
+def use_calling_thread() -> Iterator[None]:
+    """Run all kernels that this thread calls in the body on this thread alone."""
+    _state.local.is_serial = True
+    try:
+        yield
+    finally:
+        del _state.local.is_serial
 
 
 Launch = Callable[[], int]

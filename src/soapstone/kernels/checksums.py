@@ -1,0 +1,102 @@
+"""Additive checksums, which kernels compute from the values in their registers.
+
+That of an accumulator is the sum of its integers, so the checksum of a sum is the sum of the
+checksums. That of float32 values is the sum of `bits[i] * (2 * i + 1)` in row-major order, which
+any one or two flipped bits change. Both are int64s that wrap.
+"""
+
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from contextvars import ContextVar
+from typing import Any
+
+import numpy as np
+
+from soapstone.kernels import simd
+from soapstone.kernels.constants import LANE_COUNT
+from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matrix, inline_function
+from soapstone.kernels.rowwise.rows import load_columns
+from soapstone.kernels.simd import system
+from soapstone.kernels.simd.bfloat16 import round_to_bfloat16
+from soapstone.kernels.threadpool.pool import kernel
+
+_ITEM_ELEMENTS = 16384
+
+TrackedAccumulators = Sequence[tuple[Int64Matrix, Int64Array]]
+_tracked: ContextVar[TrackedAccumulators] = ContextVar("tracked_accumulators", default=())
+
+
+@contextmanager
+def track_accumulators(pairs: TrackedAccumulators) -> Iterator[None]:
+    """Make the body's kernel calls add to `checksum[0]` all that they add to `accumulator`.
+
+    That holds for each (accumulator, checksum) of `pairs`, and for calls that are only recorded.
+    """
+    token = _tracked.set(pairs)
+    try:
+        yield
+    finally:
+        _tracked.reset(token)
+
+
+def get_accumulator_checksum(accumulator: Int64Matrix) -> Int64Array:
+    """Return the checksum that a kernel must update when it adds to `accumulator`."""
+    for matrix, checksum in _tracked.get():
+        if np.may_share_memory(matrix, accumulator):
+            return checksum
+    return np.zeros(1, np.int64)
+
+
+def compute_integer_checksum(accumulator: Int64Matrix) -> int:
+    """Return the checksum of the present content of `accumulator`. Any thread may call this."""
+    return int(accumulator.sum())
+
+
+@inline_function
+def get_checksum_terms(values: Any, index: int, count: int) -> Any:
+    """Return the int64 terms of the first `count` float32 `values`, from element `index` on."""
+    lanes = simd.get_lane_indices(np.uint32)
+    factors = simd.select(lanes < count, lanes * 2 + (2 * index + 1), 0)
+    return simd.convert(np.int64, simd.bitcast(np.uint32, values)) * simd.convert(np.int64, factors)
+
+
+@inline_function
+def add_checksum_terms(checksums: Int64Array, index: int, terms: Any) -> None:
+    """Add the int64 vector `terms` to `checksums[index]`, which other threads add to as well."""
+    system.atomic_add(simd.get_address(checksums) + 8 * index, simd.sum_lanes(terms))
+
+
+@kernel
+def _add_elements(
+    item: int, scratch: int, checksum: Int64Array, matrix: Float32Matrix, is_rounded: bool
+) -> None:
+    terms = simd.broadcast(np.int64, 0)
+    width = matrix.shape[1]
+    start = item * _ITEM_ELEMENTS
+    stop = min(start + _ITEM_ELEMENTS, matrix.size)
+    for row in range(start // width, (stop + width - 1) // width):
+        address = simd.get_row_address(matrix, row)
+        column_stop = min(stop - row * width, width)
+        for column in range(max(start - row * width, 0), column_stop, LANE_COUNT):
+            values = load_columns(address, column, column_stop)
+            if is_rounded:
+                values = round_to_bfloat16(values)
+            terms += get_checksum_terms(values, row * width + column, column_stop - column)
+    add_checksum_terms(checksum, 0, terms)
+
+
+def _build_arguments(checksum: Int64Array, values: Any, is_rounded: bool) -> tuple[Any, ...]:
+    matrix = values.reshape(1, -1) if values.flags.c_contiguous else values
+    return -(-values.size // _ITEM_ELEMENTS), checksum, matrix, is_rounded
+
+
+def add_checksum(checksum: Int64Array, values: Float32Matrix) -> None:
+    """Add the checksum of the vector or matrix `values` to `checksum[0]`, on the pool."""
+    _add_elements.run(*_build_arguments(checksum, values, False))
+
+
+def compute_checksum(values: Float32Matrix, *, is_rounded: bool = False) -> int:
+    """Return the checksum of `values`, or of their nearest bfloat16s. Any thread may call this."""
+    checksum = np.zeros(1, np.int64)
+    _add_elements.run_serial(*_build_arguments(checksum, values, is_rounded))
+    return int(checksum[0])

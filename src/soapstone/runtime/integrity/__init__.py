@@ -1,0 +1,1 @@
+"""Detection of flipped bits and of cores that miscompute (docs/promises.md)."""

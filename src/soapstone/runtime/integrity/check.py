@@ -1,0 +1,41 @@
+"""The points of a step at which a worker's integrity checks run."""
+
+from collections.abc import Callable
+from typing import Any, NamedTuple
+
+from numpy.typing import NDArray
+
+from soapstone.graph.batch import PassContext
+from soapstone.kernels.threadpool.pool import Launch
+from soapstone.program.instructions import Compute
+
+
+class PassArrays(NamedTuple):
+    """The arguments of `Pass.run` after the context."""
+
+    reads: list[NDArray[Any]]
+    weights: list[NDArray[Any]]
+    writes: list[NDArray[Any]]
+    accumulators: list[NDArray[Any]]
+
+
+class PassCall(NamedTuple):
+    """An instruction on one micro-batch."""
+
+    compute: Compute
+    context: PassContext
+    get_arrays: Callable[[], PassArrays]
+
+
+class IntegrityCheck:
+    """A check that raises CorruptionError or MiscomputationError on the executor's thread."""
+
+    def extend_launches(self, call: PassCall, launches: list[Launch]) -> list[Launch]:
+        """Return the `launches` of a pass, which are empty if it is skipped, with the check's own.
+
+        The weights have arrived, and no other thread adds to the accumulators until all have ended.
+        """
+        return launches
+
+    def verify_batch(self) -> None:
+        """Check the node's part of a batch, after its transfers and before the step's barrier."""

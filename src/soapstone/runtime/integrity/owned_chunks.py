@@ -1,0 +1,134 @@
+"""Checksums of an owner's weights, moments and mean gradients, and the check of their update."""
+
+from collections.abc import Iterable, Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.failpoints import reach_failpoint
+from soapstone.graph.graph import Graph
+from soapstone.kernels.checksums import add_checksum, compute_checksum
+from soapstone.kernels.rowwise.adamw import (
+    UPDATE_CHECKSUM_COUNT,
+    Coefficients,
+    apply_adamw,
+)
+from soapstone.kernels.threadpool.launch_stream import LaunchStream
+from soapstone.optimizer import adamw
+from soapstone.optimizer.state import ChunkState
+from soapstone.runtime.integrity.accumulators import AccumulatorCheck
+from soapstone.runtime.integrity.cores import diagnose_mismatch
+from soapstone.spec.errors import CorruptionError
+
+_ARRAY_NAMES = ("weights", "first moment", "second moment", "mean gradient")
+_STATE_ARRAY_COUNT = len(ChunkState._fields)
+
+
+class OwnedChunkCheck:
+    """Keeps the checksum that each array had in the registers of the kernel that wrote it.
+
+    Every reader is followed by a comparison with it: AdamW's own reads, which come after those of
+    all passes and peers, or else `verify_chunks`. So no flip precedes a read and goes unnoticed.
+
+    Each update is computed twice, on different threads. A stored chain therefore replays to the
+    state that was hashed, and no store needs to replay it (journal/integrity.md).
+    """
+
+    def __init__(
+        self,
+        graph: Graph,
+        states: Mapping[int, ChunkState],
+        gradients: Mapping[int, NDArray[np.float32]],
+        accumulator_check: AccumulatorCheck,
+    ) -> None:
+        self._chunks = graph.chunks
+        self._accumulator_check = accumulator_check
+        self._arrays = {number: (*state, gradients[number]) for number, state in states.items()}
+        self._numbers = list(states)
+        self._rows = {number: row for row, number in enumerate(states)}
+        self._checksums = np.zeros((len(states), len(_ARRAY_NAMES)), np.int64)
+        self._update_checksums = np.zeros((2, len(states), UPDATE_CHECKSUM_COUNT), np.int64)
+
+    def record_states(self) -> None:
+        """Take the present weights and moments to be right."""
+        self._checksums[:, :_STATE_ARRAY_COUNT] = self._compute_checksums(_STATE_ARRAY_COUNT)
+
+    def verify_weights(self) -> None:
+        """Raise CorruptionError if any weights have changed. This uses the thread pool."""
+        self._compare_checksums(self._compute_checksums(1))
+
+    def verify_chunks(self, numbers: Iterable[int], *, includes_gradients: bool) -> None:
+        """Raise CorruptionError if the chunks `numbers` have changed. Any thread may call this."""
+        for number in numbers:
+            arrays = self._arrays[number][: _STATE_ARRAY_COUNT + includes_gradients]
+            for column, array in enumerate(arrays):
+                if compute_checksum(array) != self._checksums[self._rows[number], column]:
+                    raise self._build_error(number, column)
+
+    def convert_gradients(
+        self, sums: Iterable[tuple[int, NDArray[np.int64]]], target_tokens: int, exponent: int
+    ) -> int:
+        """Run `adamw.convert_gradients` on the (number, accumulator) `sums` of all owned chunks."""
+        checksums = np.zeros((len(self._numbers), 2), np.int64)
+        chunks = (
+            (self._arrays[number][-1], accumulator.reshape(-1), checksums[self._rows[number]])
+            for number, accumulator in sums
+        )
+        square_sum = adamw.convert_gradients(chunks, target_tokens, exponent)
+        for number, integer_sum in zip(self._numbers, checksums[:, 0].tolist(), strict=True):
+            self._accumulator_check.subtract_checksum(self._chunks[number].parameter, integer_sum)
+        self._checksums[:, -1] = checksums[:, 1]
+        return square_sum
+
+    def update_chunk(self, number: int, update: adamw.Update) -> None:
+        """Launch AdamW for a chunk. Call `finish_update` when all chunks' launches have ended."""
+        *state, gradient = self._arrays[number]
+        chunk = self._chunks[number]
+        coefficients = update.get_coefficients(chunk)
+        expected_checksums, checksums = self._update_checksums[:, self._rows[number]]
+        apply_adamw(*self._arrays[number], coefficients, expected_checksums, is_dry_run=True)
+        adamw.update_chunk(ChunkState(*state), gradient, update, chunk, checksums)
+
+    def finish_update(self, update: adamw.Update) -> None:
+        """Verify what the update read and wrote, and record the new state's checksums."""
+        expected_checksums, checksums = self._update_checksums
+        read_checksums, written_checksums = np.hsplit(checksums, [len(_ARRAY_NAMES)])
+        if self._numbers:
+            reach_failpoint("update.computed", arrays=[written_checksums])
+        self._compare_checksums(read_checksums)
+        for row, _ in np.argwhere(checksums != expected_checksums):
+            number = self._numbers[row]
+            raise self._diagnose_update(number, update.get_coefficients(self._chunks[number]))
+        self._checksums[:, :_STATE_ARRAY_COUNT] = written_checksums
+        self._update_checksums.fill(0)
+
+    def _diagnose_update(self, number: int, coefficients: Coefficients) -> Exception:
+        def compute_results() -> list[NDArray[np.int64]]:
+            checksums = np.zeros(UPDATE_CHECKSUM_COUNT, np.int64)
+            apply_adamw(*self._arrays[number], coefficients, checksums, is_dry_run=True)
+            reach_failpoint("update.computed", arrays=[checksums])
+            return [checksums]
+
+        description = f"the AdamW update of {self._describe_chunk(number)}"
+        return diagnose_mismatch(description, self._arrays[number], compute_results)
+
+    def _compute_checksums(self, array_count: int) -> NDArray[np.int64]:
+        checksums = np.zeros((len(self._numbers), array_count), np.int64)
+        stream = LaunchStream()
+        for (row, column), _ in np.ndenumerate(checksums):
+            with stream.capture_launches():
+                add_checksum(checksums[row, column:], self._arrays[self._numbers[row]][column])
+        stream.finish_launches()
+        return checksums
+
+    def _compare_checksums(self, checksums: NDArray[np.int64]) -> None:
+        for row, column in np.argwhere(checksums != self._checksums[:, : checksums.shape[1]]):
+            raise self._build_error(self._numbers[row], column)
+
+    def _build_error(self, number: int, column: int) -> CorruptionError:
+        return CorruptionError(
+            f"the {_ARRAY_NAMES[column]} of {self._describe_chunk(number)} changed in memory"
+        )
+
+    def _describe_chunk(self, number: int) -> str:
+        return f"chunk {number} ({self._chunks[number].parameter.name})"
