@@ -1,5 +1,7 @@
 """Single faults and commands in the simulator, with the exact reaction that each must get."""
 
+import re
+
 import pytest
 from msgspec.structs import replace
 
@@ -231,7 +233,7 @@ def test_a_lasting_partition_between_workers_is_avoided():
     ("kind", "reason", "is_input_error"),
     [
         ("input", "simulated input", True),
-        ("data_changed", "simulated data_changed", False),
+        ("data_changed", r"node\d: simulated data_changed", False),
         ("overflow", "step 6 failed 2 times: simulated overflow", False),
     ],
 )
@@ -241,7 +243,8 @@ def test_a_reproducible_error_stops_the_job_at_the_step_before(kind, reason, is_
         world.step_errors[6] = kind
         job_id = world.submit_job(build_job())
         status = world.wait_for_status(job_id, "failed")
-        assert (status.step, status.reason, status.is_input_error) == (5, reason, is_input_error)
+        assert (status.step, status.is_input_error) == (5, is_input_error)
+        assert re.fullmatch(reason, status.reason)
     world.step_errors.clear()
     world.run_command(commands.resume_job, job_id)
     assert not finish_job(world, job_id).is_input_error

@@ -272,7 +272,9 @@ class Run:
             self._fault = replace(fault, suspects=tuple(dict.fromkeys((*fault.suspects, name))))
         if fault is not None and (fault.kind != "peer" or failure.kind == "peer"):
             return
-        reason = failure.reason if is_reproducible else f"{name}: {failure.reason}"
+        # Each node may have its own copy of the data.
+        names_node = not is_reproducible or failure.kind == "data_changed"
+        reason = f"{name}: {failure.reason}" if names_node else failure.reason
         self._fault = Fault(failure.kind, reason, (name,), failure.peer)
         self._failed_at = self._context.environment.get_time()
         self._fault_step = self.step + 1 if is_reproducible and name in self._reports else None
