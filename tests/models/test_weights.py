@@ -222,7 +222,7 @@ def test_failed_export_changes_nothing(tmp_path):
 
 @pytest.mark.parametrize("family", TINY_CONFIGS)
 def test_export_has_a_tokenizer_that_init_from_inherits(tmp_path, family):
-    job = build_tiny_job(tmp_path, family)
+    job = build_tiny_job(tmp_path, family, config={"vocab_size": 256})
     job = msgspec.structs.replace(job, model=msgspec.structs.replace(job.model, tokenizer="bytes"))
     export_job(job, tmp_path / "first")
     export_job(import_job(tmp_path / "first", family), tmp_path / "second")

@@ -26,16 +26,10 @@ def run_export(
     ca_file: options.CaFile = None,
 ) -> None:
     """Write the Hugging Face model of one committed step, also while the job runs."""
-    from soapstone.models.config import CONFIG_NAME
     from soapstone.outputs.export import PinnedStep
 
     if full_state and dtype != "float32":
         raise InputError(f"--dtype {dtype}: --full-state is exact, so it is always float32")
-    if (output / CONFIG_NAME).exists() and not any(output.glob("*.safetensors")):
-        raise InputError(
-            f"--output {output}: it holds a {CONFIG_NAME} that is not part of an exported model, "
-            "and would be overwritten; choose another directory"
-        )
     with (
         open_job(reference, address, ca_file) as (client, job_id),
         PinnedStep(client, job_id, step) as pinned,

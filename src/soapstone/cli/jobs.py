@@ -60,7 +60,8 @@ def run_submit(
             elif source is not None:
                 origin = Origin(source.job_id, source.step)
             client = create_client(address, ca_file)
-            directory = stack.enter_context(_open_output(output, job))
+            arguments = {"JOB": job_path, "--plan": plan_path}
+            directory = stack.enter_context(_open_output(output, job, arguments))
             job_id = client.submit_job(
                 job,
                 idempotency_key=idempotency_key,
@@ -89,7 +90,7 @@ def run_logs(
     """Print a job's committed steps. With --output, write its files, and its model once it ends."""
     with open_job(reference, address, ca_file) as (client, job_id):
         job = client.get_job(job_id)
-        with _open_output(output, job) as directory:
+        with _open_output(output, job, {}) as directory:
             _mirror_job(client, job_id, job, directory, sys.stdout, follow, True, as_json)
 
 
@@ -171,12 +172,18 @@ def _print_state(status: JobStatus) -> None:
 
 
 @contextlib.contextmanager
-def _open_output(output: Path | None, job: Job) -> Iterator[OutputDirectory | None]:
+def _open_output(
+    output: Path | None, job: Job, arguments: dict[str, Path | None]
+) -> Iterator[OutputDirectory | None]:
     """Lock `output`, which may hold earlier files only if they are of the same mathematics."""
     if output is None:
         yield None
         return
-    with OutputDirectory(output) as directory:
+    from soapstone.outputs.protection import check_output_directory
+
+    directory = OutputDirectory(output)
+    check_output_directory(directory, job, arguments)
+    with directory:
         previous = directory.read_job()
         if directory.has_steps() and (previous is None or list_changes(previous, job)):
             changes = f": {format_changes(list_changes(previous, job))}" if previous else ""

@@ -25,6 +25,7 @@ from soapstone.cli import (
     tokenize,
     train,
 )
+from soapstone.cli.paths import refuse_urls
 from soapstone.spec.errors import InputError, InputWarning, SoapstoneError, refuse_invalid_unicode
 
 app = typer.Typer(
@@ -71,7 +72,7 @@ COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
 
 for panel, functions in COMMANDS.items():
     for name, function in functions.items():
-        app.command(name, rich_help_panel=panel)(function)
+        app.command(name, rich_help_panel=panel)(refuse_urls(function))
 app.add_typer(operators.user_app, name="user", rich_help_panel="Running a cluster")
 app.add_typer(operators.reservation_app, name="reservation", rich_help_panel="Running a cluster")
 

@@ -1,14 +1,23 @@
 """`--resume-from`: the job and step whose full state a new job starts from."""
 
 import contextlib
+import os
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
+from soapstone.atomic_files import write_atomically
 from soapstone.cli.connection import is_train_directory, open_job
-from soapstone.jobs.backup import Backup, read_backup
+from soapstone.data.files import get_absolute_url
+from soapstone.data.roots import is_url
+from soapstone.jobs.backup import Backup, read_backup, read_manifest
+from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.export import PinnedStep
-from soapstone.spec.errors import InputError
+from soapstone.protocol.identity import JOB_ID_PREFIX
+from soapstone.spec.errors import InputError, SoapstoneError, warn_user
+from soapstone.spec.job import Job
+
+_RECORD_NAME = "origin"
 
 
 @dataclass(frozen=True)
@@ -29,8 +38,8 @@ class OriginOptions:
         """Yield the origin, which stays readable until the context ends, or None without one."""
         if self.reference is None:
             yield None
-        elif Path(self.reference).is_dir() and not is_train_directory(self.reference):
-            backup = read_backup(Path(self.reference))
+        elif self._is_backup(self.reference):
+            backup = read_backup(self.reference)
             if self.step not in (None, backup.step):
                 raise InputError(f"--step {self.step}: {self.reference} holds step {backup.step}")
             yield backup
@@ -40,3 +49,57 @@ class OriginOptions:
                 PinnedStep(client, job_id, self.step) as pinned,
             ):
                 yield pinned
+
+    def record_origin(self, directory: OutputDirectory) -> None:
+        """Note in the locked `directory` what its new job starts from."""
+        directory.create_state_directory()
+        write_atomically(directory.state_path / _RECORD_NAME, self._encode_reference())
+
+    def check_same_origin(self, directory: OutputDirectory, previous: Job) -> None:
+        """Refuse to resume `previous` unless these options name its starting state, or nothing."""
+        if self.reference is None:
+            return
+        refusal = InputError(
+            f"--output {directory.path} holds a job that started after step {previous.start_step}, "
+            f"not from --resume-from {self.reference}; that starts a new job, so choose another "
+            "directory"
+        )
+        if previous.initial_state is None or self.step not in (None, previous.start_step):
+            raise refusal
+        record_path = directory.state_path / _RECORD_NAME
+        recorded = record_path.read_bytes() if record_path.exists() else None
+        # The origin that the same command names may have trained on since, or been deleted.
+        may_be_same = recorded in (None, self._encode_reference())
+        if recorded is not None and may_be_same and self._is_job_id(self.reference):
+            return  # A job id is never used again.
+        try:
+            step = previous.start_step if may_be_same else self.step
+            digest = self._read_digest(self.reference, step)
+        except SoapstoneError as error:
+            if not may_be_same:
+                raise
+            warn_user(f"continuing from the stored state, without --resume-from: {error}")
+            return
+        if digest != previous.initial_state.digest:
+            raise InputError(f"{refusal}, or leave out --resume-from to continue the earlier job")
+
+    def _read_digest(self, reference: str, step: int | None) -> str | None:
+        """Return the digest of a backup, or of a job's `step` (None: its latest)."""
+        if self._is_backup(reference):
+            return read_manifest(get_absolute_url(reference)).digest
+        with open_job(reference, self.address, self.ca_file) as (client, job_id):
+            step = step or client.get_status(job_id).step
+            rows = client.get_history(job_id, max(step - 1, 0))
+        return rows[0].digest if rows else None
+
+    def _encode_reference(self) -> bytes:
+        reference = str(self.reference)
+        return os.fsencode(reference if self._is_job_id(reference) else get_absolute_url(reference))
+
+    @staticmethod
+    def _is_backup(reference: str) -> bool:
+        return is_url(reference) or (Path(reference).is_dir() and not is_train_directory(reference))
+
+    @staticmethod
+    def _is_job_id(reference: str) -> bool:
+        return reference.startswith(JOB_ID_PREFIX) and not Path(reference).exists()

@@ -57,6 +57,7 @@ def run_plan(
     from soapstone.controller.dashboard.picture import draw_plan
     from soapstone.jobs.resolve import resolve_job
     from soapstone.local.machine import divide_machine
+    from soapstone.outputs.protection import check_text_outputs
     from soapstone.planner.memory.fit import select_allowed_nodes
     from soapstone.planner.planning import adapt_plan, find_plan, simulate_plan
     from soapstone.planner.report.explain import explain_plan
@@ -70,7 +71,12 @@ def run_plan(
             f"{flags[0]} excludes {flags[1]}, which describes other hardware; {_NODE_LIMIT_HINT}"
         )
     planning = options.build_planning(strategy, search_seed, plan_path)
-    job = resolve_job(job_path, overrides or (), reads_data=not without_data)
+    job = resolve_job(job_path, overrides or (), reads_data=not without_data, reads_tokenizer=False)
+    check_text_outputs(
+        {"--output": output, "--timeline": timeline, "--picture": picture},
+        job,
+        {"JOB": job_path, "--cluster": cluster_path, "--plan": plan_path, "--ca-file": ca_file},
+    )
     if machine_flags or not (cluster_path or address):
         required_count = planning.count_required_nodes(job.resources.min_nodes)
         shares = divide_machine(None, node_count, core_count, memory_bytes, required_count)

@@ -29,6 +29,7 @@ def run_reference(
     from soapstone.node.memory import read_available_bytes
     from soapstone.outputs.directory import OutputDirectory
     from soapstone.outputs.progress import ProgressDisplay
+    from soapstone.outputs.protection import check_output_directory
     from soapstone.outputs.step_log import StepLog
 
     job = resolve_job(job_path, overrides or ())
@@ -40,6 +41,9 @@ def run_reference(
     directory = OutputDirectory(output)
     if directory.state_path.exists():
         raise InputError(f"--output {output} holds the state of a cluster; choose another one")
+    if directory.has_steps() and directory.read_job() is None:
+        raise InputError(f"--output {output} holds a steps.jsonl of unknown origin; choose another")
+    check_output_directory(directory, job, {"JOB": job_path})
 
     from soapstone.models.export import write_model
     from soapstone.reference import ReferenceTrainer

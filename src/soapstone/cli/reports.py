@@ -105,6 +105,9 @@ def run_profile(
     ca_file: options.CaFile = None,
 ) -> None:
     """Write a cluster file with the figures that the nodes measured when they joined."""
+    from soapstone.outputs.protection import check_text_outputs
+
+    check_text_outputs({"--output": output}, None, {"--ca-file": ca_file})
     cluster = create_client(address, ca_file).get_cluster()
     if not cluster.nodes:
         raise SoapstoneError(f"the cluster at {address} has no node that can run a job")

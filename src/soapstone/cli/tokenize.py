@@ -2,7 +2,7 @@
 
 import sys
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
@@ -20,7 +20,22 @@ def run_tokenize(
     output: Annotated[
         Path, typer.Option(metavar="FILE", help="The token file. Its .idx is written beside it.")
     ],
-    text_key: Annotated[str, typer.Option(help="The key of the text in JSON Lines.")] = "text",
+    text_key: Annotated[
+        str | None, typer.Option(help="The key of the text in JSON Lines. Default: text.")
+    ] = None,
+    text_format: Annotated[
+        Literal["text", "jsonl"] | None,
+        typer.Option("--format", help="The format of all inputs. Default: by name and content."),
+    ] = None,
+    adds_bos: Annotated[
+        bool | None,
+        typer.Option(
+            "--bos/--no-bos", help="Start each document with BOS. Default: as the tokenizer does."
+        ),
+    ] = None,
+    skips_invalid: Annotated[
+        bool, typer.Option("--skip-invalid", help="Count invalid documents instead of stopping.")
+    ] = False,
     as_json: options.AsJson = False,
 ) -> None:
     """Write text or JSON Lines as a token file with a document index."""
@@ -28,7 +43,9 @@ def run_tokenize(
     from rich.progress import Progress
 
     from soapstone.data.tokenize import tokenize_files
+    from soapstone.outputs.protection import check_output_path
 
+    check_output_path("--output", output)
     console = Console(stderr=True)
     with Progress(console=console, transient=True, disable=not sys.stderr.isatty()) as progress:
         task = progress.add_task("tokenizing", total=None)
@@ -37,12 +54,17 @@ def run_tokenize(
             tokenizer,
             output,
             text_key=text_key,
+            text_format=text_format,
+            adds_bos=adds_bos,
+            skips_invalid=skips_invalid,
             report_progress=lambda done, total: progress.update(task, completed=done, total=total),
         )
     if as_json:
         options.print_json(result)
     else:
+        skipped = f"; skipped {result.skipped_count:,} invalid" if skips_invalid else ""
         print(
             f"{result.path}: {result.token_count:,} {result.dtype} tokens in "
             f"{result.document_count:,} document(s), vocabulary of {result.vocabulary_size:,}"
+            + skipped
         )

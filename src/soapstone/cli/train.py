@@ -57,5 +57,6 @@ def run_train(
         options.build_planning(strategy, search_seed, plan_path),
         pause_timeout_seconds,
         accepts_timestamps,
+        plan_path,
     )
     training.run(overrides or (), OriginOptions(resume_from, step, address, ca_file))

@@ -20,11 +20,11 @@ from soapstone.jobs.resolve import resolve_job
 from soapstone.jobs.resume_report import describe_remaining_steps, describe_resume
 from soapstone.local.launcher import EmbeddedCluster
 from soapstone.local.machine import MachineShares
-from soapstone.models.export import remove_partial_exports
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.export import PinnedStep
 from soapstone.outputs.follow import JobFollower, check_backup, check_finished
 from soapstone.outputs.progress import ProgressDisplay
+from soapstone.outputs.protection import check_output_directory
 from soapstone.protocol.api import JobStatus, Planning, Specification
 from soapstone.protocol.skip_steps import check_skip_steps
 from soapstone.spec.errors import InputError, SoapstoneError
@@ -43,6 +43,7 @@ class Training:
     planning: Planning
     pause_timeout_seconds: float
     accepts_timestamps: bool
+    plan_path: Path | None
 
     def run(self, overrides: Sequence[str], origin_options: OriginOptions) -> None:
         """Start or resume the job, follow it to its end and export it."""
@@ -55,6 +56,7 @@ class Training:
                     self.job_path, overrides, previous, accepts_timestamps=self.accepts_timestamps
                 )
                 self._check_unchanged(previous, job)
+                self._check_output(job)
                 if self.directory.count_steps() < job.last_step - job.start_step:
                     self._check_fit(job)
                 stack.enter_context(self.directory)
@@ -76,12 +78,7 @@ class Training:
                 f"--output {path} holds results but no training state to resume; "
                 "remove it or choose another directory"
             )
-        is_continuation = previous.start_step and origin_options.step in (None, previous.start_step)
-        if origin_options.reference is not None and not is_continuation:
-            raise InputError(
-                f"--output {path} holds a job that started after step {previous.start_step}; "
-                "--resume-from starts a new job, so choose another directory"
-            )
+        origin_options.check_same_origin(self.directory, previous)
         return previous
 
     def _prepare_new_job(
@@ -91,11 +88,13 @@ class Training:
         with origin_options.open_origin() as origin:
             start = None if origin is None else (origin.job, origin.step)
             job = resolve_job(self.job_path, overrides, origin=start)
+            self._check_output(job)
             self._check_fit(job)
             stack.enter_context(self.directory)
             if origin is None:
                 return job
             print(describe_resume(job, origin.job), flush=True)
+            origin_options.record_origin(self.directory)
             backup = origin if isinstance(origin, Backup) else self._copy_origin(origin)
             return replace(job, initial_state=backup.state)
 
@@ -107,6 +106,10 @@ class Training:
 
     def _get_shares(self, job: Job) -> MachineShares:
         return self.divide_machine(self.planning.count_required_nodes(job.resources.min_nodes))
+
+    def _check_output(self, job: Job) -> None:
+        arguments = {"JOB": self.job_path, "--plan": self.plan_path}
+        check_output_directory(self.directory, job, arguments)
 
     def _check_fit(self, job: Job) -> None:
         check_admission(self.job_path, job, self._get_shares(job).estimate_cluster(), self.planning)
@@ -140,7 +143,6 @@ class Training:
         ) as follower:
             status = follower.follow(monitor.check_cluster)
         check_finished(status)
-        remove_partial_exports(self.directory.model_path)
         with PinnedStep(client, status.job_id) as pinned:
             pinned.write_model(self.directory.model_path)
         print(f"exported step {pinned.step} to {self.directory.model_path}", flush=True)
@@ -153,7 +155,9 @@ class Training:
             if not list_changes(stored.job, specification.job):
                 check_skip_steps(stored.job, specification.job, status.step)
                 if stored != specification and (
-                    status.state != "finished" or status.pending_backup_step is not None
+                    status.state != "finished"
+                    or status.pending_backup_step is not None
+                    or stored.job.model != specification.job.model
                 ):
                     client.update_job(status.job_id, specification)
                 return client.resume_job(status.job_id)

@@ -7,6 +7,7 @@ from pathlib import Path
 from urllib.parse import unquote
 
 from soapstone.spec.errors import InputError
+from soapstone.spec.input_files import iterate_input_files
 from soapstone.spec.job import Job
 
 # fsspec chains file systems at "::", and servers differ in how they read the others.
@@ -87,13 +88,7 @@ def describe_refusal(url: str, roots: Sequence[str]) -> str:
 
 def iterate_job_urls(job: Job) -> Iterator[tuple[str, str]]:
     """Yield the job file's key and the URL of everything that nodes read or write for `job`."""
-    for key, dataset in (("data.paths", job.data), ("data.validation_paths", job.validation)):
-        for item in dataset.files if dataset else ():
-            yield from ((key, file.url) for file in (item.file, item.index) if file)
-    yield from (("model.init_from", file.url) for file in job.model.weights)
-    if (state := job.initial_state) is not None:
-        files = (*state.weights, *state.first_moment, *state.second_moment)
-        yield from (("--resume-from", file.url) for file in files)
+    yield from ((key, file.url) for key, file in iterate_input_files(job))
     if job.checkpoint.backup_url is not None:
         yield "checkpoint.backup_url", job.checkpoint.backup_url
         # Only a backup makes a node read the tokenizer. `bytes` is the built-in one.

@@ -12,7 +12,8 @@ from typing import IO, NamedTuple
 import msgspec
 import numpy as np
 
-from soapstone.data.files import expand_pattern, read_status, refuse_unreadable_files
+from soapstone.data.files import expand_pattern, join_url, read_status, refuse_unreadable_files
+from soapstone.data.hub import locate_source
 from soapstone.data.indexes import (
     MEGATRON_DTYPES,
     MEGATRON_HEADER,
@@ -20,10 +21,18 @@ from soapstone.data.indexes import (
     get_megatron_index_url,
 )
 from soapstone.data.parallel import map_in_processes
-from soapstone.data.text import CLAUSE_ENDS, TextBlock, read_text_blocks
+from soapstone.data.roots import is_url
+from soapstone.data.text import CLAUSE_ENDS, TextBlock, TextOptions, read_text_blocks
+from soapstone.data.text_formats import TextFormat
 from soapstone.data.token_source import Tokens
 from soapstone.data.tokenizer import TextEncoder, load_encoder
-from soapstone.spec.errors import InputError, refuse_unwritable
+from soapstone.data.tokenizer_files import (
+    BYTES_TOKENIZER,
+    CONFIG_NAME,
+    list_tokenizer_files,
+    resolve_tokenizer,
+)
+from soapstone.spec.errors import InputError, refuse_unwritable, warn_user
 
 _BATCH_BYTES = 1 << 20
 _MIN_PARALLEL_BYTES = 1 << 23
@@ -31,7 +40,10 @@ _DUMMY_WORD = "a"
 
 
 class TokenizeResult(msgspec.Struct, frozen=True):
-    """What was written. `eos_token_id` ends each document, if the tokenizer has one."""
+    """What was written. `eos_token_id` ends each document, if the tokenizer has one.
+
+    `bos_token_id` starts each document, if set. `skipped_count` documents were invalid.
+    """
 
     path: str
     dtype: str
@@ -39,6 +51,8 @@ class TokenizeResult(msgspec.Struct, frozen=True):
     document_count: int
     vocabulary_size: int
     eos_token_id: int | None
+    bos_token_id: int | None
+    skipped_count: int
 
 
 class _Sequences(NamedTuple):
@@ -48,6 +62,7 @@ class _Sequences(NamedTuple):
     lengths: Tokens
     ends_document: list[bool]
     input_bytes: int
+    skip_reasons: list[str]
 
 
 class _MegatronWriter:
@@ -84,19 +99,29 @@ def tokenize_files(
     tokenizer: str,
     output: Path | str,
     *,
-    text_key: str = "text",
+    text_key: str | None = None,
+    text_format: TextFormat | None = None,
+    adds_bos: bool | None = None,
+    skips_invalid: bool = False,
     report_progress: Callable[[int, int], None] | None = None,
 ) -> TokenizeResult:
     """Write the tokens of the files that `patterns` name to `output`, and its index beside it.
 
     A text file is one document, and so is the `text_key` of each line of a JSON Lines file.
-    `report_progress` receives the input bytes done and their total.
+    With `adds_bos` None, the tokenizer decides. `skips_invalid` counts invalid documents instead
+    of refusing them. `report_progress` receives the input bytes done and their total.
     """
     output = Path(output).absolute()
     urls = [url for pattern in patterns for url in expand_pattern(pattern)]
-    if output.suffix == ".idx" or output.is_dir() or str(output) in urls:
-        raise InputError(f"output {output} is a directory, an index or an input; name a .bin file")
-    encoder = load_encoder(tokenizer)
+    tokenizer_urls = []
+    if tokenizer != BYTES_TOKENIZER:
+        tokenizer = resolve_tokenizer(locate_source(tokenizer), "tokenizer")
+        names = (CONFIG_NAME, *list_tokenizer_files(tokenizer))
+        tokenizer_urls = [join_url(tokenizer, name) for name in names]
+    _check_output(output, urls + tokenizer_urls)
+    encoder = load_encoder(tokenizer, adds_bos)
+    options = TextOptions(text_format, text_key, skips_invalid)
+    skipped_count = 0
     dtype = "uint16" if encoder.vocabulary_size <= 1 << 16 else "int32"
     with refuse_unwritable("output", output):
         output.parent.mkdir(parents=True, exist_ok=True)
@@ -107,15 +132,18 @@ def tokenize_files(
         ExitStack() as stack,
     ):
         total_bytes, done_bytes = sum(read_status(url).size_bytes for url in urls), 0
-        names = ("tokens", "index", "lengths", "offsets", "boundaries")
+        spool_names = ("tokens", "index", "lengths", "offsets", "boundaries")
         tokens, index, *spools = (
-            stack.enter_context(Path(temporary, n).open("w+b")) for n in names
+            stack.enter_context(Path(temporary, n).open("w+b")) for n in spool_names
         )
         writer = _MegatronWriter(tokens, spools, dtype)
-        blocks = (block for url in urls for block in read_text_blocks(url, text_key))
+        blocks = (block for url in urls for block in read_text_blocks(url, options))
         results = stack.enter_context(closing(_encode_blocks(blocks, total_bytes, encoder, dtype)))
         for sequences in results:
             writer.write_sequences(sequences)
+            if sequences.skip_reasons and not skipped_count:
+                warn_user(f"the first skipped document: {sequences.skip_reasons[0]}")
+            skipped_count += len(sequences.skip_reasons)
             done_bytes += sequences.input_bytes
             if report_progress:
                 report_progress(done_bytes, total_bytes)
@@ -129,8 +157,23 @@ def tokenize_files(
         writer.token_count,
         writer.document_count,
         encoder.vocabulary_size,
-        encoder.eos_token_id,
+        encoder.end_ids[-1] if encoder.end_ids else None,
+        encoder.start_ids[0] if encoder.start_ids else None,
+        skipped_count,
     )
+
+
+def _check_output(output: Path, input_urls: Sequence[str]) -> None:
+    """Only a token file and its index may be replaced, and neither if it is an input."""
+    if output.suffix == ".idx" or output.is_dir():
+        raise InputError(f"output {output} is a directory or an index; name a .bin file")
+    index_path = Path(get_megatron_index_url(str(output)))
+    for path in filter(Path.exists, (output, index_path)):
+        if any(not is_url(url) and Path(url).exists() and path.samefile(url) for url in input_urls):
+            raise InputError(f"output {path} is an input, and would be lost; name another file")
+    has_content = output.exists() and (output.stat().st_size > 0 or not output.is_file())
+    if has_content and output.suffix != ".bin" and not index_path.exists():
+        raise InputError(f"output {output} exists and is not a token file; name a .bin file")
 
 
 def _encode_blocks(
@@ -161,29 +204,37 @@ def _group_blocks(blocks: Iterable[TextBlock]) -> Iterator[list[TextBlock]]:
 
 
 def _encode_batch(batch: list[TextBlock], encoder: TextEncoder, dtype: str) -> _Sequences:
-    """Return the ids of each piece, with EOS after the last piece of a document.
+    """Return the ids of each piece, with the encoder's special ids around each document.
 
     Some tokenizers mark the start of a text, so a piece that continues a document is encoded
     after a dummy word, whose ids are then dropped.
     """
-    pieces = [piece for block in batch for piece in block.list_pieces()]
+    parsed_blocks = [block.parse() for block in batch]
+    pieces = [piece for parsed in parsed_blocks for piece in parsed.pieces]
     texts = [
         piece.text
         if piece.starts_document or not piece.text.startswith((" ", *CLAUSE_ENDS))
         else _DUMMY_WORD + piece.text
         for piece in pieces
     ]
-    dummy_ids, *sequences = encoder.encode_texts([_DUMMY_WORD, *texts])
+    dummy_word = "" if all(piece.starts_document for piece in pieces) else _DUMMY_WORD
+    dummy_ids, *sequences = encoder.encode_texts([dummy_word, *texts])
     for index, piece in enumerate(pieces):
         if len(texts[index]) != len(piece.text):
             sequences[index] = sequences[index][len(dummy_ids) :]
     tokens = np.concatenate(sequences or [dummy_ids[:0]]).astype(dtype)
     lengths = np.array([len(sequence) for sequence in sequences], np.int64)
     ends_document = [piece.ends_document for piece in pieces]
-    if encoder.eos_token_id is not None and pieces:
-        tokens = np.insert(tokens, np.cumsum(lengths)[ends_document], encoder.eos_token_id)
+    starts_document = [piece.starts_document for piece in pieces]
+    for token_id in reversed(encoder.start_ids) if pieces else ():
+        tokens = np.insert(tokens, (np.cumsum(lengths) - lengths)[starts_document], token_id)
+        lengths += starts_document
+    for token_id in encoder.end_ids if pieces else ():
+        tokens = np.insert(tokens, np.cumsum(lengths)[ends_document], token_id)
         lengths += ends_document
-    return _Sequences(tokens, lengths, ends_document, sum(block.input_bytes for block in batch))
+    input_bytes = sum(block.input_bytes for block in batch)
+    skip_reasons = [reason for parsed in parsed_blocks for reason in parsed.skip_reasons]
+    return _Sequences(tokens, lengths, ends_document, input_bytes, skip_reasons)
 
 
 def _publish_files(tokens: IO[bytes], index: IO[bytes], output: Path) -> None:

@@ -1,122 +1,159 @@
-"""Locate and load tokenizers, and copy them into exports."""
+"""Turn text into the ids that Transformers gives, and prepare tokenizers for exports."""
 
+import functools
 import json
 from collections.abc import Callable, Sequence
-from pathlib import Path
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.data.files import exists, read_file, read_json_object
-from soapstone.data.hub import resolve_directory
-from soapstone.spec.errors import InputError
-
-BYTES_TOKENIZER = "bytes"
-"""The built-in tokenizer: an id is a UTF-8 byte, and the NUL byte ends a document."""
+from soapstone.data.tokenizer_files import (
+    BYTES_TOKENIZER,
+    CONFIG_NAME,
+    PIPELINE_NAME,
+    SETTINGS_NAME,
+    Files,
+    encode_class_keys,
+    read_tokenizer_files,
+)
+from soapstone.data.tokenizer_process import (
+    LoadedTokenizer,
+    build_generic_files,
+    load_with_transformers,
+)
+from soapstone.spec.errors import InputError, prefix_errors
 
 BYTES_EOS_TOKEN_ID = 0
-_END_OF_TEXT = "<|endoftext|>"
-
-TOKENIZER_FILES = (
-    "tokenizer.json",
-    "tokenizer_config.json",
-    "tokenizer.model",
-    "special_tokens_map.json",
-    "added_tokens.json",
-    "chat_template.jinja",
-    "vocab.json",
-    "merges.txt",
-)
+BYTES_VOCABULARY_SIZE = 256
+_CONVENTIONAL_EOS_TOKENS = ("<|endoftext|>", "</s>")
+_VOCABULARY_FILES = (PIPELINE_NAME, "vocab.json", "vocab.txt")
 
 
 class TextEncoder(NamedTuple):
-    """Turns texts into ids, without adding special tokens."""
+    """`encode_texts` adds no special tokens. `start_ids` and `end_ids` enclose each document."""
 
     encode_texts: Callable[[Sequence[str]], list[NDArray[np.integer]]]
     vocabulary_size: int
-    eos_token_id: int | None
+    start_ids: tuple[int, ...]
+    end_ids: tuple[int, ...]
 
 
-def list_tokenizer_files(directory: str) -> list[str]:
-    """Return the names of the tokenizer files in `directory`."""
-    return [name for name in TOKENIZER_FILES if exists(f"{directory}/{name}")]
+class ExportedTokenizer(NamedTuple):
+    """The `files` for an export. `vocabulary_size` is unknown for a SentencePiece model alone."""
+
+    files: Files
+    vocabulary_size: int | None
 
 
-def resolve_tokenizer(name: str, key: str) -> str:
-    """Return `bytes`, or the directory of the tokenizer `name`, which is the value of `key`."""
-    if name == BYTES_TOKENIZER:
-        return name
-    directory = resolve_directory(name.removesuffix("/tokenizer.json"), key, TOKENIZER_FILES)
-    if not list_tokenizer_files(directory):
-        raise InputError(f"{key} = {name!r} holds no tokenizer files, such as tokenizer.json")
-    return directory
+def prepare_export(files: Files, config: dict[str, Any]) -> ExportedTokenizer:
+    """Return files that give the ids of `files` beside `config`: the same ones, if they do."""
+    return _prepare_export(tuple(files.items()), encode_class_keys(config))
 
 
-def write_tokenizer(tokenizer: str, output_directory: Path) -> None:
-    """Write the files of a resolved `tokenizer`, which AutoTokenizer then loads."""
-    if tokenizer != BYTES_TOKENIZER:
-        names = list_tokenizer_files(tokenizer)
-        if not names:
-            raise InputError(f"model.tokenizer = {tokenizer!r} no longer holds tokenizer files")
-        for name in names:
-            (output_directory / name).write_bytes(read_file(f"{tokenizer}/{name}"))
-        return
-    _build_bytes_tokenizer().save(str(output_directory / "tokenizer.json"))
-    settings = {"tokenizer_class": "PreTrainedTokenizerFast", "eos_token": _END_OF_TEXT}
-    (output_directory / "tokenizer_config.json").write_text(json.dumps(settings, indent=2))
+@functools.lru_cache(maxsize=1)  # Resolving a job and then storing its files need the same result.
+def _prepare_export(items: tuple[tuple[str, bytes], ...], config: bytes) -> ExportedTokenizer:
+    unchanged = {name: content for name, content in items if name != CONFIG_NAME}
+    if not any(name in unchanged for name in _VOCABULARY_FILES):
+        return ExportedTokenizer(unchanged, None)
+    with prefix_errors("Transformers cannot load the tokenizer"):
+        loaded = load_with_transformers(dict(items), config)
+    return ExportedTokenizer(loaded.export_files or unchanged, loaded.vocabulary_size)
 
 
-def _build_bytes_tokenizer() -> Any:
-    """Return byte-level BPE without merges: the one form that every family's class accepts."""
+def build_bytes_files(family: str) -> Files:
+    """Return the built-in tokenizer as byte-level BPE without merges, for a model of `family`."""
     from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
     # A printable byte stands for itself; the others take the symbols above U+00FF in order.
     alphabet = sorted(pre_tokenizers.ByteLevel.alphabet())
     substitutes = (symbol for symbol in alphabet if ord(symbol) > 255)
     symbols = [chr(value) if chr(value) in alphabet else next(substitutes) for value in range(256)]
-    symbols[BYTES_EOS_TOKEN_ID] = _END_OF_TEXT
+    # Any other spelling would be one id in Transformers, and several bytes in `tokenize`.
+    eos_token = chr(BYTES_EOS_TOKEN_ID)
+    symbols[BYTES_EOS_TOKEN_ID] = eos_token
     tokenizer = Tokenizer(models.BPE({symbol: value for value, symbol in enumerate(symbols)}, []))
     tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
     tokenizer.decoder = decoders.ByteLevel()
-    return tokenizer
+    settings = {"eos_token": eos_token, "model_input_names": ["input_ids", "attention_mask"]}
+    return build_generic_files(tokenizer.to_str(pretty=True), settings, family)
 
 
-def load_encoder(name: str) -> TextEncoder:
-    """Load the tokenizer `name`: `bytes`, a directory with `tokenizer.json`, or a hub id."""
-    if name == BYTES_TOKENIZER:
+def load_encoder(directory: str, adds_bos: bool | None = None) -> TextEncoder:
+    """Load `bytes` or the tokenizer in `directory`. With `adds_bos` None, the tokenizer decides."""
+    if directory == BYTES_TOKENIZER:
+        if adds_bos:
+            raise InputError(f"--bos: the tokenizer {BYTES_TOKENIZER} has no BOS token")
         return TextEncoder(
             lambda texts: [np.frombuffer(text.encode(), np.uint8) for text in texts],
-            256,
-            BYTES_EOS_TOKEN_ID,
+            BYTES_VOCABULARY_SIZE,
+            (),
+            (BYTES_EOS_TOKEN_ID,),
         )
     from tokenizers import Tokenizer
 
-    directory = resolve_tokenizer(name, "tokenizer")
-    content = read_file(f"{directory}/tokenizer.json")
-    try:
-        tokenizer = Tokenizer.from_str(content.decode("utf-8-sig"))
-    except Exception as error:  # The tokenizers library raises no narrower type.
-        raise InputError(f"{directory}/tokenizer.json is not a tokenizer: {error}") from error
-    tokenizer.no_truncation()
-    tokenizer.no_padding()
+    files = read_tokenizer_files(directory)
+    if not any(name in files for name in _VOCABULARY_FILES):
+        raise InputError(f"{directory} has no {PIPELINE_NAME}; save it again with Transformers")
+    with prefix_errors(f"{directory} is not a tokenizer that Transformers loads"):
+        loaded = load_with_transformers(files)
+    _check_eos_token(directory, files)
+    tokenizer = Tokenizer.from_str(loaded.pipeline)
+    tokenizer.encode_special_tokens = loaded.splits_special_tokens
 
     def encode_texts(texts: Sequence[str]) -> list[NDArray[np.integer]]:
-        encodings = tokenizer.encode_batch_fast(texts, add_special_tokens=False)
+        try:
+            encodings = tokenizer.encode_batch_fast(texts, add_special_tokens=False)
+        except Exception as error:  # The tokenizers library raises no narrower type.
+            raise InputError(f"the tokenizer {directory} cannot encode the text: {error}") from None
         return [np.array(encoding.ids, np.int32) for encoding in encodings]
 
-    vocabulary = tokenizer.get_vocab()
-    vocabulary_size = max(vocabulary.values(), default=0) + 1
-    return TextEncoder(encode_texts, vocabulary_size, _find_eos_token_id(directory, vocabulary))
+    start_ids, end_ids = _find_enclosing_ids(tokenizer, loaded)
+    if adds_bos and not start_ids:
+        if loaded.bos_token_id is None:
+            raise InputError(f"--bos: the tokenizer {directory} has no bos_token")
+        start_ids = (loaded.bos_token_id,)
+    start_ids = () if adds_bos is False else start_ids
+    vocabulary_size = max(loaded.vocabulary_size - 1, 0, *start_ids, *end_ids) + 1
+    return TextEncoder(encode_texts, vocabulary_size, start_ids, end_ids)
 
 
-def _find_eos_token_id(directory: str, vocabulary: dict[str, int]) -> int | None:
-    """Return the id of the configured `eos_token`, or else of a conventional one."""
-    urls = [f"{directory}/tokenizer_config.json", f"{directory}/special_tokens_map.json"]
-    for url in filter(exists, urls):
-        if entry := read_json_object(url).get("eos_token"):
-            token = entry.get("content") if isinstance(entry, dict) else entry
-            if not isinstance(token, str) or token not in vocabulary:
-                raise InputError(f"{url}: eos_token = {token!r} is not a token of tokenizer.json")
-            return vocabulary[token]
-    return vocabulary.get(_END_OF_TEXT, vocabulary.get("</s>"))
+def _find_enclosing_ids(
+    tokenizer: Any, loaded: LoadedTokenizer
+) -> tuple[tuple[int, ...], tuple[int, ...]]:
+    """Return the ids that the post-processor adds before and after a text, and EOS after them."""
+    from tokenizers import Tokenizer, models
+
+    probe = tokenizer.post_process(Tokenizer(models.WordLevel({"a": 0}, "a")).encode("a"))
+    index = probe.special_tokens_mask.index(0)
+    end_ids = probe.ids[index + 1 :]
+    candidates = (loaded.eos_token_id, *map(tokenizer.token_to_id, _CONVENTIONAL_EOS_TOKENS))
+    eos_token_id = next((token_id for token_id in candidates if token_id is not None), None)
+    if eos_token_id is not None and end_ids[-1:] != [eos_token_id]:
+        end_ids.append(eos_token_id)
+    return tuple(probe.ids[:index]), tuple(end_ids)
+
+
+def _check_eos_token(directory: str, files: Files) -> None:
+    """Transformers gives a misspelled `eos_token` a new id, which would end every document."""
+    from tokenizers import Tokenizer
+
+    if PIPELINE_NAME not in files:
+        return
+    names = (SETTINGS_NAME, "special_tokens_map.json", "added_tokens.json")
+    with_decoder = b'"added_tokens_decoder"' in files.get(SETTINGS_NAME, b"")
+    tables = {
+        name: json.loads(files.get(name, b"{}")) for name in names[: 1 if with_decoder else 3]
+    }
+    added_tokens = tables[SETTINGS_NAME].get("added_tokens_decoder", {}).values()
+    declared = {*tables.pop("added_tokens.json", ()), *(t.get("content") for t in added_tokens)}
+    for name, table in tables.items():
+        entry = table.get("eos_token")
+        token = entry.get("content") if isinstance(entry, dict) else entry
+        if token and token not in declared:
+            if Tokenizer.from_buffer(files[PIPELINE_NAME]).token_to_id(token) is None:
+                raise InputError(
+                    f"{directory}/{name}: eos_token = {token!r} is not a token of {PIPELINE_NAME} "
+                    "or of added_tokens_decoder"
+                )
+            declared.add(token)

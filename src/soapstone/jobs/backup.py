@@ -1,7 +1,6 @@
 """Full-state backups: a model directory, the two Adam moments in the same format, and the job."""
 
 from collections.abc import Callable
-from contextlib import ExitStack
 from functools import partial
 from pathlib import Path
 from typing import Literal, NamedTuple
@@ -11,19 +10,27 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from soapstone.atomic_files import sync_path, write_json
+from soapstone.atomic_files import write_json
+from soapstone.data.files import get_absolute_url, join_url
+from soapstone.data.fingerprints import Check, freeze_file
+from soapstone.data.roots import is_url
+from soapstone.data.tokenizer_files import Files, read_json_text
 from soapstone.graph.graph import Chunk, Graph
-from soapstone.models.config import read_model
-from soapstone.models.export import stage_model
+from soapstone.models.architecture import parse_architecture
+from soapstone.models.config import list_weight_urls
+from soapstone.models.export import write_small_files, write_tensors
+from soapstone.models.export_layout import (
+    MANIFEST_NAME,
+    OPTIMIZER_NAME,
+    PART_DIRECTORIES,
+    check_model_target,
+    is_backup,
+)
+from soapstone.models.publishing import complete_interrupted_export, stage_directory
+from soapstone.models.weights import check_checkpoint
 from soapstone.spec.errors import InputError
+from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import InitialState, InputFile, Job
-
-MANIFEST_NAME = "state.json"
-PART_DIRECTORIES = {
-    "weights": ".",
-    "first_moment": "optimizer/first_moment",
-    "second_moment": "optimizer/second_moment",
-}
 
 PartReader = Callable[[Chunk, str], NDArray[np.float32]]
 """Returns one field of a chunk's `ChunkState`, by name."""
@@ -47,44 +54,74 @@ class Backup(NamedTuple):
 
 
 def write_backup(
-    manifest: Manifest, graph: Graph, read_part: PartReader, directory: Path, thread_count: int = 1
+    manifest: Manifest,
+    graph: Graph,
+    read_part: PartReader,
+    directory: Path,
+    thread_count: int = 1,
+    tokenizer_files: Files | None = None,
 ) -> None:
     """Write the full state that `manifest` describes. `directory` also loads as a model.
 
-    A backup that `directory` already holds stays complete until the whole state has been read.
+    It replaces a model, or a backup of the same job, as a whole.
     """
     job = manifest.job
-    job_without_tokenizer = replace(job, model=replace(job.model, tokenizer=None))
-    with ExitStack() as staged_parts:
+    with stage_directory(directory, partial(_check_backup_target, job)) as staging:
+        write_small_files(job, staging, tokenizer_files)
+        (staging / OPTIMIZER_NAME).mkdir()
         for part, relative_path in PART_DIRECTORIES.items():
             read_weights = partial(lambda part, chunk: read_part(chunk, part), part)
-            part_job = job if part == "weights" else job_without_tokenizer
-            part_directory = directory / relative_path
-            staged_parts.enter_context(
-                stage_model(
-                    part_job, graph, read_weights, part_directory, thread_count=thread_count
-                )
+            part_directory = staging / relative_path
+            part_directory.mkdir(exist_ok=True)
+            write_tensors(job, graph, read_weights, part_directory, thread_count=thread_count)
+        write_json(staging / MANIFEST_NAME, manifest)
+
+
+def _check_backup_target(job: Job, directory: Path) -> None:
+    if is_backup(directory):
+        old = read_manifest(str(directory))
+        if compute_job_fingerprint(old.job) != compute_job_fingerprint(job):
+            raise InputError(
+                f"{directory} holds a backup of step {old.step} of another job, {old.job.name!r}; "
+                "choose another directory, or remove the backup first"
             )
-        (directory / MANIFEST_NAME).unlink(missing_ok=True)
-        sync_path(directory)
-    write_json(directory / MANIFEST_NAME, manifest)
+        return
+    check_model_target(directory)
+    for path in (*directory.glob(MANIFEST_NAME), *directory.glob(f"{OPTIMIZER_NAME}/*")):
+        if str(path.relative_to(directory)) not in PART_DIRECTORIES.values():
+            raise InputError(
+                f"{path} is not part of a backup, and would be lost; choose another directory"
+            )
 
 
-def read_backup(directory: Path) -> Backup:
-    """Return the backup in `directory`. Workers check its digest when they load it."""
-    path = directory / MANIFEST_NAME
+def read_backup(location: Path | str) -> Backup:
+    """Return the backup in a directory or at a URL. Workers check its digest when they load it."""
+    directory = get_absolute_url(str(location)).rstrip("/")
+    if not is_url(directory):
+        complete_interrupted_export(Path(directory))
+    manifest = read_manifest(directory)
+    files = {
+        part: _freeze_part(manifest.job, directory if name == "." else join_url(directory, name))
+        for part, name in PART_DIRECTORIES.items()
+    }
+    return Backup(manifest.job, manifest.step, InitialState(**files, digest=manifest.digest))
+
+
+def read_manifest(directory: str) -> Manifest:
+    """Return the manifest of the backup at the absolute path or URL `directory`."""
     try:
-        manifest = msgspec.json.decode(path.read_text("utf-8-sig"), type=Manifest)
-    except (OSError, ValueError) as error:
+        text = read_json_text(join_url(directory, MANIFEST_NAME))
+        return msgspec.json.decode(text, type=Manifest)
+    except (InputError, ValueError, RecursionError) as error:
         raise InputError(
             f"{directory} is neither a directory of `train` nor a complete `export --full-state`: "
             f"{MANIFEST_NAME}: {error}"
         ) from None
-    files = {part: _freeze_part(directory / name) for part, name in PART_DIRECTORIES.items()}
-    return Backup(manifest.job, manifest.step, InitialState(**files, digest=manifest.digest))
 
 
-def _freeze_part(directory: Path) -> tuple[InputFile, ...]:
+def _freeze_part(job: Job, directory: str) -> tuple[InputFile, ...]:
     """The backup's digest covers every byte, so a copy may have any timestamps."""
-    files = read_model(init_from=str(directory.absolute())).weights
-    return tuple(replace(file, version=None, content_hash=None) for file in files)
+    urls = list_weight_urls(directory, directory, "--resume-from")
+    files = tuple(replace(freeze_file(url, Check.VERSION).frozen, version=None) for url in urls)
+    check_checkpoint(parse_architecture(job.model.config), files)
+    return files

@@ -23,6 +23,7 @@ def list_changes(old: Job, new: Job) -> list[Change]:
     """Return every difference that can alter a result. Files are compared by content."""
     changes = [
         *_compare_values(_get_training_values(old), _get_training_values(new)),
+        *_list_start_changes(old, new),
         *list_model_changes(old, new),
         *_compare_values(_get_file_values(old.data), _get_file_values(new.data)),
         *list_layout_changes(old, new),
@@ -55,6 +56,21 @@ def format_changes(changes: Iterable[Change]) -> str:
 def _compare_values(old: Mapping[str, object], new: Mapping[str, object]) -> list[Change]:
     keys = [key for key in {**old, **new} if old.get(key) != new.get(key)]
     return [Change(key, old.get(key), new.get(key)) for key in keys]
+
+
+def _list_start_changes(old: Job, new: Job) -> list[Change]:
+    """Compare the hashes of the initial states, where both jobs have them."""
+
+    def get_hashes(job: Job) -> dict[str, object]:
+        hashes = [file.content_hash for file in job.model.weights if file.content_hash]
+        state = job.initial_state
+        return {
+            "content of model.init_from": " ".join(hashes),
+            "digest of --resume-from": state and state.digest,
+        }
+
+    changes = _compare_values(get_hashes(old), get_hashes(new))
+    return [change for change in changes if change.old and change.new]
 
 
 def _get_training_values(job: Job) -> dict[str, object]:

@@ -10,9 +10,17 @@ from soapstone.data.fingerprints import accept_version, describe_unconfirmed_cha
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Dataset, InputFile, Job
 
+_DATA_REMEDY = "Restore it, or continue on the changed data as a new job, with --resume-from"
+_WEIGHTS_REMEDY = "Other initial weights start a new job, so choose another --output"
+
 
 def check_same_files(old: Job, new: Job, accepts_timestamps: bool) -> None:
-    """Refuse the changes of token files that their fingerprints do not show."""
+    """Refuse the changes of input files that their fingerprints do not show."""
+    for old_file, new_file in zip(old.model.weights, new.model.weights, strict=False):
+        if old_file.fingerprint == new_file.fingerprint:  # Otherwise `list_changes` reports it.
+            _check_same_content("model.init_from", old_file, new_file, _WEIGHTS_REMEDY)
+            if old_file != new_file and old_file.content_hash is None and not accepts_timestamps:
+                _check_same_status(old_file, new_file)
     for key, old_data, new_data in (
         ("data.paths", old.data, new.data),
         ("data.validation_paths", old.validation, new.validation),
@@ -27,22 +35,19 @@ def check_same_files(old: Job, new: Job, accepts_timestamps: bool) -> None:
             )
             if old_file.fingerprint != new_file.fingerprint and not is_same_name:
                 return  # `list_changes` reports it, with the job's other changes.
-            _check_same_content(key, old_file, new_file)
+            _check_same_content(key, old_file, new_file, _DATA_REMEDY)
             if old_file.content_hash is None and not accepts_timestamps:
                 _check_same_status(old_file, new_file)
 
 
-def _check_same_content(key: str, old: InputFile, new: InputFile) -> None:
+def _check_same_content(key: str, old: InputFile, new: InputFile, remedy: str) -> None:
     with refuse_unreadable_files():
         is_same = old.fingerprint == new.fingerprint and (
             old.content_hash is None
             or old.content_hash == (new.content_hash or hash_file(new.url, new.size_bytes)[0])
         )
     if not is_same:
-        raise InputError(
-            f"{key}: the content of {new.url} has changed since submission. Restore it, or "
-            "continue on the changed data as a new job, with --resume-from"
-        )
+        raise InputError(f"{key}: the content of {new.url} has changed since submission. {remedy}")
 
 
 def _check_same_status(old: InputFile, new: InputFile) -> None:

@@ -2,31 +2,27 @@
 
 import glob
 import os
-import re
 from collections.abc import Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from soapstone.data.dataset import freeze_dataset
-from soapstone.data.files import get_absolute_url
-from soapstone.data.hub import is_hub_id
+from soapstone.data.locations import join_path, locate_file
 from soapstone.data.roots import is_url
 from soapstone.data.selection import Selection, find_stored_files, select_files
-from soapstone.data.tokenizer import BYTES_TOKENIZER
 from soapstone.jobs.compare import format_changes, list_model_changes
 from soapstone.jobs.continuation import continue_order
 from soapstone.jobs.file_versions import check_same_files
 from soapstone.jobs.ineffective_keys import warn_of_ineffective_keys
 from soapstone.jobs.length import apply_length
+from soapstone.jobs.model_sources import resolve_model
 from soapstone.kernels.constants import ARITHMETIC_VERSION
-from soapstone.models.config import get_default_blocks, get_vocabulary_size, read_model
+from soapstone.models.config import get_default_blocks, get_vocabulary_size
 from soapstone.spec.errors import InputError, prefix_errors, refuse_invalid_unicode
 from soapstone.spec.job import Dataset, Job, Model
 from soapstone.spec.job_file import JobFile, normalize_skip_steps, read_job_file
 from soapstone.spec.settings import format_setting
-
-_MALFORMED_URL = re.compile(r"(\w+::)*[A-Za-z][\w+.-]*://")
 
 
 @refuse_invalid_unicode()
@@ -37,20 +33,25 @@ def resolve_job(
     origin: tuple[Job, int] | None = None,
     reads_data: bool = True,
     accepts_timestamps: bool = False,
+    reads_tokenizer: bool = True,
 ) -> Job:
     """Return the job that the file `path` describes, after the `key=value` `overrides`.
 
     `previous` is an earlier resolution of the same job, whose defaults and starting point are
     kept. Otherwise, with `origin` (a job and a step), the job continues from that step.
     Without `reads_data`, the job has no token files and can only be planned.
-    With `accepts_timestamps`, token files may have other versions than those of `previous`.
+    Without `reads_tokenizer`, it has no tokenizer, which only exports need.
+    With `accepts_timestamps`, input files may have other versions than those of `previous`.
     """
     file = read_job_file(path, overrides)
     if not reads_data and file.epochs is not None:
         raise InputError(f"{path}: epochs = {file.epochs} needs the data; use --set steps=N")
+    pinned = previous or (origin[0] if origin else None)
     with prefix_errors(path):
+        pinned_model = pinned.model if pinned else None
+        model = resolve_model(path.absolute().parent, file, pinned_model, reads_tokenizer)
         selection = _select_token_files(path, file, previous) if reads_data else None
-    job = _build_job(path, file, previous or (origin[0] if origin else None), selection)
+    job = _build_job(path, file, model, pinned, selection)
     with prefix_errors(path):
         if previous is not None:
             check_same_files(previous, job, accepts_timestamps)
@@ -70,11 +71,12 @@ def _select_token_files(path: Path, file: JobFile, previous: Job | None) -> Sele
     return stored or select_files(training, validation)
 
 
-def _build_job(path: Path, file: JobFile, pinned: Job | None, selection: Selection | None) -> Job:
+def _build_job(
+    path: Path, file: JobFile, model: Model, pinned: Job | None, selection: Selection | None
+) -> Job:
     """Return the job from step 0, with a length of one step."""
     directory = path.absolute().parent
     with prefix_errors(path):
-        model = _read_model(directory, file)
         token_block, feature_block = get_default_blocks(model.config, file.data.sequence_length)
     if pinned is not None:
         feature_block = pinned.feature_block
@@ -98,7 +100,7 @@ def _build_job(path: Path, file: JobFile, pinned: Job | None, selection: Selecti
             )
 
     validation_paths = file.data.validation_paths
-    backup_url = file.checkpoint.backup_url and _resolve_path(directory, file.checkpoint.backup_url)
+    backup_url = file.checkpoint.backup_url and locate_file(file.checkpoint.backup_url, directory)
     return Job(
         name=file.name or path.stem,
         seed=file.seed,
@@ -119,41 +121,12 @@ def _build_job(path: Path, file: JobFile, pinned: Job | None, selection: Selecti
     )
 
 
-def _read_model(directory: Path, file: JobFile) -> Model:
-    def resolve_name(name: str) -> str:
-        path = _resolve_path(directory, name)
-        return name if is_hub_id(name) and not Path(path).exists() else path
-
-    config, init_from, tokenizer = file.model.config, file.model.init_from, file.model.tokenizer
-    return read_model(
-        config and _resolve_path(directory, config),
-        init_from and resolve_name(init_from),
-        tokenizer if tokenizer in (None, BYTES_TOKENIZER) else resolve_name(str(tokenizer)),
-        file.data.full_hash,
-    )
-
-
-def _resolve_path(directory: Path, name: str) -> str:
-    url = name if is_url(name) else get_absolute_url(_join_path(directory, name))
-    url.encode()  # A job is stored as UTF-8, so other bytes fail here, before any work.
-    return url
-
-
 def _resolve_pattern(directory: Path, pattern: str) -> str:
     """Characters such as `[` in the name of `directory` are not part of the pattern."""
     if is_url(pattern):
         return pattern
     is_glob = glob.has_magic(pattern) and not os.path.lexists(directory / pattern)
-    return _join_path(Path(glob.escape(str(directory))) if is_glob else directory, pattern)
-
-
-def _join_path(directory: Path, name: str) -> str:
-    if _MALFORMED_URL.match(name):
-        raise InputError(f"{name!r}: a URL must start with one lowercase protocol, such as s3://")
-    try:
-        return str(directory / Path(name).expanduser())
-    except RuntimeError:
-        raise InputError(f"{name!r}: {name.partition('/')[0]} has no home directory") from None
+    return join_path(Path(glob.escape(str(directory))) if is_glob else directory, pattern)
 
 
 def _continue_from(job: Job, origin: Job, step: int) -> Job:

@@ -1,21 +1,40 @@
 """Resolve the `[model]` table of a job file, and the defaults that depend on the model."""
 
 from collections.abc import Mapping
+from pathlib import Path
 from typing import Any
 
-from soapstone.data.files import exists, read_json_object, read_status, refuse_unreadable_files
-from soapstone.data.fingerprints import choose_check, freeze_file
-from soapstone.data.hub import resolve_directory
-from soapstone.data.tokenizer import TOKENIZER_FILES, list_tokenizer_files, resolve_tokenizer
-from soapstone.models.architecture import Architecture, parse_architecture
-from soapstone.models.weights import match_tensors
-from soapstone.spec.errors import InputError
-from soapstone.spec.job import InputFile, Model
+from msgspec.structs import replace
 
-CONFIG_NAME = "config.json"
-WEIGHTS_NAME = "model.safetensors"
-WEIGHTS_INDEX_NAME = "model.safetensors.index.json"
+from soapstone.data.files import (
+    exists,
+    join_url,
+    read_json_object,
+    read_status,
+    refuse_unreadable_files,
+)
+from soapstone.data.fingerprints import choose_check, freeze_file
+from soapstone.data.hub import locate_source, resolve_directory
+from soapstone.data.locations import get_parent_url, locate_file
+from soapstone.data.tokenizer import BYTES_VOCABULARY_SIZE, ExportedTokenizer, prepare_export
+from soapstone.data.tokenizer_files import (
+    BYTES_TOKENIZER,
+    CONFIG_NAME,
+    TOKENIZER_PATTERNS,
+    Files,
+    read_json_text,
+    read_tokenizer_files,
+    resolve_tokenizer,
+)
+from soapstone.models.architecture import Architecture, parse_architecture
+from soapstone.models.export_layout import GENERATION_CONFIG_NAME, WEIGHTS_INDEX_NAME, WEIGHTS_NAME
+from soapstone.models.weights import check_checkpoint
+from soapstone.spec.attachments import hash_block, split_files
+from soapstone.spec.errors import InputError, prefix_errors
+from soapstone.spec.job import Model
+
 _MAX_BLOCK = 512
+_MAX_GENERATION_CONFIG_BYTES = 1 << 20
 
 
 def read_model(
@@ -30,46 +49,113 @@ def read_model(
     `init_from`, `config` replaces the checkpoint's own. The default tokenizer is the checkpoint's.
     With `full_hash`, every byte of the weights is hashed whatever their size.
     """
-    if init_from is not None:
-        patterns = [CONFIG_NAME, WEIGHTS_INDEX_NAME, *TOKENIZER_FILES]
-        directory = resolve_directory(init_from, "model.init_from", patterns)
-        config = config or f"{directory}/{CONFIG_NAME}"
-        if tokenizer is None and list_tokenizer_files(directory):
-            tokenizer = directory
-    if config is None:
-        raise InputError("the model table needs either config or init_from")
-    values = read_json_object(config)
-    architecture = parse_architecture(values, config)
-    weights: tuple[InputFile, ...] = ()
-    if init_from is not None:
-        weights = _freeze_weights(init_from, _list_weight_names(directory), full_hash)
-        with refuse_unreadable_files():
-            match_tensors(architecture, weights)
-    return Model(
-        values,
-        weights,
-        None if tokenizer is None else resolve_tokenizer(tokenizer, "model.tokenizer"),
+    model = freeze_model(locate_sources(config, init_from, tokenizer), full_hash)
+    return attach_tokenizer(model, *find_tokenizer(model))
+
+
+def locate_sources(
+    config: str | None, init_from: str | None, tokenizer: str | None, base_directory: Path = Path()
+) -> dict[str, str]:
+    """Return `Model.sources`, for paths that are relative to `base_directory`."""
+    if tokenizer is not None and tokenizer != BYTES_TOKENIZER:
+        tokenizer = locate_source(tokenizer, base_directory)
+    sources = {
+        "config": config and locate_file(config.removeprefix("file://"), base_directory),
+        "init_from": init_from and locate_source(init_from, base_directory),
+        "tokenizer": tokenizer,
+    }
+    return {key: source for key, source in sources.items() if source}
+
+
+def freeze_model(sources: dict[str, str], full_hash: bool) -> Model:
+    """Return the model of `sources`, without its tokenizer."""
+    if "init_from" not in sources:
+        if "config" not in sources:
+            raise InputError("the model table needs either config or init_from")
+        return Model(_read_config(sources["config"]), sources=sources)
+    patterns = [CONFIG_NAME, GENERATION_CONFIG_NAME, WEIGHTS_INDEX_NAME, *TOKENIZER_PATTERNS]
+    directory = resolve_directory(sources["init_from"], "model.init_from", patterns)
+    config = _read_config(sources.get("config") or join_url(directory, CONFIG_NAME))
+    urls = list_weight_urls(sources["init_from"], directory, "model.init_from")
+    with refuse_unreadable_files():
+        check = choose_check(sum(read_status(url).size_bytes for url in urls), full_hash)
+        generation_config = _read_generation_config(join_url(directory, GENERATION_CONFIG_NAME))
+    weights = tuple(freeze_file(url, check).frozen for url in urls)
+    check_checkpoint(parse_architecture(config), weights)
+    return Model(config, weights, generation_config=generation_config, sources=sources)
+
+
+def find_tokenizer(model: Model) -> tuple[str | None, Files]:
+    """Return `bytes`, None or the directory of the model's tokenizer, and its present files."""
+    source = model.sources.get("tokenizer")
+    if source == BYTES_TOKENIZER or not (source or model.weights):
+        return source, {}
+    if source is None:
+        directory = get_parent_url(model.weights[0].url)
+    else:
+        directory = resolve_tokenizer(source, "model.tokenizer")
+    files = read_tokenizer_files(directory)
+    return directory if files else None, files
+
+
+def attach_tokenizer(model: Model, directory: str | None, files: Files) -> Model:
+    """Return `model` with the result of `find_tokenizer`, which must fit its vocabulary."""
+    with prefix_errors(f"model.tokenizer = {directory!r}"):
+        if directory == BYTES_TOKENIZER:
+            exported = ExportedTokenizer({}, BYTES_VOCABULARY_SIZE)
+        else:
+            exported = prepare_export(files, model.config)
+        if (exported.vocabulary_size or 0) > (size := get_vocabulary_size(model.config)):
+            raise InputError(
+                f"the tokenizer has {exported.vocabulary_size} ids, more than the model's "
+                f"vocabulary of vocab_size = {size}; raise vocab_size, or name another tokenizer"
+            )
+    return replace(
+        model,
+        tokenizer=directory,
+        attachments=split_files(exported.files)[0],
+        tokenizer_hashes=hash_files(files),
     )
 
 
-def _freeze_weights(init_from: str, names: list[str], full_hash: bool) -> tuple[InputFile, ...]:
-    directory = resolve_directory(init_from, "model.init_from", names)
-    if missing := [name for name in names if not exists(f"{directory}/{name}")]:
-        raise InputError(f"model.init_from = {init_from!r} has no file {missing[0]}")
-    urls = [f"{directory}/{name}" for name in names]
-    with refuse_unreadable_files():
-        check = choose_check(sum(read_status(url).size_bytes for url in urls), full_hash)
-    return tuple(freeze_file(url, check).frozen for url in urls)
+def hash_files(files: Files) -> dict[str, str]:
+    """Return `Model.tokenizer_hashes` for `files`."""
+    return {name: hash_block(content) for name, content in files.items()}
+
+
+def _read_config(url: str) -> dict[str, Any]:
+    config = read_json_object(url)
+    parse_architecture(config, url)
+    return config
+
+
+def _read_generation_config(url: str) -> str | None:
+    if not exists(url):
+        return None
+    if (size_bytes := read_status(url).size_bytes) > _MAX_GENERATION_CONFIG_BYTES:
+        raise InputError(
+            f"{url} has {size_bytes} bytes; the limit is {_MAX_GENERATION_CONFIG_BYTES}"
+        )
+    return read_json_text(url)
+
+
+def list_weight_urls(source: str, directory: str, key: str) -> list[str]:
+    """Return the safetensors files in the `directory` of `source`, which is the value of `key`."""
+    names = _list_weight_names(directory)
+    directory = resolve_directory(source, key, names)
+    if missing := [name for name in names if not exists(join_url(directory, name))]:
+        raise InputError(f"{key} = {source!r} has no file {missing[0]}")
+    return [join_url(directory, name) for name in names]
 
 
 def _list_weight_names(directory: str) -> list[str]:
-    index_url = f"{directory}/{WEIGHTS_INDEX_NAME}"
-    if exists(f"{directory}/{WEIGHTS_NAME}") or not exists(index_url):
+    index_url = join_url(directory, WEIGHTS_INDEX_NAME)
+    if exists(join_url(directory, WEIGHTS_NAME)) or not exists(index_url):
         return [WEIGHTS_NAME]
     weight_map = read_json_object(index_url).get("weight_map")
     if not isinstance(weight_map, dict) or not all(isinstance(n, str) for n in weight_map.values()):
         raise InputError(f"{index_url}: weight_map must map tensor names to file names")
-    return sorted(set(weight_map.values()))
+    return sorted(set(weight_map.values())) or [WEIGHTS_NAME]
 
 
 def get_vocabulary_size(config: Mapping[str, Any]) -> int:

@@ -2,21 +2,24 @@
 
 import json
 import math
-import shutil
-import tempfile
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
-from soapstone.atomic_files import create_directory, sync_path
-from soapstone.data.tokenizer import write_tokenizer
+from soapstone.data.tokenizer_files import CONFIG_NAME, Files, write_files
 from soapstone.graph.graph import Graph
 from soapstone.models.architecture import parse_architecture
-from soapstone.models.config import CONFIG_NAME, WEIGHTS_INDEX_NAME, WEIGHTS_NAME
+from soapstone.models.attachments import collect_tokenizer
+from soapstone.models.export_layout import (
+    GENERATION_CONFIG_NAME,
+    WEIGHTS_INDEX_NAME,
+    WEIGHTS_NAME,
+    check_model_target,
+)
+from soapstone.models.publishing import stage_directory
 from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors
 from soapstone.models.tensor_writer import TensorWriter, WeightReader
-from soapstone.spec.errors import InputError, refuse_unwritable
+from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 
 MAX_SHARD_BYTES = 5 * 10**9
@@ -28,7 +31,6 @@ _CLASS_NAMES = {
     "mistral": "MistralForCausalLM",
     "qwen2": "Qwen2ForCausalLM",
 }
-_STAGING_PREFIX = ".export-"
 
 
 def write_model(
@@ -39,55 +41,40 @@ def write_model(
     dtype: str = "float32",
     max_shard_bytes: int = MAX_SHARD_BYTES,
     thread_count: int = 1,
+    tokenizer_files: Files | None = None,
 ) -> None:
     """Write the config, tokenizer and weights. `read_weights` is called once for each chunk.
 
-    `thread_count` threads call it, and memory holds about two tensors. `directory` is loadable only
-    when it is complete; a model that it already holds is replaced, and its other files stay.
+    `thread_count` threads call it, and memory holds about two tensors. A model that `directory`
+    already holds is replaced as a whole, and its other files stay.
     """
-    with stage_model(job, graph, read_weights, directory, dtype, max_shard_bytes, thread_count):
-        pass
+    if dtype not in _DTYPE_CODES:
+        raise InputError(f"dtype = {dtype!r} is not one of {', '.join(_DTYPE_CODES)}")
+    with stage_directory(Path(directory), check_model_target) as staging:
+        write_small_files(job, staging, tokenizer_files)
+        write_tensors(job, graph, read_weights, staging, dtype, max_shard_bytes, thread_count)
 
 
-@contextmanager
-def stage_model(
+def write_small_files(job: Job, directory: Path, tokenizer_files: Files | None) -> None:
+    """Write the generation config and `tokenizer_files` (None: read them from their source)."""
+    write_files(collect_tokenizer(job) if tokenizer_files is None else tokenizer_files, directory)
+    if job.model.generation_config is not None:
+        (directory / GENERATION_CONFIG_NAME).write_bytes(job.model.generation_config.encode())
+
+
+def write_tensors(
     job: Job,
     graph: Graph,
     read_weights: WeightReader,
-    directory: Path | str,
+    directory: Path,
     dtype: str = "float32",
     max_shard_bytes: int = MAX_SHARD_BYTES,
     thread_count: int = 1,
-) -> Iterator[None]:
-    """Like `write_model`, but `directory` changes only when the block ends without an error."""
-    if dtype not in _DTYPE_CODES:
-        raise InputError(f"dtype = {dtype!r} is not one of {', '.join(_DTYPE_CODES)}")
-    directory = Path(directory).absolute()
-    if directory.exists() and not directory.is_dir():
-        raise InputError(f"{directory} exists and is not a directory")
-    parent = directory if directory.exists() else directory.parent
-    with refuse_unwritable("directory", directory):
-        create_directory(parent)
-        temporary_directory = tempfile.TemporaryDirectory(prefix=_STAGING_PREFIX, dir=parent)
-    with temporary_directory as temporary:
-        staging = Path(temporary) / "model"
-        staging.mkdir()
-        if job.model.tokenizer is not None:
-            write_tokenizer(job.model.tokenizer, staging)
-        _write_json(staging / CONFIG_NAME, _build_config(job.model.config, dtype))
-        writer = TensorWriter(graph, read_weights, _DTYPE_CODES[dtype], thread_count)
-        _write_weights(job, graph, writer, staging, max_shard_bytes)
-        for path in (*staging.iterdir(), staging):
-            sync_path(path)
-        yield
-        _publish_directory(staging, directory)
-
-
-def remove_partial_exports(directory: Path) -> None:
-    """Remove what killed exports to `directory` left. No export may be running in its parent."""
-    for parent in (directory, directory.parent):
-        for path in parent.glob(f"{_STAGING_PREFIX}*"):
-            shutil.rmtree(path)
+) -> None:
+    """Write the config and the safetensors files into the staging `directory`."""
+    _write_json(directory / CONFIG_NAME, _build_config(job.model.config, dtype))
+    writer = TensorWriter(graph, read_weights, _DTYPE_CODES[dtype], thread_count)
+    _write_weights(job, graph, writer, directory, max_shard_bytes)
 
 
 def _build_config(config: dict[str, Any], dtype: str) -> dict[str, Any]:
@@ -131,18 +118,3 @@ def _group_shards(tensors: Sequence[StoredTensor], max_elements: int) -> list[li
         shards[-1].append(tensor)
         element_count += math.prod(tensor.shape)
     return shards
-
-
-def _publish_directory(staging: Path, directory: Path) -> None:
-    """Rename `staging` to `directory`, or move its files in, with the config last."""
-    if not directory.exists():
-        staging.rename(directory)
-        sync_path(directory.parent)
-        return
-    for name in (CONFIG_NAME, WEIGHTS_NAME, WEIGHTS_INDEX_NAME, "model-*-of-*.safetensors"):
-        for path in directory.glob(name):
-            path.unlink()
-    for path in sorted(staging.iterdir(), key=lambda path: path.name == CONFIG_NAME):
-        sync_path(directory)
-        path.replace(directory / path.name)
-    sync_path(directory)

@@ -14,6 +14,7 @@ from soapstone.data.parallel import run_in_order
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.models.stored_tensors import StoredTensor
 from soapstone.models.tensor_file import encode_header, encode_values, get_dtype
+from soapstone.spec.errors import InputError
 
 WeightReader = Callable[[Chunk], NDArray[np.float32]]
 
@@ -64,7 +65,15 @@ class TensorWriter:
         yield lambda: transposed
 
     def _convert_chunk(self, chunk: Chunk) -> NDArray[Any]:
-        return encode_values(self._read_weights(chunk), self._dtype_code)
+        values = self._read_weights(chunk)
+        try:
+            with np.errstate(over="raise"):
+                return encode_values(values, self._dtype_code)
+        except FloatingPointError:
+            raise InputError(
+                f"{chunk.parameter.name} has a magnitude of {np.abs(values).max():g}, which "
+                f"{self.dtype} cannot hold; export as bfloat16 or float32"
+            ) from None
 
     def _transpose_chunk(self, chunk: Chunk, columns: NDArray[Any]) -> None:
         band = self._convert_chunk(chunk).reshape(chunk.region.row_count, -1)

@@ -1,11 +1,12 @@
 """A job's initial weights: read by range from safetensors files, or drawn from the seed."""
 
+import math
 from collections.abc import Mapping, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.data.files import BLOCK_BYTES
+from soapstone.data.files import BLOCK_BYTES, refuse_unreadable_files
 from soapstone.data.fingerprints import FrozenFile
 from soapstone.graph.graph import Graph
 from soapstone.models.architecture import Architecture, parse_architecture
@@ -22,6 +23,7 @@ from soapstone.spec.job import InputFile, Job
 
 Floats = NDArray[np.float32]
 
+_MAX_SCANNED_BYTES = 1 << 30
 # Constants that older versions of Transformers saved beside the parameters.
 _BUFFER_SUFFIXES = (".attn.bias", ".attn.masked_bias", ".rotary_emb.inv_freq")
 
@@ -51,7 +53,7 @@ def _read_chunks(
     model: Architecture, files: Sequence[InputFile], graph: Graph, targets: Mapping[int, Floats]
 ) -> None:
     parameters = {parameter.name: parameter for parameter in graph.parameters}
-    for stored, source in match_tensors(model, files):
+    for stored, source in _match_tensors(model, files)[0]:
         bands, first_row = [], 0
         for parameter in (parameters[name] for name in stored.parameters):
             for number, _, region in graph.chunks_by_parameter[parameter]:
@@ -61,7 +63,7 @@ def _read_chunks(
             first_row += parameter.rows.size
         if not stored.is_transposed:
             for row, band in bands:
-                band[:] = source.read_rows(row, row + len(band))
+                band[:] = _read_finite_rows(source, row, row + len(band))
         elif bands:
             _read_transposed_bands(source, bands)
 
@@ -80,24 +82,54 @@ def _draw_weights(
             weights.reshape(len(rows), -1)[padding_index - rows.start] = 0
 
 
+def _read_finite_rows(tensor: FileTensor, start: int, stop: int) -> Floats:
+    """Return rows as float32. Refuse NaN, an infinity, and a float64 that rounds to one."""
+    stored = tensor.read_rows(start, stop)
+    with np.errstate(over="ignore"):
+        rows = stored.astype(np.float32, copy=False)
+    if not (is_finite := np.isfinite(rows)).all():
+        row, column = np.argwhere(~is_finite)[0].tolist()
+        index = [start + row, column][: len(tensor.shape)]
+        raise InputError(
+            f"{tensor.file.url}: {tensor.name}{index} = {stored[row, column]} is non-finite in "
+            "float32; start from an earlier checkpoint"
+        )
+    return rows
+
+
 def _list_row_blocks(tensor: FileTensor) -> list[tuple[int, int]]:
-    row_count, column_count = tensor.shape
-    block_rows = max(1, BLOCK_BYTES // (4 * column_count))
+    row_count = tensor.shape[0]
+    block_rows = max(1, BLOCK_BYTES // (4 * math.prod(tensor.shape[1:])))
     return [(row, min(row + block_rows, row_count)) for row in range(0, row_count, block_rows)]
 
 
 def _read_transposed_bands(source: FileTensor, bands: Sequence[tuple[int, Floats]]) -> None:
     """Fill each (first row, band) of the transpose of `source`, in one pass over it."""
     for start, stop in _list_row_blocks(source):
-        block = source.read_rows(start, stop)
+        block = _read_finite_rows(source, start, stop)
         for row, band in bands:
             band[:, start:stop] = block[:, row : row + len(band)].T
 
 
-def match_tensors(
+def check_checkpoint(model: Architecture, files: Sequence[InputFile]) -> None:
+    """Refuse `files` unless they hold exactly the tensors of `model`.
+
+    The values of a checkpoint above `_MAX_SCANNED_BYTES` are checked only when nodes load them.
+    """
+    with refuse_unreadable_files():
+        matches, tied_head = _match_tensors(model, files)
+        if sum(file.size_bytes for file in files) <= _MAX_SCANNED_BYTES:
+            for _, source in matches:
+                for rows in _list_row_blocks(source):
+                    _read_finite_rows(source, *rows)
+        if tied_head is not None and tied_head is not matches[0][1]:
+            _check_tied_head(tied_head, matches[0][1])
+
+
+def _match_tensors(
     model: Architecture, files: Sequence[InputFile]
-) -> list[tuple[StoredTensor, FileTensor]]:
-    """Find each tensor of `model` in `files`, which may leave out the base model's prefix.
+) -> tuple[list[tuple[StoredTensor, FileTensor]], FileTensor | None]:
+    """Find each tensor of `model`, and a stored copy of a tied head. The prefix is optional.
 
     Raises InputError for a tensor that is missing, unexpected or of the wrong shape or dtype.
     """
@@ -121,9 +153,7 @@ def match_tensors(
     for tensor in found.values():
         if not f".{tensor.name}".endswith(_BUFFER_SUFFIXES):
             raise InputError(f"{tensor.file.url}: the model config has no use for {tensor.name}")
-    if tied_head is not None:
-        _check_tied_head(tied_head, matches[0][1])
-    return matches
+    return matches, tied_head
 
 
 def _check_tensor(stored: StoredTensor, source: FileTensor) -> None:
@@ -140,10 +170,12 @@ def _check_tensor(stored: StoredTensor, source: FileTensor) -> None:
 
 
 def _check_tied_head(head: FileTensor, embedding: FileTensor) -> None:
-    """Compare the first block of rows: a head that was trained apart differs in all of them."""
-    rows = _list_row_blocks(head)[0]
-    if not np.array_equal(head.read_rows(*rows), embedding.read_rows(*rows)):
-        raise InputError(
-            f"{head.file.url}: {head.name} differs from {embedding.name}, but the model config "
-            "has tie_word_embeddings = true"
-        )
+    """Compare all rows, because a head may differ only in those of added tokens."""
+    for rows in _list_row_blocks(head):
+        differs = (_read_finite_rows(head, *rows) != _read_finite_rows(embedding, *rows)).any(1)
+        if differs.any():
+            raise InputError(
+                f"{head.file.url}: {head.name} differs from {embedding.name} in row "
+                f"{rows[0] + differs.argmax()}, but the model config has tie_word_embeddings = "
+                "true; set it to false to train both"
+            )

@@ -15,6 +15,7 @@ from numpy.typing import NDArray
 from soapstone.data.roots import restrict_process
 from soapstone.graph.graph import Chunk
 from soapstone.jobs.backup import Manifest, write_backup
+from soapstone.models.attachments import collect_tokenizer
 from soapstone.models.build import build_graph
 from soapstone.protocol.encoding import decompress_value
 from soapstone.protocol.messages import WriteBackup
@@ -64,7 +65,9 @@ def _write_directory(task: BackupTask, record_progress: Callable[[int], None]) -
         return values
 
     with StateReader(request.source, task.secret, task.timeout_seconds) as reader:
-        write_backup(Manifest(step, request.digest, job), graph, read_part, Path(task.directory))
+        manifest = Manifest(step, request.digest, job)
+        files = collect_tokenizer(job, may_convert=False)
+        write_backup(manifest, graph, read_part, Path(task.directory), tokenizer_files=files)
 
 
 def _serve_agent(connection: Connection) -> None:

@@ -58,6 +58,18 @@ class OutputDirectory:
         except msgspec.DecodeError as error:
             raise InputError(f"{self.job_path}: not a job written by soapstone: {error}") from None
 
+    def list_result_files(self) -> list[Path]:
+        """Return the files that commands write directly in the directory."""
+        return [
+            self.job_path,
+            self.steps_path,
+            self.plan_path,
+            self.timeline_path,
+            self.predicted_timeline_path,
+            self.summary_path,
+            self.cluster_path,
+        ]
+
     def has_steps(self) -> bool:
         """Return whether any step has been logged."""
         return self.steps_path.is_file() and self.steps_path.stat().st_size > 0

@@ -14,9 +14,11 @@ from numpy.typing import NDArray
 from soapstone.client import Client, ClusterUnavailableError
 from soapstone.graph.graph import Chunk
 from soapstone.jobs.backup import Manifest, write_backup
+from soapstone.models.attachments import collect_tokenizer
 from soapstone.models.build import build_graph
 from soapstone.models.export import write_model
 from soapstone.optimizer.state import sum_digests
+from soapstone.outputs.protection import check_export_directory
 from soapstone.protocol.api import PinnedState
 from soapstone.spec.errors import SoapstoneError
 from soapstone.storage.client import StateReader
@@ -71,13 +73,26 @@ class PinnedStep:
 
     def write_model(self, directory: Path, dtype: str = "float32") -> None:
         """Write the weights as a Hugging Face model."""
-        graph, self._failure = build_graph(self.job), None
-        write_model(self.job, graph, self._read_part, directory, dtype, thread_count=THREAD_COUNT)
+        check_export_directory(directory, self.job, is_full_state=False)
+        self._failure = None
+        write_model(
+            self.job,
+            build_graph(self.job),
+            self._read_part,
+            directory,
+            dtype,
+            thread_count=THREAD_COUNT,
+            tokenizer_files=collect_tokenizer(self.job),
+        )
 
     def write_backup(self, directory: Path) -> None:
         """Write the weights, the optimizer state and the job."""
-        manifest, self._failure = Manifest(self.step, self.digest, self.job), None
-        write_backup(manifest, build_graph(self.job), self._read_part, directory, THREAD_COUNT)
+        check_export_directory(directory, self.job, is_full_state=True)
+        self._failure = None
+        manifest = Manifest(self.step, self.digest, self.job)
+        graph = build_graph(self.job)
+        files = collect_tokenizer(self.job)
+        write_backup(manifest, graph, self._read_part, directory, THREAD_COUNT, files)
 
     def _renew_pin(self, step: int | None) -> None:
         pinned = self._pinned = self._client.pin_step(self.job_id, self._pin_name, step)

@@ -1,0 +1,112 @@
+"""Locate and read the files of a Hugging Face tokenizer."""
+
+import json
+from contextlib import suppress
+from pathlib import Path, PurePosixPath
+
+from soapstone.data.files import exists, expand_pattern, join_url, read_file, read_status
+from soapstone.data.hub import resolve_directory
+from soapstone.data.roots import is_url
+from soapstone.spec.errors import InputError
+
+BYTES_TOKENIZER = "bytes"
+"""The built-in tokenizer: an id is a UTF-8 byte, and the NUL byte ends a document."""
+
+CONFIG_NAME = "config.json"
+PIPELINE_NAME = "tokenizer.json"
+SETTINGS_NAME = "tokenizer_config.json"
+GENERIC_MODULE_NAME = "tokenization_generic.py"
+TEMPLATE_DIRECTORY = "additional_chat_templates"
+TOKENIZER_FILES = (
+    PIPELINE_NAME,
+    SETTINGS_NAME,
+    GENERIC_MODULE_NAME,
+    "tokenizer.model",
+    "special_tokens_map.json",
+    "added_tokens.json",
+    "chat_template.jinja",
+    "chat_template.json",
+    "vocab.json",
+    "vocab.txt",
+    "merges.txt",
+)
+TOKENIZER_PATTERNS = (*TOKENIZER_FILES, f"{TEMPLATE_DIRECTORY}/*.jinja")
+MAX_TOKENIZER_BYTES = 128 << 20
+
+Files = dict[str, bytes]
+"""Contents by relative path."""
+
+
+def list_tokenizer_files(directory: str) -> list[str]:
+    """Return the relative paths of the tokenizer files in `directory`."""
+    names = [name for name in TOKENIZER_FILES if exists(join_url(directory, name))]
+    return names + _list_templates(directory) if names else []
+
+
+def _list_templates(directory: str) -> list[str]:
+    paths: list[PurePosixPath | Path] = []
+    if is_url(directory):
+        with suppress(InputError):  # Nothing matches, or the server has no listings.
+            paths += map(PurePosixPath, expand_pattern(join_url(directory, TOKENIZER_PATTERNS[-1])))
+    else:
+        paths += Path(directory).glob(TOKENIZER_PATTERNS[-1])
+    names = sorted(f"{TEMPLATE_DIRECTORY}/{path.name}" for path in paths)
+    return [name for name in names if "*" not in name and is_tokenizer_name(name)]
+
+
+def is_tokenizer_name(name: str) -> bool:
+    """Return whether the relative path `name` is that of a tokenizer file."""
+    parent, _, file_name = name.rpartition("/")
+    is_template = parent == TEMPLATE_DIRECTORY and file_name.endswith(".jinja")
+    return name in TOKENIZER_FILES or is_template
+
+
+def resolve_tokenizer(source: str, key: str) -> str:
+    """Return the directory of the tokenizer `source`, from `locate_source` for `key`."""
+    source = source.removesuffix(f"/{PIPELINE_NAME}")
+    directory = resolve_directory(source, key, (CONFIG_NAME, *TOKENIZER_PATTERNS))
+    if not list_tokenizer_files(directory):
+        raise InputError(f"{key} = {source!r} holds no tokenizer files, such as {PIPELINE_NAME}")
+    return directory
+
+
+def read_tokenizer_files(directory: str) -> Files:
+    """Return the tokenizer in `directory`, with the part of its config that selects the class."""
+    names = list_tokenizer_files(directory)
+    urls = {name: join_url(directory, name) for name in names}
+    size_bytes = sum(read_status(url).size_bytes for url in urls.values())
+    if size_bytes > MAX_TOKENIZER_BYTES:
+        raise InputError(
+            f"the tokenizer in {directory} has {size_bytes} bytes; the limit is "
+            f"{MAX_TOKENIZER_BYTES}"
+        )
+    files = {
+        name: read_json_text(url).encode() if name.endswith(".json") else read_file(url)
+        for name, url in urls.items()
+    }
+    if names and exists(config_url := join_url(directory, CONFIG_NAME)):
+        with suppress(ValueError, RecursionError, TypeError):  # It may be no model's config.
+            files[CONFIG_NAME] = encode_class_keys(json.loads(read_file(config_url)))
+    return files
+
+
+def encode_class_keys(config: dict[str, object]) -> bytes:
+    """Return a config with only the keys by which AutoTokenizer selects a class."""
+    keys = ("model_type", "tokenizer_class")
+    return json.dumps({key: config[key] for key in keys if key in config}).encode()
+
+
+def read_json_text(url: str) -> str:
+    """Return the text of a JSON file without a byte-order mark, which Transformers refuses."""
+    content = read_file(url)
+    try:
+        return content.decode(json.detect_encoding(content))
+    except UnicodeDecodeError as error:
+        raise InputError(f"{url} is not valid JSON: {error}") from error
+
+
+def write_files(files: Files, directory: Path) -> None:
+    """Write `files` under `directory`."""
+    for name, content in files.items():
+        (directory / name).parent.mkdir(exist_ok=True)
+        (directory / name).write_bytes(content)

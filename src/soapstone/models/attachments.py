@@ -1,0 +1,93 @@
+"""Find the content of a job's tokenizer files, for storing them and for exports."""
+
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+
+from soapstone.data.locations import get_parent_url
+from soapstone.data.tokenizer import build_bytes_files, prepare_export
+from soapstone.data.tokenizer_files import (
+    BYTES_TOKENIZER,
+    CONFIG_NAME,
+    Files,
+    is_tokenizer_name,
+    read_tokenizer_files,
+)
+from soapstone.spec.attachments import decompress_block, list_block_ids, split_files
+from soapstone.spec.errors import SoapstoneError, warn_user
+from soapstone.spec.job import Job
+
+BlockReader = Callable[[str], bytes | None]
+"""Returns the compressed block with the given id, if it is stored."""
+
+
+def find_source_blocks(job: Job, block_ids: set[str], may_convert: bool = True) -> dict[str, bytes]:
+    """Return those of the job's `block_ids` that the files it was resolved from still contain.
+
+    `may_convert` allows running Transformers, for a tokenizer that was rewritten for the export.
+    """
+    found: dict[str, bytes] = {}
+    for files in _iterate_sources(job, may_convert) if block_ids else ():
+        found |= {key: block for key, block in split_files(files)[1].items() if key in block_ids}
+        if len(found) == len(block_ids):
+            break
+    return found
+
+
+def _iterate_sources(job: Job, may_convert: bool) -> Iterator[Files]:
+    if job.initial_state is not None:
+        with suppress(SoapstoneError):
+            yield read_tokenizer_files(get_parent_url(job.initial_state.weights[0].url))
+    if job.model.tokenizer is not None:
+        with suppress(SoapstoneError):
+            files = read_tokenizer_files(job.model.tokenizer)
+            yield files
+            if may_convert:
+                yield prepare_export(files, job.model.config).files
+
+
+def collect_tokenizer(
+    job: Job, read_block: BlockReader = lambda _: None, may_convert: bool = True
+) -> Files:
+    """Return the tokenizer files of an export. If they are lost, warn and return none."""
+    model = job.model
+    if model.tokenizer is None:
+        return {}
+    if model.tokenizer == BYTES_TOKENIZER:
+        return build_bytes_files(model.config["model_type"])
+    if model.attachments:
+        files = _join_blocks(job, read_block, may_convert)
+    else:
+        files = _read_unrecorded_tokenizer(job, model.tokenizer, may_convert)
+    if not files:
+        warn_user(
+            "the export has no tokenizer: the job has no stored copy, and model.tokenizer = "
+            f"{model.tokenizer!r} no longer holds the files that it had at submission"
+        )
+    return files
+
+
+def _join_blocks(job: Job, read_block: BlockReader, may_convert: bool) -> Files:
+    block_ids = set(list_block_ids(job))
+    blocks = {key: block for key in block_ids if (block := decompress_block(key, read_block(key)))}
+    blocks |= find_source_blocks(job, block_ids - blocks.keys(), may_convert)
+    if len(blocks) < len(block_ids):
+        return {}
+    return {
+        attachment.name: b"".join(blocks[key] for key in attachment.block_ids)
+        for attachment in job.model.attachments
+        if is_tokenizer_name(attachment.name)  # A submitted name must not select another path.
+    }
+
+
+def _read_unrecorded_tokenizer(job: Job, directory: str, may_convert: bool) -> Files:
+    """A job of metadata version 1 has only the directory of its tokenizer."""
+    files: Files = {}
+    with suppress(SoapstoneError):
+        files = read_tokenizer_files(directory)
+        files = prepare_export(files, job.model.config).files if may_convert else files
+    if files:
+        warn_user(
+            "the job was submitted without a copy of its tokenizer, so the export has the present "
+            f"files of {directory}, which may have changed since"
+        )
+    return {name: content for name, content in files.items() if name != CONFIG_NAME}

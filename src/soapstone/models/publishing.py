@@ -1,0 +1,229 @@
+"""Replace the export in a directory as a whole, despite concurrent writers and crashes.
+
+The new files are staged, and published by one rename or by an exchange of two directories. Where
+neither is possible, they are committed to a subdirectory and moved in from there, which the next
+command completes after a crash. journal/export-publishing.md compares the options.
+"""
+
+import ctypes
+import errno
+import os
+import shutil
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import IO
+
+from soapstone.atomic_files import create_directory, sync_path, try_lock
+from soapstone.failpoints import reach_failpoint
+from soapstone.models.export_layout import MARKER_NAMES, list_export_entries
+from soapstone.spec.errors import InputError, refuse_unwritable
+
+_STAGING_PREFIX = ".export-"
+_CONTENT_NAME = "model"
+_LOCK_NAME = ".export.lock"
+_COMMITTED_NAME = ".export.committed"
+_MOVING_NAME = ".export.moving"
+_LOCK_POLL_SECONDS = 0.01
+_AT_FDCWD = -100
+_RENAME_EXCHANGE = 2
+
+
+@contextmanager
+def stage_directory(directory: Path, check_target: Callable[[Path], None]) -> Iterator[Path]:
+    """Yield an empty directory that replaces the export in `directory` if the block succeeds.
+
+    Other entries of `directory` stay. `check_target` raises if the export may not be replaced; it
+    is called before the block, and again under the lock that orders concurrent writers.
+    """
+    directory = Path(os.path.realpath(directory))
+    with refuse_unwritable("directory", directory):
+        create_directory(directory.parent)
+        if _has_entries(directory):
+            with _lock_directory(directory):
+                check_target(directory)
+        else:
+            check_target(directory)
+        _remove_abandoned_stagings(directory)
+        staging = _create_staging(directory)
+    try:
+        with _open_lock(staging) as lock:
+            with suppress(InputError):  # Without flock, no staging is taken for abandoned.
+                try_lock(lock.fileno(), staging)
+            content = staging / _CONTENT_NAME
+            content.mkdir()
+            yield content
+            for path in (*content.rglob("*"), content):
+                sync_path(path)
+            reach_failpoint("export.staged", directory=directory)
+            _publish_content(content, directory, check_target)
+    finally:
+        shutil.rmtree(staging, ignore_errors=True)
+
+
+def complete_interrupted_export(directory: Path) -> None:
+    """Move in the rest of an export that was committed to `directory`, if there is one."""
+    if any((directory / name).exists() for name in (_COMMITTED_NAME, _MOVING_NAME)):
+        with refuse_unwritable("directory", directory), _lock_directory(directory):
+            pass
+
+
+def _has_entries(directory: Path) -> bool:
+    return directory.is_dir() and any(directory.iterdir())
+
+
+def _is_working_directory(directory: Path) -> bool:
+    return directory.exists() and directory.samefile(".")
+
+
+def _open_lock(directory: Path) -> IO[bytes]:
+    flags = os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW
+    return os.fdopen(os.open(directory / _LOCK_NAME, flags, 0o666), "r+b")
+
+
+@contextmanager
+def _lock_directory(directory: Path) -> Iterator[None]:
+    """Exclude other writers, and complete the export of one that was killed."""
+    path = directory / _LOCK_NAME
+
+    def is_current(lock: IO[bytes]) -> bool:
+        """The last holder removes the lock file, or exchanges the directory that has it."""
+        with suppress(FileNotFoundError):
+            return os.path.samestat(os.fstat(lock.fileno()), path.stat())
+        return False
+
+    while True:
+        try:
+            lock = _open_lock(directory)
+        except FileNotFoundError:
+            if directory.is_dir():  # The directory was exchanged during the call.
+                continue
+            raise
+        with lock:
+            if try_lock(lock.fileno(), directory) and is_current(lock):
+                try:
+                    _move_committed_entries(directory)
+                    yield
+                finally:
+                    if is_current(lock):
+                        path.unlink()
+                return
+        time.sleep(_LOCK_POLL_SECONDS)
+
+
+def _create_staging(directory: Path) -> Path:
+    """Stage beside `directory`, or in it if it is a mount point or its parent is read-only."""
+    if directory.is_dir():
+        with suppress(FileNotFoundError):  # A concurrent export may exchange the directory.
+            staging = Path(tempfile.mkdtemp(prefix=_STAGING_PREFIX, dir=directory))
+            try:
+                return staging.rename(directory.parent / staging.name)
+            except OSError:
+                if staging.exists():
+                    return staging
+    return Path(tempfile.mkdtemp(prefix=_STAGING_PREFIX, dir=directory.parent))
+
+
+def _remove_abandoned_stagings(directory: Path) -> None:
+    """A writer locks its staging directory before it creates the content."""
+    for parent in (directory, directory.parent):
+        with suppress(OSError):
+            for staging in list(parent.glob(f"{_STAGING_PREFIX}*")):
+                with suppress(OSError, InputError):
+                    _remove_if_unlocked(staging)
+
+
+def _remove_if_unlocked(staging: Path) -> None:
+    if not staging.is_symlink() and any(staging.glob(f"{_CONTENT_NAME}*")):
+        with _open_lock(staging) as lock:
+            if try_lock(lock.fileno(), staging):
+                # If locks are local to each host, the writer fails instead of publishing a part.
+                with suppress(FileNotFoundError):
+                    (staging / _CONTENT_NAME).rename(staging / f"{_CONTENT_NAME}.abandoned")
+                shutil.rmtree(staging)
+
+
+def _publish_content(content: Path, directory: Path, check_target: Callable[[Path], None]) -> None:
+    is_replaceable = content.parents[1] != directory and not _is_working_directory(directory)
+    if is_replaceable and directory.exists():
+        is_replaceable = _copy_permissions(directory, content)
+    if not (is_replaceable and _rename_if_empty(content, directory)):
+        with _lock_directory(directory):
+            check_target(directory)
+            if not (is_replaceable and _exchange_directories(content, directory)):
+                _rename_durably(content, directory / _COMMITTED_NAME)
+                _move_committed_entries(directory)
+    if is_replaceable:
+        sync_path(directory.parent)
+
+
+def _copy_permissions(source: Path, target: Path) -> bool:
+    """Give `target` the owner, mode and ACLs of `source`. Return whether that is permitted."""
+    status = source.stat()
+    try:
+        os.chown(target, status.st_uid, status.st_gid)
+        shutil.copystat(source, target)
+    except OSError:
+        return False
+    return True
+
+
+def _rename_if_empty(content: Path, directory: Path) -> bool:
+    try:
+        content.rename(directory)
+    except OSError as error:
+        if error.errno in (errno.ENOTEMPTY, errno.EEXIST):
+            return False
+        raise
+    return True
+
+
+def _exchange_directories(content: Path, directory: Path) -> bool:
+    """Link the other files of `directory` into `content`, and exchange the two if possible.
+
+    A subdirectory cannot be linked, and a copy would lose the writes of processes that use it.
+    """
+    replaced = {*list_export_entries(directory, content), directory / _LOCK_NAME}
+    kept = [path for path in directory.iterdir() if path not in replaced]
+    with suppress(OSError, AttributeError):  # Some C libraries lack renameat2.
+        for path in kept:
+            os.link(path, content / path.name, follow_symlinks=False)
+        sync_path(content)
+        reach_failpoint("export.publishing", directory=directory)
+        paths = (_AT_FDCWD, bytes(content), _AT_FDCWD, bytes(directory))
+        if ctypes.CDLL(None).renameat2(*paths, _RENAME_EXCHANGE) == 0:
+            return True
+    for path in kept:
+        (content / path.name).unlink(missing_ok=True)
+    return False
+
+
+def _move_committed_entries(directory: Path) -> None:
+    """Remove the markers first and add them last, so that a mix of two exports never loads."""
+    committed = directory / _COMMITTED_NAME
+    moving = directory / _MOVING_NAME
+    if committed.exists():
+        for path in sorted(list_export_entries(directory, committed), key=_get_rank, reverse=True):
+            reach_failpoint("export.publishing", directory=directory)
+            if path.is_dir() and not path.is_symlink():
+                shutil.rmtree(path)
+            else:
+                path.unlink()
+            sync_path(directory)
+        _rename_durably(committed, moving)
+    if moving.exists():
+        for path in sorted(moving.iterdir(), key=_get_rank):
+            _rename_durably(path, directory / path.name)
+        moving.rmdir()
+
+
+def _get_rank(path: Path) -> int:
+    return MARKER_NAMES.index(path.name) + 1 if path.name in MARKER_NAMES else 0
+
+
+def _rename_durably(source: Path, target: Path) -> None:
+    reach_failpoint("export.publishing", directory=target.parent)
+    source.rename(target)
+    sync_path(target.parent)

@@ -1,0 +1,147 @@
+"""Refuse output paths at which a command would damage an input, a backup or a training state."""
+
+import glob
+import os
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+
+from soapstone.data.roots import is_url
+from soapstone.data.tokenizer_files import CONFIG_NAME, PIPELINE_NAME, TOKENIZER_PATTERNS
+from soapstone.jobs.model_sources import get_sources
+from soapstone.models.export_layout import (
+    GENERATION_CONFIG_NAME,
+    WEIGHTS_INDEX_NAME,
+    check_model_target,
+    check_outside_backups,
+    is_export_name,
+)
+from soapstone.models.publishing import complete_interrupted_export
+from soapstone.outputs.directory import OutputDirectory
+from soapstone.spec.errors import InputError, prefix_errors
+from soapstone.spec.input_files import iterate_input_files
+from soapstone.spec.job import Job
+
+_HEAD_BYTES = 4096
+_SMALL_FILE_PATTERNS = (
+    CONFIG_NAME,
+    GENERATION_CONFIG_NAME,
+    WEIGHTS_INDEX_NAME,
+    *TOKENIZER_PATTERNS,
+)
+
+NamedPaths = Mapping[str, Path | None]
+"""Paths by the option or argument that gives them. None: not given."""
+
+
+def check_output_path(option: str, path: Path) -> None:
+    """Refuse a `path` in a backup, or in the state of `train`."""
+    for location in _list_locations(path):
+        with prefix_errors(option):
+            check_outside_backups(location)
+        for directory in map(OutputDirectory, location.parents):
+            is_state = location.is_relative_to(directory.state_path)
+            is_state |= location in (directory.job_path, directory.steps_path)
+            if is_state and directory.job_path.is_file() and directory.state_path.is_dir():
+                raise InputError(
+                    f"{option} {path} is part of the training state in {directory.path}; choose "
+                    "another path"
+                )
+
+
+def check_text_outputs(outputs: NamedPaths, job: Job | None, arguments: NamedPaths) -> None:
+    """Refuse `outputs` that would replace an input, a binary file or each other."""
+    options: dict[str, str] = {}
+    for option, path in outputs.items():
+        if path is None:
+            continue
+        check_output_path(option, path)
+        if (other := options.setdefault(os.path.realpath(path), option)) != option:
+            raise InputError(f"{other} and {option} both name {path}; choose two files")
+        if not path.is_file():
+            continue
+        for key, input_path in _iterate_inputs(job, arguments):
+            if input_path.samefile(path):
+                raise _build_refusal(option, path, key, input_path)
+        with path.open("rb") as file:
+            head = file.read(_HEAD_BYTES)
+        if min(head, default=ord("\t")) < ord("\t"):
+            raise InputError(f"{option} {path} would replace a binary file; choose another path")
+
+
+def check_export_directory(path: Path, job: Job, is_full_state: bool) -> None:
+    """Refuse a directory in which an export of `job` would replace one of its inputs."""
+    check_output_path("--output", path)
+    directory = Path(os.path.realpath(path))
+    for key, input_path in _iterate_inputs(job, {}) if directory.is_dir() else ():
+        if any(_is_exported(p, directory, is_full_state) for p in _list_locations(input_path)):
+            raise _build_refusal("--output", path, key, input_path)
+
+
+def check_output_directory(directory: OutputDirectory, job: Job, arguments: NamedPaths) -> None:
+    """Refuse a directory in which the files of `job` would replace anything but earlier outputs.
+
+    If `--plan` names the directory's own `plan.json`, the running plan gets another name.
+    """
+    check_output_path("--output", directory.path)
+    if not directory.path.is_dir():
+        return
+    plan_path = arguments.get("--plan")
+    if plan_path is not None and _list_locations(plan_path) & _list_locations(directory.plan_path):
+        directory.plan_path = directory.path / "running_plan.json"
+    files = directory.list_result_files()
+    subdirectories = (directory.state_path, directory.events_path)
+    written = {item for path in (*files, *subdirectories) for item in _list_locations(path)}
+    model_path = Path(os.path.realpath(directory.model_path))
+    for key, input_path in _iterate_inputs(job, arguments):
+        for location in _list_locations(input_path):
+            is_written = not written.isdisjoint((location, *location.parents))
+            # `train` keeps its copy of another job's state with its own.
+            if (is_written and key != "--resume-from") or _is_exported(location, model_path, False):
+                raise _build_refusal("--output", directory.path, key, input_path)
+    with prefix_errors(f"--output {directory.path}"):
+        complete_interrupted_export(model_path)
+        check_model_target(model_path)
+        if directory.read_job() is None and (model_path / CONFIG_NAME).exists():
+            raise InputError(
+                f"{directory.model_path} holds a model that is not an earlier output, and would be "
+                "overwritten; choose another directory"
+            )
+
+
+def _build_refusal(option: str, path: Path, key: str, input_path: Path) -> InputError:
+    return InputError(
+        f"{option} {path} would overwrite the input {input_path} ({key}); choose another path"
+    )
+
+
+def _is_exported(location: Path, directory: Path, is_full_state: bool) -> bool:
+    is_inside = directory in location.parents
+    return is_inside and is_export_name(location.relative_to(directory).parts[0], is_full_state)
+
+
+def _list_locations(path: Path) -> set[Path]:
+    """Return the directory entry of `path` and, if that is a symbolic link, its target."""
+    entry = os.path.normpath(Path(os.path.realpath(path.parent), path.name))
+    return {Path(entry), Path(os.path.realpath(path))}
+
+
+def _iterate_inputs(job: Job | None, arguments: NamedPaths) -> Iterator[tuple[str, Path]]:
+    """Yield the local input files that exist, each with the key or option that names it."""
+    named = [(key, str(path)) for key, path in arguments.items() if path is not None]
+    if job is not None:
+        named += [(key, file.url) for key, file in iterate_input_files(job)]
+        named += _iterate_model_files(job)
+    for key, url in named:
+        if not is_url(url) and os.path.exists(url):  # noqa: PTH110 (no error without permission)
+            yield key, Path(url)
+
+
+def _iterate_model_files(job: Job) -> Iterator[tuple[str, str]]:
+    sources = get_sources(job.model)
+    if "config" in sources:
+        yield "model.config", sources["config"]
+    for key in ("init_from", "tokenizer"):
+        directory = sources.get(key, "").removesuffix(f"/{PIPELINE_NAME}")
+        for pattern in _SMALL_FILE_PATTERNS if directory.startswith("/") else ():
+            names = glob.glob(pattern, root_dir=directory)  # noqa: PTH207
+            yield from ((f"model.{key}", f"{directory}/{name}") for name in names)

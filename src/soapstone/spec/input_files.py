@@ -1,0 +1,16 @@
+"""The frozen files of a job."""
+
+from collections.abc import Iterator
+
+from soapstone.spec.job import InputFile, Job
+
+
+def iterate_input_files(job: Job) -> Iterator[tuple[str, InputFile]]:
+    """Yield each file that nodes read for `job`, after the key or option that names it."""
+    for key, dataset in (("data.paths", job.data), ("data.validation_paths", job.validation)):
+        if dataset is not None:
+            yield from ((key, file) for file in dataset.list_input_files())
+    yield from (("model.init_from", file) for file in job.model.weights)
+    if (state := job.initial_state) is not None:
+        files = (*state.weights, *state.first_moment, *state.second_moment)
+        yield from (("--resume-from", file) for file in files)
