@@ -3,6 +3,7 @@
 import http.client
 import secrets
 import ssl
+import sys
 import threading
 import time
 import uuid
@@ -29,6 +30,7 @@ T = TypeVar("T")
 CONNECTION_ERRORS = (OSError, http.client.HTTPException)
 RETRY_SECONDS = 0.1
 ATTEMPT_TIMEOUT_SECONDS = 3.0
+MIN_UPLOAD_BYTES_PER_SECOND = 250_000
 TOKEN_BYTES = 32
 
 
@@ -149,9 +151,24 @@ class Client:
         submission = api.Submission(specification, idempotency_key or uuid.uuid4().hex, origin)
         return self._call("POST", "/jobs", api.JobStatus, submission).job_id
 
-    def list_jobs(self) -> list[api.JobStatus]:
-        """Return the status of every job, in order of submission."""
-        return self._call("GET", "/jobs", list[api.JobStatus])
+    def list_jobs(self, limit: int | None = api.MAX_ENDED_JOBS) -> list[api.JobStatus]:
+        """Return all unfinished jobs and the last `limit` ended ones (None: all), oldest first."""
+        statuses: dict[str, api.JobStatus] = {}
+        remaining_count = sys.maxsize if limit is None else limit
+        cursor = ""
+        while True:
+            page_size = min(remaining_count, api.MAX_ENDED_JOBS)
+            page = self._call("GET", f"/jobs?limit={page_size}{cursor}", list[api.JobStatus])
+            statuses |= {status.job_id: status for status in page}
+            ended = [status for status in page if status.is_final]
+            remaining_count -= len(ended)
+            if len(ended) < page_size or not remaining_count:
+                return sorted(statuses.values(), key=lambda status: status.submitted_at)
+            cursor = f"&before={ended[0].job_id}"
+
+    def get_summary(self) -> api.JobSummary:
+        """Return the number of jobs in each state, and those that lack copies."""
+        return self._call("GET", "/summary", api.JobSummary)
 
     def get_status(self, job_id: str) -> api.JobStatus:
         """Return the job's status."""
@@ -324,6 +341,7 @@ class Client:
     def _send_to_active(self, method: str, path: str, body: bytes | None) -> tuple[int, bytes]:
         deadline = time.monotonic() + self._timeout_seconds
         timeout_seconds = min(ATTEMPT_TIMEOUT_SECONDS, self._timeout_seconds)
+        timeout_seconds += len(body or b"") / MIN_UPLOAD_BYTES_PER_SECOND
         headers = {"Authorization": f"Bearer {self._token}"}
         etag_key = (threading.get_native_id(), path)
         if method == "PUT" and etag_key in self._etags:

@@ -69,6 +69,13 @@ class Agent(Process):
                 self.store.delete_job(message.job_id)
             case messages.CopyChunks() | messages.WriteBackup():
                 self.schedule(self.queue.draw_delay(0.2), self._copy_chunks, session, message)
+            case messages.ReadInventories():
+                stale_fences = (
+                    messages.Fence(job_id=key, generation=-1) for key in message.job_ids
+                )
+                self.send(
+                    messages.Inventories(inventories=tuple(map(self.store.fence, stale_fences)))
+                )
             case messages.DiscardChunks():
                 self.send(self.store.discard(message))
             case messages.StartWorker():

@@ -1,9 +1,11 @@
 """The real coordinator and metadata layer, on a simulated network and metadata store."""
 
-from soapstone.controller import status
+from soapstone.controller.archive.takeover import add_stored_jobs
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.environment import Rebalance
+from soapstone.controller.listing import JobListing
 from soapstone.controller.membership import Membership
+from soapstone.controller.metadata.archive import ArchiveStore
 from soapstone.controller.metadata.layout import DeposedError, Metadata
 from soapstone.controller.metadata.store import MetadataUnavailableError, Outcome
 from soapstone.protocol import messages
@@ -80,8 +82,11 @@ class SimulatedController(Process):
         self.coordinator = Coordinator(
             self.name, self, world.timeouts, membership, Cluster(()), self.metadata.load_registry()
         )
-        for record, blobs in self.metadata.load_jobs():
-            self.coordinator.add_job(record, blobs, is_new=False)
+        self.listing = JobListing(self.coordinator)
+        store = self._archive_store = ArchiveStore(self.metadata, term)
+        add_stored_jobs(
+            self.coordinator, self.metadata.load_jobs(), store.totals, store.execute_request
+        )
         self.schedule(0.0, self._run_timer)
         self.schedule(PULSE_SECONDS, self._write_pulse)
 
@@ -93,14 +98,11 @@ class SimulatedController(Process):
 
     def read_status(self, job_id):
         """Answer as the status route does, or return None if the job is not served."""
-        machine = self.coordinator.jobs.get(job_id)
-        if machine is None or not status.is_served(machine):
-            return None
-        record = self.metadata.read_record(job_id)
+        job = self.listing.find_job(job_id)
         return (
-            None
-            if record is None or record.is_deleted
-            else status.build_job_status(record, machine)
+            self.listing.build_status(job)
+            if job and self.listing.are_served([job]) and self.metadata.read_term() == self.term
+            else None
         )
 
     def receive(self, session, message):
@@ -146,6 +148,9 @@ class SimulatedController(Process):
     def write_record(self, write):
         self.schedule(self.queue.draw_delay(0.03), self._attempt_write, write)
 
+    def access_archive(self, request):
+        self.schedule(self.queue.draw_delay(0.03), self._attempt_archive_access, request)
+
     def request_plan(self, request):
         result = training.plan_job(request, self.queue.random)
         self.schedule(
@@ -173,6 +178,20 @@ class SimulatedController(Process):
             self.kill()
         else:
             self.schedule(self.queue.draw_delay(0.03), self._confirm_write, write.record.job_id)
+
+    def _attempt_archive_access(self, request):
+        try:
+            result = self._archive_store.execute_request(request)
+        except MetadataUnavailableError:
+            self.schedule(self.queue.draw_delay(0.5), self._attempt_archive_access, request)
+        except DeposedError:
+            self.kill()
+        else:
+            self.schedule(self.queue.draw_delay(0.03), self._deliver_archive_result, result)
+
+    def _deliver_archive_result(self, result):
+        self.coordinator.archive.handle_result(result)
+        self.advance_soon()
 
     def _confirm_write(self, job_id):
         self.coordinator.handle_written(job_id)

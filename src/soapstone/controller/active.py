@@ -8,10 +8,15 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any
 
+from soapstone.controller.archive.requests import ArchiveRequest
+from soapstone.controller.archive.takeover import add_stored_jobs
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.environment import PlanFailure, PlanRequest, RebalanceRequest, RecordWrite
 from soapstone.controller.job.writer import RecordWriter
+from soapstone.controller.listing import JobListing
 from soapstone.controller.membership import Membership
+from soapstone.controller.metadata.archive import ArchiveStore
+from soapstone.controller.metadata.compaction import compact_next_job
 from soapstone.controller.metadata.history import BLOCK_STEPS, pack_block
 from soapstone.controller.metadata.layout import DeposedError, Metadata, Term
 from soapstone.controller.metadata.store import MAX_OPERATIONS
@@ -34,6 +39,7 @@ TICK_SECONDS = 0.05
 MIN_ADVANCE_INTERVAL_SECONDS = 0.002
 COMPACTION_SECONDS = 60.0
 PACKING_SECONDS = 2.0
+ARCHIVE_COMPACTION_TIME_FRACTION = 0.1
 USAGE_WRITE_SECONDS = 2.0
 
 
@@ -90,13 +96,14 @@ class ActiveController:
             registry,
             options.data_roots,
         )
+        self.listing = JobListing(self.coordinator)
         self.estimates = Estimates(self.coordinator, planners)
         self._registry_sequence = registry.sequence
 
     def add_jobs(self, jobs: list[tuple[JobRecord, dict[str, bytes]]]) -> None:
-        """Decode the stored `jobs`, before `run`. This does no I/O, so any thread may call it."""
-        for record, blobs in jobs:
-            self.coordinator.add_job(record, blobs, is_new=False)
+        """Take over the stored `jobs` and the archive. Call this in a thread, before `run`."""
+        store = self._archive_store = ArchiveStore(self.metadata, self._term)
+        add_stored_jobs(self.coordinator, jobs, store.totals, store.execute_request)
         self.coordinator.membership.start_timers()
 
     async def run(self) -> None:
@@ -107,6 +114,7 @@ class ActiveController:
         self._start_task(self._store_nodes_forever())
         self._start_task(self._store_registry_forever())
         self._start_task(self._compact_forever())
+        self._start_task(self._compact_archive_forever())
         self._start_task(self._pack_history_forever())
         self._start_task(self._pulse_forever())
         self._start_task(self.estimates.size_deferred_jobs_forever())
@@ -163,8 +171,16 @@ class ActiveController:
     async def wait_until(self, condition: Callable[[], bool]) -> None:
         """Return once `condition` holds. Raise `DeposedError` if the term ends first."""
         while not condition():
-            self._check_term()
-            await self._has_advanced.wait()
+            await self.wait_for_advance()
+
+    async def wait_for_advance(self) -> None:
+        """Return after the coordinator's next advance. Raise `DeposedError` if the term is over."""
+        self._check_term()
+        await self._has_advanced.wait()
+
+    async def load_job(self, job_id: str) -> None:
+        """Restore `job_id` if it is archived. It then stays restored until the request ends."""
+        await self.wait_until(lambda: self.coordinator.archive.load_job(job_id))
 
     def get_time(self) -> float:
         return time.monotonic()
@@ -185,6 +201,9 @@ class ActiveController:
             self._batched_writes.put_nowait(write)
         else:
             self._start_task(self._settle_write(kind, write))
+
+    def access_archive(self, request: ArchiveRequest) -> None:
+        self._start_task(self._access_archive(request))
 
     def request_plan(self, request: PlanRequest) -> None:
         key = (request.job_id, request.is_background)
@@ -259,6 +278,26 @@ class ActiveController:
             )
         self.coordinator.handle_written(record.job_id)
         self._has_event.set()
+
+    async def _access_archive(self, request: ArchiveRequest) -> None:
+        execute_request = self._archive_store.execute_request
+        result = await self._threads.repeat_call(CallKind.ARCHIVE, execute_request, request)
+        self.coordinator.archive.handle_result(result)
+        self._has_event.set()
+
+    async def _compact_archive_forever(self) -> None:
+        while True:
+            started_at = time.monotonic()
+            has_compacted = (
+                self.coordinator.archive.totals.sequence
+                and await self._threads.repeat_call(
+                    CallKind.ARCHIVE, compact_next_job, self.metadata.store, self._term
+                )
+            )
+            pause_seconds = (time.monotonic() - started_at) / ARCHIVE_COMPACTION_TIME_FRACTION
+            await asyncio.sleep(
+                min(pause_seconds, PACKING_SECONDS) if has_compacted else PACKING_SECONDS
+            )
 
     async def _plan(self, request: PlanRequest) -> None:
         result = await self._planners.plan(request)

@@ -93,7 +93,8 @@ def check_limits(
         for key, machine in coordinator.jobs.items()
         if registry.get_charged_user(machine.record.owner) == user and key != job_id
     ]
-    admission.check_limits(job, sizing, user, registry.get_limits(user), others)
+    archived_bytes = coordinator.archive.count_stored_bytes()[user]
+    admission.check_limits(job, sizing, user, registry.get_limits(user), others, archived_bytes)
 
 
 def update_job(

@@ -1,5 +1,8 @@
 """The active controller's state machine: the nodes, the jobs, and which job gets which nodes."""
 
+from itertools import count
+
+from soapstone.controller.archive.archiver import Archiver
 from soapstone.controller.environment import (
     Environment,
     PlanFailure,
@@ -15,6 +18,7 @@ from soapstone.controller.membership import Membership
 from soapstone.controller.node_identity import check_cluster
 from soapstone.controller.quarantine import quarantine_node
 from soapstone.controller.queue.job_queue import JobQueue
+from soapstone.controller.rotation import JobRotation
 from soapstone.controller.stragglers.links import request_link_measurements
 from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol import messages
@@ -32,6 +36,9 @@ class Coordinator:
     A heartbeat or a step report costs constant time. `advance` costs time in proportion to the
     nodes and jobs; call it periodically, and soon after any other event. `network` is a cluster
     without nodes that describes the links between them.
+
+    `jobs` is in order of submission. It and `deleted` lack the ended and deleted jobs that are in
+    the `archive`, until its `load_job` has restored them.
     """
 
     def __init__(
@@ -49,24 +56,43 @@ class Coordinator:
         self.jobs: dict[str, JobMachine] = {}
         self.deleted: dict[str, RecordWriter] = {}
         self.queue = JobQueue(environment, membership, network, registry)
+        self.timeouts = timeouts
+        self.archive = Archiver(self)
+        self._rotation = JobRotation(membership)
+        self._copy_ids = count()  # A restored job keeps its generation, and must not reuse an id.
         self._data_roots = data_roots
         self._name = name
-        self._timeouts = timeouts
         self._network = network
         self._running_jobs: list[JobMachine] = []
         self._rejoined: set[str] = set()
         self._departed: set[str] = set()
 
     def add_job(self, record: JobRecord, blobs: dict[str, bytes], is_new: bool) -> None:
-        """Take over a job from its stored record, or create it. Add jobs in submission order."""
+        """Take over a job from its stored record, or create it."""
         writer = RecordWriter(self.environment, record, blobs, is_new)
         if record.is_deleted:
             self.deleted[record.job_id] = writer
             return
+        if not is_new and (specification := blobs[record.specification_id]):
+            # The archive compresses some specifications again, perhaps with another zlib.
+            writer.update(specification_id=writer.add_blob(specification))
         context = JobContext(
-            record.job_id, self.environment, self._timeouts, self.membership, writer
+            record.job_id, self.environment, self.timeouts, self.membership, writer, self._copy_ids
         )
+        later = []
+        while (
+            self.jobs
+            and next(reversed(self.jobs.values())).record.submitted_at > record.submitted_at
+        ):
+            later.append(self.jobs.popitem())
         self.jobs[record.job_id] = JobMachine(context, self._name, self.jobs.get)
+        self.jobs.update(reversed(later))
+        self._rotation.wake_job(record.job_id)
+
+    def remove_job(self, job_id: str) -> None:
+        """Drop the machine or the writer of a job that moves into the archive."""
+        if self.jobs.pop(job_id, None) is None:
+            del self.deleted[job_id]
 
     def get_cluster(self) -> Cluster:
         """Return the nodes that can run workers."""
@@ -96,7 +122,7 @@ class Coordinator:
 
     def handle_join(self, join: messages.Join) -> None:
         """Begin a session. `check_join` has passed, and any earlier session has ended."""
-        name, timeouts = join.node.name, self._timeouts
+        name, timeouts = join.node.name, self.timeouts
         if name in self._departed:
             self._rejoined.add(name)
         self.membership.add_member(join)
@@ -109,16 +135,20 @@ class Coordinator:
             data_roots=self._data_roots,
         )
         self.environment.send([name], welcome)
-        for job_id in join.job_ids:
-            self._delete_stored_job(job_id, [name])
+        self.archive.audit.add_member(self.membership.members[name])
+
+    def reconcile_stored_job(self, name: str, job_id: str) -> None:
+        """Act on a job that node `name` stored when it joined, and that is not in the archive."""
+        self._delete_stored_job(job_id, [name])
 
     def handle_disconnect(self, name: str) -> None:
         """End the session of node `name`. A node that keeps disconnecting is avoided."""
         session_seconds = self.environment.get_time() - self.membership.members[name].joined_at
-        if name in self._rejoined and session_seconds < self._timeouts.exclusion_seconds:
+        if name in self._rejoined and session_seconds < self.timeouts.exclusion_seconds:
             self.membership.exclude(name, "it disconnected repeatedly")
         self._departed.add(name)
         self.membership.remove_member(name)
+        self.archive.audit.forget_node(name)
         for job in self.jobs.values():
             job.handle_disconnect(name)
             job.writer.flush()
@@ -135,19 +165,27 @@ class Coordinator:
                     job.run.handle_heartbeat(name, message)
         elif isinstance(message, messages.LinksMeasured):
             self.membership.record_links(name, message)
+        elif isinstance(message, messages.Inventories):
+            self.archive.audit.handle_inventories(name, message)
         elif not isinstance(message, messages.Join) and message.job_id in self.jobs:
             job = self.jobs[message.job_id]
             job.handle_message(name, message)
             job.writer.flush()
+            self._rotation.wake_job(message.job_id)
+        elif isinstance(message, messages.ChunksLost | messages.ChunksFound):
+            self.archive.handle_changed_copies(message.job_id)
 
     def handle_written(self, job_id: str) -> None:
         """Continue after the write of the record of `job_id` has been applied."""
         if job_id in self.jobs:
             self.jobs[job_id].handle_written()
             self.jobs[job_id].writer.flush()
+            self._rotation.wake_job(job_id)
             return
         self.deleted[job_id].confirm()
         self.deleted[job_id].flush()
+        if (origin := self.deleted[job_id].desired.origin) is not None:
+            self.archive.load_job(origin.job_id)  # It may have a pin to release.
         members = self.membership.members
         self._delete_stored_job(job_id, [n for n in members if job_id in members[n].job_ids])
 
@@ -163,19 +201,28 @@ class Coordinator:
             job.plans.rebalancer.handle_rebalance(request, result)
 
     def advance(self) -> None:
-        """Apply timeouts, divide the nodes among the jobs, and let every job proceed."""
+        """Apply timeouts, divide the nodes among the jobs, and let the jobs proceed."""
         for name in self.membership.find_silent_members():
             self.environment.disconnect(name)
             self.handle_disconnect(name)
         self.membership.end_exclusions()
         request_link_measurements(self.environment, self.membership)
-        self.queue.grant_nodes(self.jobs.values())
-        # Jobs with workers go first, so that they leave a node before another job takes it.
-        for job in sorted(self.jobs.values(), key=lambda job: job.run is None):
+        self.queue.grant_nodes(self.jobs.values(), self.archive.count_stored_bytes())
+        jobs = self._rotation.select_jobs(self.jobs)
+        for job in jobs:
             self._release_origins(job)
-            job.advance()
+            if self._load_parent(job):
+                job.advance()
             job.writer.flush()
+        self.archive.advance(jobs)
         self._running_jobs = [job for job in self.jobs.values() if job.run is not None]
+
+    def _load_parent(self, child: JobMachine) -> bool:
+        """Return False while a job that `child` may have to load a step from is being restored."""
+        record = child.record
+        if record.origin is None or not child.is_active or not _may_load_origin(record):
+            return True
+        return self.archive.load_job(record.origin.job_id)
 
     def _release_origins(self, parent: JobMachine) -> None:
         """Unpin the steps that other jobs started from, once these have a step of their own."""
@@ -188,11 +235,20 @@ class Coordinator:
         parent.writer.update(pins=pins)
 
     def _needs_origin(self, job_id: str) -> bool:
-        if job_id not in self.jobs:
-            return job_id in self.deleted and not self.deleted[job_id].is_idle
-        confirmed = self.jobs[job_id].writer.confirmed
-        return confirmed is None or confirmed.latest is None
+        if job_id in self.deleted:
+            return not self.deleted[job_id].is_idle
+        if job_id in self.jobs:
+            writer = self.jobs[job_id].writer
+            records = (writer.confirmed, writer.desired)
+            return any(record is None or _may_load_origin(record) for record in records)
+        if (entry := self.archive.index.entries.get(job_id)) is not None:
+            return entry.state is not None and not entry.keys
+        return not self.archive.index.is_complete
 
     def _delete_stored_job(self, job_id: str, names: list[str]) -> None:
         if job_id in self.deleted and self.deleted[job_id].is_idle:
             self.environment.send(names, messages.DeleteJob(job_id=job_id))
+
+
+def _may_load_origin(record: JobRecord) -> bool:
+    return record.latest is None or record.is_rebuilding or record.is_recomputing

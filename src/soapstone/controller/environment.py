@@ -9,6 +9,7 @@ from typing import Protocol
 
 import msgspec
 
+from soapstone.controller.archive.requests import ArchiveRequest
 from soapstone.controller.stragglers.speeds import Speeds
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.messages import ToAgent
@@ -118,6 +119,9 @@ class Environment(Protocol):
 
     def write_record(self, write: RecordWrite) -> None:
         """Repeat `write` until it is settled; then call `handle_written`, or end the term."""
+
+    def access_archive(self, request: ArchiveRequest) -> None:
+        """Repeat `request` until it is settled; then call `handle_result`, or end the term."""
 
     def request_plan(self, request: PlanRequest) -> None:
         """Start planning, and later call `handle_plan` with `request` and its result.

@@ -2,14 +2,18 @@
 
 from collections.abc import Mapping
 from statistics import median
+from typing import TYPE_CHECKING
 
-from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.replication.backup_schedule import list_missing_steps
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.controller.replication.retention import find_backup_pin
 from soapstone.protocol import api
 from soapstone.protocol.record import JobRecord
+from soapstone.protocol.registry import Quarantine
+
+if TYPE_CHECKING:
+    from soapstone.controller.coordinator import Coordinator
 
 
 def is_served(machine: JobMachine) -> bool:
@@ -26,7 +30,7 @@ def is_served(machine: JobMachine) -> bool:
 
 
 def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
-    """Describe a job from a `record` that was just read from the metadata store.
+    """Describe a job from a `record` that the metadata store has confirmed.
 
     The controller's memory (`machine`) supplies only figures that promise nothing.
     """
@@ -60,11 +64,7 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         missing_backup_count=record.missing_backups.count,
         missing_backup_steps=list_missing_steps(record.missing_backups),
         kept_copy_counts=count_kept_copies(machine),
-        quarantines={
-            name: quarantine
-            for name, quarantine in machine.context.membership.quarantines.items()
-            if any(steps.job_id == record.job_id for steps in quarantine.suspect_steps)
-        },
+        quarantines=select_quarantines(machine.context.membership.quarantines, record.job_id),
         recovery_count=record.recovery_count,
         moved_bytes=machine.moved_bytes,
         peak_memory_bytes=max(record.peak_memory_bytes, run.peak_memory_bytes if run else 0),
@@ -72,6 +72,15 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         if latest and survey.is_complete
         else None,
     )
+
+
+def select_quarantines(quarantines: Mapping[str, Quarantine], job_id: str) -> dict[str, Quarantine]:
+    """Return those of `quarantines`, which are by node, that make steps of `job_id` suspect."""
+    return {
+        name: quarantine
+        for name, quarantine in quarantines.items()
+        if any(steps.job_id == job_id for steps in quarantine.suspect_steps)
+    }
 
 
 def count_kept_copies(machine: JobMachine) -> dict[int, int]:
@@ -98,7 +107,7 @@ def list_checkpoints(
     ]
 
 
-def compare_compute_times(coordinator: Coordinator) -> dict[str, float]:
+def compare_compute_times(coordinator: "Coordinator") -> dict[str, float]:
     """Return each computing node's time in a step, relative to the median of its job."""
     ratios: dict[str, float] = {}
     for run in filter(None, (job.run for job in coordinator.jobs.values())):
@@ -108,7 +117,7 @@ def compare_compute_times(coordinator: Coordinator) -> dict[str, float]:
     return ratios
 
 
-def list_nodes(coordinator: Coordinator) -> list[api.NodeStatus]:
+def list_nodes(coordinator: "Coordinator") -> list[api.NodeStatus]:
     """Describe every node that has ever joined, by name."""
     membership = coordinator.membership
     job_ids = {

@@ -106,6 +106,8 @@ class Session:
                 self.service.start_copy(copy_chunks, message, self.send_from_thread)
             case messages.WriteBackup():
                 self.backups.start_backup(message, self.send_from_thread)
+            case messages.ReadInventories():
+                self.service.start_inventory(message, self.send_from_thread)
             case messages.DiscardChunks():
                 self.service.start_discard(message, self.send_from_thread)
             case messages.StartWorker():

@@ -20,6 +20,8 @@ MAX_REQUEST_BYTES = 64 * 2**20
 """The limit on a request that carries a job. Other requests have `MAX_SMALL_REQUEST_BYTES`."""
 MAX_SMALL_REQUEST_BYTES = 256 * 2**10
 MAX_HISTORY_ROWS = 1000
+MAX_ENDED_JOBS = 1000
+"""The default and the largest number of ended jobs in one listing."""
 
 
 class Planning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -109,6 +111,23 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     def is_final(self) -> bool:
         """Whether the job has finished, failed or been cancelled."""
         return self.state in FINAL_STATES
+
+    @property
+    def is_underreplicated(self) -> bool:
+        """Whether a stored step is known to have fewer than two copies."""
+        return self.copy_count in (0, 1) or bool(self.kept_copy_counts)
+
+
+class JobSummary(msgspec.Struct, frozen=True, kw_only=True):
+    """Totals over all jobs. `underreplicated` has up to 100 of `underreplicated_count` jobs.
+
+    Unless `is_counted`, the controller is still counting the copies of archived jobs.
+    """
+
+    job_counts: dict[JobState, int]
+    underreplicated_count: int
+    underreplicated: list[JobStatus]
+    is_counted: bool
 
 
 class QueueEntry(JobStatus, frozen=True, kw_only=True):

@@ -211,6 +211,18 @@ class Inventory(JobMessage, frozen=True, kw_only=True):
     manifest: Manifest | None = None
 
 
+class ReadInventories(Message, frozen=True, kw_only=True):
+    """Answer with `Inventories`, and change nothing."""
+
+    job_ids: tuple[str, ...]
+
+
+class Inventories(Message, frozen=True, kw_only=True):
+    """An inventory, without a manifest, for each job of a `ReadInventories`."""
+
+    inventories: tuple[Inventory, ...]
+
+
 class StoreManifest(JobMessage, frozen=True, kw_only=True):
     """Replace the job's `Manifest`, if `generation` is the store's own. There is no answer.
 
@@ -480,6 +492,7 @@ ToAgent = (
     | MeasureLinks
     | Fence
     | Retain
+    | ReadInventories
     | StoreManifest
     | StoreAccounts
     | CopyChunks
@@ -495,6 +508,7 @@ ToController = (
     | Heartbeat
     | LinksMeasured
     | Inventory
+    | Inventories
     | CopyFinished
     | ChunksLost
     | ChunksFound

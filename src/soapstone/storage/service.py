@@ -14,6 +14,8 @@ from soapstone.protocol.messages import (
     DeleteJob,
     DiscardChunks,
     Fence,
+    Inventories,
+    ReadInventories,
     Retain,
     StoreAccounts,
     StoreManifest,
@@ -128,6 +130,16 @@ class StoreService:
                 reply(discard_chunks(self.store, request, is_cancelled))
 
         start_daemon("discard", run_discard)
+
+    def start_inventory(self, request: ReadInventories, reply: Reply) -> None:
+        """Answer `request` on a thread of its own, so that it delays no fence."""
+
+        def read_inventories() -> None:
+            inventories = map(self.store.read_inventory, request.job_ids)
+            attached = (self.manifests.attach_manifest(item, None) for item in inventories)
+            reply(Inventories(inventories=tuple(attached)))
+
+        start_daemon("inventory", read_inventories)
 
     def cancel_copies(self) -> None:
         """Make the copies started so far fail at their next chunk."""

@@ -127,8 +127,11 @@ class ChunkStore:
             if record := job.ledger.decide_fence(fence):
                 self._recover_from_deletion(job)
                 self._write_record(job, record)
-        with self._lock:
-            return (job.ledger if job else Ledger(StoreRecord())).build_inventory(fence)
+        return self._build_inventory(job, fence)
+
+    def read_inventory(self, job_id: str) -> Inventory:
+        """Return what is stored for `job_id`, without a change."""
+        return self._build_inventory(self._jobs.get(job_id), Fence(job_id=job_id, generation=0))
 
     def apply_retain(self, retain: Retain) -> None:
         """Fsync the confirmed checkpoint of `retain`, then delete the obsolete segments."""
@@ -298,6 +301,10 @@ class ChunkStore:
             indexes = {s: job.build_index(s) for s, entries in job.entries.items() if entries}
         for segment_id, index in indexes.items():
             segment.restore_index(self.disk, job.get_path(segment_id), index)
+
+    def _build_inventory(self, job: JobFiles | None, fence: Fence) -> Inventory:
+        with self._lock:
+            return (job.ledger if job else Ledger(StoreRecord())).build_inventory(fence)
 
     def _open_jobs(self) -> dict[str, JobFiles]:
         if not self._jobs_directory.exists():

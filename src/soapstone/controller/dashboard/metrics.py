@@ -1,6 +1,5 @@
 """The cluster's state as Prometheus metrics."""
 
-from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import get_args
@@ -9,7 +8,7 @@ from prometheus_client import CollectorRegistry, ProcessCollector, generate_late
 from prometheus_client.core import GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
-from soapstone.protocol.api import JobStatus, NodeStatus
+from soapstone.protocol.api import JobStatus, JobSummary, NodeStatus
 from soapstone.protocol.record import JobState
 
 JOB_GAUGES: dict[str, tuple[str, Callable[[JobStatus], float | None]]] = {
@@ -49,20 +48,20 @@ Samples = Sequence[tuple[Sequence[str], float | None]]
 
 @dataclass(eq=False)
 class ClusterCollector(Collector):
-    """One snapshot. Jobs that have ended count only in totals, so that series do not accumulate."""
+    """One snapshot. `jobs` have not ended: the others count only in `summary`."""
 
+    summary: JobSummary
     jobs: Sequence[JobStatus]
     nodes: Sequence[NodeStatus]
 
     def collect(self) -> Iterator[Metric]:
-        counts = Counter(job.state for job in self.jobs)
-        states = [([state], counts[state]) for state in get_args(JobState)]
+        counts = self.summary.job_counts
+        states = [([state], counts.get(state, 0)) for state in get_args(JobState)]
         yield _build_gauge("jobs", "Jobs by state.", ["state"], states)
-        copies: Samples = [([], sum(job.copy_count in (0, 1) for job in self.jobs))]
+        copies: Samples = [([], self.summary.underreplicated_count)]
         yield _build_gauge("underreplicated_jobs", "Jobs with fewer than two copies.", [], copies)
-        current = [job for job in self.jobs if not job.is_final]
         for name, (description, get_job_value) in JOB_GAUGES.items():
-            samples = [([job.job_id, job.name], get_job_value(job)) for job in current]
+            samples = [([job.job_id, job.name], get_job_value(job)) for job in self.jobs]
             yield _build_gauge(f"job_{name}", description, ["job_id", "name"], samples)
         connections = [([node.node.name], node.is_connected) for node in self.nodes]
         yield _build_gauge("node_connected", "1 if the node is connected.", ["node"], connections)
@@ -72,10 +71,12 @@ class ClusterCollector(Collector):
             yield _build_gauge(f"node_{name}", description, ["node"], samples)
 
 
-def format_metrics(jobs: Sequence[JobStatus], nodes: Sequence[NodeStatus]) -> bytes:
+def format_metrics(
+    summary: JobSummary, jobs: Sequence[JobStatus], nodes: Sequence[NodeStatus]
+) -> bytes:
     """Return the metrics of the cluster and of this process, in Prometheus's text format."""
     registry = CollectorRegistry()
-    registry.register(ClusterCollector(jobs, nodes))
+    registry.register(ClusterCollector(summary, jobs, nodes))
     ProcessCollector(registry=registry)
     return generate_latest(registry)
 

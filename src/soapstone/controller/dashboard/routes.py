@@ -14,6 +14,7 @@ from soapstone.controller.dashboard.curves import CurveBuilder, Curves
 from soapstone.controller.dashboard.metrics import format_metrics
 from soapstone.controller.dashboard.picture import draw_plan
 from soapstone.controller.http import routes
+from soapstone.controller.http.listing_routes import list_unfinished_jobs
 from soapstone.controller.job.machine import JobMachine
 from soapstone.spec.plan import Prediction
 
@@ -61,8 +62,10 @@ async def get_picture(active: ActiveController, request: web.Request) -> PlanPic
 
 
 async def get_metrics(active: ActiveController, request: web.Request) -> web.Response:
-    jobs, nodes = await routes.list_jobs(active, request), status.list_nodes(active.coordinator)
-    body = await asyncio.to_thread(format_metrics, jobs, nodes)
+    listing = active.listing
+    jobs = list(map(listing.build_status, await list_unfinished_jobs(active)))
+    nodes = status.list_nodes(active.coordinator)
+    body = await asyncio.to_thread(format_metrics, listing.build_summary(), jobs, nodes)
     return web.Response(body=body, headers={"Content-Type": METRICS_CONTENT_TYPE})
 
 

@@ -36,6 +36,7 @@ async def authorize_request(active: ActiveController, request: web.Request, path
 async def check_owner(active: ActiveController, user: str, job_id: str) -> None:
     """Refuse `user` unless it owns the job `job_id` or is an operator."""
     coordinator = active.coordinator
+    await active.load_job(job_id)
     if job_id not in coordinator.jobs:
         await active.verify_term()
     writer = coordinator.deleted.get(job_id) or commands.find_job(coordinator, job_id).writer

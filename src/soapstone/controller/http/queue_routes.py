@@ -3,17 +3,10 @@
 from aiohttp import web
 
 from soapstone.controller.active import ActiveController
-from soapstone.controller.http.routes import Handler, list_jobs, read_body
+from soapstone.controller.http.routes import Handler, read_body
 from soapstone.controller.queue import accounts, reports, reservations
 from soapstone.protocol import api
 from soapstone.protocol.registry import Account, Limits, Reservation
-
-
-async def list_queue(active: ActiveController, request: web.Request) -> list[api.QueueEntry]:
-    statuses = [status for status in await list_jobs(active, request) if not status.is_final]
-    has_waiting_job = any(status.state == "queued" for status in statuses)
-    starts = await active.estimates.forecast_starts() if has_waiting_job else {}
-    return [api.build_queue_entry(status, starts.get(status.job_id)) for status in statuses]
 
 
 async def list_usage(active: ActiveController, request: web.Request) -> list[api.UserUsage]:
@@ -88,7 +81,6 @@ async def list_drained(active: ActiveController, request: web.Request) -> dict[s
 
 
 QUEUE_ROUTES: tuple[tuple[str, str, Handler], ...] = (
-    ("GET", "/queue", list_queue),
     ("GET", "/usage", list_usage),
     ("GET", "/users", list_users),
     ("PUT", "/users/{name}", add_user),

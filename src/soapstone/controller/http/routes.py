@@ -12,6 +12,7 @@ from soapstone.controller import commands, status
 from soapstone.controller.active import ActiveController
 from soapstone.controller.http.admission import admit_job, check_metadata_space
 from soapstone.controller.http.authorization import authenticate_user, check_owner
+from soapstone.controller.http.listing_routes import find_listed_job
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.stragglers.speeds import scale_cluster
 from soapstone.protocol import api
@@ -49,6 +50,7 @@ async def read_body(request: web.Request, body_type: type[T]) -> T:
 async def find_served_job(active: ActiveController, request: web.Request) -> JobMachine:
     """Return the job that the path names, once its record may be shown."""
     job_id = request.match_info["job_id"]
+    await active.load_job(job_id)
     if job_id not in active.coordinator.jobs:
         await active.verify_term()
     machine = commands.find_job(active.coordinator, job_id)
@@ -57,21 +59,18 @@ async def find_served_job(active: ActiveController, request: web.Request) -> Job
 
 
 async def read_record(active: ActiveController, machine: JobMachine) -> JobRecord:
-    """Read the job's record from the metadata store, never from memory."""
+    """Return the job's confirmed record, once no other controller can have a later one."""
     job_id = machine.record.job_id
-    record = await asyncio.to_thread(active.metadata.read_record, job_id)
+    await active.verify_term()
+    record = machine.writer.confirmed
     if record is None or record.is_deleted:
         raise commands.UnknownJobError(f"there is no job with the id {job_id!r}")
     return record
 
 
 async def confirm_and_report(active: ActiveController, machine: JobMachine) -> api.JobStatus:
-    """Wait until a command is durable, and return the job's status.
-
-    The term is verified for a command that changed nothing in a memory that may be stale.
-    """
+    """Wait until a command is durable, and return the job's status."""
     await active.confirm_changes(machine.writer)
-    await active.verify_term()
     return status.build_job_status(await read_record(active, machine), machine)
 
 
@@ -79,7 +78,11 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
     submission = await read_body(request, api.Submission)
     user, sizing = await authenticate_user(active, request), None
     owner = active.coordinator.queue.registry.get_owner(user)
-    if derive_job_id(submission.idempotency_key, owner) not in active.coordinator.jobs:
+    job_id = derive_job_id(submission.idempotency_key, owner)
+    await active.load_job(job_id)
+    if submission.origin is not None:
+        await active.load_job(submission.origin.job_id)
+    if job_id not in active.coordinator.jobs:
         if submission.origin is not None:
             await check_owner(active, user, submission.origin.job_id)
         await check_metadata_space(active)
@@ -90,19 +93,6 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
         await active.confirm_changes(active.coordinator.jobs[submission.origin.job_id].writer)
     await active.wait_until(lambda: status.is_served(machine))
     return await confirm_and_report(active, machine)
-
-
-async def list_jobs(active: ActiveController, request: web.Request) -> list[api.JobStatus]:
-    jobs = active.coordinator.jobs
-    await active.wait_until(lambda: all(map(status.is_served, jobs.values())))
-    records = await asyncio.to_thread(active.metadata.read_records)
-    await active.verify_term()
-    return [status.build_job_status(r, jobs[r.job_id]) for r in records if r.job_id in jobs]
-
-
-async def get_status(active: ActiveController, request: web.Request) -> api.JobStatus:
-    machine = await find_served_job(active, request)
-    return status.build_job_status(await read_record(active, machine), machine)
 
 
 async def get_specification(active: ActiveController, request: web.Request) -> web.Response:
@@ -160,9 +150,11 @@ async def get_history(active: ActiveController, request: web.Request) -> object:
     text = request.query.get("after_step", "0")
     if not (text.isascii() and text.isdigit() and len(text) <= len(str(MAX_STEP))):
         raise InputError(f"after_step must be an integer from 0 to {MAX_STEP}, not {text!r}")
-    job_id = (await find_served_job(active, request)).record.job_id
+    job_id = request.match_info["job_id"]
+    step = active.listing.build_status(await find_listed_job(active, job_id)).step
     read_history = active.metadata.read_history
-    return await asyncio.to_thread(read_history, job_id, int(text), api.MAX_HISTORY_ROWS)
+    rows = await asyncio.to_thread(read_history, job_id, int(text), api.MAX_HISTORY_ROWS)
+    return [row for row in rows if row.metrics.step <= step]  # No status shows a later one yet.
 
 
 async def list_checkpoints(active: ActiveController, request: web.Request) -> object:
@@ -178,6 +170,7 @@ async def run_command(active: ActiveController, request: web.Request) -> api.Job
 
 async def delete_job(active: ActiveController, request: web.Request) -> None:
     job_id = request.match_info["job_id"]
+    await active.load_job(job_id)
     await active.verify_term()
     await active.confirm_changes(commands.delete_job(active.coordinator, job_id))
 
@@ -217,8 +210,6 @@ async def get_cluster(active: ActiveController, request: web.Request) -> object:
 
 ROUTES: tuple[tuple[str, str, Handler], ...] = (
     ("POST", "/jobs", submit_job),
-    ("GET", "/jobs", list_jobs),
-    ("GET", "/jobs/{job_id}", get_status),
     ("DELETE", "/jobs/{job_id}", delete_job),
     ("GET", "/jobs/{job_id}/specification", get_specification),
     ("PUT", "/jobs/{job_id}/specification", update_job),

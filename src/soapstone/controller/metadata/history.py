@@ -4,6 +4,7 @@
 `history/ID/-packed`        the number of the first block that is not packed yet
 `history/ID/STEP`           one row, written by its commit
 `history/ID/BLOCK~`         the rows of the steps whose leading digits are `BLOCK`
+`history/ID/STEP~`          the rows of an incomplete block, up to `STEP`
 ==========================  ========================================================
 
 A block sorts where its rows did, and one transaction replaces them by it. Every range read
@@ -45,8 +46,12 @@ def read_rows(store: MetadataStore, job_id: str, after_step: int, limit: int) ->
     return rows[:limit]
 
 
-def pack_block(store: MetadataStore, job_id: str, committed_step: int) -> bool:
+def pack_block(
+    store: MetadataStore, job_id: str, committed_step: int, has_ended: bool = False
+) -> bool:
     """Pack the oldest unpacked rows if their block ends by `committed_step`; else return False.
+
+    If the job `has_ended`, the rows of its last, incomplete block are packed too.
 
     Rows are immutable, and none is added at or before a committed step. So the call needs no
     term, and may be repeated, applied late, or run by two controllers at once. The condition on
@@ -59,20 +64,30 @@ def pack_block(store: MetadataStore, job_id: str, committed_step: int) -> bool:
     if not entries:
         return False
     first_key, first_value = entries[0]
-    if first_key.endswith(BLOCK_SUFFIX):
+    if _is_complete_block(job_id, first_key):
         return True  # Another call has advanced `packed_key` since it was read.
-    prefix = first_key[:-BLOCK_DIGITS]
+    prefix = first_key.removesuffix(BLOCK_SUFFIX)[:-BLOCK_DIGITS]
     next_block = int(prefix.rpartition("/")[2]) + 1
-    if next_block * BLOCK_STEPS - 1 > committed_step:
-        return False
-    rows = [decode(value, type=HistoryRow) for key, value in entries if key.startswith(prefix)]
-    transaction = Transaction(
-        conditions={packed_key: packed, first_key: first_value},
-        puts={packed_key: str(next_block).encode(), prefix + BLOCK_SUFFIX: compress_value(rows)},
-        deleted_prefixes=tuple(prefix + digit for digit in digits),
-    )
-    store.apply(transaction)
-    return True
+    conditions = {packed_key: packed, first_key: first_value}
+    if next_block * BLOCK_STEPS - 1 <= committed_step:
+        block = _encode_block([entry for entry in entries if entry[0].startswith(prefix)])
+        puts = {packed_key: str(next_block).encode(), prefix + BLOCK_SUFFIX: block}
+        store.apply(Transaction(conditions, puts, tuple(prefix + digit for digit in digits)))
+        return True
+    last_key = get_row_key(job_id, committed_step)
+    entries = [entry for entry in entries if entry[0] <= last_key]
+    if has_ended and len(entries) > 1:
+        puts = {last_key + BLOCK_SUFFIX: _encode_block(entries)}
+        store.apply(Transaction(conditions, puts, deleted_keys=tuple(key for key, _ in entries)))
+    return False
+
+
+def _is_complete_block(job_id: str, key: str) -> bool:
+    return len(key) < len(get_row_key(job_id, 0))
+
+
+def _encode_block(entries: list[tuple[str, bytes]]) -> bytes:
+    return compress_value([row for entry in entries for row in _decode_entry(*entry)])
 
 
 def _get_cursor(job_id: str, step: int) -> str:

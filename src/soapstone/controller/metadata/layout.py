@@ -7,20 +7,22 @@
 `pulse`                    a counter that the active controller keeps raising
 `nodes/NAME`               the profile of each node that has joined
 `registry`                 accounts, reservations, drained nodes and usage
-`jobs/ID`                  the job record
+`jobs/ID`                  the job record, until it is archived
+`archive/...`              older ended and deleted jobs (`archive`)
 `history/ID/STEP`          one row per committed step, packed later (`history`)
-`blobs/ID/BLOB_ID/PART`    specifications, plans and placements, split into parts
+`blobs/ID/BLOB_ID/PART`    specifications, plans and placements (`blobs`)
 =========================  =====================================================
 """
 
 import secrets
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from itertools import count
 
 import msgspec
 from msgspec.msgpack import decode, encode
 
 from soapstone.controller.environment import RecordWrite
+from soapstone.controller.metadata.blobs import get_blob_prefix, read_blobs, split_blob
 from soapstone.controller.metadata.history import get_row_key, read_rows
 from soapstone.controller.metadata.store import (
     MAX_OPERATIONS,
@@ -30,13 +32,16 @@ from soapstone.controller.metadata.store import (
     Transaction,
 )
 from soapstone.protocol.checkpoint import HistoryRow
-from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import JobRecord
 from soapstone.protocol.registry import Registry
 from soapstone.spec.cluster import Node
 
 PAGE_SIZE = 256
-BLOB_PAGE_SIZE = 4  # The JSON gateway of some etcd 3.4 releases limits a response to 4 MiB.
+
+
+def get_archived_key(job_id: str) -> str:
+    """Return the key of the record of `job_id` while that job is archived."""
+    return f"archive/jobs/{job_id}/"
 
 
 class Term(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -127,11 +132,10 @@ class Metadata:
             "term": encode(term),
             key: self._encode_record(expected) if expected else None,
         }
+        if expected is None:
+            conditions[get_archived_key(job_id)] = None
         for blob_id, data in write.blobs.items():
-            for part, start in enumerate(range(0, len(data), MAX_VALUE_BYTES)):
-                puts = {
-                    f"blobs/{job_id}/{blob_id}/{part:06}": data[start : start + MAX_VALUE_BYTES]
-                }
+            for puts in split_blob(get_blob_prefix(job_id, blob_id), data):
                 self.store.apply(Transaction(conditions, puts))
         puts = {key: encode(record)}
         if record.is_deleted:
@@ -176,14 +180,19 @@ class Metadata:
         return sorted(records, key=lambda record: record.submitted_at)
 
     def load_jobs(self) -> list[tuple[JobRecord, dict[str, bytes]]]:
-        """Return every record with its blobs, in order of submission, at the start of a term."""
-        jobs = []
+        """Return each unarchived record with its blobs, in order of submission, for a new term."""
+        self._stored_records = {}
         for _, value in self._scan("jobs/", PAGE_SIZE):
             record = decode(value, type=JobRecord)
             self._stored_records[record.job_id] = (record, value)
-            blobs = {key: self._read_blob(record.job_id, key) for key in record.get_blob_ids()}
-            jobs.append((record, blobs))
-        return sorted(jobs, key=lambda job: job[0].submitted_at)
+        records = [record for record, _ in self._stored_records.values()]
+        records.sort(key=lambda record: record.submitted_at)
+        return list(zip(records, read_blobs(self.store, records), strict=True))
+
+    def forget_records(self, job_ids: Iterable[str]) -> None:
+        """Free what `load_jobs` has kept of the jobs `job_ids`, which are being archived."""
+        for job_id in job_ids:
+            self._stored_records.pop(job_id, None)
 
     def read_history(self, job_id: str, after_step: int, limit: int) -> list[HistoryRow]:
         """Return the first `limit` rows after `after_step`."""
@@ -193,12 +202,6 @@ class Metadata:
         """Return the stored bytes of `record`, which an older release may have written."""
         loaded, value = self._stored_records.get(record.job_id, (None, b""))
         return value if record is loaded else encode(record)
-
-    def _read_blob(self, job_id: str, blob_id: str) -> bytes:
-        data = b"".join(v for _, v in self._scan(f"blobs/{job_id}/{blob_id}/", BLOB_PAGE_SIZE))
-        if hash_bytes(data) != blob_id:
-            raise DeposedError(f"blob {blob_id} of job {job_id} was replaced or is corrupt")
-        return data
 
     def _apply_in_term(self, term: Term, puts: dict[str, bytes]) -> None:
         if not self.store.apply(Transaction({"term": encode(term)}, puts)).is_applied:

@@ -1,7 +1,7 @@
 """Storage quotas, the disk check, and the refusal of jobs that can never run."""
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 from soapstone.controller.environment import PlanOutline
 from soapstone.controller.job.machine import JobMachine
@@ -43,9 +43,17 @@ def count_peak_bytes(job: Job, sizes: Sizing | PlanOutline) -> int:
 
 
 def check_limits(
-    job: Job, sizing: Sizing | None, user: str, limits: Limits, others: Sequence[JobMachine]
+    job: Job,
+    sizing: Sizing | None,
+    user: str,
+    limits: Limits,
+    others: Sequence[JobMachine],
+    archived_bytes: int,
 ) -> None:
-    """Raise InputError if `job` exceeds a quota of `user`, whose other jobs are `others`."""
+    """Raise InputError if `job` exceeds a quota of `user`.
+
+    The user's other jobs are `others`, and archived ones that store `archived_bytes`.
+    """
     min_nodes = max(job.resources.min_nodes or 1, sizing.min_nodes if sizing else 1)
     if limits.node_quota is not None and min_nodes > limits.node_quota:
         raise InputError(
@@ -57,7 +65,7 @@ def check_limits(
     if limits.storage_quota_bytes is None or sizing is None:
         return
     needed_bytes = count_peak_bytes(job, sizing)
-    used_bytes = sum(map(_count_claimed_bytes, others))
+    used_bytes = archived_bytes + sum(map(_count_claimed_bytes, others))
     if used_bytes + needed_bytes > limits.storage_quota_bytes:
         raise InputError(
             f"job {job.name!r} needs {format_bytes(needed_bytes)} of storage, and the other jobs "
@@ -67,9 +75,11 @@ def check_limits(
         )
 
 
-def find_exceeded_quotas(machines: Iterable[JobMachine], registry: Registry) -> dict[str, str]:
+def find_exceeded_quotas(
+    machines: Iterable[JobMachine], archived_bytes: Mapping[str, int], registry: Registry
+) -> dict[str, str]:
     """Return, by user, why no job of a user who stores more than the quota may run."""
-    stored_bytes: Counter[str] = Counter()
+    stored_bytes = Counter(archived_bytes)
     for machine in machines:
         user = registry.get_charged_user(machine.record.owner)
         if registry.get_limits(user).storage_quota_bytes is not None:

@@ -1,6 +1,6 @@
 """Connects the jobs' state machines to the scheduler."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -16,6 +16,10 @@ from soapstone.spec.job import Resources
 
 # While no job or node changes, only the passing of time can change a decision.
 DECISION_SECONDS = 0.5
+# A decision costs about 30 us for each job. Each job beyond this count therefore lengthens the
+# least interval between two decisions, which keeps them near a twentieth of the CPU time.
+UNTHROTTLED_JOB_COUNT = 150
+INTERVAL_SECONDS_PER_JOB = 0.0006
 
 
 class JobQueue:
@@ -36,6 +40,8 @@ class JobQueue:
         self._network = network
         self._inputs: tuple[object, ...] = ()
         self._decided_at = 0.0
+        self._next_decision_at = 0.0
+        self._membership_version: int | None = None
         self._clock_offset_seconds: float | None = None
         membership.apply_registry(registry)
 
@@ -51,14 +57,23 @@ class JobQueue:
         recorded = {user: usage.total for user, usage in self.registry.usages.items()}
         return recorded != {user: usage.total for user, usage in self.scheduler.usages.items()}
 
-    def grant_nodes(self, machines: Collection[JobMachine]) -> None:
-        """Divide the usable nodes among `machines`, which are in order of submission."""
+    def grant_nodes(
+        self, machines: Collection[JobMachine], archived_bytes: Mapping[str, int]
+    ) -> None:
+        """Divide the usable nodes among `machines`, which are in order of submission.
+
+        `archived_bytes` is the disk space of each user's other jobs.
+        """
         membership, now = self._membership, self._environment.get_time()
-        if not membership.has_started():
+        is_due = now >= self._next_decision_at or membership.version != self._membership_version
+        if not (membership.has_started() and is_due):
             return
+        self._membership_version = membership.version
+        throttled_count = len(machines) - UNTHROTTLED_JOB_COUNT
+        self._next_decision_at = now + INTERVAL_SECONDS_PER_JOB * throttled_count
         usable = membership.list_usable()
         active = [machine for machine in machines if machine.queue_view.needs_nodes]
-        obstacles = self._find_obstacles(machines, active)
+        obstacles = self._find_obstacles(machines, active, archived_bytes)
         admitted = [machine for machine in active if machine.record.job_id not in obstacles]
         nodes = {node.name: node for node in usable}
         demands = [_build_demand(machine, nodes, len(active) == 1) for machine in admitted]
@@ -90,10 +105,13 @@ class JobQueue:
         return unix_time
 
     def _find_obstacles(
-        self, machines: Collection[JobMachine], active: list[JobMachine]
+        self,
+        machines: Collection[JobMachine],
+        active: list[JobMachine],
+        archived_bytes: Mapping[str, int],
     ) -> dict[str, str]:
         obstacles = admission.find_disk_shortages(active, self._membership.list_writable())
-        exceeded = admission.find_exceeded_quotas(machines, self.registry)
+        exceeded = admission.find_exceeded_quotas(machines, archived_bytes, self.registry)
         for machine in active:
             if machine.record.user in exceeded:
                 obstacles[machine.record.job_id] = exceeded[machine.record.user]

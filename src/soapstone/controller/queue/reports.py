@@ -10,6 +10,7 @@ from soapstone.controller.queue.allocation import Demand
 from soapstone.controller.queue.forecast import ModelledJob, QueueModel
 from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
 from soapstone.protocol import api
+from soapstone.protocol.record import JobRecord
 from soapstone.protocol.usage import Usage
 
 TYPICAL_START_SECONDS = 1.0
@@ -19,6 +20,7 @@ def list_usage(coordinator: Coordinator) -> list[api.UserUsage]:
     """Describe every user who has an account or a job, by name."""
     scheduler, registry = coordinator.queue.scheduler, coordinator.queue.registry
     stored_bytes = Counter(dict.fromkeys(registry.accounts, 0))
+    stored_bytes.update(coordinator.archive.count_stored_bytes())
     job_counts: Counter[str] = Counter()
     for machine in coordinator.jobs.values():
         user = registry.get_charged_user(machine.record.owner)
@@ -52,13 +54,26 @@ def is_drained(coordinator: Coordinator, name: str) -> bool:
             continue
         if (machine.run is not None and name in machine.run.nodes) or not survey.is_complete:
             return False
+        confirmed = machine.writer.confirmed
+        if confirmed and _get_stored_generation(confirmed) != _get_stored_generation(
+            machine.record
+        ):
+            return False  # The committed step is still one from before the job left the node.
         for stored in machine.record.list_checkpoints():
             for shard in survey.get_placement(stored.checkpoint):
                 holders = [members[n].node for n in shard.holders if members[n].is_reliable_holder]
                 is_concerned = name in shard.holders or name not in members
                 if is_concerned and count_hosts(holders) < COPY_COUNT:
                     return False
-    return coordinator.membership.has_started()
+    archive = coordinator.archive
+    degraded_ids = archive.redundancy.degraded_ids
+    concerned_ids = archive.index.job_ids_by_holder[name] if name in members else degraded_ids
+    is_archive_safe = archive.is_surveyed and degraded_ids.isdisjoint(concerned_ids)
+    return is_archive_safe and coordinator.membership.has_started()
+
+
+def _get_stored_generation(record: JobRecord) -> int | None:
+    return record.latest.checkpoint.key.generation if record.latest else None
 
 
 def build_queue_model(coordinator: Coordinator) -> QueueModel:

@@ -2,7 +2,7 @@
 
 import { buildJobView } from "./job.js";
 import { buildNodesView } from "./nodes.js";
-import { buildQueueView } from "./queue.js";
+import { buildEndedView, buildQueueView } from "./queue.js";
 
 const REFRESH_MILLISECONDS = 3000;
 const PARTIAL_REFRESH_MILLISECONDS = 200;
@@ -26,6 +26,8 @@ async function fetchJson(path) {
 function buildView() {
   const jobId = location.hash.match(/^#\/jobs\/([\w-]+)$/)?.[1];
   if (jobId) return buildJobView(fetchJson, jobId);
+  const beforeId = location.hash.match(/^#\/before\/([\w-]+)$/)?.[1];
+  if (beforeId) return buildEndedView(fetchJson, beforeId);
   return location.hash === "#/nodes" ? buildNodesView(fetchJson) : buildQueueView(fetchJson);
 }
 

@@ -1,0 +1,66 @@
+"""Reduces an ended or deleted job to its `ArchiveEntry`."""
+
+from collections import Counter, defaultdict
+
+from msgspec.msgpack import encode
+
+from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.queue.admission import count_stored_bytes
+from soapstone.controller.replication.retention import find_backup_pin
+from soapstone.controller.status import build_job_status
+from soapstone.protocol.archive import ArchiveEntry, HolderGroup, format_sort_key
+from soapstone.protocol.checkpoint import Placement
+from soapstone.protocol.encoding import decompress_value
+from soapstone.protocol.lineage import get_version
+from soapstone.protocol.ranges import count_chunks
+from soapstone.protocol.record import FINAL_STATES, JobRecord
+
+
+def is_archivable(record: JobRecord) -> bool:
+    """Return whether the job has ended, without a pending backup or a pin that expires."""
+    return (
+        record.state in FINAL_STATES
+        and not record.is_recomputing
+        and find_backup_pin(record.pins) is None
+        and all(pin.lifetime_seconds is None for pin in record.pins)
+    )
+
+
+def build_tombstone(record: JobRecord) -> ArchiveEntry:
+    """Return the entry of a deleted job."""
+    sort_key = format_sort_key(record.submitted_at, record.job_id)
+    return ArchiveEntry(job_id=record.job_id, sort_key=sort_key, owner=record.owner, state=None)
+
+
+def build_entry(machine: JobMachine) -> ArchiveEntry:
+    """Return the entry of an ended job."""
+    record = machine.record
+    return ArchiveEntry(
+        job_id=record.job_id,
+        sort_key=format_sort_key(record.submitted_at, record.job_id),
+        owner=record.owner,
+        state=record.state,
+        generation=record.generation,
+        version=get_version(record.lineage),
+        keys=tuple(stored.checkpoint.key for stored in record.list_checkpoints()),
+        groups=_group_holders(machine),
+        stored_bytes=count_stored_bytes(machine),
+        status=encode(build_job_status(record, machine)),
+    )
+
+
+def _group_holders(machine: JobMachine) -> tuple[HolderGroup, ...]:
+    """Use the copies that the nodes have reported, or without a survey, the recorded ones."""
+    survey = machine.replicas.survey
+    chunk_counts: dict[tuple[str, ...], Counter[int]] = defaultdict(Counter)
+    for stored in machine.record.list_checkpoints():
+        if survey.is_complete:
+            placement = survey.get_placement(stored.checkpoint)
+        else:
+            placement = decompress_value(machine.writer.blobs[stored.placement_id], Placement)
+        for shard in placement:
+            chunk_counts[shard.holders][stored.step] += count_chunks(shard.chunks)
+    return tuple(
+        HolderGroup(holders, tuple(counts), counts.total())
+        for holders, counts in chunk_counts.items()
+    )

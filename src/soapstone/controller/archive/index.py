@@ -1,0 +1,50 @@
+"""The archive's entries in memory."""
+
+from bisect import bisect_left, bisect_right, insort
+from collections import defaultdict
+from operator import attrgetter
+
+from soapstone.protocol.archive import ArchiveEntry
+
+_get_sort_key = attrgetter("sort_key")
+
+
+class ArchiveIndex:
+    """Has all `entries` with sort keys up to `cursor`, and every entry once it `is_complete`.
+
+    A new controller reads it in the background, newest jobs first.
+    """
+
+    def __init__(self) -> None:
+        self.entries: dict[str, ArchiveEntry] = {}
+        self.job_ids_by_holder: dict[str, set[str]] = defaultdict(set)
+        self.cursor = ""
+        self.is_complete = True
+        self._listed: list[ArchiveEntry] = []
+
+    def add_entry(self, entry: ArchiveEntry) -> None:
+        """Add `entry`, unless its job has one."""
+        if self.entries.setdefault(entry.job_id, entry) is not entry:
+            return
+        if entry.state is not None:
+            insort(self._listed, entry, key=_get_sort_key)
+        for group in entry.groups:
+            for name in group.holders:
+                self.job_ids_by_holder[name].add(entry.job_id)
+
+    def remove_entry(self, job_id: str) -> None:
+        """Remove the entry of `job_id`, if it has been added."""
+        if (entry := self.entries.pop(job_id, None)) is None:
+            return
+        if entry.state is not None:
+            del self._listed[bisect_left(self._listed, entry.sort_key, key=_get_sort_key)]
+        for group in entry.groups:
+            for name in group.holders:
+                self.job_ids_by_holder[name].discard(job_id)
+
+    def list_entries(self, after: str, limit: int) -> list[ArchiveEntry] | None:
+        """Return the first `limit` undeleted jobs above the sort key `after`, or None if unread."""
+        start = bisect_right(self._listed, after, key=_get_sort_key)
+        entries = self._listed[start : start + limit]
+        is_read = len(entries) == limit and (not entries or entries[-1].sort_key <= self.cursor)
+        return entries if is_read or self.is_complete else None

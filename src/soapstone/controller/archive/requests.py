@@ -1,0 +1,41 @@
+"""What the archive asks of the metadata store, one request at a time, and the results."""
+
+import msgspec
+
+from soapstone.protocol.archive import ArchiveEntry
+from soapstone.protocol.record import JobRecord
+
+
+class ReadIndex(msgspec.Struct, frozen=True):
+    """Read the next entries whose sort keys are above `after`."""
+
+    after: str
+
+
+class IndexPage(msgspec.Struct, frozen=True):
+    """Answers `ReadIndex`."""
+
+    entries: list[ArchiveEntry]
+    is_last: bool
+
+
+class ArchiveJobs(msgspec.Struct, frozen=True):
+    """Move each record into the archive, under its entry. The result is None."""
+
+    jobs: list[tuple[JobRecord, ArchiveEntry]]
+
+
+class RestoreJobs(msgspec.Struct, frozen=True):
+    """Move those of `job_ids` that are in the archive out of it."""
+
+    job_ids: list[str]
+
+
+class RestoredJobs(msgspec.Struct, frozen=True):
+    """Answers `RestoreJobs` with each job's former entry, its record and its blobs."""
+
+    jobs: list[tuple[ArchiveEntry, JobRecord, dict[str, bytes]]]
+
+
+ArchiveRequest = ReadIndex | ArchiveJobs | RestoreJobs
+ArchiveResult = IndexPage | RestoredJobs | None

@@ -1,0 +1,38 @@
+"""Gives a new coordinator the stored jobs."""
+
+from collections.abc import Callable
+
+from soapstone.controller.archive.archiver import MAX_JOBS_PER_REQUEST, find_surplus_jobs
+from soapstone.controller.archive.requests import ArchiveJobs
+from soapstone.controller.coordinator import Coordinator
+from soapstone.protocol.archive import ArchiveTotals
+from soapstone.protocol.record import JobRecord
+
+# Up to this many surplus jobs are archived during the term, after the nodes have reported them.
+MAX_SURPLUS_JOBS = 256
+
+
+def add_stored_jobs(
+    coordinator: Coordinator,
+    jobs: list[tuple[JobRecord, dict[str, bytes]]],
+    totals: ArchiveTotals,
+    store_jobs: Callable[[ArchiveJobs], object],
+) -> None:
+    """Add `jobs` and the archive that `totals` sums up, before any node joins.
+
+    Metadata of version 1 has no archive. Its ended jobs are archived here, by `store_jobs`.
+    """
+    coordinator.archive.set_stored_totals(totals)
+    surplus_ids = find_surplus_jobs(record for record, _ in jobs)
+    archived = []
+    for record, blobs in jobs:
+        coordinator.add_job(record, blobs, is_new=False)
+        if len(surplus_ids) <= MAX_SURPLUS_JOBS or record.job_id not in surplus_ids:
+            continue
+        if (job := coordinator.archive.try_build_entry(record.job_id)) is not None:
+            archived.append(job)
+        if len(archived) == MAX_JOBS_PER_REQUEST:
+            store_jobs(coordinator.archive.remove_jobs(archived))
+            archived = []
+    if archived:
+        store_jobs(coordinator.archive.remove_jobs(archived))

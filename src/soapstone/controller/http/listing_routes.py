@@ -1,0 +1,99 @@
+"""The routes that clients poll. They restore no archived job, and share their metadata reads."""
+
+from collections.abc import Callable, Sequence
+from typing import Annotated, TypeVar
+
+import msgspec
+from aiohttp import web
+
+from soapstone.controller.active import ActiveController
+from soapstone.controller.commands import UnknownJobError
+from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.listing import ListedJob
+from soapstone.protocol import api
+from soapstone.spec.errors import InputError
+
+Jobs = TypeVar("Jobs", bound=Sequence[ListedJob])
+
+
+class PageQuery(msgspec.Struct, frozen=True):
+    """The query of `GET /jobs`. `before` is a job id, and implies `only_ended`."""
+
+    limit: Annotated[int, msgspec.Meta(ge=0, le=api.MAX_ENDED_JOBS)] = api.MAX_ENDED_JOBS
+    before: str | None = None
+    only_ended: bool = False
+
+
+async def select_served_jobs(
+    active: ActiveController, select_jobs: Callable[[], Jobs | None]
+) -> Jobs:
+    """Return the first result of `select_jobs` that may be shown.
+
+    The term is verified after the request began, so no other controller has shown a later state.
+    """
+    await active.verify_term()
+    while (jobs := select_jobs()) is None or not active.listing.are_served(jobs):
+        await active.wait_for_advance()
+    return jobs
+
+
+async def find_listed_job(active: ActiveController, job_id: str) -> ListedJob:
+    """Return the machine or the archive entry of `job_id`, or raise UnknownJobError."""
+
+    def select_job() -> list[ListedJob] | None:
+        job = active.listing.find_job(job_id)
+        if job is None and active.coordinator.archive.load_job(job_id):
+            raise UnknownJobError(f"there is no job with the id {job_id!r}")
+        return None if job is None else [job]
+
+    return (await select_served_jobs(active, select_job))[0]
+
+
+async def list_unfinished_jobs(active: ActiveController) -> list[JobMachine]:
+    """Return the jobs that have not ended, in order of submission."""
+    return await select_served_jobs(active, active.listing.list_unfinished_jobs)
+
+
+async def get_status(active: ActiveController, request: web.Request) -> api.JobStatus:
+    return active.listing.build_status(await find_listed_job(active, request.match_info["job_id"]))
+
+
+async def list_jobs(active: ActiveController, request: web.Request) -> object:
+    try:
+        query = msgspec.convert(dict(request.query), PageQuery, strict=False)
+    except msgspec.ValidationError as error:
+        raise InputError(f"invalid query: {error}") from error
+    listing = active.listing
+
+    def select_page() -> list[ListedJob] | None:
+        if query.before is None:
+            return listing.select_page("", query.limit, query.only_ended)
+        if (sort_key := listing.find_sort_key(query.before)) is not None:
+            return listing.select_page(sort_key, query.limit, is_only_ended=True)
+        if active.coordinator.archive.load_job(query.before):
+            raise InputError(f"before: there is no job with the id {query.before!r}")
+        return None
+
+    return list(map(listing.encode_status, await select_served_jobs(active, select_page)))
+
+
+async def list_queue(active: ActiveController, request: web.Request) -> object:
+    has_waiting_job = any(job.record.state == "queued" for job in active.coordinator.jobs.values())
+    starts = await active.estimates.forecast_starts() if has_waiting_job else {}
+    return [
+        active.listing.encode_queue_entry(machine, starts.get(machine.record.job_id))
+        for machine in await list_unfinished_jobs(active)
+    ]
+
+
+async def get_summary(active: ActiveController, request: web.Request) -> api.JobSummary:
+    await select_served_jobs(active, lambda: list(active.coordinator.jobs.values()))
+    return active.listing.build_summary()
+
+
+LISTING_ROUTES = (
+    ("GET", "/jobs", list_jobs),
+    ("GET", "/jobs/{job_id}", get_status),
+    ("GET", "/queue", list_queue),
+    ("GET", "/summary", get_summary),
+)

@@ -1,0 +1,169 @@
+"""Lists jobs from the controller's memory, at a cost that does not depend on older ended jobs."""
+
+from collections import Counter
+from collections.abc import Sequence
+from functools import lru_cache
+from heapq import nsmallest
+from itertools import islice
+from operator import itemgetter
+
+import msgspec
+from msgspec.structs import replace
+
+from soapstone.controller import status
+from soapstone.controller.coordinator import Coordinator
+from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.replication.placement import COPY_COUNT
+from soapstone.protocol import api
+from soapstone.protocol.archive import ArchiveEntry, format_sort_key
+from soapstone.protocol.record import FINAL_STATES, JobRecord
+
+MAX_CACHED_STATUSES = 16384
+MAX_SUMMARIZED_JOBS = 100
+
+ListedJob = JobMachine | ArchiveEntry
+
+
+class JobListing:
+    """Describes confirmed records. Reads are linearizable if the term is verified beforehand."""
+
+    def __init__(self, coordinator: Coordinator) -> None:
+        self._coordinator = coordinator
+        self._archive = coordinator.archive
+        self._encode_cached = lru_cache(MAX_CACHED_STATUSES)(self._encode_version)
+
+    def find_job(self, job_id: str) -> ListedJob | None:
+        """Return the job's machine or entry, or None if it is deleted, not stored or not read."""
+        if (machine := self._coordinator.jobs.get(job_id)) is not None:
+            return machine if machine.writer.confirmed else None
+        entry = self._archive.index.entries.get(job_id)
+        return entry if entry and entry.state else None
+
+    def find_sort_key(self, job_id: str) -> str | None:
+        """Return the sort key of a job, also of a deleted one."""
+        if (entry := self._archive.index.entries.get(job_id)) is not None:
+            return entry.sort_key
+        machine = self._coordinator.jobs.get(job_id)
+        writer = machine.writer if machine else self._coordinator.deleted.get(job_id)
+        return format_sort_key(writer.desired.submitted_at, job_id) if writer else None
+
+    def list_unfinished_jobs(self) -> list[JobMachine]:
+        """Return the jobs that have not ended, in order of submission."""
+        return [
+            machine
+            for machine in self._coordinator.jobs.values()
+            if (record := machine.writer.confirmed) and record.state not in FINAL_STATES
+        ]
+
+    def select_page(self, after: str, limit: int, is_only_ended: bool) -> list[ListedJob] | None:
+        """Return the newest `limit` ended jobs with sort keys above `after`, oldest first.
+
+        Unless `is_only_ended`, all unfinished jobs are added. None: the index is still being read.
+        """
+        if (entries := self._archive.index.list_entries(after, limit)) is None:
+            return None
+        ended: list[tuple[str, ListedJob]] = [(entry.sort_key, entry) for entry in entries]
+        unfinished: list[tuple[str, ListedJob]] = []
+        for machine in reversed(self._coordinator.jobs.values()):
+            if (record := machine.writer.confirmed) is not None:
+                sort_key = format_sort_key(record.submitted_at, record.job_id)
+                if sort_key > after:
+                    jobs = ended if record.state in FINAL_STATES else unfinished
+                    jobs.append((sort_key, machine))
+        page = sorted(ended, key=itemgetter(0))[:limit] + ([] if is_only_ended else unfinished)
+        return [job for _, job in sorted(page, key=itemgetter(0), reverse=True)]
+
+    def are_served(self, jobs: Sequence[ListedJob]) -> bool:
+        """Return whether `jobs` may be shown. A new controller first hears from the stores."""
+        membership = self._coordinator.membership
+        elapsed_seconds = self._coordinator.environment.get_time() - membership.started_at
+        is_overdue = elapsed_seconds > self._coordinator.timeouts.silence_seconds
+        machines = [job for job in jobs if isinstance(job, JobMachine)]
+        if not all(status.is_served(job) or (is_overdue and _is_restored(job)) for job in machines):
+            return False
+        if is_overdue or len(machines) == len(jobs):
+            return True
+        job_ids = {job.job_id for job in jobs if isinstance(job, ArchiveEntry)}
+        return membership.has_started() and self._archive.audit.verify_jobs(job_ids)
+
+    def build_status(self, job: ListedJob) -> api.JobStatus:
+        """Return the status of `job`."""
+        if isinstance(job, JobMachine):
+            assert job.writer.confirmed is not None
+            return status.build_job_status(job.writer.confirmed, job)
+        stored = msgspec.msgpack.decode(job.status, type=api.JobStatus)
+        counts = self._archive.redundancy.count_copies(job)
+        copy_count = counts.pop(stored.step, None)
+        kept_counts = {step: count for step, count in counts.items() if count < COPY_COUNT}
+        quarantines = status.select_quarantines(
+            self._coordinator.membership.quarantines, job.job_id
+        )
+        return replace(
+            stored, copy_count=copy_count, kept_copy_counts=kept_counts, quarantines=quarantines
+        )
+
+    def encode_status(self, job: ListedJob) -> msgspec.Raw | api.JobStatus:
+        """Return the status of `job`, as cached JSON if it rarely changes."""
+        if isinstance(job, ArchiveEntry):
+            membership = self._coordinator.membership
+            version = (job.status, membership.version, len(membership.quarantines))
+            return self._encode_cached(job.job_id, version)
+        if (record := _get_static_record(job)) is not None:
+            return self._encode_cached(record.job_id, record.sequence)
+        return self.build_status(job)
+
+    def encode_queue_entry(
+        self, machine: JobMachine, start_at: float | None
+    ) -> msgspec.Raw | api.QueueEntry:
+        """Like `encode_status`, with the estimated start `start_at`."""
+        if (record := _get_static_record(machine)) is not None:
+            return self._encode_cached(record.job_id, record.sequence, True, start_at)
+        return api.build_queue_entry(self.build_status(machine), start_at)
+
+    def build_summary(self) -> api.JobSummary:
+        """Return the totals over all jobs."""
+        archive = self._archive
+        job_counts = Counter(archive.totals.job_counts)
+        underreplicated = []
+        for machine in self._coordinator.jobs.values():
+            if (record := machine.writer.confirmed) is not None:
+                job_counts[record.state] += 1
+                if record.latest and (item := self.build_status(machine)).is_underreplicated:
+                    underreplicated.append(item)
+        job_ids = archive.redundancy.underreplicated_ids
+        count = len(underreplicated) + len(job_ids)
+        entries = map(archive.index.entries.__getitem__, islice(job_ids, MAX_SUMMARIZED_JOBS))
+        underreplicated += map(self.build_status, entries)
+        return api.JobSummary(
+            job_counts=job_counts,
+            underreplicated_count=count,
+            underreplicated=nsmallest(
+                MAX_SUMMARIZED_JOBS, underreplicated, key=lambda item: item.copy_count or 0
+            ),
+            is_counted=archive.is_surveyed,
+        )
+
+    def _encode_version(
+        self,
+        job_id: str,
+        version: object,
+        is_queue_entry: bool = False,
+        start_at: float | None = None,
+    ) -> msgspec.Raw:
+        """`version` only distinguishes the cache's entries."""
+        job = self.find_job(job_id)
+        assert job is not None
+        item = self.build_status(job)
+        body = api.build_queue_entry(item, start_at) if is_queue_entry else item
+        return msgspec.Raw(msgspec.json.encode(body))
+
+
+def _get_static_record(machine: JobMachine) -> JobRecord | None:
+    """Return the confirmed record if the job's status depends on nothing else."""
+    record = machine.writer.confirmed
+    return record if machine.run is None and machine.record.latest is None else None
+
+
+def _is_restored(machine: JobMachine) -> bool:
+    """An ended job was already shown from the archive, so its machine's survey is not awaited."""
+    return machine.record.state in FINAL_STATES and not machine.replicas.is_adopting

@@ -1,0 +1,160 @@
+"""The keys of archived jobs, none of which a takeover has to read except `archive/totals`.
+
+=========================  ==========================================================
+`archive/totals`           `ArchiveTotals`; a condition of every move in or out
+`archive/index/SORT_KEY/`  the job's `ArchiveEntry`, compressed
+`archive/jobs/ID/`         the job's record, compressed
+`archive/uncompacted/ID/`  present until the job's other keys have been compacted
+=========================  ==========================================================
+
+A job's blobs and history keep their keys.
+"""
+
+from collections import deque
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from msgspec.msgpack import decode, encode
+
+from soapstone.controller.archive.entries import build_tombstone
+from soapstone.controller.archive.requests import (
+    ArchiveJobs,
+    ArchiveRequest,
+    ArchiveResult,
+    IndexPage,
+    ReadIndex,
+    RestoredJobs,
+)
+from soapstone.controller.metadata.blobs import read_blobs
+from soapstone.controller.metadata.layout import Metadata, Term, get_archived_key
+from soapstone.controller.metadata.store import (
+    MAX_OPERATIONS,
+    MAX_VALUE_BYTES,
+    DeposedError,
+    Transaction,
+)
+from soapstone.protocol.archive import ArchiveEntry, ArchiveTotals, format_sort_key
+from soapstone.protocol.encoding import compress_value, decompress_value
+from soapstone.protocol.record import JobRecord
+
+TOTALS_KEY = "archive/totals"
+INDEX_PREFIX = "archive/index/"
+UNCOMPACTED_PREFIX = "archive/uncompacted/"
+INDEX_PAGE_SIZE = 512
+_OPERATIONS_PER_MOVE = 4
+
+
+class _Move(NamedTuple):
+    """The changes that move the job of `entry` into or out of the archive."""
+
+    entry: ArchiveEntry
+    puts: dict[str, bytes]
+    deleted_keys: tuple[str, ...]
+
+
+class ArchiveStore:
+    """Executes the archive's requests during `term`. The constructor reads the stored `totals`."""
+
+    def __init__(self, metadata: Metadata, term: Term) -> None:
+        self._metadata = metadata
+        self._store = metadata.store
+        self._term = term
+        value = self._stored_totals = self._store.read_value(TOTALS_KEY)
+        self.totals = self._sum_index() if value is None else decode(value, type=ArchiveTotals)
+        self._transactions: deque[Transaction] = deque()
+        self._result: ArchiveResult = None
+
+    def execute_request(self, request: ArchiveRequest) -> ArchiveResult:
+        """Return the result of `request`. After MetadataUnavailableError, repeat the same call.
+
+        No two transactions write the same totals, so each applies at most once.
+        """
+        if isinstance(request, ReadIndex):
+            return self._read_index(request.after)
+        if not self._transactions:
+            self._result = None
+            if isinstance(request, ArchiveJobs):
+                self._plan_moves((_build_inward_move(*job) for job in request.jobs), 1)
+                self._metadata.forget_records(record.job_id for record, _ in request.jobs)
+            else:
+                self._result = self._read_jobs(request.job_ids)
+                self._plan_moves((_build_outward_move(*job[:2]) for job in self._result.jobs), -1)
+        while self._transactions:
+            transaction = self._transactions[0]
+            outcome = self._store.apply(transaction)
+            if not (
+                outcome.is_applied or outcome.values[TOTALS_KEY] == transaction.puts[TOTALS_KEY]
+            ):
+                raise DeposedError(f"another controller has ended term {self._term.number}")
+            self._transactions.popleft()
+        return self._result
+
+    def _read_index(self, after: str) -> IndexPage:
+        page = self._store.read_range(INDEX_PREFIX, _get_index_key(after), INDEX_PAGE_SIZE)
+        entries = [decompress_value(value, ArchiveEntry) for _, value in page]
+        return IndexPage(entries, is_last=len(page) < INDEX_PAGE_SIZE)
+
+    def _sum_index(self) -> ArchiveTotals:
+        """Return the totals of an archive that is empty, or whose stored totals were corrupt."""
+        totals = ArchiveTotals()
+        after = ""
+        while entries := self._read_index(after).entries:
+            totals = totals.add_entries(entries, 1)
+            after = entries[-1].sort_key
+        return totals
+
+    def _read_jobs(self, job_ids: list[str]) -> RestoredJobs:
+        values = self._store.read_prefixes([get_archived_key(job_id) for job_id in job_ids])
+        records = [decompress_value(value, JobRecord) for _, value in values]
+        if not records:
+            return RestoredJobs([])
+        keys = [_get_index_key(format_sort_key(r.submitted_at, r.job_id)) for r in records]
+        entries = dict(self._store.read_prefixes(keys))
+        jobs = []
+        for key, record, blobs in zip(keys, records, read_blobs(self._store, records), strict=True):
+            value = entries.get(key)  # A corrupt entry reads as absent.
+            entry = decompress_value(value, ArchiveEntry) if value else build_tombstone(record)
+            jobs.append((entry, record, blobs))
+        return RestoredJobs(jobs)
+
+    def _plan_moves(self, moves: Iterable[_Move], factor: int) -> None:
+        """Queue the transactions for `moves`, whose entries count `factor` times in the totals."""
+        batch: list[_Move] = []
+        byte_count = 0
+        for move in moves:
+            batch.append(move)
+            byte_count += sum(map(len, move.puts.values()))
+            is_full = _OPERATIONS_PER_MOVE * (len(batch) + 2) > MAX_OPERATIONS
+            if is_full or byte_count > MAX_VALUE_BYTES:
+                self._plan_transaction(batch, factor)
+                batch = []
+                byte_count = 0
+        if batch:
+            self._plan_transaction(batch, factor)
+
+    def _plan_transaction(self, moves: list[_Move], factor: int) -> None:
+        conditions = {"term": encode(self._term), TOTALS_KEY: self._stored_totals}
+        self.totals = self.totals.add_entries((move.entry for move in moves), factor)
+        self._stored_totals = encode(self.totals)
+        puts = {key: value for move in moves for key, value in move.puts.items()}
+        puts[TOTALS_KEY] = self._stored_totals
+        deleted_keys = tuple(key for move in moves for key in move.deleted_keys)
+        self._transactions.append(Transaction(conditions, puts, deleted_keys=deleted_keys))
+
+
+def _get_index_key(sort_key: str) -> str:
+    return f"{INDEX_PREFIX}{sort_key}/"
+
+
+def _build_inward_move(record: JobRecord, entry: ArchiveEntry) -> _Move:
+    puts = {
+        get_archived_key(record.job_id): compress_value(record),
+        _get_index_key(entry.sort_key): compress_value(entry),
+        f"{UNCOMPACTED_PREFIX}{record.job_id}/": b"",
+    }
+    return _Move(entry, puts, (f"jobs/{record.job_id}",))
+
+
+def _build_outward_move(entry: ArchiveEntry, record: JobRecord) -> _Move:
+    deleted_keys = (get_archived_key(record.job_id), _get_index_key(entry.sort_key))
+    return _Move(entry, {f"jobs/{record.job_id}": encode(record)}, deleted_keys)

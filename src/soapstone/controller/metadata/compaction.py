@@ -1,0 +1,115 @@
+"""Shrinks archived jobs: packs the rest of their history, and shares their lists of token files.
+
+`archive/file-list/ID/` names the file list whose count includes the job.
+"""
+
+import secrets
+import zlib
+
+import msgspec
+from msgspec.msgpack import decode, encode
+
+from soapstone.controller.metadata.archive import UNCOMPACTED_PREFIX
+from soapstone.controller.metadata.blobs import (
+    SHARED_PART,
+    SharedSpecification,
+    get_blob_prefix,
+    split_blob,
+)
+from soapstone.controller.metadata.history import pack_block
+from soapstone.controller.metadata.layout import Term, get_archived_key
+from soapstone.controller.metadata.store import MetadataStore, Transaction
+from soapstone.protocol.encoding import compress_value, decompress_value
+from soapstone.protocol.identity import hash_bytes
+from soapstone.protocol.record import JobRecord
+
+MIN_SHARED_BYTES = 4096
+
+Conditions = dict[str, bytes | None]
+
+
+class _Dataset(msgspec.Struct):
+    files: msgspec.Raw
+
+
+class _Job(msgspec.Struct):
+    data: _Dataset
+
+
+class _Specification(msgspec.Struct):
+    job: _Job
+
+
+def compact_next_job(store: MetadataStore, term: Term) -> bool:
+    """Compact one newly archived job, and return False if there is none.
+
+    Every change of a specification is conditional on the archived record, so the call may be
+    repeated, or be applied late. A call whose conditions fail leaves the job for the next one.
+    """
+    if not (markers := store.read_range(UNCOMPACTED_PREFIX, "", 1)):
+        return False
+    marker_key = markers[0][0]
+    record_key = get_archived_key(marker_key.removeprefix(UNCOMPACTED_PREFIX).rstrip("/"))
+    value = store.read_value(record_key)
+    conditions: Conditions = {"term": encode(term), record_key: value}
+    if value is not None:
+        record = decompress_value(value, JobRecord)
+        while record.latest and pack_block(store, record.job_id, record.step, has_ended=True):
+            pass
+        if not _compact_specification(store, record, conditions):
+            return True
+    store.apply(Transaction(conditions, deleted_keys=(marker_key,)))
+    return True
+
+
+def _compact_specification(store: MetadataStore, record: JobRecord, conditions: Conditions) -> bool:
+    """Return whether all transactions were applied."""
+    prefix = get_blob_prefix(record.job_id, record.specification_id)
+    reference_key = f"archive/file-list/{record.job_id}/"
+    values = dict(store.read_prefixes([prefix, reference_key]))
+    if prefix + SHARED_PART in values:
+        return True
+    if (previous_id := values.pop(reference_key, None)) is not None:
+        release = Transaction(
+            conditions | {reference_key: previous_id}, deleted_keys=(reference_key,)
+        )
+        if not _apply_with_count(store, release, previous_id.decode(), -1):
+            return False
+    blob = b"".join(values.values())
+    if hash_bytes(blob) != record.specification_id:  # The job is deleted, or the blob is corrupt.
+        return True
+    encoded = zlib.decompress(blob)
+    files = decode(encoded, type=_Specification).job.data.files
+    if len(files) < MIN_SHARED_BYTES:
+        return True
+    head, _, tail = encoded.partition(files)
+    file_list = compress_value(files)
+    file_list_id = hash_bytes(file_list)
+    count_key = f"file-lists/{file_list_id}/count"
+    if store.read_value(count_key) is None:
+        for puts in split_blob(f"file-lists/{file_list_id}/data/", file_list):
+            if not store.apply(Transaction(conditions | {count_key: None}, puts)).is_applied:
+                return False
+    puts = {
+        prefix + SHARED_PART: compress_value(SharedSpecification(head, file_list_id, tail)),
+        reference_key: file_list_id.encode(),
+    }
+    sharing = Transaction(conditions | {reference_key: None}, puts, deleted_keys=tuple(values))
+    return _apply_with_count(store, sharing, file_list_id, 1)
+
+
+def _apply_with_count(
+    store: MetadataStore, transaction: Transaction, file_list_id: str, increment: int
+) -> bool:
+    """Apply `transaction` and add `increment` to a file list's count. At 0, delete the list."""
+    prefix = f"file-lists/{file_list_id}/"
+    value = store.read_value(f"{prefix}count")
+    count = increment + (decode(value)[0] if value else 0)
+    puts = {f"{prefix}count": encode((count, secrets.token_bytes(8)))} if count > 0 else {}
+    combined = Transaction(
+        transaction.conditions | {f"{prefix}count": value},
+        transaction.puts | puts,
+        deleted_prefixes=(prefix,) if count == 0 else (),
+        deleted_keys=transaction.deleted_keys,
+    )
+    return store.apply(combined).is_applied

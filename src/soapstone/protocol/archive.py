@@ -1,0 +1,61 @@
+"""What the metadata store keeps about archived jobs, besides their records."""
+
+from collections import Counter
+from collections.abc import Iterable
+from functools import lru_cache
+
+import msgspec
+
+from soapstone.protocol.checkpoint import StateKey
+from soapstone.protocol.record import JobState
+
+
+@lru_cache(maxsize=16384)
+def format_sort_key(submitted_at: float, job_id: str) -> str:
+    """Return a string by which jobs sort from the newest to the oldest."""
+    return f"{10**17 - round(submitted_at * 1e6):018}-{job_id}"
+
+
+class HolderGroup(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Exactly the nodes `holders` store `chunk_count` chunks, summed over the stored `steps`."""
+
+    holders: tuple[str, ...]
+    steps: tuple[int, ...]
+    chunk_count: int
+
+
+class ArchiveEntry(msgspec.Struct, frozen=True, kw_only=True, gc=False):
+    """All that listings, quotas and the supervision of copies need of an archived job.
+
+    `state` is None if the job is deleted. `version` is that of the record's lineage. `keys` are the
+    stored states, newest first. `status` is the job's `JobStatus` in MessagePack.
+    """
+
+    job_id: str
+    sort_key: str
+    owner: str
+    state: JobState | None
+    generation: int = 0
+    version: int = 0
+    keys: tuple[StateKey, ...] = ()
+    groups: tuple[HolderGroup, ...] = ()
+    stored_bytes: int = 0
+    status: bytes = b""
+
+
+class ArchiveTotals(msgspec.Struct, frozen=True):
+    """Sums over all entries. `stored_bytes` is by owner, and `sequence` rises with every change."""
+
+    sequence: int = 0
+    job_counts: dict[JobState, int] = {}
+    stored_bytes: dict[str, int] = {}
+
+    def add_entries(self, entries: Iterable[ArchiveEntry], factor: int) -> "ArchiveTotals":
+        """Return the totals with `entries` added (`factor` 1) or removed (`factor` -1)."""
+        job_counts = Counter(self.job_counts)
+        stored_bytes = Counter(self.stored_bytes)
+        for entry in entries:
+            if entry.state is not None:
+                job_counts[entry.state] += factor
+                stored_bytes[entry.owner] += factor * entry.stored_bytes
+        return ArchiveTotals(self.sequence + 1, dict(+job_counts), dict(+stored_bytes))
