@@ -126,9 +126,8 @@ def report_steps(engine: Engine, options: argparse.Namespace) -> None:
     )
 
 
-def main() -> None:
-    """Parse the command line and print the profile."""
-    parser = argparse.ArgumentParser(description=__doc__)
+def add_model_arguments(parser: argparse.ArgumentParser) -> None:
+    """Add the options of `create_job` and `create_engine`."""
     parser.add_argument("model", type=Path, help="a Llama config.json")
     parser.add_argument("--layers", type=int, help="override the model's layer count")
     parser.add_argument("--sequence-length", type=int, default=512)
@@ -136,11 +135,22 @@ def main() -> None:
     parser.add_argument("--micro-batches", type=int, default=2, help="per step")
     parser.add_argument("--steps", type=int, default=2)
     parser.add_argument("--precision", choices=("fp32", "bf16"), default="fp32")
-    parser.add_argument("--lines", type=int, default=18, help="of the profile")
-    options = parser.parse_args()
+
+
+def start_pool() -> None:
+    """Load the kernels, and start one thread on each allowed CPU."""
     loading.load_kernels()
     cores = sorted(os.sched_getaffinity(0))
     pool.start_threads(len(cores), cores)
+
+
+def main() -> None:
+    """Parse the command line and print the profile."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_model_arguments(parser)
+    parser.add_argument("--lines", type=int, default=18, help="of the profile")
+    options = parser.parse_args()
+    start_pool()
     with tempfile.TemporaryDirectory() as directory:
         engine = create_engine(create_job(options, Path(directory) / "tokens.bin"), options)
         try:

@@ -64,12 +64,19 @@ def print_breakdown(rows: list[dict]) -> None:
             print(f"{name}: {mean(values):.2f} ({min(values):.2f}-{max(values):.2f})")
 
 
-def main() -> None:
-    """Train once with the timers installed, and print the plan and the breakdown."""
-    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+def read_timers(path: Path) -> list[dict]:
+    """Return the rows of a `timers.jsonl`."""
+    return list(map(json.loads, path.read_text().splitlines()))
+
+
+def add_training_arguments(parser: argparse.ArgumentParser) -> None:
+    """Add the options that `train_with_timers` reads."""
     add_job_arguments(parser)
     parser.add_argument("--data-parallel", type=int, nargs=2, metavar=("REPLICAS", "TOKENS"))
-    options, train_options = parser.parse_known_args()
+
+
+def train_with_timers(options: argparse.Namespace, train_options: list) -> list[dict]:
+    """Train once with the timers installed, print the plan and return the timers' rows."""
     with tempfile.TemporaryDirectory(prefix="soapstone-breakdown-") as name:
         directory = Path(name)
         job_path = write_job(options, directory)
@@ -93,9 +100,14 @@ def main() -> None:
             check=True,
         )
         print(describe_plan(json.loads((directory / "out/plan.json").read_text())))
-        print_breakdown(
-            list(map(json.loads, (directory / "timers.jsonl").read_text().splitlines()))
-        )
+        return read_timers(directory / "timers.jsonl")
+
+
+def main() -> None:
+    """Train, and print the plan and the breakdown."""
+    parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
+    add_training_arguments(parser)
+    print_breakdown(train_with_timers(*parser.parse_known_args()))
 
 
 if __name__ == "__main__":

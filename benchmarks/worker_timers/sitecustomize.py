@@ -70,10 +70,13 @@ def measure_cpu_seconds():
 
 
 def install_timers(worker_module):
+    from check_timers import CheckTimers
+
     from soapstone.runtime.executor import Executor
     from soapstone.runtime.monitor import Monitor
 
     timers, engine = Timers(), worker_module.Engine
+    check_timers = CheckTimers()
     time_kernels(timers)
     timers.wrap_method(Executor, "_execute", name_instruction)
     timers.wrap_method(Executor, "_run_action", lambda *_: "interpreter")
@@ -87,11 +90,14 @@ def install_timers(worker_module):
     def run_timed_step(worker, *arguments):
         timers.seconds.clear()
         earlier, start_time = measure_cpu_seconds(), time.perf_counter()
+        start_cpu_seconds = time.process_time()
         run_step(worker, *arguments)
         seconds = {"step": time.perf_counter() - start_time, **dict(sorted(timers.seconds.items()))}
         for name, total in measure_cpu_seconds().items():
             seconds[f"CPU of {name}"] = total - earlier[name]
         row = {"step": worker._step, "node": worker._start.node_index, "seconds": seconds}
+        row["cpu_seconds"] = time.process_time() - start_cpu_seconds
+        row["check_seconds"] = check_timers.pop_seconds()
         with OUTPUT_PATH.open("a") as file:
             file.write(json.dumps(row) + "\n")
 

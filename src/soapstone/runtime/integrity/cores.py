@@ -20,7 +20,10 @@ REPEAT_COUNT = 200
 MIN_DEVIATION_COUNT = 2
 """One deviating repetition could be another flipped bit in memory."""
 
-MAX_DIAGNOSIS_SECONDS = 10.0
+MAX_ROUND_COUNT = 5
+"""Further rounds of `REPEAT_COUNT` repetitions confirm rarer faults."""
+
+MAX_ROUND_SECONDS = 3.0
 """The CPU time of each thread, which only very long computations on very many cores reach."""
 
 
@@ -36,7 +39,7 @@ def diagnose_mismatch(
     """
     cpu_ids = sorted(os.sched_getaffinity(0))
     thread_count = min(pool.get_thread_count(), len(cpu_ids))
-    core_seconds = MAX_DIAGNOSIS_SECONDS * thread_count / len(cpu_ids)
+    core_seconds = MAX_ROUND_SECONDS * thread_count / len(cpu_ids)
 
     def count_results(cpu_id: int) -> Counter[int]:
         os.sched_setaffinity(0, {cpu_id})
@@ -50,10 +53,14 @@ def diagnose_mismatch(
         return counts
 
     input_hash = _hash_arrays(inputs)
+    counts_by_core: dict[int, Counter[int]] = {cpu_id: Counter() for cpu_id in cpu_ids}
     with ThreadPoolExecutor(thread_count, "diagnosis") as threads:
-        counts_by_core = dict(zip(cpu_ids, threads.map(count_results, cpu_ids), strict=True))
-    if input_hash == _hash_arrays(inputs) and (reason := _describe_deviations(counts_by_core)):
-        return MiscomputationError(f"{description} was miscomputed: {reason}")
+        for _ in range(MAX_ROUND_COUNT):
+            for cpu_id, counts in zip(cpu_ids, threads.map(count_results, cpu_ids), strict=True):
+                counts_by_core[cpu_id] += counts
+            reason = _describe_deviations(counts_by_core)
+            if reason and input_hash == _hash_arrays(inputs):
+                return MiscomputationError(f"{description} was miscomputed: {reason}")
     return CorruptionError(
         f"two computations of {description} differed, but repetitions on each core agree"
     )
