@@ -1,5 +1,6 @@
 """Refuse output paths at which a command would damage an input, a backup or a training state."""
 
+import errno
 import glob
 import os
 from collections.abc import Iterator, Mapping
@@ -57,6 +58,8 @@ def check_text_outputs(outputs: NamedPaths, job: Job | None, arguments: NamedPat
         check_output_path(option, path)
         if (other := options.setdefault(os.path.realpath(path), option)) != option:
             raise InputError(f"{other} and {option} both name {path}; choose two files")
+        if path.is_dir():
+            raise InputError(f"{option} {path}: cannot write: {os.strerror(errno.EISDIR)}")
         if not path.is_file():
             continue
         for key, input_path in _iterate_inputs(job, arguments):
@@ -72,6 +75,9 @@ def check_export_directory(path: Path, job: Job, is_full_state: bool) -> None:
     """Refuse a directory in which an export of `job` would replace one of its inputs."""
     check_output_path("--output", path)
     directory = Path(os.path.realpath(path))
+    if not is_full_state:
+        complete_interrupted_export(directory)
+        check_model_target(directory)
     for key, input_path in _iterate_inputs(job, {}) if directory.is_dir() else ():
         if any(_is_exported(p, directory, is_full_state) for p in _list_locations(input_path)):
             raise _build_refusal("--output", path, key, input_path)
