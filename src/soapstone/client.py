@@ -249,9 +249,21 @@ class Client:
         """End the job at its last committed step, which stays stored."""
         return self._call("POST", _get_job_path(job_id, "cancel"), api.JobStatus)
 
-    def rebuild_job(self, job_id: str) -> api.JobStatus:
-        """Recompute a committed step that has lost chunks for good, and continue the job."""
-        return self._call("POST", _get_job_path(job_id, "rebuild"), api.JobStatus)
+    def rebuild_job(self, job_id: str, resumes_job: bool = True) -> api.JobStatus:
+        """Recompute a stored step that has lost chunks for good; if `resumes_job`, train on."""
+        request = api.RebuildRequest(resumes_job)
+        return self._call("POST", _get_job_path(job_id, "rebuild"), api.JobStatus, request)
+
+    def verify_job(
+        self, job_id: str, from_step: int | None = None, to_step: int | None = None
+    ) -> api.JobStatus:
+        """Start recomputing committed steps. The status's `recomputation` shows the result."""
+        request = api.VerifyRequest(from_step, to_step)
+        return self._call("POST", _get_job_path(job_id, "verify"), api.JobStatus, request)
+
+    def cancel_verification(self, job_id: str) -> api.JobStatus:
+        """End `verify_job` without a result."""
+        return self._call("DELETE", _get_job_path(job_id, "verify"), api.JobStatus)
 
     def delete_job(self, job_id: str) -> None:
         """Remove a finished, failed or cancelled job with its history and stored state."""
@@ -318,6 +330,10 @@ class Client:
     def remove_reservation(self, name: str) -> None:
         """Remove a reservation, if it exists."""
         self._call("DELETE", _join_path("reservations", name), type(None))
+
+    def lift_quarantine(self, name: str) -> None:
+        """Let node `name` compute again, if it is quarantined."""
+        self._call("DELETE", _join_path("quarantines", name), type(None))
 
     def set_draining(self, names: Sequence[str], is_draining: bool) -> None:
         """Take nodes out of service, or return them to it."""

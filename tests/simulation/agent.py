@@ -217,6 +217,9 @@ class Worker(Process):
         self._agent.send(message_type(job_id=self.job_id, generation=self.generation, **fields))
 
     def _load_state(self):
+        if (kind := self._world.node_errors.get(self.name)) is not None:
+            self.fail(kind, f"simulated {kind}")
+            return
         if self._start.source is not None:
             self._values = self._agent.read_chunks(self._start.source)
         if self._values is None:
@@ -266,8 +269,9 @@ class Worker(Process):
         step = self._computed_step
         if self.applied_step != step - 1 or self._committed_step < step - 1:
             return
+        error = self._world.miscompute(self.name, step)
         self._values = {
-            chunk: training.update_value(value, self._job, step)
+            chunk: training.update_value(value, self._job, step) + error
             for chunk, value in self._values.items()
         }
         self.applied_step = step

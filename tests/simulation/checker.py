@@ -17,6 +17,7 @@ class Checker:
 
     def __init__(self, world):
         self.records = {}
+        self.miscomputed_job_ids = set()
         self._world = world
         self._fsynced_hosts = defaultdict(set)
         self._seen_steps = defaultdict(int)
@@ -111,7 +112,10 @@ class Checker:
             return
         key = record.latest.checkpoint.key
         expected = compute_reference_digest(self._world.seeds[record.job_id], record.step)
-        require(record.latest.checkpoint.row.digest == expected, f"P4: {key} has a wrong digest")
+        is_right = record.latest.checkpoint.row.digest == expected
+        require(
+            is_right or record.job_id in self.miscomputed_job_ids, f"P4: {key} has a wrong digest"
+        )
         for chunk in range(CHUNK_COUNT):
             hosts = self._fsynced_hosts[record.job_id, key, chunk]
             require(len(hosts) >= 2, f"P1: chunk {chunk} of {key} was fsynced on {sorted(hosts)}")

@@ -160,6 +160,10 @@ class SimulatedController(Process):
             result,
         )
 
+    def request_history(self, request):
+        rows = self.metadata.read_history(request.job_id, request.steps[0] - 1, len(request.steps))
+        self.schedule(self.queue.draw_delay(0.3), self.coordinator.handle_history, request, rows)
+
     def request_rebalance(self, request):
         result = Rebalance(b"", self.queue.random.random())
         delay = self.queue.draw_delay(0.5)

@@ -4,6 +4,7 @@ import contextlib
 from collections import Counter
 
 from soapstone.controller import commands
+from soapstone.controller.recomputation_commands import rebuild_job
 from soapstone.protocol import api
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
@@ -195,7 +196,7 @@ class Schedule:
             elif self.may_lose_chunks and record.state == "paused" and record.latest:
                 key = record.latest.checkpoint.key
                 if checker.count_copies(record.job_id, key) == 0:
-                    self._send_command(commands.rebuild_job, job_id=record.job_id)
+                    self._send_command(rebuild_job, job_id=record.job_id)
         return all(record.state == "finished" for record in records)
 
     def _has_last_backups(self):

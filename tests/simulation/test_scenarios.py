@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from soapstone.controller import commands
 from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.recomputation_commands import rebuild_job
 from soapstone.protocol import api, messages
 from soapstone.protocol.record import Origin
 from soapstone.protocol.versions import VERSIONS
@@ -121,7 +122,7 @@ def test_losing_both_holders_pauses_until_one_returns(world):
 def test_two_corrupt_copies_pause_until_a_rebuild_from_a_kept_step(world):
     job_id = start_job(world, min_step=8, checkpoint=Checkpoint(keep_every=5))
     with pytest.raises(InputError, match="has lost no chunk"):
-        world.run_command(commands.rebuild_job, job_id)
+        world.run_command(rebuild_job, job_id)
     hold_job(world, job_id)
     key = get_latest_key(world, job_id)
     for agent in world.agents.values():
@@ -130,7 +131,7 @@ def test_two_corrupt_copies_pause_until_a_rebuild_from_a_kept_step(world):
                 values[0] = CORRUPT
     world.run_command(commands.resume_job, job_id)
     world.run_until(lambda: "copy lost or corrupt" in (world.get_status(job_id).reason or ""))
-    world.run_command(commands.rebuild_job, job_id)
+    world.run_command(rebuild_job, job_id)
     world.run_until(lambda: world.get_status(job_id).reason == "loading step 5")
     assert world.get_status(job_id).step == key.step
     finish_job(world, job_id)

@@ -36,7 +36,8 @@ def build_node(name, host=None, rack=None):
 
 class World:
     """`step_errors` makes workers fail at a step. `slow_seconds` lengthens every step, and
-    `plan_seconds` every search. Workers report the `work` of their node.
+    `plan_seconds` every search. Workers report the `work` of their node. Those of the nodes in
+    `node_errors` fail when they load, and each adds `miscompute(name, step)` to its values.
     """
 
     def __init__(self, seed, node_count=4, nodes_per_host=1, rack_count=1, snapshot_interval=1):
@@ -52,6 +53,8 @@ class World:
         self.seeds = {}
         self.backups = {}
         self.step_errors, self.work = {}, {}
+        self.node_errors = {}
+        self.miscompute = lambda name, step: 0
         self.slow_seconds = self.plan_seconds = 0.0
         for index in range(node_count):
             host = index // nodes_per_host

@@ -11,7 +11,13 @@ from typing import Any
 from soapstone.controller.archive.requests import ArchiveRequest
 from soapstone.controller.archive.takeover import add_stored_jobs
 from soapstone.controller.coordinator import Coordinator
-from soapstone.controller.environment import PlanFailure, PlanRequest, RebalanceRequest, RecordWrite
+from soapstone.controller.environment import (
+    HistoryRequest,
+    PlanFailure,
+    PlanRequest,
+    RebalanceRequest,
+    RecordWrite,
+)
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.listing import JobListing
 from soapstone.controller.membership import Membership
@@ -211,6 +217,9 @@ class ActiveController:
             self._plan_tasks[key].cancel()
         self._plan_tasks[key] = self._start_task(self._plan(request))
 
+    def request_history(self, request: HistoryRequest) -> None:
+        self._start_task(self._read_history(request))
+
     def request_rebalance(self, request: RebalanceRequest) -> None:
         self._start_task(self._rebalance(request))
 
@@ -304,6 +313,12 @@ class ActiveController:
         if isinstance(result, PlanFailure):
             logger.warning("job %s has no plan: %s", request.job_id, result.reason)
         self.coordinator.handle_plan(request, result)
+        self._has_event.set()
+
+    async def _read_history(self, request: HistoryRequest) -> None:
+        arguments = (request.job_id, request.steps.start - 1, len(request.steps))
+        rows = await self._repeat_call(self.metadata.read_history, *arguments)
+        self.coordinator.handle_history(request, rows)
         self._has_event.set()
 
     async def _rebalance(self, request: RebalanceRequest) -> None:

@@ -139,7 +139,12 @@ def pause_job(machine: JobMachine) -> None:
 
 def resume_job(machine: JobMachine) -> None:
     """Continue a job that a user has paused, or that has failed or been cancelled."""
-    if not machine.is_active and machine.record.state != "finished":
+    record = machine.record
+    if record.wrong_step is not None:
+        raise InputError(f"job {record.job_id} cannot continue: {record.reason}")
+    if record.is_recomputing:
+        machine.recomputer.resume_afterwards()
+    if not machine.is_active and record.state != "finished":
         _queue_again(machine, "resumed by a user")
 
 
@@ -147,19 +152,6 @@ def cancel_job(machine: JobMachine) -> None:
     """End the job at its last committed step."""
     if machine.record.state not in FINAL_STATES:
         machine.restart("cancelled", "cancelled by a user")
-
-
-def rebuild_job(machine: JobMachine) -> None:
-    """Recompute the committed step from the newest earlier state that is complete."""
-    record, survey = machine.record, machine.replicas.survey
-    if record.is_rebuilding and machine.is_active:
-        return
-    if record.latest is None or (
-        survey.is_complete and survey.is_available(record.latest.checkpoint)
-    ):
-        raise InputError(f"job {record.job_id} has lost no chunk of its committed step")
-    machine.writer.update(is_rebuilding=True)
-    _queue_again(machine, f"rebuilding step {record.step}")
 
 
 def delete_job(coordinator: Coordinator, job_id: str, is_forced: bool = False) -> RecordWriter:
@@ -198,6 +190,10 @@ def pin_step(machine: JobMachine, name: str, request: api.PinRequest) -> None:
     lifetime_seconds = request.lifetime_seconds
     if lifetime_seconds is not None and lifetime_seconds <= 0:
         raise InputError(f"lifetime_seconds must be positive, not {lifetime_seconds}")
+    record = machine.record
+    is_latest = request.step is None and all(pin.name != name for pin in record.pins)
+    if record.wrong_step is not None and is_latest:
+        raise InputError(f"job {record.job_id} needs an explicit --step, since {record.reason}")
     pins = retention.add_pin(machine.record, name, request.step, lifetime_seconds)
     machine.writer.update(pins=pins)
     machine.pin_timers.renew_pin(name, machine.context.environment.get_time())
@@ -225,11 +221,15 @@ def _check_prefixes(name: str, *reserved_prefixes: str) -> None:
 
 
 def _queue_again(machine: JobMachine, reason: str) -> None:
-    machine.policy.reset()
-    machine.plans.forget_failure()
-    machine.plans.max_unfit_count = 0
+    record = machine.record
+    if record.wrong_step is not None:
+        return
+    machine.forget_faults()
     machine.writer.update(is_held=False, is_input_error=False, used_seconds=0.0)
-    machine.restart("queued", reason)
+    if record.step == record.last_step and not record.is_recomputing:
+        machine.restart("finished", None)
+    else:
+        machine.restart("queued", reason)
 
 
 def check_specification(specification: api.Specification) -> None:

@@ -5,6 +5,7 @@ from itertools import count
 from soapstone.controller.archive.archiver import Archiver
 from soapstone.controller.environment import (
     Environment,
+    HistoryRequest,
     PlanFailure,
     PlanOutline,
     PlanRequest,
@@ -22,6 +23,7 @@ from soapstone.controller.rotation import JobRotation
 from soapstone.controller.stragglers.links import request_link_measurements
 from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol import messages
+from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.record import JobRecord
 from soapstone.protocol.registry import Registry
 from soapstone.protocol.versions import VERSIONS
@@ -150,7 +152,8 @@ class Coordinator:
         self.membership.remove_member(name)
         self.archive.audit.forget_node(name)
         for job in self.jobs.values():
-            job.handle_disconnect(name)
+            with job.isolate_errors():
+                job.handle_disconnect(name)
             job.writer.flush()
 
     def handle_message(self, name: str, message: messages.ToController) -> None:
@@ -162,14 +165,16 @@ class Coordinator:
             self.environment.send([name], messages.Ping(unix_time=self.environment.get_unix_time()))
             for job in self._running_jobs:
                 if job.run is not None and name in job.run.nodes:
-                    job.run.handle_heartbeat(name, message)
+                    with job.isolate_errors():
+                        job.run.handle_heartbeat(name, message)
         elif isinstance(message, messages.LinksMeasured):
             self.membership.record_links(name, message)
         elif isinstance(message, messages.Inventories):
             self.archive.audit.handle_inventories(name, message)
         elif not isinstance(message, messages.Join) and message.job_id in self.jobs:
             job = self.jobs[message.job_id]
-            job.handle_message(name, message)
+            with job.isolate_errors():
+                job.handle_message(name, message)
             job.writer.flush()
             self._rotation.wake_job(message.job_id)
         elif isinstance(message, messages.ChunksLost | messages.ChunksFound):
@@ -178,7 +183,8 @@ class Coordinator:
     def handle_written(self, job_id: str) -> None:
         """Continue after the write of the record of `job_id` has been applied."""
         if job_id in self.jobs:
-            self.jobs[job_id].handle_written()
+            with self.jobs[job_id].isolate_errors():
+                self.jobs[job_id].handle_written()
             self.jobs[job_id].writer.flush()
             self._rotation.wake_job(job_id)
             return
@@ -191,14 +197,21 @@ class Coordinator:
 
     def handle_plan(self, request: PlanRequest, result: PlanOutline | PlanFailure) -> None:
         """Pass the planner's `result` to the job that asked for it."""
-        if request.job_id in self.jobs:
-            self.jobs[request.job_id].plans.handle_plan(request, result)
+        if (job := self.jobs.get(request.job_id)) is not None:
+            with job.isolate_errors():
+                job.plans.handle_plan(request, result)
+
+    def handle_history(self, request: HistoryRequest, rows: list[HistoryRow]) -> None:
+        """Pass history `rows` to the job that asked for them."""
+        if (job := self.jobs.get(request.job_id)) is not None:
+            job.recomputer.digests.handle_history(request, rows)
 
     def handle_rebalance(self, request: RebalanceRequest, result: Rebalance | PlanFailure) -> None:
         """Pass the planner's `result` to the job that asked for it, if it is still running."""
         job = self.jobs.get(request.job_id)
         if job is not None and job.plans.rebalancer and job.plans.rebalancer.run is job.run:
-            job.plans.rebalancer.handle_rebalance(request, result)
+            with job.isolate_errors():
+                job.plans.rebalancer.handle_rebalance(request, result)
 
     def advance(self) -> None:
         """Apply timeouts, divide the nodes among the jobs, and let the jobs proceed."""
@@ -212,7 +225,8 @@ class Coordinator:
         for job in jobs:
             self._release_origins(job)
             if self._load_parent(job):
-                job.advance()
+                with job.isolate_errors():
+                    job.advance()
             job.writer.flush()
         self.archive.advance(jobs)
         self._running_jobs = [job for job in self.jobs.values() if job.run is not None]
@@ -251,4 +265,4 @@ class Coordinator:
 
 
 def _may_load_origin(record: JobRecord) -> bool:
-    return record.latest is None or record.is_rebuilding or record.is_recomputing
+    return record.latest is None or record.is_recomputing

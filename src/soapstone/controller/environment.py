@@ -102,6 +102,13 @@ class PlanFailure(msgspec.Struct, frozen=True, tag=True):
     is_input_error: bool
 
 
+class HistoryRequest(msgspec.Struct, frozen=True):
+    """Asks for the history rows of the committed `steps` of a job."""
+
+    job_id: str
+    steps: range
+
+
 class Environment(Protocol):
     """The effects of the state machines. No method blocks, or calls back before it returns."""
 
@@ -128,6 +135,9 @@ class Environment(Protocol):
 
         The job's previous request with the same `is_background` may be cancelled.
         """
+
+    def request_history(self, request: HistoryRequest) -> None:
+        """Start reading, and later call `handle_history` with `request` and at least its rows."""
 
     def request_rebalance(self, request: RebalanceRequest) -> None:
         """Start planning, and later call `handle_rebalance` with `request` and its result."""

@@ -9,7 +9,7 @@ from soapstone.controller.replication.backup_schedule import list_missing_steps
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.controller.replication.retention import find_backup_pin
 from soapstone.protocol import api
-from soapstone.protocol.record import JobRecord
+from soapstone.protocol.record import FINAL_STATES, JobRecord
 from soapstone.protocol.registry import Quarantine
 
 if TYPE_CHECKING:
@@ -38,12 +38,16 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     run, survey, latest = machine.run, machine.replicas.survey, machine.record.latest
     has_rate = row is not None and row.step_seconds > 0
     backup_pin = find_backup_pin(record.pins)
+    previous = record.recomputation.previous if record.recomputation else None
+    priority = 0
+    with machine.isolate_errors():
+        priority = machine.job.resources.priority
     return api.JobStatus(
         job_id=record.job_id,
         name=record.name,
         user=record.user,
-        priority=machine.job.resources.priority,
-        state=record.state,
+        priority=priority,
+        state=previous.state if previous and record.state not in FINAL_STATES else record.state,
         reason=record.reason,
         is_input_error=record.is_input_error,
         submitted_at=record.submitted_at,
@@ -65,6 +69,9 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         missing_backup_steps=list_missing_steps(record.missing_backups),
         kept_copy_counts=count_kept_copies(machine),
         quarantines=select_quarantines(machine.context.membership.quarantines, record.job_id),
+        recomputation=record.recomputation,
+        recomputation_state=record.state if record.is_recomputing else None,
+        wrong_step=record.wrong_step,
         recovery_count=record.recovery_count,
         moved_bytes=machine.moved_bytes,
         peak_memory_bytes=max(record.peak_memory_bytes, run.peak_memory_bytes if run else 0),

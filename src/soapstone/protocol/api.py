@@ -74,6 +74,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
 
     `recomputation` is the current or last `rebuild` or `verify`, and `wrong_step` the first step
     that one has proved wrong. `quarantines` are those of the nodes that have computed for the job.
+    A job that has stopped keeps its `state` in a `verify`; `recomputation_state` is its workers'.
     """
 
     job_id: str
@@ -104,6 +105,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     user: str = OPERATOR
     priority: int = 0
     recomputation: Recomputation | None = None
+    recomputation_state: JobState | None = None
     wrong_step: int | None = None
     quarantines: dict[str, Quarantine] = {}
 

@@ -10,6 +10,7 @@ from soapstone.protocol.lineage import INITIAL_LINEAGE, Lineage
 
 JobState = Literal["queued", "starting", "running", "paused", "finished", "failed", "cancelled"]
 FINAL_STATES: tuple[JobState, ...] = ("finished", "failed", "cancelled")
+PROGRESS_PIN = "recomputation-progress"
 
 
 class StoredCheckpoint(msgspec.Struct, frozen=True):
@@ -79,7 +80,7 @@ class Recomputation(msgspec.Struct, frozen=True, kw_only=True):
     It has reached `step`, and `matched_step` is the last one whose digest equalled the history's.
     It has failed if there is an `error`. `number` rises with each recomputation of the job. If
     `has_shared_nodes`, a node has recomputed steps that it had computed before. Afterwards the job
-    returns to `previous`, or trains on if that is None.
+    returns to its previous plan, and to the state `previous`; without one it trains on.
     """
 
     purpose: Literal["rebuild", "verify"]
@@ -92,6 +93,7 @@ class Recomputation(msgspec.Struct, frozen=True, kw_only=True):
     error: str | None = None
     has_shared_nodes: bool = False
     previous: InactiveState | None = None
+    previous_plan_id: str | None = None
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -100,7 +102,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     `sequence` rises with every write, so no two writes have equal values. `latest` is the last
     committed step; the data cursor is a function of it (`Job.get_positions`). `is_held` is true
     from a user's pause to the resume. `is_input_error` marks a failure caused by bad input.
-    While `is_rebuilding`, lost chunks of `latest` are computed again from an earlier state. The
+    `is_rebuilding` is how version 1 marked a rebuild; a takeover makes it a `recomputation`. The
     record of a deleted job stays, so that a node that returns later deletes its chunks too.
     `used_seconds` is the time of the steps committed since the submission or the last resume.
     `recomputation` is the current or last one, and `wrong_step` the first committed step that one
@@ -161,8 +163,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         return [by_key[key] for key in sorted(by_key, reverse=True)]
 
     def list_lasting_pins(self) -> list[Pin]:
-        """Return the pins that do not expire."""
-        return [pin for pin in self.pins if pin.lifetime_seconds is None]
+        """Return the pins that neither expire nor move with every recomputed step."""
+        return [p for p in self.pins if p.lifetime_seconds is None and p.name != PROGRESS_PIN]
 
     def get_versioned_values(self) -> tuple[object, ...]:
         """Return the values of which a change adds a version to `lineage`."""
@@ -179,7 +181,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         if self.is_deleted:
             return set()
         blob_ids = {self.specification_id, *(item.placement_id for item in self.list_checkpoints())}
-        return blob_ids.union(filter(None, (self.plan_id, self.participation_id)))
+        previous_plan_id = self.recomputation.previous_plan_id if self.recomputation else None
+        return blob_ids.union(filter(None, (self.plan_id, previous_plan_id, self.participation_id)))
 
 
 class Manifest(msgspec.Struct, frozen=True):

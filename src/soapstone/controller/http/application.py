@@ -14,6 +14,7 @@ from soapstone.controller.election import Controller
 from soapstone.controller.http.authorization import authorize_request
 from soapstone.controller.http.listing_routes import LISTING_ROUTES
 from soapstone.controller.http.queue_routes import QUEUE_ROUTES
+from soapstone.controller.http.recomputation_routes import RECOMPUTATION_ROUTES
 from soapstone.controller.http.routes import ROUTES, Handler, StepUnavailableError
 from soapstone.controller.metadata.layout import DeposedError
 from soapstone.controller.metadata.store import MetadataUnavailableError
@@ -40,7 +41,13 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
         client_max_size=api.MAX_REQUEST_BYTES, middlewares=[_translate_errors]
     )
     application.router.add_get(api.API_PREFIX + "/controller", describe_controller)
-    for method, path, handler in (*ROUTES, *LISTING_ROUTES, *QUEUE_ROUTES, *dashboard.ROUTES):
+    for method, path, handler in (
+        *ROUTES,
+        *LISTING_ROUTES,
+        *QUEUE_ROUTES,
+        *RECOMPUTATION_ROUTES,
+        *dashboard.ROUTES,
+    ):
         bound = _bind(controller, path, handler)
         application.router.add_route(method, api.API_PREFIX + path, bound)
     application.router.add_get("/metrics", _bind(controller, "/metrics", dashboard.get_metrics))

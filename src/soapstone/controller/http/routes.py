@@ -31,7 +31,6 @@ JOB_COMMANDS = {
     "pause": commands.pause_job,
     "resume": commands.resume_job,
     "cancel": commands.cancel_job,
-    "rebuild": commands.rebuild_job,
 }
 
 

@@ -2,8 +2,6 @@
 
 from typing import TYPE_CHECKING
 
-from msgspec.structs import replace
-
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.run import Run, StoredStep
@@ -23,29 +21,21 @@ if TYPE_CHECKING:
 
 def handle_stored_step(machine: "JobMachine", run: Run, step: StoredStep) -> Restart | None:
     """Commit `step` of `run`. Return the restart that is due at this step boundary, if any."""
-    latest = machine.record.latest
     planning = machine.specification.planning
     machine.policy.avoidance.exclude_defective_nodes(run.outline.nodes)
     machine.policy.reset()
     if not step.metrics.is_skipped:
         machine.plans.observe_step(run, step, machine.queue_view.cluster, planning)
-    if latest is None or step.metrics.step > latest.step:
-        commit_step(machine.context, machine.job, machine.job_hash, run, step)
-        _record_workers(machine, run, step)
-    elif step.metrics.step < latest.step:
-        machine.replicas.send_retain(is_repeat=True)
-        run.release_step()
-        return None
-    elif step.digest == latest.checkpoint.row.digest:
-        commit_rebuilt_step(machine.context, latest, run)
-    else:
-        expected = latest.checkpoint.row.digest
-        return Restart("failed", f"the rebuilt step has digest {step.digest}, expected {expected}")
+    if machine.record.is_recomputing:
+        step_count = machine.recomputer.current.last_step - step.metrics.step
+        return machine.recomputer.handle_step(run, step) or _find_move(machine, run, step_count)
+    commit_step(machine.context, machine.job, machine.job_hash, run, step)
+    _record_workers(machine, run, step)
     key = StateKey(step.metrics.step, run.generation)
     machine.replicas.survey.add_step(key, run.holdings, run.placement)
     machine.show_state("running", None)
     run.record_peak_memory()
-    return _find_restart(machine, run)
+    return _find_end(machine) or _find_move(machine, run, machine.job.last_step - key.step)
 
 
 def _record_workers(machine: "JobMachine", run: Run, step: StoredStep) -> None:
@@ -56,15 +46,19 @@ def _record_workers(machine: "JobMachine", run: Run, step: StoredStep) -> None:
         context.membership.checks.add_step(name, context.job_id, step.metrics.step, count)
 
 
-def _find_restart(machine: "JobMachine", run: Run) -> Restart | None:
+def _find_end(machine: "JobMachine") -> Restart | None:
     record = machine.record
-    view = machine.queue_view
-    step_count = record.last_step - record.step
     limit_seconds = machine.job.resources.time_limit_seconds
-    if step_count == 0:
+    if record.step == record.last_step:
         return Restart("finished", None)
     if limit_seconds is not None and record.used_seconds >= limit_seconds:
         return Restart("cancelled", f"the time limit of {limit_seconds:g} s was reached")
+    return None
+
+
+def _find_move(machine: "JobMachine", run: Run, step_count: int) -> Restart | None:
+    """Return a restart if the remaining `step_count` steps need other nodes or another plan."""
+    view = machine.queue_view
     if (preemption := find_preemption(run, view, machine.context.membership)) is not None:
         return preemption
     is_searching = machine.specification.planning.is_searching
@@ -79,9 +73,10 @@ def _has_disk(context: JobContext, run: Run) -> bool:
     return retention.has_disk_for_checkpoint(holders, run.outline.state_bytes)
 
 
-def commit_step(context: JobContext, job: Job, job_hash: str, run: Run, step: StoredStep) -> None:
-    """Make `step` the record's latest, with its history row, and keep it if it is due."""
-    writer = context.writer
+def build_checkpoint(
+    context: JobContext, job: Job, job_hash: str, run: Run, step: StoredStep
+) -> StoredCheckpoint:
+    """Return the checkpoint that `run` has stored as `step`."""
     row = HistoryRow(
         metrics=step.metrics,
         digest=step.digest,
@@ -97,23 +92,17 @@ def commit_step(context: JobContext, job: Job, job_hash: str, run: Run, step: St
         row=row,
         skip_steps=build_ranges(list_skipped_steps(job, step.metrics.step)),
     )
-    latest = StoredCheckpoint(checkpoint, writer.add_blob(run.encoded_placement))
+    return StoredCheckpoint(checkpoint, context.writer.add_blob(run.encoded_placement))
+
+
+def commit_step(context: JobContext, job: Job, job_hash: str, run: Run, step: StoredStep) -> None:
+    """Make `step` the record's latest, with its history row, and keep it if it is due."""
+    writer = context.writer
+    latest = build_checkpoint(context, job, job_hash, run, step)
     pins = writer.desired.pins
     has_disk = checkpoint_steps.is_checkpoint_step(job, latest.step) and _has_disk(context, run)
     if latest.step % checkpoint_steps.get_kept_interval(job) == 0 and latest.step < job.last_step:
         pins = retention.keep_checkpoint(job, pins, latest, has_disk)
     writer.update(latest=latest, pins=pins, used_seconds=writer.desired.used_seconds + step.seconds)
+    writer.append_row(latest.checkpoint.row)
     schedule_backup(writer, job, has_disk)
-    writer.append_row(row)
-
-
-def commit_rebuilt_step(context: JobContext, lost: StoredCheckpoint, run: Run) -> None:
-    """Replace the `lost` latest checkpoint by its recomputed state. The history is unchanged."""
-    writer = context.writer
-    checkpoint = replace(lost.checkpoint, key=StateKey(lost.step, run.generation))
-    latest = StoredCheckpoint(checkpoint, writer.add_blob(run.encoded_placement))
-    pins = tuple(
-        replace(pin, stored=latest) if pin.stored.step == lost.step else pin
-        for pin in writer.desired.pins
-    )
-    writer.update(latest=latest, pins=pins, is_rebuilding=False)

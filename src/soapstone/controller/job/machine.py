@@ -1,6 +1,8 @@
 """The state machine of one job: its phases, and one step function for each."""
 
-from collections.abc import Callable
+import logging
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from typing import assert_never
 
 from soapstone.controller.job.commit import handle_stored_step
@@ -11,9 +13,10 @@ from soapstone.controller.job.participation import Participation
 from soapstone.controller.job.phases import JobPhase, Restart, get_initial_phase
 from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.queue_view import QueueView
+from soapstone.controller.job.recomputation import Recomputer
 from soapstone.controller.job.reconciliation import reconcile_inventory, reconcile_loss
 from soapstone.controller.job.recovery import BlockedReason, Source
-from soapstone.controller.job.run import Run
+from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job.specification import SpecificationCache
 from soapstone.controller.job.startup import Startup
 from soapstone.controller.job.supervision import can_reach_commit, detect_fault, find_preemption
@@ -27,9 +30,12 @@ from soapstone.controller.replication.retention import (
 )
 from soapstone.protocol import messages
 from soapstone.protocol.api import Specification
-from soapstone.protocol.record import JobRecord, JobState
+from soapstone.protocol.record import FINAL_STATES, JobRecord, JobState
 from soapstone.spec.job import Job
 
+logger = logging.getLogger(__name__)
+
+MAX_ERROR_LENGTH = 300
 # Nodes that fail together are noticed within this time, and then cost one re-plan.
 FAULT_BATCH_SECONDS = 0.05
 # A repair for a large job takes seconds, so it is worth waiting longer for further losses.
@@ -62,15 +68,21 @@ class JobMachine:
         self.pin_timers = PinTimers()
         self.policy = FaultPolicy(context)
         self.participation = Participation(self.writer)
+        self.recomputer = Recomputer(self)
         self.queue_view = QueueView(self)
         self._specifications = SpecificationCache(self.writer)
-        self._startup = Startup(self, get_job)
+        self.startup = Startup(self, get_job)
         self._controller = controller
         self._retry_at = 0.0
+        self._stored_step: StoredStep | None = None
+        self._logged_error: str | None = None
         if self.phase is not JobPhase.ENDED:
             self._begin_generation()
         if self.record.state == "running":
             self._count_recovery("the controller changed")
+        if self.is_active:
+            with self.isolate_errors():
+                self._take_over()
 
     @property
     def record(self) -> JobRecord:
@@ -102,6 +114,8 @@ class JobMachine:
         if self.run is not None:
             self._step_phase()
         self._maintain_stored_steps()
+        if self.is_active and self.record.is_recomputing:
+            self.apply_restart(self.recomputer.advance())
         if self.run is None:
             self._step_phase()
 
@@ -111,7 +125,7 @@ class JobMachine:
             self.moved_bytes += message.moved_bytes
         match message:
             case messages.Inventory():
-                self._apply_restart(reconcile_inventory(self, name, message))
+                self.apply_restart(reconcile_inventory(self, name, message))
             case messages.CopyFinished():
                 self.replicas.handle_report(name, message)
                 self.backups.handle_copy_finished(message)
@@ -142,8 +156,14 @@ class JobMachine:
     def restart(self, state: JobState, reason: str | None, floor: int = 0) -> None:
         """Kill the workers, and enter `state` in a generation above the current one and `floor`.
 
-        The next phase follows from `state` and the record's `is_held`.
+        The next phase follows from `state` and the record's `is_held`. A job that stops also ends
+        a recomputation that it does not need.
         """
+        if (state in FINAL_STATES or self.record.is_held) and self.recomputer.is_optional:
+            restart = self.recomputer.interrupt(state, reason)
+            self.restart(restart.state, restart.reason, floor)
+            return
+        self._stored_step = None
         if self.run is not None:
             self.run.stop(is_restarting=state == "starting")
             self.run = None
@@ -152,12 +172,53 @@ class JobMachine:
         self.policy.pause_reason = None
         self.phase = get_initial_phase(self.record)
 
+    def apply_restart(self, restart: Restart | None) -> None:
+        """Call `restart` with the arguments that a component has asked for, if any."""
+        if restart is not None:
+            self.restart(restart.state, restart.reason, restart.floor)
+
+    def fail(self, reason: str, is_input_error: bool = False) -> None:
+        """Fail the job, or only its recomputation if the job does not need that."""
+        if self.recomputer.is_optional:
+            self.apply_restart(self.recomputer.finish(reason))
+        else:
+            self.restart("failed", reason)
+            self.writer.update(is_input_error=is_input_error)
+
+    @contextmanager
+    def isolate_errors(self) -> Iterator[None]:
+        """Fail this job if the body raises. It keeps its stored steps, and can be resumed."""
+        try:
+            yield
+        except Exception as error:
+            reason = f"the controller cannot handle this job: {error!a}"[:MAX_ERROR_LENGTH]
+            if reason != self._logged_error:
+                logger.exception("job %s: %s", self.record.job_id, reason)
+                self._logged_error = reason
+            if self.is_active:
+                self.fail(reason)
+
+    def forget_faults(self) -> None:
+        """Give the job every node and every attempt again, because a user has asked for one."""
+        self.policy.reset()
+        self.policy.avoidance.clear()
+        self.plans.forget_failure()
+        self.plans.max_unfit_count = 0
+
     def show_state(self, state: JobState, reason: str | None) -> None:
         """Record a state. A job that a fault has paused stays paused until it commits."""
         if self.policy.pause_reason is not None and state in ("starting", "running"):
             self.writer.update(state="paused", reason=self.policy.pause_reason)
         else:
             self.writer.update(state=state, reason=reason)
+
+    def _take_over(self) -> None:
+        self._specifications.get_specification()  # The queue reads it outside of this job's events.
+        self.queue_view.assign_planned_nodes()
+        record = self.record
+        if record.is_rebuilding:
+            self.writer.update(is_rebuilding=False)
+            self.apply_restart(self.recomputer.start("rebuild", record.start_step, record.step))
 
     def _step_phase(self) -> None:
         match self.phase:
@@ -183,8 +244,11 @@ class JobMachine:
         is_recovering = self.record.state == "starting"
         if not membership.has_started() or not (is_recovering or membership.is_settled()):
             return
-        source = self._startup.find_source()
-        outcome = source if isinstance(source, BlockedReason) else self._startup.start_run(source)
+        source = self.startup.find_source()
+        if isinstance(source, BlockedReason) and self.record.is_recomputing:
+            self.apply_restart(self.recomputer.finish(source.reason))
+            return
+        outcome = source if isinstance(source, BlockedReason) else self.startup.start_run(source)
         if isinstance(outcome, BlockedReason):
             self._show_blocked(outcome)
         elif outcome is not None:
@@ -198,9 +262,11 @@ class JobMachine:
 
     def _step_running(self) -> None:
         self._supervise_run()
+        self._handle_stored_step()
         if self.run is None:
             return
-        self.show_state("running", self.policy.warning or self.run.describe_overflow())
+        activity = self.recomputer.describe() if self.record.is_recomputing else None
+        self.show_state("running", self.policy.warning or activity or self.run.describe_overflow())
         if find_preemption(self.run, self.queue_view, self.context.membership) is None:
             cluster = self.queue_view.cluster
             planning = self.specification.planning
@@ -219,7 +285,7 @@ class JobMachine:
     def _step_awaiting_chunks(self) -> None:
         if not self.context.membership.is_settled():
             return
-        source = self._startup.find_source()
+        source = self.startup.find_source()
         if not isinstance(source, Source) or source.is_available:
             self.phase = JobPhase.PREPARING  # The queue grants nodes before the next step.
         elif source.survey.is_complete:
@@ -237,24 +303,32 @@ class JobMachine:
         self.replicas.raise_generation(floor)
         self.writer.update(controller=self._controller)
 
-    def _apply_restart(self, restart: Restart | None) -> None:
-        if restart is not None:
-            self.restart(restart.state, restart.reason, restart.floor)
-
     def _show_blocked(self, blocked: BlockedReason) -> None:
+        if blocked.state == "failed" or (blocked.is_missing_chunks and self.recomputer.is_optional):
+            self.fail(blocked.reason, blocked.is_input_error)
+            return
         self.show_state(blocked.state, blocked.reason)
-        self.writer.update(is_input_error=blocked.is_input_error)
         if blocked.is_missing_chunks:
             self.phase = JobPhase.AWAITING_CHUNKS
-        elif blocked.state == "failed":
-            self.phase = JobPhase.ENDED
 
     def _handle_worker_message(self, run: Run, name: str, message: messages.FromWorker) -> None:
         step = run.handle_message(name, message)
         if run.is_running:
             self.phase = JobPhase.RUNNING
         if step is not None:
-            self._apply_restart(handle_stored_step(self, run, step))
+            self._stored_step = step
+            self._handle_stored_step()
+
+    def _handle_stored_step(self) -> None:
+        """A recomputed step waits until the committed digest has been read."""
+        run = self.run
+        if run is None:
+            return
+        if self.record.is_recomputing and not self.recomputer.digests.prepare_step(run.step + 1):
+            return
+        if (step := self._stored_step) is not None:
+            self._stored_step = None
+            self.apply_restart(handle_stored_step(self, run, step))
 
     def _supervise_run(self) -> None:
         run = self.run
@@ -265,13 +339,16 @@ class JobMachine:
         if (fault := detect_fault(run, self.policy, membership)) is not None:
             self._handle_fault(fault)
         elif (preemption := find_preemption(run, self.queue_view, membership)) is not None:
-            self._apply_restart(None if can_reach_commit(run, membership) else preemption)
+            self.apply_restart(None if can_reach_commit(run, membership) else preemption)
 
     def _handle_fault(self, fault: Fault) -> None:
-        reaction = self.policy.add_fault(fault, self.record.step + 1)
+        step = self.recomputer.current.step if self.record.is_recomputing else self.record.step
+        reaction = self.policy.add_fault(fault, step + 1)
         if reaction.stop_reason is not None:
-            self.restart("failed", reaction.stop_reason)
-            self.writer.update(is_input_error=fault.kind == "input")
+            self.fail(reaction.stop_reason, is_input_error=fault.kind == "input")
+            return
+        if reaction.pause_reason and self.policy.warning and self.recomputer.is_optional:
+            self.fail(self.policy.warning)
             return
         if reaction.pause_reason is not None:
             self.restart("paused", reaction.pause_reason)

@@ -223,6 +223,15 @@ class PlanSelector:
             self.has_declined_growth = True
         return is_better
 
+    def restore_plan(self, plan_id: str) -> None:
+        """Return to the earlier plan `plan_id`, whose blob the writer still has."""
+        self._context.writer.update(plan_id=plan_id)
+        vars(self).pop("current", None)
+        self.candidate = None
+        self._searched_offer = None
+        self._awaited.clear()
+        self.has_declined_growth = False
+
     def forget_failure(self) -> None:
         """Let the planner try again for a cluster that it has failed on."""
         self._failure, self._planner_failure_count = None, 0

@@ -21,8 +21,7 @@ class QueueView:
         self.grant = Grant()
         self.cluster = Cluster(())
         self._machine = machine
-        plan = machine.plans.current if machine.is_active else None
-        self._assigned_nodes = frozenset(plan.outline.nodes if plan else ())
+        self._assigned_nodes: frozenset[str] = frozenset()
 
     @property
     def needs_nodes(self) -> bool:
@@ -59,10 +58,21 @@ class QueueView:
         now = self._machine.context.environment.get_time()
         return now < run.running_at + self.quantum_seconds
 
+    def assign_planned_nodes(self) -> None:
+        """Let the job keep the nodes that it had under the previous controller."""
+        plan = self._machine.plans.current
+        self._assigned_nodes = frozenset(plan.outline.nodes if plan else ())
+
     def select_avoided_nodes(self, usable: Collection[str], min_nodes: int) -> frozenset[str]:
         """Return the `usable` nodes that the job should not get, leaving at least `min_nodes`."""
         names = [name for name in self._machine.policy.avoidance.list_avoided() if name in usable]
-        return frozenset(names[: max(0, len(usable) - min_nodes)])
+        max_count = max(0, len(usable) - min_nodes)
+        if self._machine.record.is_recomputing and len(names) < max_count:
+            others = set(usable).difference(names)
+            names += self._machine.recomputer.select_distrusted_nodes(
+                others, max_count - len(names)
+            )
+        return frozenset(names[:max_count])
 
     def accept_grant(self, grant: Grant, cluster: Cluster) -> None:
         """Take the queue's decision. `cluster` describes `grant.available`."""

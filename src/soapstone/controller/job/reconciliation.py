@@ -49,7 +49,7 @@ def adopt_inventory(
     floor = inventory.store_generation
     if record.wrong_step is not None:
         return Restart(record.state, record.reason, floor)
-    if record.step == record.last_step and not (record.is_rebuilding or record.is_recomputing):
+    if record.step == record.last_step and not record.is_recomputing:
         return Restart("finished", None, floor)
     if get_initial_phase(record) is JobPhase.PREPARING:
         return Restart("starting", f"catching up with the store of node {name}", floor)

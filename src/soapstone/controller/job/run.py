@@ -145,8 +145,10 @@ class Run:
         self.peak_memory_bytes = max(self.peak_memory_bytes, heartbeat.peak_memory_bytes)
 
     def is_awaiting_commit(self, record: JobRecord) -> bool:
-        """Return whether `record` commits the step that the workers are waiting to build on."""
+        """Return whether `record` keeps the step that the workers are waiting to build on."""
         key = StateKey(self.step + 1, self.generation)
+        if record.is_recomputing:
+            return any(pin.stored.checkpoint.key == key for pin in record.pins)
         return record.latest is not None and record.latest.checkpoint.key == key
 
     def release_step(self) -> None:

@@ -25,12 +25,21 @@ class Startup:
     def find_source(self) -> Source | BlockedReason | None:
         """Return the checkpoint to load, or None for the initial weights or a backup."""
         record = self._machine.record
+        if record.is_recomputing:
+            current = self._machine.recomputer.current
+            is_verifying = current.purpose == "verify"
+            return self.find_earlier_state(current.step if is_verifying else current.last_step - 1)
+        if record.latest is not None:
+            return Source(self._machine.replicas.survey, record.latest)
+        return self.find_earlier_state(record.start_step)
+
+    def find_earlier_state(self, max_step: int) -> Source | BlockedReason | None:
+        """Return the newest state up to `max_step` that may be complete, as `find_source` does."""
+        record = self._machine.record
         survey = self._machine.replicas.survey
-        if record.latest is not None and not record.is_rebuilding:
-            return Source(survey, record.latest)
         for stored in record.list_checkpoints():
             is_possible = not survey.is_complete or survey.is_available(stored.checkpoint)
-            if stored.step < record.step and is_possible:
+            if stored.step <= max_step and is_possible:
                 return Source(survey, stored)
         if record.origin is None:
             return None

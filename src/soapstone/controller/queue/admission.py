@@ -25,11 +25,15 @@ def count_stored_bytes(machine: JobMachine) -> int:
 
     A redo log counts at its longest. Lasting steps are full snapshots, and have none.
     """
-    sizes, checkpoints = _get_sizes(machine), machine.record.list_checkpoints()
-    log_count = sum(
-        not checkpoint_steps.is_checkpoint_step(machine.job, item.step) for item in checkpoints
-    )
-    return COPY_COUNT * (len(checkpoints) * sizes.state_bytes + log_count * sizes.log_bytes)
+    checkpoints = machine.record.list_checkpoints()
+    byte_count = 0
+    with machine.isolate_errors():
+        sizes = _get_sizes(machine)
+        log_count = sum(
+            not checkpoint_steps.is_checkpoint_step(machine.job, item.step) for item in checkpoints
+        )
+        byte_count = len(checkpoints) * sizes.state_bytes + log_count * sizes.log_bytes
+    return COPY_COUNT * byte_count
 
 
 def count_peak_bytes(job: Job, sizes: Sizing | PlanOutline) -> int:

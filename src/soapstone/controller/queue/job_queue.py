@@ -73,10 +73,14 @@ class JobQueue:
         self._next_decision_at = now + INTERVAL_SECONDS_PER_JOB * throttled_count
         usable = membership.list_usable()
         active = [machine for machine in machines if machine.queue_view.needs_nodes]
-        obstacles = self._find_obstacles(machines, active, archived_bytes)
-        admitted = [machine for machine in active if machine.record.job_id not in obstacles]
         nodes = {node.name: node for node in usable}
-        demands = [_build_demand(machine, nodes, len(active) == 1) for machine in admitted]
+        demands = []
+        for machine in active:
+            with machine.isolate_errors():
+                demands.append(_build_demand(machine, nodes, len(active) == 1))
+        active = [machine for machine in active if machine.is_active]
+        obstacles = self._find_obstacles(machines, active, archived_bytes)
+        demands = [demand for demand in demands if demand.job_id not in obstacles]
         inputs = (demands, obstacles, usable, self.registry.sequence)
         if inputs == self._inputs and now - self._decided_at < DECISION_SECONDS:
             return

@@ -107,12 +107,13 @@ class Replicas:
         if record.latest is None:
             return
         checkpoint = record.latest.checkpoint
-        if self._retain is None and not self._is_found(checkpoint) and not record.is_rebuilding:
+        if self._retain is None and not self._is_found(checkpoint) and not record.is_recomputing:
             return
         retain = Retain(
             job_id=record.job_id,
             generation=record.generation,
             confirmed=checkpoint,
+            is_recomputing=record.is_recomputing,
             pinned=tuple(sorted({pin.stored.checkpoint.key for pin in record.pins})),
         )
         if is_repeat or not _name_same_states(retain, self._retain):

@@ -118,7 +118,7 @@ class Trimming:
     def _list_checkpoints(self) -> list[Checkpoint]:
         """Return the stored states whose chains no worker may be about to extend."""
         record = self._context.writer.desired
-        if record.is_rebuilding or record.is_recomputing:
+        if record.is_recomputing:
             return []
         is_stopped = record.state in FINAL_STATES or record.is_held
         stored = record.list_checkpoints()

@@ -1,0 +1,166 @@
+"""`rebuild`, `verify` and `unquarantine`, on a cluster or on the directory of `train`."""
+
+import contextlib
+import sys
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from soapstone.cli import options
+from soapstone.cli.connection import create_client, is_train_directory, open_job
+from soapstone.client import Client
+from soapstone.outputs.directory import OutputDirectory
+from soapstone.protocol.api import JobStatus
+from soapstone.protocol.record import Recomputation
+from soapstone.spec.errors import InputError, SoapstoneError
+
+POLL_SECONDS = 0.1
+REPORT_SECONDS = 10.0
+# Nothing restarts the members of a directory's cluster, so a pause of this length is permanent.
+PAUSE_TIMEOUT_SECONDS = 30.0
+
+
+def run_verify(
+    reference: options.JobReference,
+    from_step: Annotated[
+        int | None,
+        typer.Option(min=0, metavar="N", help="The first step to check. Default: the earliest."),
+    ] = None,
+    to_step: Annotated[
+        int | None,
+        typer.Option(min=0, metavar="M", help="The last step to check. Default: the latest."),
+    ] = None,
+    address: options.Address = None,
+    ca_file: options.CaFile = None,
+) -> None:
+    """Recompute committed steps from a kept one, on other nodes, and compare their digests."""
+    with _open_computing_job(reference, address, ca_file) as (client, job_id, pause_timeout):
+        try:
+            status = client.verify_job(job_id, from_step, to_step)
+            status = _follow_recomputation(client, status, pause_timeout)
+        except (KeyboardInterrupt, _PausedError):
+            client.cancel_verification(job_id)
+            raise
+    if status.wrong_step is not None and (to_step is None or status.wrong_step <= to_step):
+        raise SoapstoneError((status.reason or "").replace(job_id, reference))
+    result = _get_result(status)
+    print(
+        f"{reference}: steps {result.first_step} to {result.matched_step} were recomputed, and "
+        "their digests equal the committed ones"
+    )
+    if result.has_shared_nodes:
+        print("too few other nodes were available, so some that had computed them took part")
+
+
+def run_rebuild(
+    reference: options.JobReference, address: options.Address = None, ca_file: options.CaFile = None
+) -> None:
+    """Recompute a stored step from an earlier one, when both copies of a chunk are gone."""
+    with _open_computing_job(reference, address, ca_file) as (client, job_id, pause_timeout):
+        is_cluster_temporary = pause_timeout is not None
+        status = client.rebuild_job(job_id, resumes_job=not is_cluster_temporary)
+        if is_cluster_temporary:
+            result = _get_result(_follow_recomputation(client, status, pause_timeout))
+            print(f"{reference}: step {result.last_step} is stored again")
+        else:
+            print(f"{job_id}: {status.state} at step {status.step}/{status.last_step}")
+
+
+def run_unquarantine(
+    names: Annotated[list[str], typer.Argument(metavar="NODE...")],
+    directory: Annotated[
+        str | None, typer.Option(metavar="DIR", help="The directory of `train` that has the nodes.")
+    ] = None,
+    address: options.Address = None,
+    ca_file: options.CaFile = None,
+) -> None:
+    """Let quarantined nodes compute again, after their repair."""
+    with contextlib.ExitStack() as stack:
+        if directory is None:
+            client = create_client(address, ca_file)
+        elif is_train_directory(directory):
+            client = stack.enter_context(open_job(directory, address, ca_file))[0]
+        else:
+            raise InputError(f"--directory {directory}: not a directory of `soapstone train`")
+        for name in names:
+            client.lift_quarantine(name)
+    print(f"{', '.join(names)}: not quarantined")
+
+
+class _PausedError(SoapstoneError):
+    """The recomputation cannot proceed on the directory's cluster."""
+
+
+@contextlib.contextmanager
+def _open_computing_job(
+    reference: str, address: str | None, ca_file: Path | None
+) -> Iterator[tuple[Client, str, float | None]]:
+    """Yield a client, the job id, and a pause timeout if the cluster was started for this command.
+
+    That cluster has the nodes of the last `train`. Its job is paused, so that it trains no step.
+    """
+    directory = OutputDirectory(Path(reference))
+    is_stopped = is_train_directory(reference) and not directory.is_locked()
+    with open_job(reference, address, ca_file) as (client, job_id):
+        if not is_stopped:
+            yield client, job_id, None
+            return
+        recomputation = client.get_status(job_id).recomputation
+        if recomputation is None or not recomputation.is_active or not recomputation.previous:
+            client.pause_job(job_id)
+        specification = client.get_specification(job_id)
+        plan = client.get_plan(job_id)
+        stored_count = len(client.list_nodes())
+
+    from soapstone.local.launcher import EmbeddedCluster
+    from soapstone.local.machine import divide_machine
+
+    required_count = specification.planning.count_required_nodes(
+        specification.job.resources.min_nodes
+    )
+    shares = divide_machine(directory.state_path, max(stored_count, required_count))
+    if plan is not None and plan.predicted.peak_memory_bytes > shares.memory_bytes:
+        shares = divide_machine(directory.state_path, max(len(plan.nodes), required_count))
+    with directory, EmbeddedCluster(directory, shares) as cluster:
+        cluster.wait_for_nodes(_report)
+        yield cluster.create_client(), job_id, PAUSE_TIMEOUT_SECONDS * shares.timeout_factor
+
+
+def _follow_recomputation(
+    client: Client, status: JobStatus, pause_timeout: float | None
+) -> JobStatus:
+    """Report progress on standard error, and return the status once the recomputation has ended."""
+    reported_at = unpaused_at = time.monotonic()
+    reason = None
+    while (current := status.recomputation) is not None and current.is_active:
+        now = time.monotonic()
+        if status.reason not in (None, reason):
+            reason = status.reason
+            _report(f"{reason}")
+        if now - reported_at >= REPORT_SECONDS and current.step >= current.first_step:
+            reported_at = now
+            _report(f"recomputed step {current.step} of {current.last_step}")
+        if status.recomputation_state != "paused":
+            unpaused_at = now
+        elif pause_timeout is not None and now - unpaused_at > pause_timeout:
+            raise _PausedError(f"{current.purpose} cannot continue: {status.reason}")
+        time.sleep(POLL_SECONDS)
+        status = client.get_status(status.job_id)
+        if status.recomputation is None or status.recomputation.number != current.number:
+            raise SoapstoneError(f"another command has replaced the result of {current.purpose}")
+    return status
+
+
+def _get_result(status: JobStatus) -> Recomputation:
+    result = status.recomputation
+    assert result is not None
+    if result.error is not None:
+        raise SoapstoneError(f"{result.purpose} stopped after step {result.step}: {result.error}")
+    return result
+
+
+def _report(message: str) -> None:
+    print(message, file=sys.stderr, flush=True)

@@ -1,0 +1,53 @@
+"""The routes for `rebuild`, `verify` and quarantines."""
+
+from aiohttp import web
+
+from soapstone.controller import quarantine, recomputation_commands
+from soapstone.controller.active import ActiveController
+from soapstone.controller.http.routes import Handler, confirm_and_report, find_served_job, read_body
+from soapstone.controller.job.machine import JobMachine
+from soapstone.protocol import api
+
+
+async def _find_surveyed_job(active: ActiveController, request: web.Request) -> JobMachine:
+    """Return the job that the path names, once the stores have said which steps they hold."""
+    machine = await find_served_job(active, request)
+    await active.wait_until(lambda: machine.replicas.survey.is_complete)
+    if machine.record.origin is not None:
+        await active.load_job(machine.record.origin.job_id)
+    return await find_served_job(active, request)  # It may have been archived or deleted meanwhile.
+
+
+async def rebuild_job(active: ActiveController, request: web.Request) -> api.JobStatus:
+    has_body = bool(await request.read())
+    body = await read_body(request, api.RebuildRequest) if has_body else api.RebuildRequest()
+    machine = await _find_surveyed_job(active, request)
+    recomputation_commands.rebuild_job(machine, body.resumes_job)
+    return await confirm_and_report(active, machine)
+
+
+async def verify_job(active: ActiveController, request: web.Request) -> api.JobStatus:
+    has_body = bool(await request.read())
+    body = await read_body(request, api.VerifyRequest) if has_body else api.VerifyRequest()
+    machine = await _find_surveyed_job(active, request)
+    recomputation_commands.verify_job(machine, body)
+    return await confirm_and_report(active, machine)
+
+
+async def cancel_verification(active: ActiveController, request: web.Request) -> api.JobStatus:
+    machine = await find_served_job(active, request)
+    recomputation_commands.cancel_verification(machine)
+    return await confirm_and_report(active, machine)
+
+
+async def lift_quarantine(active: ActiveController, request: web.Request) -> None:
+    quarantine.lift_quarantine(active.coordinator, request.match_info["name"])
+    await active.confirm_registry()
+
+
+RECOMPUTATION_ROUTES: tuple[tuple[str, str, Handler], ...] = (
+    ("POST", "/jobs/{job_id}/{command:rebuild}", rebuild_job),
+    ("POST", "/jobs/{job_id}/verify", verify_job),
+    ("DELETE", "/jobs/{job_id}/verify", cancel_verification),
+    ("DELETE", "/quarantines/{name}", lift_quarantine),
+)

@@ -1,0 +1,36 @@
+"""The committed digests that a recomputation is compared with."""
+
+from soapstone.controller.environment import HistoryRequest
+from soapstone.controller.job.context import JobContext
+from soapstone.protocol.api import MAX_HISTORY_ROWS
+from soapstone.protocol.checkpoint import HistoryRow
+
+
+class CommittedDigests:
+    """Holds one page of the job's history, and requests another when a step lies outside it."""
+
+    def __init__(self, context: JobContext) -> None:
+        self._context = context
+        self._steps = range(0)
+        self._digests: dict[int, str] = {}
+        self._request: HistoryRequest | None = None
+
+    def prepare_step(self, step: int) -> bool:
+        """Return whether `get_digest` can answer for the committed `step`."""
+        record = self._context.writer.confirmed
+        if step not in self._steps and self._request is None and record is not None:
+            steps = range(step, min(step + MAX_HISTORY_ROWS, record.step + 1))
+            self._request = HistoryRequest(self._context.job_id, steps)
+            self._context.environment.request_history(self._request)
+        return step in self._steps
+
+    def handle_history(self, request: HistoryRequest, rows: list[HistoryRow]) -> None:
+        """Take the `rows` that answer `request`."""
+        if request is self._request:
+            self._request = None
+            self._steps = request.steps
+            self._digests = {row.metrics.step: row.digest for row in rows}
+
+    def get_digest(self, step: int) -> str | None:
+        """Return the digest of `step`, or None if restored metadata lacks it."""
+        return self._digests.get(step)

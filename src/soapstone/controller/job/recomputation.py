@@ -1,0 +1,271 @@
+"""Computes a job's committed steps again, for `rebuild` and `verify`.
+
+The job's ordinary workers do this, in ordinary runs. Each step is stored on two hosts, compared
+with the history, and kept by `PROGRESS_PIN` instead of being committed. So a fault or a preemption
+costs one step, and the committed step never changes. See journal/recomputation.md.
+"""
+
+from collections.abc import Collection
+from typing import TYPE_CHECKING, Literal
+
+from msgspec.structs import replace
+
+from soapstone.controller.job.commit import build_checkpoint
+from soapstone.controller.job.digests import CommittedDigests
+from soapstone.controller.job.phases import Restart
+from soapstone.controller.job.run import Run, StoredStep
+from soapstone.protocol.record import (
+    FINAL_STATES,
+    PROGRESS_PIN,
+    InactiveState,
+    JobState,
+    Pin,
+    Recomputation,
+    StoredCheckpoint,
+)
+
+if TYPE_CHECKING:
+    from soapstone.controller.job.machine import JobMachine
+
+VERIFIED_PREFIX = "verified-"
+# Copies that end a rebuild by returning may yet prove corrupt, so its progress stays this long.
+ABANDONED_PROGRESS_SECONDS = 600.0
+MAX_MISMATCH_COUNT = 6
+
+
+class Recomputer:
+    """Advances the record's `recomputation`.
+
+    A committed step is wrong only if two recomputations agree with each other and not with it.
+    """
+
+    def __init__(self, machine: "JobMachine") -> None:
+        self.digests = CommittedDigests(machine.context)
+        self._machine = machine
+        self._writer = machine.writer
+        self._reset_attempts()
+
+    @property
+    def current(self) -> Recomputation:
+        """The recomputation of the record, which must have one."""
+        recomputation = self._writer.desired.recomputation
+        assert recomputation is not None
+        return recomputation
+
+    @property
+    def is_optional(self) -> bool:
+        """Whether a recomputation is active that the job does not need in order to continue."""
+        record = self._writer.desired
+        if not record.is_recomputing:
+            return False
+        is_needed = self.current.purpose == "rebuild" and self.current.last_step == record.step
+        return not is_needed or record.wrong_step is not None
+
+    def describe(self) -> str:
+        """Return the job's reason while it recomputes."""
+        current = self.current
+        return f"{current.purpose}ing steps {current.first_step} to {current.last_step}"
+
+    def start(
+        self,
+        purpose: Literal["rebuild", "verify"],
+        source_step: int,
+        last_step: int,
+        resumes_job: bool = False,
+    ) -> Restart:
+        """Begin with the step after `source_step`. If `resumes_job`, the job trains afterwards."""
+        record = self._writer.desired
+        previous = self.current.previous if record.is_recomputing else None
+        if not self._machine.is_active:
+            previous = InactiveState(
+                record.state, record.reason, record.is_held, record.is_input_error
+            )
+        plan = self._machine.plans.current
+        if record.participation_id is None and plan is not None:  # Version 1 did not record it.
+            self._machine.participation.add_step(record.step, plan.outline.nodes)
+        recomputation = Recomputation(
+            purpose=purpose,
+            number=record.recomputation.number + 1 if record.recomputation else 1,
+            first_step=source_step + 1,
+            last_step=last_step,
+            step=source_step,
+            matched_step=source_step,
+            previous=None if resumes_job and record.wrong_step is None else previous,
+            previous_plan_id=record.plan_id if purpose == "verify" else None,
+        )
+        self._writer.update(recomputation=recomputation, is_held=False, is_input_error=False)
+        self._reset_attempts()
+        return Restart("queued", self.describe())
+
+    def advance(self) -> Restart | None:
+        """End a rebuild whose step has intact copies again, and time the wait for other nodes."""
+        machine = self._machine
+        if self.current.purpose == "verify":
+            self._time_wait()
+            return None
+        target = self._find_target()
+        if target is not None and not machine.replicas.survey.is_available(target.checkpoint):
+            return None
+        pins = tuple(
+            replace(pin, lifetime_seconds=ABANDONED_PROGRESS_SECONDS)
+            for pin in machine.record.pins
+            if pin.name == PROGRESS_PIN
+        )
+        restart = self.finish()
+        self._writer.update(pins=machine.record.pins + pins)
+        return restart
+
+    def handle_step(self, run: Run, step: StoredStep) -> Restart | None:
+        """Compare `step` with the history, and keep it if it is equal."""
+        number = step.metrics.step
+        expected = self.digests.get_digest(number)
+        if expected not in (None, step.digest):
+            return self._handle_mismatch(run, step)
+        machine = self._machine
+        stored = build_checkpoint(machine.context, machine.job, machine.job_hash, run, step)
+        is_shared = any(number in machine.participation.get_steps(n) for n in run.outline.nodes)
+        self._update(
+            first_step=min(self.current.first_step, number),
+            step=number,
+            matched_step=number if expected else min(self.current.matched_step, number - 1),
+            has_shared_nodes=self.current.has_shared_nodes or is_shared,
+        )
+        self._replace_progress_pin(Pin(PROGRESS_PIN, stored))
+        self._restore_lost_checkpoints(stored)
+        machine.replicas.survey.add_step(stored.checkpoint.key, run.holdings, run.placement)
+        return self.finish() if number == self.current.last_step else None
+
+    def finish(self, error: str | None = None) -> Restart:
+        """End the recomputation, and return the restart into the state that the job had before."""
+        record = self._writer.desired
+        previous = self.current.previous
+        if (plan_id := self.current.previous_plan_id) is not None:
+            self._machine.plans.restore_plan(plan_id)
+        self._update(is_active=False, error=error, previous=None, previous_plan_id=None)
+        self._replace_progress_pin()
+        if previous is not None:
+            self._writer.update(is_held=previous.is_held, is_input_error=previous.is_input_error)
+            return Restart(previous.state, previous.reason)
+        if record.step == record.last_step:
+            return Restart("finished", None)
+        return Restart("queued", f"continuing after `{self.current.purpose}`")
+
+    def interrupt(self, state: JobState, reason: str | None) -> Restart:
+        """End the recomputation because the job stops. One that had ended keeps its state."""
+        previous = self.current.previous
+        is_held = self._writer.desired.is_held
+        restart = self.finish(reason or f"the job is {state}")
+        if previous is not None and previous.state in FINAL_STATES:
+            return restart
+        self._writer.update(is_held=is_held)
+        return Restart(state, reason)
+
+    def resume_afterwards(self) -> None:
+        """Let the job train once the recomputation has ended."""
+        previous = self.current.previous
+        if previous is not None and previous.state != "finished":
+            self._update(previous=None)
+
+    def select_distrusted_nodes(self, usable: Collection[str], max_count: int) -> list[str]:
+        """Return up to `max_count` of the `usable` nodes whose results are being checked.
+
+        If the job cannot do without all of them, it gives up half, which divides the work anew.
+        """
+        deviating = [name for name in self._deviating_nodes if name in usable]
+        original = [name for name in self._list_original_nodes() if name in usable]
+        if self._has_waited or (deviating and len(original) > max_count):
+            original = []
+        selected = _select_all_or_half(original, max_count)
+        others = [name for name in deviating if name not in selected]
+        return selected + _select_all_or_half(others, max_count - len(selected))
+
+    def _reset_attempts(self) -> None:
+        self._mismatches: list[tuple[int, str]] = []
+        self._deviating_nodes: tuple[str, ...] = ()
+        self._waiting_since = self._machine.context.environment.get_time()
+        self._has_waited = False
+
+    def _update(self, **changes: object) -> None:
+        self._writer.update(recomputation=replace(self.current, **changes))
+
+    def _list_original_nodes(self) -> list[str]:
+        machine = self._machine
+        current = self.current
+        if current.purpose != "verify":
+            return []
+        return machine.participation.list_nodes(current.first_step, current.last_step)
+
+    def _time_wait(self) -> None:
+        """Other jobs may hold all other nodes for weeks, while the original ones are idle."""
+        context = self._machine.context
+        now = context.environment.get_time()
+        members = context.membership.list_writable()
+        idle = {m.node.name for m in members if m.heartbeat.worker is None and not m.is_draining}
+        if self._machine.queue_view.grant.nodes or idle.isdisjoint(self._list_original_nodes()):
+            self._waiting_since = now
+        self._has_waited |= now - self._waiting_since > context.timeouts.exclusion_seconds
+
+    def _find_target(self) -> StoredCheckpoint | None:
+        checkpoints = self._writer.desired.list_checkpoints()
+        return next((item for item in checkpoints if item.step == self.current.last_step), None)
+
+    def _replace_progress_pin(self, *pins: Pin) -> None:
+        names = {PROGRESS_PIN, *(pin.name for pin in pins)}
+        others = (pin for pin in self._writer.desired.pins if pin.name not in names)
+        self._writer.update(pins=(*others, *pins))
+
+    def _restore_lost_checkpoints(self, recomputed: StoredCheckpoint) -> None:
+        """Point each checkpoint of the step that lacks a chunk to the `recomputed` copies."""
+        survey = self._machine.replicas.survey
+        record = self._writer.desired
+
+        def restore(stored: StoredCheckpoint) -> StoredCheckpoint:
+            is_equal = stored.checkpoint.row.digest == recomputed.checkpoint.row.digest
+            if not is_equal or survey.is_available(stored.checkpoint):
+                return stored
+            checkpoint = replace(stored.checkpoint, key=recomputed.checkpoint.key)
+            return replace(recomputed, checkpoint=checkpoint)
+
+        pins = tuple(replace(pin, stored=restore(pin.stored)) for pin in record.pins)
+        self._writer.update(latest=record.latest and restore(record.latest), pins=pins)
+
+    def _handle_mismatch(self, run: Run, step: StoredStep) -> Restart:
+        number = step.metrics.step
+        digests = [digest for other, digest in self._mismatches if other == number]
+        if step.digest in digests:
+            return self._declare_wrong(number, step.digest)
+        if len(digests) + 1 == MAX_MISMATCH_COUNT:
+            error = (
+                f"{MAX_MISMATCH_COUNT} recomputations of step {number} differ from each other and "
+                "from the committed digest, so the nodes that computed them are unreliable"
+            )
+            return self.finish(error)
+        self._mismatches.append((number, step.digest))
+        self._deviating_nodes = run.outline.nodes
+        return Restart("queued", f"step {number} has another digest; computing it once more")
+
+    def _declare_wrong(self, step: int, digest: str) -> Restart:
+        record = self._writer.desired
+        matched_step = min(self.current.matched_step, step - 1)
+        stored = next((s for s in record.list_checkpoints() if s.step <= matched_step), None)
+        if stored is None:
+            remedy = "No earlier step is stored, so submit the job again"
+        else:
+            self._replace_progress_pin(Pin(f"{VERIFIED_PREFIX}{stored.step}", stored))
+            remedy = (
+                f"Resume a new job from step {stored.step}: "
+                f"--resume-from {record.job_id} --step {stored.step}"
+            )
+        gap = f" (or one from {matched_step + 1} on, which the history lacks)"
+        reason = (
+            f"the first wrong step is step {step}{gap if matched_step < step - 1 else ''}: it was "
+            f"committed with digest {self.digests.get_digest(step)}, but two recomputations gave "
+            f"{digest}. {remedy}"
+        )
+        self.finish(reason)
+        self._writer.update(wrong_step=matched_step + 1, is_held=False, is_input_error=False)
+        return Restart("failed", reason)
+
+
+def _select_all_or_half(names: list[str], max_count: int) -> list[str]:
+    return names if len(names) <= max_count else names[: min(max_count, len(names) // 2)]

@@ -1,0 +1,96 @@
+"""The commands `rebuild` and `verify`. Like those of `commands`, they are idempotent."""
+
+from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.job.recovery import BlockedReason
+from soapstone.protocol import api
+from soapstone.protocol.record import PROGRESS_PIN
+from soapstone.spec.errors import InputError
+
+
+def rebuild_job(machine: JobMachine, resumes_job: bool = True) -> None:
+    """Recompute the newest stored step that has lost a chunk, from the newest earlier state.
+
+    If that is the committed step and the command `resumes_job`, the job trains afterwards.
+    """
+    record = machine.record
+    survey = machine.replicas.survey
+    if record.is_recomputing and machine.is_active:
+        _check_same_request(machine, machine.recomputer.current.purpose == "rebuild")
+        return
+    checkpoints = [record.latest] + [pin.stored for pin in record.pins if pin.name != PROGRESS_PIN]
+    lost_steps = [s.step for s in checkpoints if s and not survey.is_available(s.checkpoint)]
+    if not lost_steps:
+        raise InputError(
+            f"job {record.job_id} has lost no chunk of its committed step or a kept one"
+        )
+    step = max(lost_steps)
+    source = machine.startup.find_earlier_state(step - 1)
+    if isinstance(source, BlockedReason):
+        url = machine.job.checkpoint.backup_url
+        backups = f"a backup in {url.rstrip('/')}/{record.job_id}" if url else "a backup"
+        raise InputError(
+            f"step {step} of job {record.job_id} cannot be rebuilt: no earlier step is complete, "
+            f"and {source.reason}. Nothing was changed, and the step is usable again as soon as a "
+            f"holder returns. Otherwise start a new job with --resume-from and {backups} or a "
+            "full-state export, or submit the earlier job again and resume from that"
+        )
+    machine.forget_faults()
+    source_step = source.stored.step if source else record.start_step
+    resumes_job = resumes_job and step == record.step
+    machine.apply_restart(machine.recomputer.start("rebuild", source_step, step, resumes_job))
+
+
+def verify_job(machine: JobMachine, request: api.VerifyRequest) -> None:
+    """Recompute the committed steps of `request`, and stop the job if one has another digest."""
+    record = machine.record
+    first_step, last_step = _resolve_steps(machine, request)
+    if record.wrong_step is not None:
+        last_step = min(last_step, record.wrong_step - 1)
+    if record.is_recomputing:
+        current = machine.recomputer.current
+        is_same = current.first_step <= first_step and request.to_step in (None, current.last_step)
+        _check_same_request(machine, current.purpose == "verify" and is_same)
+        return
+    if first_step > last_step:  # All of them are known to be wrong.
+        return
+    source = machine.startup.find_earlier_state(first_step - 1)
+    if isinstance(source, BlockedReason):
+        steps = sorted({item.step for item in record.list_checkpoints() if item.step < last_step})
+        if request.from_step is None and steps:
+            source = machine.startup.find_earlier_state(steps[0])
+    if isinstance(source, BlockedReason):
+        raise InputError(
+            f"step {first_step} of job {record.job_id} cannot be recomputed: no earlier step is "
+            f"kept, and {source.reason}; kept steps: {steps}"
+        )
+    machine.forget_faults()
+    source_step = source.stored.step if source else record.start_step
+    machine.apply_restart(machine.recomputer.start("verify", source_step, last_step))
+
+
+def cancel_verification(machine: JobMachine) -> None:
+    """End the job's `verify`, if one is active."""
+    if machine.record.is_recomputing and machine.recomputer.current.purpose == "verify":
+        machine.apply_restart(machine.recomputer.finish("cancelled by a user"))
+
+
+def _resolve_steps(machine: JobMachine, request: api.VerifyRequest) -> tuple[int, int]:
+    record = machine.record
+    if record.latest is None:
+        raise InputError(f"job {record.job_id} has no committed step")
+    first_step = request.from_step
+    if first_step is None or first_step == record.start_step:
+        first_step = record.start_step + 1
+    last_step = record.step if request.to_step is None else request.to_step
+    if not record.start_step < first_step <= last_step <= record.step:
+        raise InputError(
+            f"cannot verify steps {first_step} to {last_step}: job {record.job_id} has committed "
+            f"steps {record.start_step + 1} to {record.step}"
+        )
+    return first_step, last_step
+
+
+def _check_same_request(machine: JobMachine, is_same: bool) -> None:
+    if not is_same:
+        description = machine.recomputer.describe()
+        raise InputError(f"job {machine.record.job_id} is {description}; wait until that has ended")

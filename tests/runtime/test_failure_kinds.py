@@ -1,0 +1,31 @@
+"""The kind that a worker reports for an exception."""
+
+import errno
+
+import pytest
+
+from soapstone.runtime.failure_kinds import classify_failure
+from soapstone.spec.errors import DataUnavailableError
+
+
+def wrap_error(cause):
+    error = DataUnavailableError("cannot read")
+    error.__cause__ = cause
+    return error
+
+
+@pytest.mark.parametrize(
+    ("error", "expected"),
+    [
+        (OSError(errno.EMFILE, "Too many open files"), "system"),
+        (wrap_error(OSError(errno.EMFILE, "Too many open files")), "system"),
+        (wrap_error(OSError(errno.ENOENT, "No such file")), "data_unavailable"),
+        (RuntimeError("can't start new thread"), "system"),
+        (OSError(errno.ENOMEM, "Cannot allocate memory"), "allocation"),
+        (MemoryError(), "allocation"),
+        (ConnectionResetError(), "peer"),
+        (KeyError("name"), "internal"),
+    ],
+)
+def test_an_exhausted_resource_is_not_blamed_on_the_job(error, expected):
+    assert classify_failure(error) == expected

@@ -1,0 +1,81 @@
+"""An exception in the handling of one job fails that job alone."""
+
+import pytest
+
+from soapstone.controller import commands
+from soapstone.controller.job.plans import PlanSelector
+from soapstone.controller.job.queue_view import QueueView
+from soapstone.controller.job.run import Run
+from soapstone.controller.replication.replicas import Replicas
+from soapstone.protocol.encoding import compress_value
+from soapstone.spec.job import Checkpoint, Resources
+from tests.simulation.test_queue import submit_job
+from tests.simulation.test_scenarios import finish_job
+from tests.simulation.world import World
+
+
+def start_two_jobs(world):
+    options = {"resources": Resources(max_nodes=2), "checkpoint": Checkpoint(keep_every=3)}
+    job_ids = [submit_job(world, user, last_step=40, **options) for user in "ab"]
+    for job_id in job_ids:
+        world.wait_for_status(job_id, "running", 4)
+    return job_ids
+
+
+def check_stored_steps(world, job_id):
+    checkpoints = world.checker.records[job_id].list_checkpoints()
+    assert checkpoints[-1].step == 3
+    assert all(world.checker.count_copies(job_id, s.checkpoint.key) >= 2 for s in checkpoints)
+
+
+@pytest.mark.parametrize(
+    ("owner", "name"),
+    [
+        (PlanSelector, "observe_step"),
+        (PlanSelector, "find_plan"),
+        (PlanSelector, "handle_plan"),
+        (QueueView, "select_avoided_nodes"),
+        (Run, "handle_heartbeat"),
+        (Run, "release_step"),
+        (Replicas, "advance"),
+        (Replicas, "forget_node"),
+    ],
+)
+def test_an_exception_fails_only_its_job(monkeypatch, caplog, owner, name):
+    world = World(seed=1, node_count=5)
+    failing, other = start_two_jobs(world)
+    original = getattr(owner, name)
+
+    def raise_for_one_job(self, *arguments, **keywords):
+        context = self._machine.context if owner is QueueView else self._context
+        if context.job_id == failing:
+            raise RecursionError("injected")
+        return original(self, *arguments, **keywords)
+
+    monkeypatch.setattr(owner, name, raise_for_one_job)
+    lost_name = world.get_status(failing).nodes[0]
+    world.agents[lost_name].kill()
+    reason = world.wait_for_status(failing, "failed").reason
+    assert reason == "the controller cannot handle this job: RecursionError('injected')"
+    assert finish_job(world, other).recovery_count == 0
+    assert caplog.text.count("Traceback") == 1
+    check_stored_steps(world, failing)
+    monkeypatch.undo()
+    world.run_command(commands.resume_job, failing)
+    finish_job(world, failing)
+
+
+@pytest.mark.parametrize("field", ["specification_id", "plan_id"])
+def test_a_blob_that_cannot_be_decoded_stops_no_takeover(field):
+    world = World(seed=1)
+    failing, other = start_two_jobs(world)
+    writer = world.coordinator.jobs[failing].writer
+    blob_id = writer.add_blob(compress_value("not a struct"))
+    writer.update(**{field: blob_id})
+    world.run_until(lambda: getattr(world.checker.records[failing], field) == blob_id)
+    world.controllers[-1].kill()
+    assert "ValidationError" in world.wait_for_status(failing, "failed").reason
+    world.run_command(commands.resume_job, failing)
+    finish_job(world, other)
+    assert world.get_status(failing).state == "failed"
+    check_stored_steps(world, failing)
