@@ -20,6 +20,7 @@ from soapstone.cli import (
     operators,
     plan,
     queue,
+    recomputation,
     reference,
     reports,
     tokenize,
@@ -55,6 +56,7 @@ COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
         "delete": jobs.run_delete,
         "checkpoints": reports.run_checkpoints,
         "export": export.run_export,
+        "verify": recomputation.run_verify,
     },
     "Running a cluster": {
         "local": members.run_local,
@@ -66,7 +68,8 @@ COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
         "profile": reports.run_profile,
         "drain": operators.run_drain,
         "undrain": operators.run_undrain,
-        "rebuild": jobs.run_rebuild,
+        "unquarantine": recomputation.run_unquarantine,
+        "rebuild": recomputation.run_rebuild,
     },
 }
 

@@ -21,6 +21,8 @@ from soapstone.spec.units import format_bytes
 BLOCK_BYTES = 1 << 23
 """The size of one read when a whole file is scanned."""
 
+_read_count = 0
+
 MAX_SMALL_FILE_BYTES = 1 << 28
 """The limit for a file that is read whole: a config, an index of weights or a tokenizer."""
 
@@ -120,14 +122,32 @@ def _open_filesystem(url: str) -> Iterator[tuple[Any, str]]:
         raise DataUnavailableError(f"cannot read {url}: {reason}") from error
 
 
+def get_read_count() -> int:
+    """Return a counter that rises with every range that this process reads."""
+    return _read_count
+
+
+def _count_reads(reads: Iterator[bytes]) -> list[bytes]:
+    global _read_count
+    contents = []
+    for content in reads:
+        contents.append(content)
+        _read_count += 1
+    return contents
+
+
 def _read_bytes(url: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:
     """Return the bytes that the file has in each of `ranges`."""
     with _open_filesystem(url) as (filesystem, path):
         if is_url(url):
-            return [filesystem.cat_file(path, start=start, end=stop) for start, stop in ranges]
+            return _count_reads(
+                filesystem.cat_file(path, start=start, end=stop) for start, stop in ranges
+            )
         with open(path, "rb", buffering=0) as file:  # noqa: PTH123
             check_descriptor(file.fileno(), url)
-            return [os.pread(file.fileno(), stop - start, start) for start, stop in ranges]
+            return _count_reads(
+                os.pread(file.fileno(), stop - start, start) for start, stop in ranges
+            )
 
 
 @contextmanager

@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable, Mapping
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 
+from soapstone.data.files import get_read_count
 from soapstone.data.roots import restrict_process
 from soapstone.kernels.threadpool import pool
 from soapstone.models.weights import load_initial_state
@@ -170,6 +171,7 @@ class _Worker:
             self._set_up_seconds = int(time.clock_gettime(self._set_up_clock))
         return (
             self._set_up_seconds
+            + get_read_count()
             + (self._engine.progress_count if self._engine else 0)
             + (len(self._reader.digests) if self._reader else 0)
             + (self._writer.progress_count if self._writer else 0)
