@@ -91,7 +91,8 @@ def find_exceeded_quotas(
     return {
         user: f"user {user} stores more than the quota of {format_bytes(quota)}; delete jobs"
         for user, byte_count in stored_bytes.items()
-        if byte_count > (quota := registry.get_limits(user).storage_quota_bytes or 0)
+        if (quota := registry.get_limits(user).storage_quota_bytes) is not None
+        if byte_count > quota
     }
 
 
