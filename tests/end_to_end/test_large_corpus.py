@@ -1,6 +1,7 @@
 """Same-size edits and new timestamps in sparse corpora that are too large to scan on each node."""
 
 import os
+import re
 
 import pytest
 
@@ -39,6 +40,21 @@ def test_a_hashed_corpus_resumes_after_a_touch_but_not_after_an_edit(tmp_path):
     change_token(tmp_path)
     with pytest.raises(InputError, match=r"content of .*tokens\.bin has changed"):
         resolve_job(job_path, (), previous, accepts_timestamps=True)
+
+
+def test_an_edit_that_keeps_the_modification_time_names_the_file_and_the_node(tmp_path):
+    job_path = write_sparse_job(tmp_path, 300 << 20, steps=1_000_000)
+    output = tmp_path / "output"
+    arguments = ("train", job_path, "--output", output, "--cores-per-node", 1)
+    with BackgroundCommand(tmp_path / "train.log", *arguments) as command:
+        command.wait_for_step(output, 1)
+        edited_path = write_sparse_job(tmp_path / "edited", 300 << 20).with_name("tokens.bin")
+        change_token(edited_path.parent)
+        os.utime(edited_path, (1, 1))
+        edited_path.replace(tmp_path / "tokens.bin")
+        command.wait_for_exit(status=1)
+        assert re.search(r"node-?\d+: the content of \S+tokens\.bin has", command.read_log())
+    assert "tokens.bin has changed" in get_refusal(*arguments, "--accept-timestamps")
 
 
 def test_an_edit_stops_the_job_until_the_timestamps_are_accepted(tmp_path):

@@ -1,18 +1,28 @@
 """`soapstone reference`: training in one process, which every cluster run must equal."""
 
+import contextlib
 import os
 import sys
+import tempfile
 import time
-from typing import Annotated
+from collections.abc import Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
 
 import typer
+from msgspec.structs import replace
 
 from soapstone.cli import options
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.errors import InputError, prefix_errors, warn_user
+from soapstone.spec.job import Job
+
+if TYPE_CHECKING:
+    from soapstone.cli.origin import OriginOptions
 
 
 def run_reference(
+    context: typer.Context,
     job_path: options.JobPath,
     output: options.OutputPath,
     overrides: options.Overrides = None,
@@ -22,17 +32,55 @@ def run_reference(
     memory_bytes: Annotated[
         int | None, options.build_size_option("--memory", "Such as 32GiB. Default: what is free.")
     ] = None,
+    resume_from: options.ResumeFrom = None,
+    step: options.Step = None,
+    address: options.Address = None,
+    ca_file: options.CaFile = None,
 ) -> None:
     """Train in one process, without checkpoints, and write the same model/ and steps.jsonl."""
-    from soapstone.atomic_files import write_json
+    from soapstone.cli.origin import OriginOptions
+
+    if resume_from is None and (flags := options.list_given_options(context, "address", "ca_file")):
+        raise InputError(f"{flags[0]} requires --resume-from: `reference` runs in this process")
+    with contextlib.ExitStack() as stack:
+        origin_options = OriginOptions(resume_from, step, address, ca_file)
+        job = _prepare_job(stack, job_path, overrides or (), origin_options)
+        _train_and_export(job, job_path, output, thread_count, memory_bytes)
+
+
+def _prepare_job(
+    stack: contextlib.ExitStack,
+    job_path: Path,
+    overrides: Sequence[str],
+    origin_options: "OriginOptions",
+) -> Job:
+    """Resolve the job. The state of another job is copied to a temporary directory on `stack`."""
+    from soapstone.jobs.backup import Backup, read_backup
     from soapstone.jobs.resolve import resolve_job
+    from soapstone.jobs.resume_report import describe_resume
+
+    with origin_options.open_origin() as origin:
+        if origin is None:
+            return resolve_job(job_path, overrides)
+        job = resolve_job(job_path, overrides, origin=(origin.job, origin.step))
+        print(describe_resume(job, origin.job), flush=True)
+        if isinstance(origin, Backup):
+            return replace(job, initial_state=origin.state)
+        path = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="soapstone-")), "state")
+        origin.write_backup(path)
+        return replace(job, initial_state=read_backup(path).state)
+
+
+def _train_and_export(
+    job: Job, job_path: Path, output: Path, thread_count: int | None, memory_bytes: int | None
+) -> None:
+    from soapstone.atomic_files import write_json
     from soapstone.node.memory import read_available_bytes
     from soapstone.outputs.directory import OutputDirectory
     from soapstone.outputs.progress import ProgressDisplay
     from soapstone.outputs.protection import check_output_directory
     from soapstone.outputs.step_log import StepLog
 
-    job = resolve_job(job_path, overrides or ())
     if job.checkpoint.backup_url:
         warn_user("checkpoint.backup_url: `reference` writes no backups")
     if job.resources.time_limit_seconds:
@@ -55,7 +103,7 @@ def run_reference(
         directory.steps_path.unlink(missing_ok=True)
         write_json(directory.job_path, job)
         with StepLog(directory, job) as log, ProgressDisplay(job, sys.stdout) as display:
-            for step in range(1, job.last_step + 1):
+            for step in range(job.start_step + 1, job.last_step + 1):
                 display.show_position(step - 1, 0.0)
                 started_at = time.perf_counter()
                 metrics, digest = trainer.run_step(step)

@@ -6,7 +6,12 @@ from msgspec.structs import replace
 
 from soapstone.data.block_checksums import hash_file
 from soapstone.data.files import FileStatus, refuse_unreadable_files
-from soapstone.data.fingerprints import accept_version, describe_unconfirmed_change, get_check_time
+from soapstone.data.fingerprints import (
+    accept_version,
+    describe_unconfirmed_change,
+    get_check_time,
+    has_full_fingerprint,
+)
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Dataset, InputFile, Job
 
@@ -29,15 +34,16 @@ def check_same_files(old: Job, new: Job, accepts_timestamps: bool) -> None:
             continue
         pairs = zip(old_data.list_input_files(), new_data.list_input_files(), strict=False)
         for old_file, new_file in pairs:
-            is_same_name = (old_file.url, old_file.size_bytes) == (
-                new_file.url,
-                new_file.size_bytes,
-            )
-            if old_file.fingerprint != new_file.fingerprint and not is_same_name:
+            is_same_entry = _get_entry(old_file) == _get_entry(new_file)
+            if old_file.fingerprint != new_file.fingerprint and not is_same_entry:
                 return  # `list_changes` reports it, with the job's other changes.
             _check_same_content(key, old_file, new_file, _DATA_REMEDY)
             if old_file.content_hash is None and not accepts_timestamps:
                 _check_same_status(old_file, new_file)
+
+
+def _get_entry(file: InputFile) -> tuple[str, int, bool]:
+    return file.url, file.size_bytes, has_full_fingerprint(file)
 
 
 def _check_same_content(key: str, old: InputFile, new: InputFile, remedy: str) -> None:
