@@ -265,9 +265,13 @@ class Client:
         """End `verify_job` without a result."""
         return self._call("DELETE", _get_job_path(job_id, "verify"), api.JobStatus)
 
-    def delete_job(self, job_id: str) -> None:
-        """Remove a finished, failed or cancelled job with its history and stored state."""
-        self._call("DELETE", _get_job_path(job_id), type(None))
+    def delete_job(self, job_id: str, is_forced: bool = False) -> None:
+        """Remove a finished, failed or cancelled job with its history and stored state.
+
+        Unless `is_forced`, this waits for the job's pending backups, and is refused if they fail.
+        """
+        query = "?force=true" if is_forced else ""
+        self._call("DELETE", _get_job_path(job_id) + query, type(None))
 
     def list_nodes(self) -> list[api.NodeStatus]:
         """Return every node that has ever joined, by name."""
@@ -339,6 +343,10 @@ class Client:
         """Take nodes out of service, or return them to it."""
         self._call("POST", "/drains", type(None), api.DrainChange(tuple(names), is_draining))
 
+    def list_drain_blockers(self) -> dict[str, api.DrainBlocker | None]:
+        """Return, for each node that is out of service, why it is still needed, or None."""
+        return self._call("GET", "/drains/blockers", dict[str, api.DrainBlocker | None])
+
     def list_drains(self) -> dict[str, bool]:
         """Return, for each node that is out of service, whether it can be switched off."""
         return self._call("GET", "/drains", dict[str, bool])
@@ -346,7 +354,7 @@ class Client:
     def _call(self, method: str, path: str, response_type: type[T], request: object = None) -> T:
         body = None if request is None else msgspec.json.encode(request)
         status, response = self._send_to_active(method, path, body)
-        while status == 202:  # The controller is checking a job, which is not a timeout.
+        while status == 202:  # A check or a backup is in progress, which is not a timeout.
             status, response = self._send_to_active(method, path, body)
         if status == 200:
             return msgspec.json.decode(response, type=response_type)

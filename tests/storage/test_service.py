@@ -7,7 +7,7 @@ from contextlib import closing
 import pytest
 
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.protocol.messages import CopyChunks, Fence
+from soapstone.protocol.messages import Fence
 from soapstone.storage.copying import copy_chunks
 from soapstone.storage.errors import StoreError
 from soapstone.storage.service import StoreService
@@ -16,7 +16,7 @@ from tests.support.stores import (
     SECRET,
     TIMEOUT_SECONDS,
     assert_readable,
-    build_location,
+    build_copy,
     build_retain,
     flip_bit,
     wait_until,
@@ -24,11 +24,6 @@ from tests.support.stores import (
 )
 
 KEY = StateKey(1, 1)
-
-
-def build_copy(sources, states, generation=2):
-    source = build_location(sources, KEY, states)
-    return CopyChunks(job_id=JOB_ID, generation=generation, copy_id=9, source=source)
 
 
 def start_service(store, scrub_interval_seconds=TIMEOUT_SECONDS):
@@ -42,7 +37,7 @@ def test_copy_combines_two_damaged_sources(open_store, states):
     flip_bit(sources[1].list_files()[0], 100_000)
     replies = queue.Queue()
     with start_service(open_store("c", 2)) as service:
-        service.start_copy(copy_chunks, build_copy(sources, states), replies.put)
+        service.start_copy(copy_chunks, build_copy(sources, KEY, states), replies.put)
         reply = replies.get(timeout=TIMEOUT_SECONDS)
     assert (reply.copy_id, reply.error) == (9, None)
     sizes = [sum(array.nbytes for array in state) for state in states.values()]
@@ -55,7 +50,7 @@ def test_copy_replaces_only_the_chunks_that_fail_verification(open_store, states
     write_states(stores, KEY, states)
     flip_bit(target.list_files()[0], 100)
     for _ in range(2):
-        copy_chunks(target.store, build_copy([source], states, 1), SECRET, threading.Event())
+        copy_chunks(target.store, build_copy([source], KEY, states, 1), SECRET, threading.Event())
     assert [path.stat().st_size > 1 << 20 for path in target.list_files()] == [True, False]
     assert_readable([open_store("b")], KEY, states)
 
@@ -63,13 +58,13 @@ def test_copy_replaces_only_the_chunks_that_fail_verification(open_store, states
 def test_stale_cancelled_and_unservable_copies_store_nothing(open_store, states):
     source, target, is_cancelled = open_store("a", 1), open_store("b", 2), threading.Event()
     with pytest.raises(StoreError, match="no valid copy"):
-        copy_chunks(target.store, build_copy([source], states), SECRET, is_cancelled)
+        copy_chunks(target.store, build_copy([source], KEY, states), SECRET, is_cancelled)
     write_states([source], KEY, states)
     with pytest.raises(StoreError, match="fenced at generation 2"):
-        copy_chunks(target.store, build_copy([source], states, 1), SECRET, is_cancelled)
+        copy_chunks(target.store, build_copy([source], KEY, states, 1), SECRET, is_cancelled)
     is_cancelled.set()
     with pytest.raises(StoreError, match="cancelled"):
-        copy_chunks(target.store, build_copy([source], states), SECRET, is_cancelled)
+        copy_chunks(target.store, build_copy([source], KEY, states), SECRET, is_cancelled)
     assert target.list_files("1-*") == []
 
 

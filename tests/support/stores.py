@@ -8,7 +8,7 @@ import numpy as np
 from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, Shard, StateKey, StateLocation
-from soapstone.protocol.messages import Fence, Retain
+from soapstone.protocol.messages import CopyChunks, Fence, Retain
 from soapstone.protocol.ranges import build_ranges, iterate_chunks
 from soapstone.spec.metrics import StepMetrics
 from soapstone.storage.client import StateReader
@@ -79,6 +79,11 @@ def build_location(stores, key, numbers):
     shard = Shard(build_ranges(numbers), tuple(store.name for store in stores))
     addresses = {store.name: store.address for store in stores}
     return StateLocation(job_id=JOB_ID, key=key, shards=(shard,), stores=addresses)
+
+
+def build_copy(sources, key, numbers, generation=2):
+    source = build_location(sources, key, numbers)
+    return CopyChunks(job_id=JOB_ID, generation=generation, copy_id=9, source=source)
 
 
 def write_states(

@@ -55,11 +55,12 @@ def open_job(
 def _open_directory(directory: OutputDirectory) -> Iterator[Client]:
     """Use the directory's cluster if it runs, and otherwise start its stores without workers."""
     from soapstone.local.launcher import EmbeddedCluster
+    from soapstone.local.scratch import open_for_reading
 
     if directory.is_locked() and directory.cluster_path.exists():
         description = json.loads(directory.cluster_path.read_bytes())
         yield Client(description["address"], description["token"])
         return
-    with directory, EmbeddedCluster(directory, None) as cluster:
+    with open_for_reading(directory) as opened, EmbeddedCluster(opened, None) as cluster:
         cluster.wait_for_nodes()
         yield cluster.create_client()

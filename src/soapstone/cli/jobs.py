@@ -132,10 +132,15 @@ def run_rebuild(
 
 
 def run_delete(
-    job_id: options.JobId, address: options.Address = None, ca_file: options.CaFile = None
+    job_id: options.JobId,
+    is_forced: Annotated[
+        bool, typer.Option("--force", help="Do not wait for pending or failing backups.")
+    ] = False,
+    address: options.Address = None,
+    ca_file: options.CaFile = None,
 ) -> None:
     """Remove a job that has ended, with its history and all of its stored steps."""
-    create_client(address, ca_file).delete_job(job_id)
+    create_client(address, ca_file).delete_job(job_id, is_forced)
     print(f"{job_id}: deleted")
 
 

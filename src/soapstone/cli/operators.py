@@ -12,12 +12,14 @@ from soapstone.cli import options
 from soapstone.cli.connection import create_client
 from soapstone.cli.reports import print_table
 from soapstone.client import Client
-from soapstone.protocol.api import LimitsChange
+from soapstone.protocol.api import DrainBlocker, LimitsChange
 from soapstone.protocol.registry import Limits, Reservation
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.units import format_bytes, parse_bytes, parse_seconds
 
 POLL_SECONDS = 0.25
+FIRST_REPORT_SECONDS = 10.0
+REPORT_INTERVAL_SECONDS = 60.0
 UNLIMITED = "none"
 
 user_app = typer.Typer(no_args_is_help=True, help="Manage accounts, tokens and quotas.")
@@ -180,12 +182,8 @@ def run_drain(
     """Take nodes out of service. Jobs leave them at their next commit, and chunks are copied."""
     client = create_client(address, ca_file)
     client.set_draining(names, True)
-    has_warned = False
-    while wait and not _are_drained(client, names):
-        if not has_warned and len({node.host for node in client.get_cluster().nodes}) < 2:
-            print("waiting: fewer than two other hosts can take the copies", file=sys.stderr)
-            has_warned = True
-        time.sleep(POLL_SECONDS)
+    if wait:
+        _wait_until_drained(client, names)
     print(f"{', '.join(names)}: {'drained' if wait else 'draining'}")
 
 
@@ -197,11 +195,28 @@ def run_undrain(
     print(f"{', '.join(names)}: in service")
 
 
-def _are_drained(client: Client, names: list[str]) -> bool:
-    drains = client.list_drains()
-    if undrained := [name for name in names if name not in drains]:
+def _wait_until_drained(client: Client, names: list[str]) -> None:
+    """Print why the nodes are still needed, and raise SoapstoneError if waiting cannot help."""
+    has_warned = False
+    report_at = time.monotonic() + FIRST_REPORT_SECONDS
+    while blockers := _list_blockers(client, names):
+        name, blocker = min(blockers.items(), key=lambda item: item[1].is_permanent)
+        if blocker.is_permanent:
+            raise SoapstoneError(f"node {name} cannot be drained: {blocker.reason}")
+        if not has_warned and len({node.host for node in client.get_cluster().nodes}) < 2:
+            print("waiting: fewer than two other hosts can take the copies", file=sys.stderr)
+            has_warned = True
+        if time.monotonic() >= report_at:
+            print(f"waiting for node {name}: {blocker.reason}", file=sys.stderr)
+            report_at = time.monotonic() + REPORT_INTERVAL_SECONDS
+        time.sleep(POLL_SECONDS)
+
+
+def _list_blockers(client: Client, names: list[str]) -> dict[str, DrainBlocker]:
+    blockers = client.list_drain_blockers()
+    if undrained := [name for name in names if name not in blockers]:
         raise SoapstoneError(f"node {undrained[0]} was returned to service before it had drained")
-    return all(drains[name] for name in names)
+    return {name: blocker for name in names if (blocker := blockers[name])}
 
 
 def _parse_limits(

@@ -11,8 +11,9 @@ from soapstone.cli import options
 from soapstone.cli.connection import create_client, open_job
 from soapstone.protocol.api import JobStatus, NodeStatus
 from soapstone.protocol.speed import Speed
+from soapstone.protocol.storage_notes import describe_lost_steps, describe_missing_backups
 from soapstone.spec.cluster_file import format_cluster
-from soapstone.spec.errors import SoapstoneError
+from soapstone.spec.errors import SoapstoneError, warn_user
 from soapstone.spec.units import format_bytes, format_seconds
 
 
@@ -48,6 +49,8 @@ def run_checkpoints(
     """List the steps of a job that can be exported or resumed from."""
     with open_job(reference, address, ca_file) as (client, job_id):
         checkpoints = client.list_checkpoints(job_id)
+        if message := describe_lost_steps(client.get_status(job_id)):
+            warn_user(message)
     records = [
         {
             "step": checkpoint.row.metrics.step,
@@ -135,7 +138,17 @@ def _format_job(status: JobStatus) -> Sequence[str]:
         "" if status.tokens_per_second is None else f"{status.tokens_per_second:,.0f}",
         eta,
         str(len(status.nodes)),
-        "; ".join(filter(None, [status.reason, _describe_backup(status)])),
+        "; ".join(
+            filter(
+                None,
+                [
+                    status.reason,
+                    _describe_backup(status),
+                    describe_missing_backups(status),
+                    describe_lost_steps(status),
+                ],
+            )
+        ),
     )
 
 

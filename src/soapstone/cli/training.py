@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import sys
-import time
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -13,6 +12,7 @@ from msgspec.structs import replace
 from soapstone.atomic_files import write_json
 from soapstone.cli.admission import check_admission
 from soapstone.cli.origin import OriginOptions
+from soapstone.cli.train_monitor import TrainMonitor
 from soapstone.client import Client
 from soapstone.jobs.backup import Backup, read_backup
 from soapstone.jobs.compare import format_changes, list_changes
@@ -27,7 +27,7 @@ from soapstone.outputs.progress import ProgressDisplay
 from soapstone.outputs.protection import check_output_directory
 from soapstone.protocol.api import JobStatus, Planning, Specification
 from soapstone.protocol.skip_steps import check_skip_steps
-from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 
 POLL_TIMEOUT_SECONDS = 2.0
@@ -135,7 +135,7 @@ class Training:
         if status.start_step < status.step < status.last_step:
             print(describe_remaining_steps(specification.job, status.step), flush=True)
         cluster.wait_for_nodes(functools.partial(print, flush=True))
-        monitor = _ClusterMonitor(cluster, self.pause_timeout_seconds)
+        monitor = TrainMonitor(cluster, self.directory.state_path, self.pause_timeout_seconds)
         polling_client = cluster.create_client(POLL_TIMEOUT_SECONDS)
         display = ProgressDisplay(specification.job, sys.stdout)
         with JobFollower(
@@ -158,6 +158,7 @@ class Training:
                     status.state != "finished"
                     or status.pending_backup_step is not None
                     or stored.job.model != specification.job.model
+                    or stored.job.checkpoint != specification.job.checkpoint
                 ):
                     client.update_job(status.job_id, specification)
                 return client.resume_job(status.job_id)
@@ -174,31 +175,3 @@ class Training:
             plan=planning.plan,
         )
         return client.get_status(job_id)
-
-
-class _ClusterMonitor:
-    """Reports members that exit, and gives up on a job that waits for them."""
-
-    def __init__(self, cluster: EmbeddedCluster, pause_timeout_seconds: float) -> None:
-        self._cluster = cluster
-        self._pause_timeout_seconds = pause_timeout_seconds
-        self._paused_at: float | None = None
-
-    def check_cluster(self, status: JobStatus | None, display: ProgressDisplay) -> None:
-        self._cluster.check_running()
-        for description in self._cluster.list_new_exits():
-            display.show_message(description)
-        exited_members = self._cluster.exited_members
-        if status is None or status.state != "paused" or not exited_members:
-            self._paused_at = None
-            return
-        advice = "Running the same command again restarts every node"
-        if self._paused_at is None:
-            self._paused_at = time.monotonic()
-            display.show_message(f"{advice}. Giving up in {self._pause_timeout_seconds:g} s.")
-        if time.monotonic() - self._paused_at >= self._pause_timeout_seconds:
-            exits = [member.describe_exit() for member in exited_members]
-            raise SoapstoneError(
-                f"the job is paused after step {status.step}: {status.reason} "
-                f"({'; '.join(exits)}). {advice}."
-            )

@@ -65,6 +65,7 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         nodes=run.outline.nodes if run else (),
         pending_backup_step=backup_pin.stored.step if backup_pin else None,
         backup_error=machine.backups.error,
+        is_held=record.is_held,
         missing_backup_count=record.missing_backups.count,
         missing_backup_steps=list_missing_steps(record.missing_backups),
         kept_copy_counts=count_kept_copies(machine),

@@ -64,11 +64,11 @@ class _Attempt:
     def write_backup(self, store: ChunkStore, secret: str) -> None:
         try:
             while not self._destination.slots.acquire(timeout=POLL_SECONDS):
-                if self.is_cancelled.is_set():
-                    raise StoreError(f"the backup to {self._request.url} was cancelled")
+                self._check_cancelled()
             self._record_progress()
             self._has_slot = True
             try:
+                self._check_cancelled()
                 back_up_state(
                     store, self._request, secret, self.is_cancelled, self._record_progress
                 )
@@ -88,6 +88,10 @@ class _Attempt:
                 self.is_cancelled.set()
                 raise StoreError(f"no progress for {timeout_seconds:g} s; the destination may hang")
         self._result.result()
+
+    def _check_cancelled(self) -> None:
+        if self.is_cancelled.is_set():
+            raise StoreError(f"the backup to {self._request.url} was cancelled")
 
     def _record_progress(self) -> None:
         self._progressed_at = time.monotonic()

@@ -37,7 +37,9 @@ def examine_cluster(
     }
     listeners |= {node.node.name: node.store_address for node in nodes if node.store_address}
     findings += judge_nodes(nodes) + check_ports(listeners)
-    return findings + judge_disks(nodes) + judge_replication(jobs)
+    replication = judge_replication(jobs) + judge_kept_steps(jobs)
+    problems = [finding for finding in replication if finding.level != "ok"]
+    return findings + judge_disks(nodes) + (problems or replication)
 
 
 def judge_nodes(nodes: Sequence[NodeStatus]) -> list[Finding]:
@@ -85,6 +87,20 @@ def judge_disks(nodes: Sequence[NodeStatus]) -> list[Finding]:
     least_bytes = min((node.free_disk_bytes for node in connected), default=0)
     message = f"every store has at least {format_bytes(least_bytes)} free"
     return [Finding("disks", "ok", message)] if connected else []
+
+
+def judge_kept_steps(jobs: Sequence[JobStatus]) -> list[Finding]:
+    """Report the kept and pinned steps that have fewer than two copies."""
+    findings = []
+    for copy_count, description in enumerate(("no reachable copy", "one copy")):
+        steps = [
+            f"step {step} of {job.job_id}"
+            for job in jobs
+            for step, count in job.kept_copy_counts.items()
+            if count == copy_count
+        ]
+        findings += report_items("replication", "error", f"kept steps with {description}", steps)
+    return findings
 
 
 def judge_replication(jobs: Sequence[JobStatus]) -> list[Finding]:

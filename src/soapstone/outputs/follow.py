@@ -13,6 +13,7 @@ from soapstone.outputs.step_log import StepLog
 from soapstone.outputs.summary import RunTotals, build_summary
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.protocol.storage_notes import describe_missing_backups
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import Job
 from soapstone.spec.units import format_bytes, format_seconds
@@ -59,8 +60,9 @@ class JobFollower:
         self._cleanup.enter_context(self._display)
         return self
 
-    def __exit__(self, *_: object) -> None:
-        with self._cleanup:
+    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
+        # A full disk must not hide the error that ends the command.
+        with self._cleanup, contextlib.suppress(*([OSError] if error_type else [])):
             self._write_summary()
 
     def follow(self, monitor: Monitor | None = None) -> JobStatus:
@@ -98,6 +100,13 @@ class JobFollower:
             self._display.show_message(f"{status.state}: {status.reason}")
         if status.backup_error not in (None, previous and previous.backup_error):
             self._display.show_message(describe_backup_error(status))
+        has_first_gap = status.missing_backup_count and not (
+            previous and previous.missing_backup_count
+        )
+        if (has_first_gap or (is_changed and status.is_final)) and (
+            message := describe_missing_backups(status)
+        ):
+            self._display.show_message(message)
         self._display.show_position(status.step, status.step_fraction)
         self._status = status
         return status

@@ -71,6 +71,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
 
     `missing_backup_count` steps were due and have no backup; `missing_backup_steps` has the newest
     1,000 of them. `kept_copy_counts` has each kept or pinned step with fewer than two copies.
+    `is_held` is true while a user has paused the job.
 
     `recomputation` is the current or last `rebuild` or `verify`, and `wrong_step` the first step
     that one has proved wrong. `quarantines` are those of the nodes that have computed for the job.
@@ -98,6 +99,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     copy_count: int | None
     pending_backup_step: int | None = None
     backup_error: str | None = None
+    is_held: bool = False
     missing_backup_count: int = 0
     missing_backup_steps: tuple[int, ...] = ()
     kept_copy_counts: dict[int, int] = {}

@@ -64,7 +64,7 @@ class RedundancyMonitor:
         """Bring the two sets up to date for `entry`, and return whether it is degraded."""
         self.forget_job(entry.job_id)
         for group in entry.groups:
-            holders = self._list_holders(entry, group)
+            holders = self.list_holders(entry, group)
             if count_hosts(item.node for item in holders if item.is_reliable_holder) < COPY_COUNT:
                 self.degraded_ids.add(entry.job_id)
             if count_hosts(item.node for item in holders) < COPY_COUNT:
@@ -91,7 +91,7 @@ class RedundancyMonitor:
         shards = tuple(
             Shard(
                 ((0, group.chunk_count),),
-                tuple(member.node.name for member in self._list_holders(entry, group)),
+                tuple(member.node.name for member in self.list_holders(entry, group)),
             )
             for group in entry.groups
         )
@@ -101,11 +101,12 @@ class RedundancyMonitor:
         """Return, by stored step, the least number of connected hosts that hold a chunk."""
         counts: dict[int, int] = {}
         for group in entry.groups:
-            host_count = count_hosts(member.node for member in self._list_holders(entry, group))
+            host_count = count_hosts(member.node for member in self.list_holders(entry, group))
             counts |= {step: min(host_count, counts.get(step, host_count)) for step in group.steps}
         return counts
 
-    def _list_holders(self, entry: ArchiveEntry, group: HolderGroup) -> list[Member]:
+    def list_holders(self, entry: ArchiveEntry, group: HolderGroup) -> list[Member]:
+        """Return the connected holders of `group` that still have the job."""
         members = filter(None, map(self._membership.members.get, group.holders))
         return [member for member in members if entry.job_id in member.job_ids]
 

@@ -5,6 +5,7 @@ from aiohttp import web
 from soapstone.controller.active import ActiveController
 from soapstone.controller.http.routes import Handler, read_body
 from soapstone.controller.queue import accounts, reports, reservations
+from soapstone.controller.replication.draining import find_drain_blocker
 from soapstone.protocol import api
 from soapstone.protocol.registry import Account, Limits, Reservation
 
@@ -73,6 +74,14 @@ async def set_drained(active: ActiveController, request: web.Request) -> None:
     await active.confirm_registry()
 
 
+async def list_drain_blockers(
+    active: ActiveController, request: web.Request
+) -> dict[str, api.DrainBlocker | None]:
+    await active.confirm_registry()
+    names = active.coordinator.queue.registry.drained_nodes
+    return {name: find_drain_blocker(active.coordinator, name) for name in names}
+
+
 async def list_drained(active: ActiveController, request: web.Request) -> dict[str, bool]:
     await active.confirm_registry()
     coordinator = active.coordinator
@@ -92,5 +101,6 @@ QUEUE_ROUTES: tuple[tuple[str, str, Handler], ...] = (
     ("PUT", "/reservations/{name}", set_reservation),
     ("DELETE", "/reservations/{name}", remove_reservation),
     ("GET", "/drains", list_drained),
+    ("GET", "/drains/blockers", list_drain_blockers),
     ("POST", "/drains", set_drained),
 )

@@ -14,6 +14,7 @@ from soapstone.controller.http.admission import admit_job, check_metadata_space
 from soapstone.controller.http.authorization import authenticate_user, check_owner
 from soapstone.controller.http.listing_routes import find_listed_job
 from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.shared_calls import InProgressError
 from soapstone.controller.stragglers.speeds import scale_cluster
 from soapstone.protocol import api
 from soapstone.protocol.credentials import CREDENTIAL_SECONDS, derive_credential
@@ -26,6 +27,7 @@ from soapstone.spec.plan import Plan
 T = TypeVar("T")
 Handler = Callable[[ActiveController, web.Request], Awaitable[object]]
 
+BACKUP_POLL_SECONDS = 0.25
 MAX_STEP = 10**12 - 1
 JOB_COMMANDS = {
     "pause": commands.pause_job,
@@ -158,7 +160,8 @@ async def get_history(active: ActiveController, request: web.Request) -> object:
 
 async def list_checkpoints(active: ActiveController, request: web.Request) -> object:
     machine = await find_served_job(active, request)
-    return status.list_checkpoints(await read_record(active, machine))
+    record = await read_record(active, machine)
+    return status.list_checkpoints(record, status.count_kept_copies(machine))
 
 
 async def run_command(active: ActiveController, request: web.Request) -> api.JobStatus:
@@ -171,7 +174,13 @@ async def delete_job(active: ActiveController, request: web.Request) -> None:
     job_id = request.match_info["job_id"]
     await active.load_job(job_id)
     await active.verify_term()
-    await active.confirm_changes(commands.delete_job(active.coordinator, job_id))
+    is_forced = request.query.get("force") == "true"
+    try:
+        writer = commands.delete_job(active.coordinator, job_id, is_forced)
+    except commands.BackupPendingError as error:
+        await asyncio.sleep(BACKUP_POLL_SECONDS)
+        raise InProgressError(f"{error}; repeat the request") from None
+    await active.confirm_changes(writer)
 
 
 async def pin_step(active: ActiveController, request: web.Request) -> api.PinnedState:

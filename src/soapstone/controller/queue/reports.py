@@ -8,9 +8,8 @@ from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.queue.admission import count_stored_bytes
 from soapstone.controller.queue.allocation import Demand
 from soapstone.controller.queue.forecast import ModelledJob, QueueModel
-from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
+from soapstone.controller.replication.draining import find_drain_blocker
 from soapstone.protocol import api
-from soapstone.protocol.record import JobRecord
 from soapstone.protocol.usage import Usage
 
 TYPICAL_START_SECONDS = 1.0
@@ -41,39 +40,9 @@ def list_usage(coordinator: Coordinator) -> list[api.UserUsage]:
 
 
 def is_drained(coordinator: Coordinator, name: str) -> bool:
-    """Return whether node `name` can be switched off without leaving a chunk short of copies.
-
-    What a disconnected node holds is unknown, so then every chunk needs two copies elsewhere.
-    """
-    members = coordinator.membership.members
-    if name not in coordinator.queue.registry.drained_nodes:
-        return False
-    for machine in coordinator.jobs.values():
-        survey = machine.replicas.survey
-        if name in members and machine.record.job_id not in members[name].job_ids:
-            continue
-        if (machine.run is not None and name in machine.run.nodes) or not survey.is_complete:
-            return False
-        confirmed = machine.writer.confirmed
-        if confirmed and _get_stored_generation(confirmed) != _get_stored_generation(
-            machine.record
-        ):
-            return False  # The committed step is still one from before the job left the node.
-        for stored in machine.record.list_checkpoints():
-            for shard in survey.get_placement(stored.checkpoint):
-                holders = [members[n].node for n in shard.holders if members[n].is_reliable_holder]
-                is_concerned = name in shard.holders or name not in members
-                if is_concerned and count_hosts(holders) < COPY_COUNT:
-                    return False
-    archive = coordinator.archive
-    degraded_ids = archive.redundancy.degraded_ids
-    concerned_ids = archive.index.job_ids_by_holder[name] if name in members else degraded_ids
-    is_archive_safe = archive.is_surveyed and degraded_ids.isdisjoint(concerned_ids)
-    return is_archive_safe and coordinator.membership.has_started()
-
-
-def _get_stored_generation(record: JobRecord) -> int | None:
-    return record.latest.checkpoint.key.generation if record.latest else None
+    """Return whether node `name` is out of service, and can be switched off."""
+    is_draining = name in coordinator.queue.registry.drained_nodes
+    return is_draining and find_drain_blocker(coordinator, name) is None
 
 
 def build_queue_model(coordinator: Coordinator) -> QueueModel:

@@ -90,6 +90,7 @@ class Replicas:
                 self.trimming.handle_copy_finished(name, report)
             case ChunksDiscarded():
                 self.trimming.handle_discarded(name, report)
+                self._informed.discard(name)  # The next `Retain` deletes the chunks' older links.
             case ChunksFound():
                 for holding in report.holdings:
                     self.survey.add_holding(name, holding)

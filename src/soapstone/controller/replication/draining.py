@@ -1,0 +1,82 @@
+"""Decides whether a drained node can be switched off without leaving a chunk short of copies."""
+
+from collections.abc import Iterator, Sequence
+
+from soapstone.controller.coordinator import Coordinator
+from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.membership import Membership
+from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
+from soapstone.protocol.api import DrainBlocker
+from soapstone.protocol.record import JobRecord
+
+
+def find_drain_blocker(coordinator: Coordinator, name: str) -> DrainBlocker | None:
+    """Return why node `name` is still needed, or None. A permanent reason comes last."""
+    permanent = None
+    for blocker in filter(None, _iterate_blockers(coordinator, name)):
+        if not blocker.is_permanent:
+            return blocker
+        permanent = permanent or blocker
+    return permanent
+
+
+def _iterate_blockers(coordinator: Coordinator, name: str) -> Iterator[DrainBlocker | None]:
+    membership = coordinator.membership
+    member = membership.members.get(name)
+    archive = coordinator.archive
+    if not (membership.has_started() and archive.is_surveyed):
+        yield DrainBlocker("the controller is counting the copies")
+    for job_id, machine in coordinator.jobs.items():
+        if member is None or job_id in member.job_ids:
+            yield from _iterate_job_blockers(machine, name)
+    for job_id in archive.redundancy.degraded_ids:
+        entry = archive.index.entries[job_id]
+        for group in entry.groups:
+            holders = [item.node.name for item in archive.redundancy.list_holders(entry, group)]
+            subject = f"step {group.steps[0]} of job {job_id}"
+            yield _check_shard(membership, name, subject, holders, group.holders)
+
+
+def _iterate_job_blockers(machine: JobMachine, name: str) -> Iterator[DrainBlocker | None]:
+    record = machine.record
+    survey = machine.replicas.survey
+    # Until the first commit of a generation is confirmed, the step before it is the committed one.
+    is_moving = _get_generation(machine.writer.confirmed or record) != _get_generation(record)
+    if is_moving or (machine.run is not None and name in machine.run.nodes):
+        yield DrainBlocker(f"job {record.job_id} leaves it at its next commit")
+    if not survey.is_complete:
+        yield DrainBlocker(f"the controller is counting the copies of job {record.job_id}")
+    for stored in record.list_checkpoints():
+        subject = f"step {stored.step} of job {record.job_id}"
+        for shard in survey.get_placement(stored.checkpoint):
+            recorded = () if shard.holders else survey.list_missing_holders(stored)
+            yield _check_shard(machine.context.membership, name, subject, shard.holders, recorded)
+
+
+def _check_shard(
+    membership: Membership,
+    name: str,
+    subject: str,
+    holders: Sequence[str],
+    recorded_holders: Sequence[str],
+) -> DrainBlocker | None:
+    """What a disconnected node holds is unknown, so every chunk with `holders` concerns it."""
+    members = membership.members
+    if name in members and name not in holders:
+        return None
+    if not holders:
+        if name not in recorded_holders:
+            return None
+        reason = (
+            f"it is disconnected, and {subject} has no other copy. Start the node, or else "
+            "`rebuild` or `delete` the job"
+        )
+        return DrainBlocker(reason, is_permanent=not membership.is_awaiting_return())
+    reliable = [members[holder].node for holder in holders if members[holder].is_reliable_holder]
+    if count_hosts(reliable) < COPY_COUNT:
+        return DrainBlocker(f"{subject} does not have {COPY_COUNT} copies on other hosts yet")
+    return None
+
+
+def _get_generation(record: JobRecord) -> int | None:
+    return record.latest.checkpoint.key.generation if record.latest else None

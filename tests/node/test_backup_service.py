@@ -1,0 +1,55 @@
+"""Backups to a destination that hangs."""
+
+import queue
+import threading
+
+import pytest
+
+from soapstone.node import backup_service
+from soapstone.protocol.checkpoint import StateKey
+from soapstone.protocol.messages import WriteBackup
+from tests.support.stores import SECRET, TIMEOUT_SECONDS, build_location
+
+
+def build_request(job_id, backup_url, user, timeout_seconds):
+    return WriteBackup(
+        job_id=job_id,
+        generation=1,
+        copy_id=0,
+        source=build_location([], StateKey(1, 1), []),
+        job=b"",
+        digest="",
+        url=f"{backup_url}/{job_id}/step-1",
+        user=user,
+        timeout_seconds=timeout_seconds,
+    )
+
+
+@pytest.mark.parametrize(("backup_url", "user"), [("/shared", "ada"), ("/healthy", "bob")])
+def test_hung_backups_time_out_and_delay_no_other_destination(monkeypatch, backup_url, user):
+    is_released = threading.Event()
+    hung_writers = queue.Queue()
+
+    def hang_or_return(store, request, secret, is_cancelled, on_progress):
+        if request.job_id.startswith("hung"):
+            hung_writers.put(is_cancelled)
+            is_released.wait()
+
+    monkeypatch.setattr(backup_service, "back_up_state", hang_or_return)
+    service = backup_service.BackupService(None, SECRET)
+    replies = queue.Queue()
+    slot_count = backup_service.MAX_BACKUPS_PER_DESTINATION
+    try:
+        for index in range(3 * slot_count):
+            service.start_backup(
+                build_request(f"hung-{index}", "/shared", "bob", 0.05), replies.put
+            )
+        for _ in range(3 * slot_count):
+            assert "no progress for 0.05 s" in replies.get(timeout=TIMEOUT_SECONDS).error
+        for _ in range(slot_count):
+            assert hung_writers.get(timeout=TIMEOUT_SECONDS).is_set()
+        service.start_backup(build_request("other", backup_url, user, TIMEOUT_SECONDS), replies.put)
+        assert replies.get(timeout=TIMEOUT_SECONDS).error is None
+        assert hung_writers.empty()
+    finally:
+        is_released.set()

@@ -1,0 +1,177 @@
+"""Surplus, lost and kept copies, and backups, in the simulator."""
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.controller import commands, status
+from soapstone.controller.archive import archiver
+from soapstone.controller.replication.backup_schedule import MAX_WAITING_STEP_COUNT
+from soapstone.controller.replication.draining import find_drain_blocker
+from soapstone.operations.doctor import judge_kept_steps
+from soapstone.protocol import api, messages
+from soapstone.protocol.storage_notes import describe_lost_steps
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Checkpoint
+from tests.simulation.test_scenarios import (
+    corrupt_chunk,
+    finish_job,
+    get_latest_key,
+    hold_job,
+    list_holders,
+    list_stored_steps,
+    start_job,
+)
+from tests.simulation.training import build_job
+from tests.simulation.world import World
+
+
+@pytest.fixture(params=[1, 4], ids=["full-state", "redo-log"])
+def world(request):
+    return World(seed=1, node_count=4, snapshot_interval=request.param)
+
+
+def update_checkpoint(world, job_id, **changes):
+    job = commands.find_job(world.coordinator, job_id).job
+    updated = replace(job, checkpoint=replace(job.checkpoint, **changes))
+    world.run_command(commands.update_job, job_id, api.Specification(updated))
+
+
+def list_backup_steps(world, backup_url):
+    urls = [url for url in world.backups if url.startswith(backup_url)]
+    return sorted(int(url.rpartition("-")[2]) for url in urls)
+
+
+def replace_holder(world, job_id):
+    """Stop a holder of chunk 0 until its chunks have been copied. Return its name."""
+    name = list_holders(world, job_id)[0]
+    world.agents[name].kill()
+    world.run_until(lambda: len(list_holders(world, job_id)) == 3)
+    world.queue.run_for(1)
+    return name
+
+
+@pytest.mark.parametrize("stop_job", [finish_job, hold_job])
+def test_the_copies_of_a_node_that_returns_are_trimmed_to_two(world, stop_job):
+    job_id = start_job(world, min_step=12, checkpoint=Checkpoint(keep_every=5))
+    stop_job(world, job_id)
+    name = replace_holder(world, job_id)
+    world.restart_node(name)
+    world.run_until(lambda: not world.agents[name].store.disk.segments[job_id])
+    for stored in world.checker.records[job_id].list_checkpoints():
+        assert world.checker.count_copies(job_id, stored.checkpoint.key) == 2
+
+
+def test_a_surplus_copy_is_not_deleted_in_favour_of_corrupt_ones(world):
+    job_id = start_job(world)
+    finish_job(world, job_id)
+    name = replace_holder(world, job_id)
+    for holder in set(list_holders(world, job_id)) - {name}:
+        corrupt_chunk(world, job_id, holder)
+    world.restart_node(name)
+    world.run_until(lambda: name not in list_holders(world, job_id))
+    assert world.checker.count_copies(job_id, get_latest_key(world, job_id)) == 2
+
+
+def test_the_first_step_of_a_job_that_is_cancelled_before_its_commit_is_deleted(world):
+    job_id = world.submit_job(build_job())
+    while not list_stored_steps(world, job_id):
+        world.queue.run_for(0.001)
+    world.run_command(commands.cancel_job, job_id)
+    assert world.wait_for_status(job_id, "cancelled").step == 0
+    world.run_until(lambda: not list_stored_steps(world, job_id))
+
+
+def test_a_job_continues_when_both_lost_copies_are_found_again(world):
+    job_id = start_job(world)
+    hold_job(world, job_id)
+    holding = messages.Holding(get_latest_key(world, job_id), ((0, 1),))
+    agents = [world.agents[name] for name in list_holders(world, job_id)]
+    intact_disks = [agent.store.disk.copy() for agent in agents]
+    for agent in agents:
+        corrupt_chunk(world, job_id, agent.name)
+    world.run_command(commands.resume_job, job_id)
+    world.run_until(lambda: "copy lost or corrupt" in (world.get_status(job_id).reason or ""))
+    for agent, disk in zip(agents, intact_disks, strict=True):
+        disk.records = agent.store.disk.records
+        agent.store = type(agent.store)(world, agent, disk)
+        agent.send(messages.ChunksFound(job_id=job_id, holdings=(holding,)))
+    assert finish_job(world, job_id).step == 30
+
+
+@pytest.mark.parametrize("resident_count", [0, 1], ids=["archived", "resident"])
+def test_a_step_without_copies_blocks_only_the_drain_of_its_holders(monkeypatch, resident_count):
+    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", resident_count)
+    world = World(seed=1, node_count=6)
+    job_id = start_job(world, checkpoint=Checkpoint(keep_every=10))
+    finish_job(world, job_id)
+    world.queue.run_for(20)
+    assert (job_id in world.coordinator.jobs) == bool(resident_count)
+    holders = list_holders(world, job_id)
+    other = next(name for name in world.agents if name not in holders)
+    for name in (*holders, other):
+        world.agents[name].kill()
+    world.queue.run_for(20)
+    assert find_drain_blocker(world.coordinator, other) is None
+    blocker = find_drain_blocker(world.coordinator, holders[0])
+    assert blocker.is_permanent
+    assert f"of job {job_id} has no other copy" in blocker.reason
+
+
+def test_a_kept_step_is_listed_only_while_it_has_a_copy(world):
+    job_id = start_job(world, checkpoint=Checkpoint(keep_every=10))
+    finish_job(world, job_id)
+    machine = world.coordinator.jobs[job_id]
+
+    def list_steps():
+        checkpoints = status.list_checkpoints(machine.record, status.count_kept_copies(machine))
+        return [checkpoint.row.metrics.step for checkpoint in checkpoints]
+
+    holders = list_holders(world, job_id)
+    for name in holders:
+        world.agents[name].kill()
+    world.run_until(lambda: list_steps() == [30])
+    assert describe_lost_steps(world.get_status(job_id)) == "no reachable copy of kept steps 10, 20"
+    (finding,) = judge_kept_steps([world.get_status(job_id)])
+    assert f"step 10 of {job_id}" in finding.message
+    world.restart_node(holders[0])
+    world.run_until(lambda: list_steps() == [10, 20, 30])
+
+
+def test_lowering_keep_latest_frees_steps_without_a_commit(world):
+    job_id = start_job(world, checkpoint=Checkpoint(keep_every=5, keep_latest=10))
+    finish_job(world, job_id)
+    update_checkpoint(world, job_id, keep_latest=1)
+    world.run_until(lambda: list_stored_steps(world, job_id) == [25, 30])
+
+
+def test_every_due_step_is_backed_up_or_reported_as_missing(world):
+    job_id = start_job(world, checkpoint=Checkpoint(backup_url="/hung", backup_every=2))
+    finish_job(world, job_id)
+    assert world.get_status(job_id).backup_error
+    update_checkpoint(world, job_id, backup_url="/healthy")
+    world.run_until(lambda: world.get_status(job_id).pending_backup_step is None, seconds=10)
+    written = list_backup_steps(world, "/healthy")
+    assert written == [*range(2, 31, 2)[:MAX_WAITING_STEP_COUNT], 30]
+    job_status = world.get_status(job_id)
+    assert sorted([*written, *job_status.missing_backup_steps]) == list(range(2, 31, 2))
+    assert job_status.missing_backup_count == len(job_status.missing_backup_steps)
+
+
+def test_a_backup_url_that_is_set_on_a_finished_job_gets_its_stored_steps(world):
+    job_id = start_job(world, checkpoint=Checkpoint(keep_every=10))
+    finish_job(world, job_id)
+    update_checkpoint(world, job_id, backup_url="/backups", backup_every=5)
+    world.run_until(lambda: list_backup_steps(world, "/backups") == [10, 20, 30])
+    assert world.get_status(job_id).missing_backup_steps == (5, 15, 25)
+
+
+def test_a_job_is_not_deleted_before_its_last_backup(world):
+    job_id = start_job(world, checkpoint=Checkpoint(backup_url="/hung"))
+    world.wait_for_status(job_id, "finished")
+    with pytest.raises(commands.BackupPendingError):
+        commands.delete_job(world.coordinator, job_id)
+    world.run_until(lambda: world.get_status(job_id).backup_error)
+    with pytest.raises(InputError, match=r"backup of step 30 .* has failed.*--force"):
+        commands.delete_job(world.coordinator, job_id)
+    commands.delete_job(world.coordinator, job_id, is_forced=True).flush()
+    world.run_until(lambda: not list_stored_steps(world, job_id))
