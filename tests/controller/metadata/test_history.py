@@ -73,6 +73,20 @@ def test_reads_and_packing_that_overlap_with_packing_see_each_row_once(store):
     assert len(list_keys(store)) == 1 + 30 + 50
 
 
+def test_a_job_that_ends_and_resumes_repeatedly_keeps_each_row_once_in_few_keys(store):
+    rows = []
+    for last_step in (1, 30, 31, 98, 99, 150, 1420):
+        new_rows = list(map(generate_row, range(len(rows) + 1, last_step + 1)))
+        store_rows(store, "job", new_rows)
+        rows += new_rows
+        assert read_rows(store, "job", 0, 5000) == rows
+        while pack_block(store, "job", last_step, has_ended=True):
+            pass
+        assert len(set(list_keys(store)) - {"-packed"}) == last_step // 100 + 1
+        for after_step in (0, last_step - 1, last_step):
+            assert read_rows(store, "job", after_step, 5000) == rows[after_step:]
+
+
 def test_a_late_transaction_neither_undoes_packing_nor_restores_a_deleted_job(store):
     store_rows(store, "job", list(map(generate_row, range(1, 300))))
     delaying = InterleavedStore(store, is_delaying=True)

@@ -91,6 +91,30 @@ def test_a_repeated_write_succeeds_and_a_late_one_changes_nothing(metadata):
     assert metadata.read_record("job") == change.record
 
 
+def test_a_batch_beyond_one_transaction_may_be_repeated_but_not_in_a_later_term(metadata):
+    term = begin_term(metadata)
+    changes = []
+    for index in range(30):
+        creation = build_creation()
+        record = replace(creation.record, job_id=f"job{index:02}", reason=50_000 * "x")
+        creation = replace(creation, record=record)
+        metadata.write_record(term, creation)
+        changes.append(build_change(creation, generation=1))
+    for _ in range(2):
+        metadata.replace_records(term, changes)
+    begin_term(metadata, "second")
+    with pytest.raises(DeposedError):
+        metadata.replace_records(term, [build_change(change) for change in changes])
+    assert [record for record, _ in metadata.load_jobs()] == [change.record for change in changes]
+
+
+def test_a_missing_blob_is_empty_and_does_not_prevent_a_takeover(metadata):
+    creation = build_creation()
+    metadata.write_record(begin_term(metadata), creation)
+    metadata.store.apply(Transaction(deleted_prefixes=("blobs/",)))
+    assert metadata.load_jobs() == [(creation.record, {creation.record.specification_id: b""})]
+
+
 def test_large_blobs_are_split_and_unused_ones_are_deleted(metadata):
     large = os.urandom(5 * 2**20)
     term, creation = begin_term(metadata), build_creation(large)

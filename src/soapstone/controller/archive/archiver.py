@@ -178,8 +178,8 @@ class Archiver:
             self._coordinator.reconcile_stored_job(name, job_id)
 
     def _add_jobs(self, result: RestoredJobs) -> None:
-        self.totals = self.totals.add_entries((entry for entry, _, _ in result.jobs), -1)
-        for _, record, blobs in result.jobs:
+        self.totals = result.totals
+        for record, blobs in result.jobs:
             self._coordinator.add_job(record, blobs, is_new=False)
 
     def _forget_entry(self, job_id: str) -> None:

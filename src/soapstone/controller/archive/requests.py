@@ -2,7 +2,7 @@
 
 import msgspec
 
-from soapstone.protocol.archive import ArchiveEntry
+from soapstone.protocol.archive import ArchiveEntry, ArchiveTotals
 from soapstone.protocol.record import JobRecord
 
 
@@ -32,9 +32,10 @@ class RestoreJobs(msgspec.Struct, frozen=True):
 
 
 class RestoredJobs(msgspec.Struct, frozen=True):
-    """Answers `RestoreJobs` with each job's former entry, its record and its blobs."""
+    """Answers `RestoreJobs` with each job's record and blobs, and the `totals` without them."""
 
-    jobs: list[tuple[ArchiveEntry, JobRecord, dict[str, bytes]]]
+    jobs: list[tuple[JobRecord, dict[str, bytes]]]
+    totals: ArchiveTotals
 
 
 ArchiveRequest = ReadIndex | ArchiveJobs | RestoreJobs

@@ -15,6 +15,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
 
 from soapstone.controller.archive.entries import build_tombstone
 from soapstone.controller.archive.requests import (
@@ -77,8 +78,7 @@ class ArchiveStore:
                 self._plan_moves((_build_inward_move(*job) for job in request.jobs), 1)
                 self._metadata.forget_records(record.job_id for record, _ in request.jobs)
             else:
-                self._result = self._read_jobs(request.job_ids)
-                self._plan_moves((_build_outward_move(*job[:2]) for job in self._result.jobs), -1)
+                self._result = self._plan_restore(request.job_ids)
         while self._transactions:
             transaction = self._transactions[0]
             outcome = self._store.apply(transaction)
@@ -103,19 +103,23 @@ class ArchiveStore:
             after = entries[-1].sort_key
         return totals
 
-    def _read_jobs(self, job_ids: list[str]) -> RestoredJobs:
+    def _plan_restore(self, job_ids: list[str]) -> RestoredJobs:
         values = self._store.read_prefixes([get_archived_key(job_id) for job_id in job_ids])
         records = [decompress_value(value, JobRecord) for _, value in values]
         if not records:
-            return RestoredJobs([])
+            return RestoredJobs([], self.totals)
         keys = [_get_index_key(format_sort_key(r.submitted_at, r.job_id)) for r in records]
         entries = dict(self._store.read_prefixes(keys))
-        jobs = []
-        for key, record, blobs in zip(keys, records, read_blobs(self._store, records), strict=True):
-            value = entries.get(key)  # A corrupt entry reads as absent.
+        jobs = list(zip(records, read_blobs(self._store, records), strict=True))
+        if len(entries) < len(keys):  # A corrupt entry reads as absent, but is in the totals.
+            self.totals = replace(self._sum_index(), sequence=self.totals.sequence)
+        moves = []
+        for key, record in zip(keys, records, strict=True):
+            value = entries.get(key)
             entry = decompress_value(value, ArchiveEntry) if value else build_tombstone(record)
-            jobs.append((entry, record, blobs))
-        return RestoredJobs(jobs)
+            moves.append(_build_outward_move(entry, record))
+        self._plan_moves(moves, -1)
+        return RestoredJobs(jobs, self.totals)
 
     def _plan_moves(self, moves: Iterable[_Move], factor: int) -> None:
         """Queue the transactions for `moves`, whose entries count `factor` times in the totals."""

@@ -1,0 +1,331 @@
+"""Ended jobs leave the controller's memory, and keep every promise."""
+
+import contextlib
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.controller import commands
+from soapstone.controller.archive import archiver, takeover
+from soapstone.controller.metadata import archive
+from soapstone.controller.metadata.compaction import compact_next_job
+from soapstone.controller.metadata.store import MetadataUnavailableError
+from soapstone.controller.queue import accounts, reports, reservations
+from soapstone.protocol.record import Origin, Sizing
+from soapstone.protocol.registry import Account, Limits
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Checkpoint, InputFile, Resources, TokenFile
+from tests.simulation.schedules import Schedule
+from tests.simulation.test_queue import submit_job
+from tests.simulation.test_scenarios import corrupt_chunk, list_holders, list_stored_steps
+from tests.simulation.training import build_job
+from tests.simulation.world import World
+
+
+@pytest.fixture(autouse=True)
+def archive_every_ended_job(monkeypatch):
+    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
+    monkeypatch.setattr(archiver, "MIN_IDLE_SECONDS", 1.0)
+    monkeypatch.setattr(archive, "INDEX_PAGE_SIZE", 2)
+
+
+@pytest.fixture
+def world():
+    return World(seed=1, node_count=5)
+
+
+def wait_for_archive(world):
+    def is_archived():
+        return not any(key.startswith("jobs/") for key in world.store.entries)
+
+    world.run_until(lambda: is_archived() and not world.coordinator.jobs, 300)
+
+
+def archive_jobs(world, job_count=3, user="operator", **overrides):
+    checkpoint = Checkpoint(keep_every=2)
+    job_ids = []
+    for index in range(job_count):
+        job_ids.append(submit_job(world, user, str(index), 5, checkpoint=checkpoint, **overrides))
+        world.queue.run_for(0.1)
+    wait_for_archive(world)
+    return job_ids
+
+
+def load_job(world, job_id):
+    world.run_until(lambda: world.coordinator.archive.load_job(job_id))
+    world.queue.run_for(0.5)
+
+
+def fail_over(world):
+    world.controllers[-1].kill()
+    world.take_over()
+
+
+def count_copies(world, job_ids):
+    return {
+        world.checker.count_copies(job_id, stored.checkpoint.key)
+        for job_id in job_ids
+        for stored in world.checker.records[job_id].list_checkpoints()
+    }
+
+
+def list_page(world, after="", limit=100):
+    listing = world.controllers[-1].listing
+    world.run_until(lambda: listing.select_page(after, limit, bool(after)) is not None)
+    return [listing.build_status(job) for job in listing.select_page(after, limit, bool(after))]
+
+
+def compact_archive(world):
+    while compact_next_job(world.store, world.controllers[-1].term):
+        pass
+
+
+def test_a_takeover_and_node_restarts_write_nothing_about_archived_jobs(world):
+    job_ids = archive_jobs(world)
+    written_keys = set()
+    world.store.on_change = written_keys.update
+    fail_over(world)
+    assert not world.coordinator.jobs
+    assert not world.coordinator.archive.index.entries
+    world.queue.run_for(20)
+    for name in list(world.agents):
+        world.restart_node(name)
+    world.queue.run_for(20)
+    assert not [key for key in written_keys if key.startswith(("jobs/", "archive/"))]
+    statuses = [(item.job_id, item.state, item.copy_count) for item in list_page(world)]
+    assert statuses == [(job_id, "finished", 2) for job_id in job_ids]
+    summary = world.controllers[-1].listing.build_summary()
+    assert (summary.job_counts, summary.is_counted) == ({"finished": 3}, True)
+
+
+def test_pages_have_every_job_once_while_the_index_is_read(world):
+    job_ids = archive_jobs(world, 7)
+    running_id = submit_job(world, "operator", "running")
+    world.wait_for_status(running_id, "running")
+    fail_over(world)
+    world.coordinator.archive.load_job(job_ids[1])
+    pages = [[status.job_id for status in list_page(world, limit=3)]]
+    while pages[-1]:
+        after = world.controllers[-1].listing.find_sort_key(pages[-1][0])
+        pages.append([status.job_id for status in list_page(world, after, 3)])
+    assert pages == [[*job_ids[4:], running_id], job_ids[1:4], job_ids[:1], []]
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize("fault", ["lost", "wiped", "failing"])
+def test_kept_steps_survive_the_loss_of_one_disk_after_another(world, fault, has_failover):
+    job_ids = archive_jobs(world)
+    for name in ("node0", "node1", "node2"):
+        if has_failover:
+            fail_over(world)
+        if fault == "failing":
+            world.agents[name].store.disk.is_failing = True
+            world.queue.run_for(30)
+        if fault == "wiped":
+            world.restart_node(name, is_wiped=True)
+        else:
+            world.agents.pop(name).kill()
+        world.queue.run_for(0 if fault == "failing" else 30)
+        assert count_copies(world, job_ids) == {2}
+        wait_for_archive(world)
+
+
+@pytest.mark.parametrize("is_reported", [False, True])
+def test_a_corrupt_copy_is_repaired_even_if_no_controller_heard_of_it(world, is_reported):
+    (job_id,) = archive_jobs(world, 1)
+    name = list_holders(world, job_id)[0]
+    corrupt_chunk(world, job_id, name)
+    if not is_reported:
+        fail_over(world)
+    world.agents[name].store.scrub()
+    world.run_until(lambda: count_copies(world, [job_id]) == {2})
+
+
+def test_jobs_that_cannot_be_repaired_are_reported_and_stay_archived():
+    world = World(seed=1, node_count=2)
+    job_ids = archive_jobs(world)
+    totals = world.coordinator.archive.totals
+    world.agents.pop("node0").kill()
+    world.queue.run_for(30)
+    summary = world.controllers[-1].listing.build_summary()
+    assert (summary.underreplicated_count, world.coordinator.archive.totals) == (3, totals)
+    status = world.get_status(job_ids[0])
+    assert (status.copy_count, status.kept_copy_counts) == (1, {2: 1, 4: 1})
+    world.add_node(replace(world.agents["node1"].node, name="new", host="new"))
+    world.run_until(lambda: count_copies(world, job_ids) == {2})
+
+
+def test_the_surplus_copies_of_a_node_that_returns_are_deleted(world):
+    job_ids = archive_jobs(world)
+    world.agents["node0"].kill()
+    world.queue.run_for(30)
+    wait_for_archive(world)
+    world.restart_node("node0")
+    segments = world.agents["node0"].store.disk.segments
+    assert any(segments[job_id] for job_id in job_ids)
+    world.run_until(lambda: not any(segments[job_id] for job_id in job_ids), 300)
+
+
+def test_a_drain_waits_for_archived_jobs(world):
+    job_ids = archive_jobs(world)
+    fail_over(world)
+    names = ["node0", "node1", "node2"]
+    reservations.set_drained(world.coordinator, names, True)
+    world.run_until(lambda: all(reports.is_drained(world.coordinator, name) for name in names))
+    for name in names:
+        world.agents.pop(name).kill()
+    assert count_copies(world, job_ids) == {2}
+
+
+def test_archived_jobs_count_towards_the_quota_from_a_takeover_until_their_deletion(world):
+    job_ids = archive_jobs(world, 2, "ada")
+    fail_over(world)
+    accounts.add_account(world.coordinator, "bob", Account("1" * 64))
+    assert [(u.user, u.stored_bytes) for u in reports.list_usage(world.coordinator)] == [
+        ("ada", 12_000),
+        ("bob", 0),
+    ]
+    account = Account("0" * 64, Limits(storage_quota_bytes=11_000))
+    world.coordinator.queue.update_registry(accounts={"ada": account})
+    with pytest.raises(InputError, match=r"the other jobs of user ada take 11\.7 KiB"):
+        submit_job(world, "ada", sizing=Sizing(1, None, 1000, 1.0))
+    job_id = submit_job(world, "ada", last_step=3)
+    world.queue.run_for(20)
+    assert "stores more than the quota" in world.get_status(job_id).reason
+    load_job(world, job_ids[0])
+    commands.delete_job(world.coordinator, job_ids[0]).flush()
+    world.wait_for_status(job_id, "finished")
+
+
+def test_an_archived_deletion_reaches_a_late_node_and_blocks_the_key(world):
+    (job_id,) = archive_jobs(world, 1)
+    absent_name = list_holders(world, job_id)[0]
+    world.agents[absent_name].kill()
+    load_job(world, job_id)
+    commands.delete_job(world.coordinator, job_id).flush()
+    wait_for_archive(world)
+    fail_over(world)
+    assert (world.coordinator.deleted, list_page(world)) == ({}, [])
+    world.restart_node(absent_name)
+    world.run_until(lambda: not list_stored_steps(world, job_id))
+    load_job(world, job_id)
+    with pytest.raises(InputError, match="was deleted"):
+        submit_job(world, "operator", "0")
+
+
+@pytest.mark.parametrize("is_child_deleted", [False, True])
+def test_an_archived_child_without_a_step_keeps_its_archived_parents_pin(world, is_child_deleted):
+    (parent_id,) = archive_jobs(world, 1)
+    load_job(world, parent_id)
+    job = build_job(8, start_step=2, start_position=8)
+    child_id = world.submit_job(job, "child", Origin(parent_id, 2))
+    world.run_command(commands.cancel_job, child_id)
+    world.run_command(commands.unpin_step, parent_id, "kept-2")
+    wait_for_archive(world)
+    fail_over(world)
+    load_job(world, parent_id)
+    wait_for_archive(world)
+    assert list_stored_steps(world, parent_id) == [2, 4, 5]
+    load_job(world, child_id)
+    if is_child_deleted:
+        commands.delete_job(world.coordinator, child_id).flush()
+    else:
+        world.run_command(commands.resume_job, child_id)
+        world.wait_for_status(child_id, "finished")
+        world.checker.check_history(child_id)
+    world.run_until(lambda: list_stored_steps(world, parent_id) == [4, 5])
+
+
+def test_restored_metadata_does_not_show_an_archived_job_that_was_resumed_since(world):
+    job_id = submit_job(world, "operator", last_step=20)
+    world.wait_for_status(job_id, min_step=3)
+    world.run_command(commands.cancel_job, job_id)
+    wait_for_archive(world)
+    backup = dict(world.store.entries)
+    load_job(world, job_id)
+    world.run_command(commands.resume_job, job_id)
+    world.wait_for_status(job_id, "finished")
+    wait_for_archive(world)
+    world.store.entries = backup
+    world.checker.records.clear()
+    fail_over(world)
+    assert world.wait_for_status(job_id).step == 20
+
+
+@pytest.mark.parametrize("lost_prefix", [archive.TOTALS_KEY, archive.INDEX_PREFIX])
+def test_a_job_outlives_a_corrupt_index_entry_or_total(world, lost_prefix):
+    job_ids = archive_jobs(world, 2)
+    del world.store.entries[next(k for k in world.store.entries if k.startswith(lost_prefix))]
+    fail_over(world)
+    world.queue.run_for(20)
+    assert [status.job_id for status in list_page(world)] == job_ids
+    assert world.controllers[-1].listing.build_summary().job_counts == {"finished": 2}
+
+
+def test_metadata_without_an_archive_gets_one_before_the_first_advance(world, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(archiver, "RESIDENT_JOB_COUNT", 100)
+        job_ids = [submit_job(world, "operator", str(index), 3) for index in range(4)]
+        for job_id in job_ids:
+            world.wait_for_status(job_id, "finished")
+        commands.delete_job(world.coordinator, job_ids.pop()).flush()
+        world.queue.run_for(1)
+    monkeypatch.setattr(takeover, "MAX_SURPLUS_JOBS", 0)
+    world.agents.pop(list_holders(world, job_ids[0])[0]).kill()
+    fail_over(world)
+    assert (world.coordinator.jobs, world.coordinator.deleted) == ({}, {})
+    assert {status.job_id for status in list_page(world)} == set(job_ids)
+    world.run_until(lambda: count_copies(world, job_ids) == {2})
+
+
+def test_archived_jobs_share_a_file_list_until_the_last_is_deleted(world):
+    files = [InputFile(f"/data/{index}.bin", 200, f"{hash((index,)):x}") for index in range(2000)]
+    data = replace(build_job().data, files=tuple(TokenFile(f, "uint16", 0, 100) for f in files))
+    job_ids = archive_jobs(world, 4, data=data)
+    uncompacted_bytes = sum(map(len, world.store.entries.values()))
+    compact_archive(world)
+    assert sum(map(len, world.store.entries.values())) < 0.35 * uncompacted_bytes
+    for job_id in job_ids:
+        world.checker.check_history(job_id)
+        load_job(world, job_id)
+        assert world.coordinator.jobs[job_id].job.data == data
+        commands.delete_job(world.coordinator, job_id).flush()
+        wait_for_archive(world)
+        compact_archive(world)
+    prefixes = ("file-lists/", "archive/file-list/", "blobs/", "history/")
+    assert not [key for key in world.store.entries if key.startswith(prefixes)]
+
+
+class ArchiveSchedule(Schedule):
+    """Random faults and commands on a cluster that already has archived jobs."""
+
+    def inject_compaction(self):
+        if self.world.controllers:
+            with contextlib.suppress(MetadataUnavailableError):
+                compact_archive(self.world)
+
+    def _submit_jobs(self):
+        for key in "ab":
+            job = build_job(3, checkpoint=Checkpoint(keep_every=2, backup_url="url"))
+            self._job_ids.append(self.world.submit_job(job, key))
+        wait_for_archive(self.world)
+        job = build_job(12, checkpoint=Checkpoint(backup_url="url"), resources=Resources(1, 2))
+        self._job_ids.append(self.world.submit_job(job, "running"))
+        self.world.run_until(lambda: len(self.world.checker.records) == len(self._job_ids))
+
+    def _send_command(self, command, *arguments, job_id=None):
+        job_id = job_id or self.random.choice(self._job_ids)
+        for controller in self.world.controllers:
+            controller.coordinator.archive.load_job(job_id)
+        self.queue.run_for(0.3)
+        super()._send_command(command, *arguments, job_id=job_id)
+
+
+@pytest.mark.parametrize("first_seed", range(0, 200, 50))
+def test_random_schedules_keep_the_promises_for_archived_jobs(first_seed):
+    for seed in range(first_seed, first_seed + 50):
+        try:
+            ArchiveSchedule(seed, 1 + 3 * (seed % 2)).run()
+        except Exception as error:
+            error.add_note(f"seed {seed} repeats this failure")
+            raise
