@@ -50,8 +50,12 @@ def build_entry(machine: JobMachine) -> ArchiveEntry:
 
 
 def _group_holders(machine: JobMachine) -> tuple[HolderGroup, ...]:
-    """Use the copies that the nodes have reported, or without a survey, the recorded ones."""
+    """Use the copies that the nodes have reported, or without a survey, the recorded ones.
+
+    A chunk without a reported copy keeps those of its recorded holders that are disconnected.
+    """
     survey = machine.replicas.survey
+    members = machine.context.membership.members
     chunk_counts: dict[tuple[str, ...], Counter[int]] = defaultdict(Counter)
     for stored in machine.record.list_checkpoints():
         if survey.is_complete:
@@ -59,7 +63,10 @@ def _group_holders(machine: JobMachine) -> tuple[HolderGroup, ...]:
         else:
             placement = decompress_value(machine.writer.blobs[stored.placement_id], Placement)
         for shard in placement:
-            chunk_counts[shard.holders][stored.step] += count_chunks(shard.chunks)
+            holders = shard.holders or tuple(
+                name for name in survey.list_missing_holders(stored) if name not in members
+            )
+            chunk_counts[holders][stored.step] += count_chunks(shard.chunks)
     return tuple(
         HolderGroup(holders, tuple(counts), counts.total())
         for holders, counts in chunk_counts.items()
