@@ -98,6 +98,8 @@ class SimulatedController(Process):
 
     def read_status(self, job_id):
         """Answer as the status route does, or return None if the job is not served."""
+        if not self.coordinator.restoration.is_complete:
+            return None
         job = self.listing.find_job(job_id)
         return (
             self.listing.build_status(job)

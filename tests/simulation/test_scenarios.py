@@ -390,8 +390,7 @@ def test_stored_state_of_another_job_with_the_same_id_is_neither_adopted_nor_del
     world.store.entries, world.checker = {}, type(world.checker)(world)
     world.store.on_change = world.checker.check_transaction
     world.take_over()
-    world.queue.run_for(10)
-    world.submit_job(build_job(30, seed=2))
+    world.submit_job(build_job(30, seed=2))  # Once a node has joined, the key is the old job's.
     status = world.wait_for_status(job_id, "failed")
     assert status.step == 0
     assert "stores a different job" in status.reason

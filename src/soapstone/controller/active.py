@@ -25,13 +25,16 @@ from soapstone.controller.metadata.archive import ArchiveStore
 from soapstone.controller.metadata.compaction import compact_next_job
 from soapstone.controller.metadata.history import BLOCK_STEPS, pack_block
 from soapstone.controller.metadata.layout import DeposedError, Metadata, Term
+from soapstone.controller.metadata.rollback import clear_rollback, has_rollback
 from soapstone.controller.metadata.store import MAX_OPERATIONS
 from soapstone.controller.metadata.threads import CallKind, MetadataThreads, classify_write
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.estimates import Estimates
 from soapstone.controller.planning.planners import Planners
+from soapstone.controller.restore.account_mirror import AccountMirror
 from soapstone.controller.root_checker import RootChecker
 from soapstone.controller.shared_calls import CoalescedRead, ResumableCalls
+from soapstone.controller.status import is_served
 from soapstone.protocol import messages
 from soapstone.protocol.record import JobRecord, Sizing
 from soapstone.protocol.registry import Registry
@@ -102,6 +105,7 @@ class ActiveController:
             registry,
             options.data_roots,
         )
+        self._account_mirror = AccountMirror(self.coordinator, options.token)
         self.listing = JobListing(self.coordinator)
         self.estimates = Estimates(self.coordinator, planners)
         self._registry_sequence = registry.sequence
@@ -110,6 +114,7 @@ class ActiveController:
         """Take over the stored `jobs` and the archive. Call this in a thread, before `run`."""
         store = self._archive_store = ArchiveStore(self.metadata, self._term)
         add_stored_jobs(self.coordinator, jobs, store.totals, store.execute_request)
+        self.coordinator.restoration.is_awaiting_nodes = has_rollback(self.metadata.store)
         self.coordinator.membership.start_timers()
 
     async def run(self) -> None:
@@ -124,6 +129,8 @@ class ActiveController:
         self._start_task(self._pack_history_forever())
         self._start_task(self._pulse_forever())
         self._start_task(self.estimates.size_deferred_jobs_forever())
+        if self.coordinator.restoration.is_awaiting_nodes:
+            self._start_task(self._finish_restoration())
         try:
             raise await asyncio.shield(self._ended)
         finally:
@@ -146,6 +153,7 @@ class ActiveController:
             self._end_session(name)
             self._channels[name] = channel
             self.coordinator.handle_join(join)
+            self._account_mirror.handle_join(join)
         logger.info("node %s joined", name)
         self._has_event.set()
         try:
@@ -365,7 +373,17 @@ class ActiveController:
                 queue.update_registry()
             if (registry := queue.registry).sequence > self._registry_sequence:
                 await self._repeat_call(self.metadata.write_registry, self._term, registry)
+                self._account_mirror.publish_registry(registry)
                 self._registry_sequence, written_at = registry.sequence, time.monotonic()
+
+    async def _finish_restoration(self) -> None:
+        """Spare the next controller the wait for nodes, once what they have reported is durable."""
+        coordinator = self.coordinator
+        await self.wait_until(lambda: coordinator.restoration.is_complete)
+        for machine in list(coordinator.jobs.values()):
+            await self.wait_until(partial(is_served, machine))
+        await self.confirm_registry()
+        await self._repeat_call(clear_rollback, self.metadata.store)
 
     async def _compact_forever(self) -> None:
         while True:

@@ -19,6 +19,8 @@ from soapstone.controller.membership import Membership
 from soapstone.controller.node_identity import check_cluster
 from soapstone.controller.quarantine import quarantine_node
 from soapstone.controller.queue.job_queue import JobQueue
+from soapstone.controller.restore.manifests import drop_lost_blobs
+from soapstone.controller.restore.restoration import PROBE_GENERATION, Restoration
 from soapstone.controller.rotation import JobRotation
 from soapstone.controller.stragglers.links import request_link_measurements
 from soapstone.controller.timeouts import Timeouts
@@ -60,6 +62,7 @@ class Coordinator:
         self.queue = JobQueue(environment, membership, network, registry)
         self.timeouts = timeouts
         self.archive = Archiver(self)
+        self.restoration = Restoration(self)
         self._rotation = JobRotation(membership)
         self._copy_ids = count()  # A restored job keeps its generation, and must not reuse an id.
         self._data_roots = data_roots
@@ -78,6 +81,7 @@ class Coordinator:
         if not is_new and (specification := blobs[record.specification_id]):
             # The archive compresses some specifications again, perhaps with another zlib.
             writer.update(specification_id=writer.add_blob(specification))
+        drop_lost_blobs(writer)
         context = JobContext(
             record.job_id, self.environment, self.timeouts, self.membership, writer, self._copy_ids
         )
@@ -141,7 +145,10 @@ class Coordinator:
 
     def reconcile_stored_job(self, name: str, job_id: str) -> None:
         """Act on a job that node `name` stored when it joined, and that is not in the archive."""
-        self._delete_stored_job(job_id, [name])
+        if job_id in self.deleted:
+            self._delete_stored_job(job_id, [name])
+        else:
+            self.restoration.probe_job(name, job_id)
 
     def handle_disconnect(self, name: str) -> None:
         """End the session of node `name`. A node that keeps disconnecting is avoided."""
@@ -171,6 +178,8 @@ class Coordinator:
             self.membership.record_links(name, message)
         elif isinstance(message, messages.Inventories):
             self.archive.audit.handle_inventories(name, message)
+        elif isinstance(message, messages.Inventory) and message.generation == PROBE_GENERATION:
+            self.restoration.handle_inventory(name, message)
         elif not isinstance(message, messages.Join) and message.job_id in self.jobs:
             job = self.jobs[message.job_id]
             with job.isolate_errors():
@@ -220,6 +229,9 @@ class Coordinator:
             self.handle_disconnect(name)
         self.membership.end_exclusions()
         request_link_measurements(self.environment, self.membership)
+        self.restoration.advance()
+        if self.restoration.is_awaiting_nodes:
+            return
         self.queue.grant_nodes(self.jobs.values(), self.archive.count_stored_bytes())
         jobs = self._rotation.select_jobs(self.jobs)
         for job in jobs:
@@ -257,7 +269,7 @@ class Coordinator:
             return any(record is None or _may_load_origin(record) for record in records)
         if (entry := self.archive.index.entries.get(job_id)) is not None:
             return entry.state is not None and not entry.keys
-        return not self.archive.index.is_complete
+        return not (self.archive.index.is_complete and self.restoration.is_complete)
 
     def _delete_stored_job(self, job_id: str, names: list[str]) -> None:
         if job_id in self.deleted and self.deleted[job_id].is_idle:

@@ -13,6 +13,7 @@ from soapstone.controller.dashboard import routes as dashboard
 from soapstone.controller.election import Controller
 from soapstone.controller.http.authorization import authorize_request
 from soapstone.controller.http.listing_routes import LISTING_ROUTES
+from soapstone.controller.http.metadata_routes import METADATA_ROUTES, wait_for_restoration
 from soapstone.controller.http.queue_routes import QUEUE_ROUTES
 from soapstone.controller.http.recomputation_routes import RECOMPUTATION_ROUTES
 from soapstone.controller.http.routes import ROUTES, Handler, StepUnavailableError
@@ -44,6 +45,7 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
     for method, path, handler in (
         *ROUTES,
         *LISTING_ROUTES,
+        *METADATA_ROUTES,
         *QUEUE_ROUTES,
         *RECOMPUTATION_ROUTES,
         *dashboard.ROUTES,
@@ -62,6 +64,7 @@ def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler
         """No body is read before its sender and its size are accepted."""
         active = _get_active(controller)
         async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS):
+            await wait_for_restoration(active, request, path)
             await authorize_request(active, request, path)
         if (request.content_length or 0) > max_bytes:
             raise web.HTTPRequestEntityTooLarge(max_bytes, request.content_length or 0)

@@ -28,6 +28,7 @@ class RecordWriter:
         self._in_flight: JobRecord | None = None
         self._rows: list[HistoryRow] = []
         self._own_version: int | None = None
+        self._restored_ids: set[str] = set()
 
     @property
     def is_idle(self) -> bool:
@@ -65,6 +66,12 @@ class RecordWriter:
         self.blobs[blob_id] = data
         return blob_id
 
+    def restore_blob(self, data: bytes) -> None:
+        """Store `data` again if it is a blob that the metadata has lost, and that is thus empty."""
+        if self.blobs.get(hash_bytes(data)) == b"":
+            self._restored_ids.add(self.add_blob(data))
+            self.desired = replace(self.desired, sequence=self.desired.sequence + 1)
+
     def flush(self) -> None:
         """Start writing the desired record, unless it is confirmed or a write is in flight."""
         if self.is_idle or self._in_flight is not None:
@@ -72,6 +79,8 @@ class RecordWriter:
         stored_ids = self.confirmed.get_blob_ids() if self.confirmed else set()
         needed_ids = self.desired.get_blob_ids()
         self.blobs = {blob_id: self.blobs[blob_id] for blob_id in stored_ids | needed_ids}
+        stored_ids -= self._restored_ids
+        self._restored_ids = set()
         write = RecordWrite(
             expected=self.confirmed,
             record=self.desired,

@@ -4,11 +4,21 @@ import logging
 
 from soapstone.controller.metadata.checksummed_store import ChecksummedStore
 from soapstone.controller.metadata.migration import upgrade_store
-from soapstone.controller.metadata.store import Transaction
+from soapstone.controller.metadata.store import MetadataStore, Transaction
 
 logger = logging.getLogger(__name__)
 
 RESTORED_KEY = "restored"
+
+
+def has_rollback(store: MetadataStore) -> bool:
+    """Return whether the metadata may be old, and has not been compared with the nodes since."""
+    return store.read_value(RESTORED_KEY) is not None
+
+
+def clear_rollback(store: MetadataStore) -> None:
+    """Record that the metadata has caught up with the nodes."""
+    store.apply(Transaction(deleted_keys=(RESTORED_KEY,)))
 
 
 class RollbackDetector:

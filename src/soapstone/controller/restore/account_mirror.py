@@ -32,7 +32,8 @@ class AccountMirror:
 
     def handle_join(self, join: Join) -> None:
         """Adopt the changes that only the node of `join` knows, or else bring it up to date."""
-        if join.accounts == self._signed:
+        has_accounts = join.accounts or _get_versions(self._coordinator.queue.registry)
+        if join.accounts == self._signed or not has_accounts:
             return
         content = (join.accounts or b"")[:-_SIGNATURE_BYTES]
         is_authentic = hmac.compare_digest(self._append_signature(content), join.accounts or b"")

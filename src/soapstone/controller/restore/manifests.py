@@ -53,7 +53,7 @@ class ManifestPublisher:
             self._specification_ids[name] = record.specification_id
             self._outdated.remove(name)
         for specification_id, names in names_by_specification_id.items():
-            specification = self._context.writer.blobs[record.specification_id]
+            specification = self._context.writer.blobs[record.specification_id] or None
             message = StoreManifest(
                 job_id=record.job_id,
                 generation=record.generation,
@@ -110,19 +110,35 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
 def locate_checkpoint(writer: RecordWriter, checkpoint: Checkpoint) -> StoredCheckpoint:
     """Return `checkpoint` with the placement that the record has for it, or without holders."""
     for stored in writer.desired.list_checkpoints():
-        if stored.checkpoint.key == checkpoint.key:
+        if stored.checkpoint.key == checkpoint.key and writer.blobs[stored.placement_id]:
             return stored
     placement = (Shard(((0, checkpoint.chunk_count),), ()),)
     return StoredCheckpoint(checkpoint, writer.add_blob(compress_value(placement)))
 
 
+def drop_lost_blobs(writer: RecordWriter) -> None:
+    """Stop referring to the blobs that the metadata has lost, and that the job can do without."""
+    record = writer.desired
+    lost_ids = {blob_id for blob_id, data in writer.blobs.items() if not data}
+    if lost_ids:
+        writer.update(
+            plan_id=None if record.plan_id in lost_ids else record.plan_id,
+            participation_id=None
+            if record.participation_id in lost_ids
+            else record.participation_id,
+            latest=record.latest and locate_checkpoint(writer, record.latest.checkpoint),
+            pins=tuple(_locate_pin(writer, pin) for pin in record.pins),
+        )
+
+
+def _locate_pin(writer: RecordWriter, pin: Pin) -> Pin:
+    return replace(pin, stored=locate_checkpoint(writer, pin.stored.checkpoint))
+
+
 def _merge_pins(writer: RecordWriter, stored: JobRecord, is_descendant: bool) -> tuple[Pin, ...]:
     """Return the merged pins in order of step, and append the history rows of the new ones."""
     record = writer.desired
-    pins = {
-        pin.name: replace(pin, stored=locate_checkpoint(writer, pin.stored.checkpoint))
-        for pin in stored.list_lasting_pins()
-    }
+    pins = {pin.name: _locate_pin(writer, pin) for pin in stored.list_lasting_pins()}
     rows = {pin.stored.step: pin.stored.checkpoint.row for pin in pins.values()}
     for step in sorted(step for step in rows if step > record.step)[-MAX_ADOPTED_ROWS:]:
         writer.append_row(rows[step])

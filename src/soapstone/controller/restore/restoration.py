@@ -1,75 +1,92 @@
 """Waits for the nodes after a rollback of the metadata, and adopts the jobs that it forgot."""
 
-from collections.abc import Callable
+from math import inf
+from typing import TYPE_CHECKING
 
-from soapstone.controller.environment import Environment
-from soapstone.controller.membership import Membership
+from soapstone.controller.job.reconciliation import adopt_inventory
 from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
-from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol.messages import Fence, Inventory
 from soapstone.protocol.record import JobRecord
+
+if TYPE_CHECKING:
+    from soapstone.controller.coordinator import Coordinator
 
 PROBE_GENERATION = 0
 
 
 class Restoration:
-    """Calls `adopt_job` with a new record and the specification of each job that only stores have.
+    """Finds out what the stores know and the metadata of `coordinator` does not.
 
-    The job's machine then catches up like that of any record that is behind the stores. While
-    `is_awaiting_nodes`, the metadata may be old, and nothing may be decided or shown from it.
+    While `is_awaiting_nodes`, the metadata may be old, and nothing may be decided or shown from it.
     `unknown_job_ids` have committed steps but no manifest, and stay on the disks.
     """
 
-    def __init__(
-        self,
-        environment: Environment,
-        timeouts: Timeouts,
-        membership: Membership,
-        adopt_job: Callable[[JobRecord, bytes], None],
-    ) -> None:
+    def __init__(self, coordinator: "Coordinator") -> None:
         self.is_awaiting_nodes = False
         self.unknown_job_ids: set[str] = set()
-        self._environment = environment
-        self._timeouts = timeouts
-        self._membership = membership
-        self._adopt_job = adopt_job
-        self._probe_sent_at: dict[tuple[str, str], float] = {}
+        self._coordinator = coordinator
+        self._environment = coordinator.environment
+        self._audit_deadline = -inf
+        self._probe_deadlines: dict[tuple[str, str], float] = {}
 
     @property
     def is_complete(self) -> bool:
         """Whether the metadata has every job and account that the nodes are expected to know."""
-        return not self.is_awaiting_nodes and not self._probe_sent_at
+        is_auditing = self._environment.get_time() < self._audit_deadline
+        return not (self.is_awaiting_nodes or is_auditing or self._probe_deadlines)
 
     def list_awaited_nodes(self) -> list[str]:
         """Return the absent nodes, if they are on enough hosts to hide a committed step."""
-        membership = self._membership
+        membership = self._coordinator.membership
         if not self.is_awaiting_nodes or membership.is_complete():
             return []
         names = sorted(membership.known.keys() - membership.members.keys() - membership.drained)
         return names if count_hosts(membership.known[name] for name in names) >= COPY_COUNT else []
 
     def advance(self) -> None:
-        """Stop waiting once enough nodes have joined, and for stores that do not answer."""
+        """Stop waiting once enough nodes have reported, and for stores that do not answer."""
+        coordinator = self._coordinator
+        now = self._environment.get_time()
         if self.is_awaiting_nodes and not self.list_awaited_nodes():
             self.is_awaiting_nodes = False
-            self._membership.start_timers()
-        deadline = self._environment.get_time() - self._timeouts.silence_seconds
-        probes = self._probe_sent_at.items()
-        self._probe_sent_at = {key: sent_at for key, sent_at in probes if sent_at > deadline}
+            self._audit_deadline = now + coordinator.timeouts.startup_seconds
+            coordinator.membership.start_timers()
+        if coordinator.archive.is_audited:
+            self._audit_deadline = -inf
+        deadlines = self._probe_deadlines.items()
+        self._probe_deadlines = {key: deadline for key, deadline in deadlines if now < deadline}
 
     def probe_job(self, name: str, job_id: str) -> None:
-        """Ask node `name` about the job `job_id`, which it stores and the metadata lacks."""
-        self._probe_sent_at[name, job_id] = self._environment.get_time()
-        self._environment.send([name], Fence(job_id=job_id, generation=PROBE_GENERATION))
+        """Ask node `name` for its manifest if the metadata lacks `job_id` or its specification."""
+        machine = self._coordinator.jobs.get(job_id)
+        if machine is None or not machine.writer.blobs[machine.record.specification_id]:
+            timeout_seconds = self._coordinator.timeouts.silence_seconds
+            self._probe_deadlines[name, job_id] = self._environment.get_time() + timeout_seconds
+            self._environment.send([name], Fence(job_id=job_id, generation=PROBE_GENERATION))
 
     def handle_inventory(self, name: str, inventory: Inventory) -> None:
         """Take the answer of node `name` to `probe_job`."""
-        self._probe_sent_at.pop((name, inventory.job_id), None)
+        coordinator = self._coordinator
+        job_id = inventory.job_id
         manifest = inventory.manifest
-        if manifest is not None and manifest.specification is not None:
-            self._adopt_job(_build_submitted_record(manifest.record), manifest.specification)
-        elif inventory.confirmed is not None:
-            self.unknown_job_ids.add(inventory.job_id)
+        self._probe_deadlines.pop((name, job_id), None)
+        if manifest is None or manifest.specification is None:
+            if inventory.confirmed is not None:
+                self.unknown_job_ids.add(job_id)
+        elif job_id in coordinator.jobs:
+            coordinator.jobs[job_id].writer.restore_blob(manifest.specification)
+        elif self.is_forgotten(job_id):
+            blobs = {manifest.record.specification_id: manifest.specification}
+            coordinator.add_job(_build_submitted_record(manifest.record), blobs, is_new=True)
+            machine = coordinator.jobs[job_id]
+            with machine.isolate_errors():
+                machine.apply_restart(adopt_inventory(machine, name, inventory))
+
+    def is_forgotten(self, job_id: str) -> bool:
+        """Return whether the metadata has no record of `job_id`, which has been probed."""
+        coordinator = self._coordinator
+        tables = (coordinator.jobs, coordinator.deleted, coordinator.archive.index.entries)
+        return all(job_id not in table for table in tables)
 
 
 def _build_submitted_record(stored: JobRecord) -> JobRecord:

@@ -1,0 +1,53 @@
+"""The health of the metadata, and the refusal to serve from metadata that may be old."""
+
+import time
+
+from aiohttp import web
+
+from soapstone.controller.active import ActiveController
+from soapstone.controller.http.authorization import authenticate_user
+from soapstone.controller.membership import abbreviate_list
+from soapstone.controller.metadata.checksummed_store import ChecksummedStore
+from soapstone.controller.metadata.store import MetadataUnavailableError
+from soapstone.controller.options import ETCD_CHECK_SECONDS
+from soapstone.protocol import api
+from soapstone.protocol.identity import OPERATOR
+
+RESTORATION_PATHS = ("/metadata", "/nodes", "/cluster", "/drains")
+
+
+async def wait_for_restoration(active: ActiveController, request: web.Request, path: str) -> None:
+    """Return once the nodes have corrected the metadata, or refuse the request while they are away.
+
+    Until then any account may be a revoked one, so only the controllers' token may act on nodes.
+    """
+    restoration = active.coordinator.restoration
+    if restoration.is_complete:
+        return
+    if path in RESTORATION_PATHS and await authenticate_user(active, request) == OPERATOR:
+        return
+    if names := restoration.list_awaited_nodes():
+        raise MetadataUnavailableError(
+            "the metadata may have been restored from a backup, and is not served until these "
+            f"nodes have joined, or `drain` has given them up: {abbreviate_list(names)}"
+        )
+    await active.wait_until(lambda: restoration.is_complete)
+
+
+async def get_metadata_health(active: ActiveController, request: web.Request) -> api.MetadataHealth:
+    store = active.metadata.store
+    assert isinstance(store, ChecksummedStore)
+    restoration = active.coordinator.restoration
+    return api.MetadataHealth(
+        corrupt_members=dict(store.corrupt_members),
+        has_alarm=time.monotonic() - store.alarm_seen_at < 1.5 * ETCD_CHECK_SECONDS,
+        repaired_keys=tuple(sorted(store.repaired_keys)),
+        lost_keys=tuple(sorted(store.lost_keys)),
+        awaited_nodes=tuple(restoration.list_awaited_nodes()),
+        unknown_job_ids=tuple(
+            sorted(filter(restoration.is_forgotten, restoration.unknown_job_ids))
+        ),
+    )
+
+
+METADATA_ROUTES = (("GET", "/metadata", get_metadata_health),)
