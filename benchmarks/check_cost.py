@@ -9,8 +9,8 @@ train any job. Each worker appends to `timers.jsonl` in its node's working direc
 
     python -m benchmarks.check_cost --timers FILE...
 
-The first step is left out, because no step is stored during it. The checksums inside the
-accumulating kernels are not included: compare two commits with matmul.py for them.
+The first step is left out, because no step is stored during it. The checksums that are fused into
+other kernels cannot be timed in a job: fused_checksums.py measures them.
 """
 
 import argparse

@@ -6,7 +6,6 @@ from collections import Counter
 
 from soapstone.kernels.threadpool.pool import get_thread_count
 from soapstone.runtime import gradient_sender, weight_exchange
-from soapstone.runtime.engine import Engine
 from soapstone.runtime.integrity import recomputation
 from soapstone.runtime.integrity.accumulators import AccumulatorCheck
 from soapstone.runtime.integrity.owned_chunks import OwnedChunkCheck
@@ -26,9 +25,10 @@ TIMED_FUNCTIONS = {
         (recomputation.RecomputationCheck, "_prepare_slices"),
         (recomputation._Recomputation, "verify_results"),
     ],
-    # Fused checksums cannot be timed apart, so these count with the work that they check.
-    "all of AdamW, both runs": [(Engine, "_update_states")],
-    "all of the gradient conversion": [(OwnedChunkCheck, "convert_gradients")],
+    "second update": [
+        (OwnedChunkCheck, "compute_expected_update"),
+        (OwnedChunkCheck, "finish_update"),
+    ],
 }
 
 

@@ -272,16 +272,18 @@ class Engine:
         reach_failpoint(name, memory=self._parameters.memory, step=step, node=self._node_index)
 
     def _update_states(self, metrics: StepMetrics) -> None:
-        update = adamw.build_update(self._job, metrics)
+        # Each computation of the update has its own coefficients, which checks those too.
+        self.chunk_check.compute_expected_update(adamw.build_update(self._job, metrics))
+        self.update = adamw.build_update(self._job, metrics)
         stream = LaunchStream()
         publish_chunks = self._parameters.exchange.publish_chunks
         for number in self.states:
             with stream.capture_launches():
-                self.chunk_check.update_chunk(number, update)
+                self.chunk_check.update_chunk(number, self.update)
             stream.add_callback(functools.partial(publish_chunks, metrics.step, number))
             self._monitor.progress_count += 1
         has_non_finite_value = stream.pop_result()
-        self.chunk_check.finish_update(update)
+        self.chunk_check.finish_update(self.update)
         if has_non_finite_value:
             number = next(number for number, state in self.states.items() if not state.is_finite())
             raise build_update_error(self._job, metrics, self.graph.chunks[number].parameter)

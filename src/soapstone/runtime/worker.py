@@ -13,7 +13,6 @@ from soapstone.data.files import get_read_count
 from soapstone.data.roots import restrict_process
 from soapstone.kernels.threadpool import pool
 from soapstone.models.weights import load_initial_state
-from soapstone.optimizer.adamw import build_update
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
@@ -220,7 +219,7 @@ class _Worker:
             write_state = functools.partial(
                 writer.write_state,
                 StateKey(self._step, self._start.generation),
-                self._get_logged_gradients(job, engine, metrics),
+                self._get_logged_gradients(engine, metrics),
                 self._snapshots.groups,
             )
             self._storer.submit(self._store_step, writer, write_state, final_metrics, engine.work)
@@ -235,14 +234,14 @@ class _Worker:
             final_metrics.cancel()  # Has an effect only if validation failed.
 
     def _get_logged_gradients(
-        self, job: Job, engine: Engine, metrics: StepMetrics
+        self, engine: Engine, metrics: StepMetrics
     ) -> dict[int, AppliedGradient]:
         if metrics.is_skipped:  # It has no gradient, so it is stored as snapshots.
             return {}
-        update, chunks = build_update(job, metrics), engine.graph.chunks
+        chunks = engine.graph.chunks
         return {
             number: AppliedGradient(
-                engine.gradients[number], update.get_coefficients(chunks[number])
+                engine.gradients[number], engine.update.get_coefficients(chunks[number])
             )
             for number in self._snapshots.list_logged_chunks(metrics.step)
         }

@@ -80,14 +80,23 @@ class OwnedChunkCheck:
         self._checksums[:, -1] = checksums[:, 1]
         return square_sum
 
+    def compute_expected_update(self, update: adamw.Update) -> None:
+        """Compute the checksums of the update's results, without changing any chunk.
+
+        Alternating this with `update_chunk` is slower: cache lines then move between the cores.
+        """
+        stream = LaunchStream()
+        for number, checksums in zip(self._numbers, self._update_checksums[0], strict=True):
+            coefficients = update.get_coefficients(self._chunks[number])
+            with stream.capture_launches():
+                apply_adamw(*self._arrays[number], coefficients, checksums, is_dry_run=True)
+        stream.finish_launches()
+
     def update_chunk(self, number: int, update: adamw.Update) -> None:
         """Launch AdamW for a chunk. Call `finish_update` when all chunks' launches have ended."""
         *state, gradient = self._arrays[number]
-        chunk = self._chunks[number]
-        coefficients = update.get_coefficients(chunk)
-        expected_checksums, checksums = self._update_checksums[:, self._rows[number]]
-        apply_adamw(*self._arrays[number], coefficients, expected_checksums, is_dry_run=True)
-        adamw.update_chunk(ChunkState(*state), gradient, update, chunk, checksums)
+        checksums = self._update_checksums[1, self._rows[number]]
+        adamw.update_chunk(ChunkState(*state), gradient, update, self._chunks[number], checksums)
 
     def finish_update(self, update: adamw.Update) -> None:
         """Verify what the update read and wrote, and record the new state's checksums."""
