@@ -279,6 +279,7 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     `job` is a compressed `Job` of `user`, and `digest` the committed one. `store_progress_count`
     rises meanwhile. A complete backup with that digest at `url` is left as it is. The backup fails
     after `timeout_seconds` without progress. `gradient_exponent` is that of the next step.
+    `blocks` are the compressed blocks of the job's attachments, by id.
     """
 
     copy_id: int
@@ -289,6 +290,7 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     url: str
     user: str = OPERATOR
     timeout_seconds: float = math.inf
+    blocks: dict[str, bytes] = {}
 
 
 class CopyFinished(JobMessage, frozen=True, kw_only=True):

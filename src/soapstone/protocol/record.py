@@ -107,6 +107,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     `used_seconds` is the time of the steps committed since the submission or the last resume.
     `recomputation` is the current or last one, and `wrong_step` the first committed step that one
     has proved wrong. `participation_id` lists the steps that each node has computed.
+    `submission_hash` tells a repeated submission from another with the same idempotency key.
     `lineage` gains a version whenever the job's `Manifest` changes.
     """
 
@@ -139,6 +140,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     peak_memory_bytes: int = 0
     missing_backups: MissingBackups = MissingBackups()
     account_id: int | None = None
+    submission_hash: str | None = None
     lineage: Lineage = INITIAL_LINEAGE
 
     @property

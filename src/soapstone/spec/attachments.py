@@ -4,11 +4,14 @@ import hashlib
 import zlib
 from collections.abc import Mapping
 
+from soapstone.spec.errors import InputError
 from soapstone.spec.job import Attachment, Job
 
 BLOCK_BYTES = 480 << 10
 MAX_COMPRESSED_BYTES = BLOCK_BYTES + 1024
 """A compressed block fits one value of the metadata store."""
+
+MAX_BLOCK_COUNT = 512
 
 
 def hash_block(content: bytes) -> str:
@@ -31,6 +34,13 @@ def split_files(files: Mapping[str, bytes]) -> tuple[tuple[Attachment, ...], dic
 def list_block_ids(job: Job) -> list[str]:
     """Return the ids of the blocks of all attachments of `job`, in order."""
     return [block_id for attachment in job.model.attachments for block_id in attachment.block_ids]
+
+
+def check_attachments(job: Job) -> None:
+    """Raise InputError if the attachments of `job` exceed the limit."""
+    count = max(len(list_block_ids(job)), len(job.model.attachments))
+    if count > MAX_BLOCK_COUNT:
+        raise InputError(f"model.attachments has {count} blocks; the limit is {MAX_BLOCK_COUNT}")
 
 
 def decompress_block(block_id: str, compressed: bytes | None) -> bytes | None:

@@ -9,6 +9,7 @@
 `registry`                 accounts, reservations, drained nodes and usage
 `jobs/ID`                  the job record, until it is archived
 `archive/...`              older ended and deleted jobs (`archive`)
+`attachments/`             tokenizer files, shared by jobs (`attachments`)
 `history/ID/STEP`          one row per committed step, packed later (`history`)
 `blobs/ID/BLOB_ID/PART`    specifications, plans and placements (`blobs`)
 =========================  =====================================================
@@ -94,17 +95,17 @@ class Metadata:
 
     def write_pulse(self, term: Term) -> None:
         """Show the standby controllers that `term` continues."""
-        self._apply_in_term(term, {"pulse": encode((term.number, next(self._pulse_counts)))})
+        self.apply_in_term(term, {"pulse": encode((term.number, next(self._pulse_counts)))})
 
     def write_nodes(self, term: Term, nodes: Sequence[Node]) -> None:
         """Store the profiles of `nodes`."""
         for start in range(0, len(nodes), MAX_OPERATIONS):
             batch = nodes[start : start + MAX_OPERATIONS]
-            self._apply_in_term(term, {f"nodes/{node.name}": encode(node) for node in batch})
+            self.apply_in_term(term, {f"nodes/{node.name}": encode(node) for node in batch})
 
     def read_nodes(self) -> list[Node]:
         """Return the profile of every node that has joined."""
-        return [decode(value, type=Node) for _, value in self._scan("nodes/", PAGE_SIZE)]
+        return [decode(value, type=Node) for _, value in self.scan_prefix("nodes/", PAGE_SIZE)]
 
     def load_registry(self) -> Registry:
         """Return the registry at the start of a term."""
@@ -176,13 +177,15 @@ class Metadata:
 
     def read_records(self) -> list[JobRecord]:
         """Return all job records, in order of submission."""
-        records = [decode(value, type=JobRecord) for _, value in self._scan("jobs/", PAGE_SIZE)]
+        records = [
+            decode(value, type=JobRecord) for _, value in self.scan_prefix("jobs/", PAGE_SIZE)
+        ]
         return sorted(records, key=lambda record: record.submitted_at)
 
     def load_jobs(self) -> list[tuple[JobRecord, dict[str, bytes]]]:
         """Return each unarchived record with its blobs, in order of submission, for a new term."""
         self._stored_records = {}
-        for _, value in self._scan("jobs/", PAGE_SIZE):
+        for _, value in self.scan_prefix("jobs/", PAGE_SIZE):
             record = decode(value, type=JobRecord)
             self._stored_records[record.job_id] = (record, value)
         records = [record for record, _ in self._stored_records.values()]
@@ -203,11 +206,16 @@ class Metadata:
         loaded, value = self._stored_records.get(record.job_id, (None, b""))
         return value if record is loaded else encode(record)
 
-    def _apply_in_term(self, term: Term, puts: dict[str, bytes]) -> None:
-        if not self.store.apply(Transaction({"term": encode(term)}, puts)).is_applied:
+    def apply_in_term(
+        self, term: Term, puts: dict[str, bytes], deleted_prefixes: tuple[str, ...] = ()
+    ) -> None:
+        """Change keys atomically, or raise `DeposedError` if `term` has ended."""
+        transaction = Transaction({"term": encode(term)}, puts, deleted_prefixes)
+        if not self.store.apply(transaction).is_applied:
             raise DeposedError(f"another controller has ended term {term.number}")
 
-    def _scan(self, prefix: str, page_size: int) -> Iterator[tuple[str, bytes]]:
+    def scan_prefix(self, prefix: str, page_size: int) -> Iterator[tuple[str, bytes]]:
+        """Yield all entries whose keys have `prefix`, reading `page_size` at a time."""
         after = ""
         while True:
             page = self.store.read_range(prefix, after, page_size)
