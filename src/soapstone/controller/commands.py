@@ -6,6 +6,7 @@ A command changes the desired record. It has taken effect once the returned writ
 import msgspec
 
 from soapstone.controller.coordinator import ORIGIN_PIN_PREFIX, Coordinator
+from soapstone.controller.idempotency import check_repetition, hash_submission
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.queue import admission
@@ -20,6 +21,7 @@ from soapstone.protocol.identity import OPERATOR, derive_job_id, hash_bytes
 from soapstone.protocol.record import FINAL_STATES, JobRecord, Origin, Sizing
 from soapstone.protocol.skip_steps import check_skip_steps
 from soapstone.protocol.versions import VERSIONS
+from soapstone.spec.attachments import check_attachments
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import Job
@@ -74,12 +76,16 @@ def submit_job(
             account_id=registry.account_ids.get(user),
             sizing=sizing,
             origin=submission.origin,
+            submission_hash=hash_submission(submission),
             reason="waiting for nodes",
         )
         coordinator.add_job(record, {record.specification_id: blob}, is_new=True)
-    elif (record := coordinator.jobs[job_id].record).origin and record.latest is None:
-        # The first submission's controller may have written the job, and failed before the pin.
-        _pin_origin(coordinator, job_id, coordinator.jobs[job_id].job, record.origin)
+    else:
+        machine = coordinator.jobs[job_id]
+        check_repetition(submission, machine.record, machine.job)
+        if machine.record.origin and machine.record.latest is None:
+            # The first controller may have written the job, and failed before the pin.
+            _pin_origin(coordinator, job_id, machine.job, machine.record.origin)
     return coordinator.jobs[job_id]
 
 
@@ -240,6 +246,7 @@ def check_specification(specification: api.Specification) -> None:
         msgspec.msgpack.encode(specification)
     except OverflowError:
         raise InputError("the job has an integer that does not fit in 64 bits") from None
+    check_attachments(job)
     if job.arithmetic_version != VERSIONS.arithmetic:
         raise InputError(
             f"the job has arithmetic_version {job.arithmetic_version}, but the cluster computes "

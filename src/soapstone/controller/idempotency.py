@@ -1,0 +1,44 @@
+"""Tell a repeated submission from another job with the same idempotency key."""
+
+import msgspec
+
+from soapstone.protocol.api import Submission
+from soapstone.protocol.identity import hash_bytes
+from soapstone.protocol.record import JobRecord
+from soapstone.spec.errors import InputError
+from soapstone.spec.fingerprint import compute_job_fingerprint
+from soapstone.spec.input_files import iterate_input_files
+from soapstone.spec.job import Job
+
+
+def hash_submission(submission: Submission) -> str:
+    """Return a hash of all that was asked for, except the locations of the files."""
+    job = submission.specification.job
+    values = (
+        compute_job_fingerprint(job),
+        [file.content_hash or file.version for _, file in iterate_input_files(job)],
+        job.model.tokenizer_hashes or job.model.tokenizer,
+        job.model.generation_config,
+        job.name,
+        job.skip_steps,
+        job.checkpoint,
+        job.resources,
+        submission.specification.planning,
+        submission.origin,
+    )
+    return hash_bytes(msgspec.json.encode(values, order="sorted"))
+
+
+def check_repetition(submission: Submission, record: JobRecord, job: Job) -> None:
+    """Refuse `submission` unless it created `record`, whose `job` may have been updated since."""
+    fingerprint = compute_job_fingerprint(submission.specification.job)
+    if (fingerprint, submission.origin) != (compute_job_fingerprint(job), record.origin):
+        difference = "another model, data, starting point or training settings"
+    elif record.submission_hash not in (None, hash_submission(submission)):
+        difference = "other files, or another tokenizer, name, plan, [resources] or [checkpoint]"
+    else:
+        return
+    raise InputError(
+        f"idempotency_key {submission.idempotency_key!r} already belongs to job {record.job_id}, "
+        f"which was submitted with {difference}; use a new key for a new job"
+    )
