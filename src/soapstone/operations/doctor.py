@@ -8,7 +8,7 @@ from pathlib import Path
 from soapstone.client import Client, ClusterUnavailableError, parse_address
 from soapstone.controller.options import EtcdOptions
 from soapstone.operations.controller_checks import Probe, judge_controllers, probe_controllers
-from soapstone.operations.etcd_checks import check_etcd
+from soapstone.operations.etcd_checks import check_etcd, judge_metadata
 from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, report_items
 from soapstone.protocol.api import JobStatus, NodeStatus
 from soapstone.protocol.checkpoint import Address
@@ -28,6 +28,10 @@ def examine_cluster(
     try:
         if not any(probe.status.is_active for probe in probes.values()):
             raise ClusterUnavailableError("no controller is active")
+        health = client.get_metadata_health()
+        findings += judge_metadata(health)
+        if health.awaited_nodes:
+            raise ClusterUnavailableError("the controller is waiting for nodes")
         nodes, jobs = client.list_nodes(), client.list_jobs()
     except ClusterUnavailableError as error:
         return [*findings, Finding("nodes", "error", f"nodes and jobs not checked: {error}")]

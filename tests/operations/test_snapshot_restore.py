@@ -1,0 +1,87 @@
+"""The restore of an etcd snapshot as docs/operations.md describes it, on the units of `init`."""
+
+import os
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from soapstone.client import Client, ClusterUnavailableError
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Checkpoint
+from tests.controller.metadata.test_etcd_store import get_exception_text
+from tests.operations.test_site import servers  # noqa: F401
+from tests.support.commands import run_command, wait_until
+from tests.support.jobs import build_tiny_job
+
+pytestmark = pytest.mark.process
+
+RESTORE_SCRIPT = """. $1 && mv $ETCD_DATA_DIR $ETCD_DATA_DIR.old &&
+    etcdctl snapshot restore $2 --name $ETCD_NAME --data-dir $ETCD_DATA_DIR \
+        --initial-cluster $ETCD_INITIAL_CLUSTER \
+        --initial-advertise-peer-urls $ETCD_INITIAL_ADVERTISE_PEER_URLS"""
+
+
+def create_client(environment, token=None, timeout_seconds=120):
+    token = token or environment["SOAPSTONE_TOKEN"]
+    ca_file = Path(environment["SOAPSTONE_CA_FILE"])
+    return Client(environment["SOAPSTONE_ADDRESS"], token, timeout_seconds, ca_file)
+
+
+def describe_jobs(client):
+    return [
+        (job.job_id, job.name, job.user, job.state, job.latest, client.list_checkpoints(job.job_id))
+        for job in client.list_jobs()
+    ]
+
+
+def test_a_restored_snapshot_loses_no_job_kept_step_or_revocation(servers, tmp_path):  # noqa: F811
+    for address in servers.addresses:
+        servers.install_files(address)
+        for role in ("etcd", "controller", "node"):
+            servers.start_service(address, role)
+    environment = servers.environment
+    operator = create_client(environment)
+    wait_until(lambda: len(operator.get_cluster().nodes) == 3)
+    removed = create_client(environment, operator.add_user("eve"))
+    revoked = create_client(environment, operator.add_user("ada"))
+    checkpoint = Checkpoint(keep_every=5, keep_latest=2)
+    old_id = revoked.submit_job(build_tiny_job(tmp_path, last_step=10**6, checkpoint=checkpoint))
+    wait_until(lambda: operator.get_status(old_id).step > 5)
+    endpoint = {"ETCDCTL_ENDPOINTS": environment["ETCDCTL_ENDPOINTS"].split(",")[0]}
+    command = ["etcdctl", "snapshot", "save", tmp_path / "snapshot.db"]
+    subprocess.run(command, env=os.environ | environment | endpoint, check=True)
+
+    operator.remove_user("eve")
+    ada_token = operator.replace_token("ada")
+    ada = create_client(environment, ada_token)
+    later_step = operator.get_status(old_id).step + 15
+    wait_until(lambda: operator.get_status(old_id).step > later_step)
+    ada.cancel_job(old_id)
+    new_id = ada.submit_job(build_tiny_job(tmp_path / "new", last_step=12, checkpoint=checkpoint))
+    wait_until(lambda: operator.get_status(new_id).state == "finished")
+    servers.wait_for_problems(set())
+    expected = describe_jobs(operator)
+
+    for role in ("controller", "node", "etcd"):
+        for address in servers.addresses:
+            servers.stop_service(address, role)
+    for address in servers.addresses:
+        arguments = [tmp_path / address / "config/etcd.env", tmp_path / "snapshot.db"]
+        subprocess.run(["sh", "-c", RESTORE_SCRIPT, "sh", *arguments], check=True)
+        servers.start_service(address, "etcd")
+        servers.start_service(address, "controller")
+    get_status = create_client(environment, timeout_seconds=1).get_status
+    wait_until(
+        lambda: "restored" in get_exception_text(ClusterUnavailableError, get_status, old_id)
+    )
+    assert servers.addresses[0] in servers.wait_for_problems({"metadata", "nodes"})["metadata"]
+    for address in servers.addresses:
+        servers.start_service(address, "node")
+    for client in (removed, revoked):
+        with pytest.raises(InputError, match="the token is missing or wrong"):
+            client.list_jobs()
+    assert describe_jobs(operator) == expected
+    servers.wait_for_problems(set())
+    export = ("export", new_id, "--step", 5, "--output", tmp_path / "model")
+    run_command(*export, environment=environment | {"SOAPSTONE_TOKEN": ada_token})
