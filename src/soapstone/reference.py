@@ -128,7 +128,7 @@ class _GraphWalker:
         work, batch = call.work, context.batch
         for read in work.reads:
             self._sum_terms(read.tensor, batch.row_count)
-        paths = [self._graph.get_term_path(call.operator, write.tensor) for write in work.writes]
+        paths = self._graph.list_term_paths(call.operator, work)
         reads = [self._get_view(call, batch, read, ()) for read in work.reads]
         writes = [self._get_view(call, batch, *t) for t in zip(work.writes, paths, strict=True)]
         work.run(
@@ -184,8 +184,8 @@ class _BufferMeter(_GraphWalker):
                 self.used_bytes[id(total)] = total.nbytes
                 self._release_buffers(read.tensor)
                 self._terms[read.tensor][()] = total
-        for write in call.work.writes:
-            path = self._graph.get_term_path(call.operator, write.tensor)
+        paths = self._graph.list_term_paths(call.operator, call.work)
+        for write, path in zip(call.work.writes, paths, strict=True):
             view = self._get_view(call, context.batch, write, path)
             buffer = self._terms[write.tensor][path]
             stop = view.ctypes.data - buffer.ctypes.data + view.nbytes

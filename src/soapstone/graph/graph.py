@@ -7,7 +7,7 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from soapstone.graph.dimension import Subtree, TreePath
-from soapstone.graph.operator import Operator
+from soapstone.graph.operator import Operator, Pass
 from soapstone.graph.tensor import Parameter, Region, Tensor
 
 
@@ -30,17 +30,24 @@ class Graph:
         self.parameter_count = sum(p.region.element_count for p in self.parameters)
         self._consumers: dict[Tensor, list[Operator]] = defaultdict(list)
         for operator in operators:
+            if len(set(operator.parameters)) < len(operator.parameters):
+                raise ValueError(f"operator {operator.name} has one parameter twice")
             for tensor in operator.inputs:
                 self._consumers[tensor.gradient].append(operator)
 
-    def get_term_path(self, operator: Operator, tensor: Tensor) -> TreePath:
-        """Return the path of `operator`'s term in `tensor`, which is () except at a fan-out.
+    def list_term_paths(self, operator: Operator, work: Pass) -> list[TreePath]:
+        """Return the path of each write of `work` in its tensor, which is () except at a fan-out.
 
-        The terms of a gradient form the tree ((first + second) + third) + ...
+        The terms of a gradient form the tree ((first + second) + third) + ... An operator that has
+        one input several times has as many terms, which it must write in one pass.
         """
-        consumers = self._consumers.get(tensor, [operator])
-        index = consumers.index(operator)
-        return (0,) * (len(consumers) - 1 - index) + ((1,) if index else ())
+        tensors = [write.tensor for write in work.writes]
+        paths: list[TreePath] = []
+        for write_index, tensor in enumerate(tensors):
+            consumers = self._consumers.get(tensor, [operator])
+            index = consumers.index(operator) + tensors[:write_index].count(tensor)
+            paths.append((0,) * (len(consumers) - 1 - index) + ((1,) if index else ()))
+        return paths
 
     @cached_property
     def rounded_values(self) -> set[Tensor | Parameter]:

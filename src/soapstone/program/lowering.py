@@ -178,8 +178,8 @@ class _Lowerer:
         for rank, instructions in pending.items():
             self._templates[stage][rank].phases[phase] += instructions.before + instructions.after
         for location, work, views in results:
-            for write, view in zip(work.writes, views, strict=True):
-                term_path = self._graph.get_term_path(self._graph.operators[operator], write.tensor)
+            term_paths = self._graph.list_term_paths(self._graph.operators[operator], work)
+            for write, view, term_path in zip(work.writes, views, term_paths, strict=True):
                 dataflow.record_write(write.tensor, term_path + write.path, view, location, phase)
 
 

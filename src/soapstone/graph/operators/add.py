@@ -10,7 +10,7 @@ from soapstone.spec.plan import Phase
 
 
 class Add(Operator):
-    """Add two different tensors. The dimensions are (features,)."""
+    """Add two tensors. The dimensions are (features,)."""
 
     output: Tensor
 
