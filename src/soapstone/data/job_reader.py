@@ -26,6 +26,10 @@ class JobReader:
             for source_index, _, index in sample_ids
         ]
 
+    def locate_sample(self, sample_id: SampleId) -> tuple[str, int]:
+        """Return the URL of the file in which a sample starts, and its token offset there."""
+        return self._readers[sample_id.source_index].locate_sample(sample_id.index)
+
     def read_samples(self, sample_ids: Iterable[SampleId]) -> list[tuple[int, int, Tokens]]:
         """Return the (epoch key, index, tokens) of each sample, as `MicroBatch` takes them."""
         return [

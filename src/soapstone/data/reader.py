@@ -84,6 +84,15 @@ class SampleReader:
             start = part_stop
         return np.concatenate(parts)
 
+    def locate_sample(self, index: int) -> tuple[str, int]:
+        """Return the URL of the file in which sample `index` starts, and its token offset there."""
+        if self._dataset.packing == "document":
+            source, start, _ = self._locate_document_sample(index)
+            return source.token_file.file.url, start
+        start = index * self._dataset.sequence_length
+        number = bisect_right(self._file_starts, start) - 1
+        return self._dataset.files[number].file.url, start - self._file_starts[number]
+
     def _locate_document_sample(self, index: int) -> tuple[TokenSource, int, int]:
         """Return the file of a sample, and the offsets of its tokens in that file."""
         number = bisect_right(self._segment_starts, index) - 1

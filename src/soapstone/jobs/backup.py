@@ -30,19 +30,23 @@ from soapstone.models.publishing import complete_interrupted_export, stage_direc
 from soapstone.models.weights import check_checkpoint
 from soapstone.spec.errors import InputError
 from soapstone.spec.fingerprint import compute_job_fingerprint
-from soapstone.spec.job import InitialState, InputFile, Job
+from soapstone.spec.job import GradientExponent, InitialState, InputFile, Job
 
 PartReader = Callable[[Chunk, str], NDArray[np.float32]]
 """Returns one field of a chunk's `ChunkState`, by name."""
 
 
 class Manifest(msgspec.Struct, frozen=True):
-    """The content of `state.json`. It is written last, so it marks a backup as complete."""
+    """The content of `state.json`. It is written last, so it marks a backup as complete.
+
+    The step after `step` starts at `gradient_exponent`.
+    """
 
     step: int
     digest: str
     job: Job
-    version: Literal[1] = 1
+    gradient_exponent: GradientExponent = 0
+    version: Literal[1, 2] = 2
 
 
 class Backup(NamedTuple):
@@ -104,7 +108,10 @@ def read_backup(location: Path | str) -> Backup:
         part: _freeze_part(manifest.job, directory if name == "." else join_url(directory, name))
         for part, name in PART_DIRECTORIES.items()
     }
-    return Backup(manifest.job, manifest.step, InitialState(**files, digest=manifest.digest))
+    state = InitialState(
+        **files, digest=manifest.digest, gradient_exponent=manifest.gradient_exponent
+    )
+    return Backup(manifest.job, manifest.step, state)
 
 
 def read_manifest(directory: str) -> Manifest:
@@ -122,6 +129,8 @@ def read_manifest(directory: str) -> Manifest:
 def _freeze_part(job: Job, directory: str) -> tuple[InputFile, ...]:
     """The backup's digest covers every byte, so a copy may have any timestamps."""
     urls = list_weight_urls(directory, directory, "--resume-from")
-    files = tuple(replace(freeze_file(url, Check.VERSION).frozen, version=None) for url in urls)
+    files = tuple(
+        replace(freeze_file(url, Check.VERSION).frozen, version=None, stamp=None) for url in urls
+    )
     check_checkpoint(parse_architecture(job.model.config), files)
     return files

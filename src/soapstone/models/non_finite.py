@@ -4,7 +4,8 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from soapstone.data.schedule import SampleSchedule
+from soapstone.data.job_reader import JobReader
+from soapstone.data.schedule import SampleId, SampleSchedule
 from soapstone.graph.batch import PassContext
 from soapstone.graph.operator import Matrix, Pass
 from soapstone.graph.tensor import Parameter
@@ -44,7 +45,7 @@ class PassInspector:
             names = [_get_stored_name(self._job, shard.parameter) for shard in work.accumulators]
             problem = (
                 f"the gradient of parameter {' or '.join(names)} is not finite, or exceeds the "
-                f"fixed-point limit at scale 2^-{self._scale.exponent},"
+                f"fixed-point limit at scale 2^{-self._scale.exponent},"
             )
             row = _find_largest_row(reads)
         else:
@@ -68,15 +69,19 @@ class PassInspector:
         return GradientOverflowError(message)
 
     def _describe_sample(self, context: PassContext, row: int) -> str:
-        index = context.batch.sample_indices[row]
-        if not context.training:
-            return f"validation sample {index}"
-        sample = next(
-            sample
-            for sample in SampleSchedule(self._job).get_step(self._step)
-            if (sample.epoch_key, sample.index) == (context.batch.epochs[row], index)
-        )
-        return f"sample {index} of epoch {sample.epoch}"
+        index = int(context.batch.sample_indices[row])
+        if context.training:
+            sample = next(
+                sample
+                for sample in SampleSchedule(self._job).get_step(self._step)
+                if (sample.epoch_key, sample.index) == (context.batch.epochs[row], index)
+            )
+            name = f"sample {index} of epoch {sample.epoch}"
+        else:
+            sample = SampleId(0, 0, index)
+            name = f"validation sample {index}"
+        url, offset = JobReader(self._job, context.training).locate_sample(sample)
+        return f"{name} (from token {offset} of {url})"
 
 
 def build_update_error(

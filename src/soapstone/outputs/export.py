@@ -89,7 +89,7 @@ class PinnedStep:
         """Write the weights, the optimizer state and the job."""
         check_export_directory(directory, self.job, is_full_state=True)
         self._failure = None
-        manifest = Manifest(self.step, self.digest, self.job)
+        manifest = Manifest(self.step, self.digest, self.job, self._gradient_exponent)
         graph = build_graph(self.job)
         files = collect_tokenizer(self.job)
         write_backup(manifest, graph, self._read_part, directory, THREAD_COUNT, files)
@@ -98,6 +98,7 @@ class PinnedStep:
         pinned = self._pinned = self._client.pin_step(self.job_id, self._pin_name, step)
         self.step = pinned.checkpoint.key.step
         self.digest = pinned.checkpoint.row.digest
+        self._gradient_exponent = pinned.checkpoint.row.metrics.next_gradient_exponent
         self._chunk_count = pinned.checkpoint.chunk_count
         self._renewed_at = time.monotonic()
 

@@ -223,13 +223,15 @@ class Model(msgspec.Struct, frozen=True):
 class InitialState(msgspec.Struct, frozen=True):
     """A full-state backup of `Job.start_step`, whose state digest is `digest`.
 
-    Each part is a set of safetensors files with the tensor names and shapes of the model.
+    Each part is a set of safetensors files with the tensor names and shapes of the model. The
+    first step starts at `gradient_exponent`.
     """
 
     weights: tuple[InputFile, ...]
     first_moment: tuple[InputFile, ...]
     second_moment: tuple[InputFile, ...]
     digest: str
+    gradient_exponent: GradientExponent = 0
 
 
 class Optimizer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -293,12 +295,16 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     stop_position: int | None = None
     mixture: Mixture | None = None
     initial_state: InitialState | None = None
-    start_gradient_exponent: GradientExponent = 0
     skip_steps: tuple[PositiveInt, ...] = ()
     validation: Dataset | None = None
     validate_every: int | None = None
     checkpoint: Checkpoint = Checkpoint()
     resources: Resources = Resources()
+
+    @property
+    def start_gradient_exponent(self) -> int:
+        """The gradient exponent of the first step, unless it continues from another job's store."""
+        return self.initial_state.gradient_exponent if self.initial_state else 0
 
     def get_positions(self, step: int) -> range:
         """Return the positions in the sample order that `step` trains on."""

@@ -2,6 +2,7 @@
 
 from typing import Literal
 
+from soapstone.failpoints import reach_failpoint
 from soapstone.graph.batch import Indices, PassContext
 from soapstone.graph.operator import (
     Accumulator,
@@ -59,10 +60,12 @@ class Embedding(Operator):
             from soapstone.kernels.rowwise.embedding import gather_rows
 
             gather_rows(output, table, get_indices(context), rows.start)
+            reach_failpoint("embedding.output", context=context, values=output)
 
         def run_backward(context: PassContext, gradient: Matrix, sums: Accumulator) -> None:
             from soapstone.kernels.rowwise.embedding import accumulate_rows
 
+            reach_failpoint("embedding.gradient", context=context, values=gradient)
             token_limit = context.block_limit / self._token_block
             context.headroom_mask |= accumulate_rows(
                 sums, gradient, get_indices(context), rows.start, token_limit, self._padding_index

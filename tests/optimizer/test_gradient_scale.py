@@ -1,0 +1,187 @@
+"""Large gradients train at a scale that depends on the job alone."""
+
+import math
+import threading
+from collections import Counter
+
+import numpy as np
+import pytest
+import torch
+import transformers
+from msgspec.structs import replace
+
+from soapstone.failpoints import set_failpoint
+from soapstone.kernels.threadpool.pool import submit_launch
+from soapstone.optimizer.scale import StepScale
+from soapstone.planner.planning import plan_job
+from soapstone.reference import ReferenceTrainer
+from soapstone.spec.errors import GradientOverflowError
+from tests.support import transformers_peer as peer
+from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
+from tests.support.jobs import build_tiny_job
+from tests.support.large_gradients import (
+    LARGE_CONFIG,
+    NON_FINITE_CONFIG,
+    SPIKE_CONFIG,
+    build_padded_job,
+)
+from tests.support.sharding import use_threads
+
+PLANS = [(name, 0) for name in ("data", "fsdp", "pipeline", "tensor")]
+PLANS += [("random", seed) for seed in range(4)]
+
+
+class CountingTrainer(ReferenceTrainer):
+    """Counts the computations of each step."""
+
+    def __init__(self, job):
+        super().__init__(job, 1)
+        self.counts = Counter()
+
+    def compute_gradients(self, step, scale):
+        self.counts[step] += 1
+        return super().compute_gradients(step, scale)
+
+
+def list_exponents(results):
+    return [metrics.gradient_exponent for metrics, _ in results]
+
+
+def corrupt_values(failpoint, value, count=1):
+    """Overwrite one element with `value` in the first `count` unscaled passes at `failpoint`."""
+    remaining = threading.Semaphore(count)
+
+    def handle_pass(context, values):
+        if context.gradient_scale == 1 and remaining.acquire(blocking=False):
+            submit_launch(lambda: values[:1, :1].fill(value) or 0)
+
+    set_failpoint(failpoint, handle_pass)
+
+
+def check_first_gradient(job, directory, dtype=torch.float32):
+    """Compare the first step's loss and gradient with PyTorch's, and return its metrics."""
+    trainer = ReferenceTrainer(job, 1)
+    weights = [state.weights for state in trainer.states]
+    peer.export_tensors(job, trainer.graph, weights, directory / "initial")
+    model = transformers.AutoModelForCausalLM.from_pretrained(directory / "initial", dtype=dtype)
+    loss = peer.compute_peer_loss(model, peer.read_step_samples(job, 1))
+    loss.backward()
+    metrics, _ = trainer.run_step(1)
+    actual = peer.export_tensors(job, trainer.graph, trainer.gradients, directory / "gradients")
+    expected = {name: parameter.grad for name, parameter in model.named_parameters()}
+    assert peer.compute_relative_error(actual, expected) < 1e-4
+    assert metrics.loss == pytest.approx(loss.item(), rel=1e-5)
+    norm = torch.nn.utils.clip_grad_norm_(model.parameters(), 1.0, error_if_nonfinite=True)
+    assert metrics.gradient_norm == pytest.approx(norm.item(), rel=1e-4)
+    return metrics
+
+
+def test_a_huge_gradient_equals_that_of_pytorch(tmp_path):
+    metrics = check_first_gradient(build_padded_job(tmp_path, SPIKE_CONFIG, 1)[0], tmp_path)
+    assert metrics.gradient_norm > 1e15 and metrics.gradient_exponent >= 32
+
+
+def test_a_gradient_that_overflows_only_in_a_large_batch_equals_that_of_pytorch(tmp_path):
+    config = {"num_hidden_layers": 2, "pad_token_id": 0}
+    for batch_size, is_scaled in ((64, False), (8192, True)):
+        directory = tmp_path / str(batch_size)
+        options = {"sequence_length": 2, "token_block": 2**14, "global_batch_size": batch_size}
+        job = build_tiny_job(directory, config=config | {"initializer_range": 0.5}, **options)
+        assert (check_first_gradient(job, directory).gradient_exponent > 0) == is_scaled
+
+
+def test_leading_padding_adds_no_gradient_in_a_model_without_biases(tmp_path):
+    """PyTorch's gradient is NaN here, so the expected one is that of a moderate epsilon."""
+    gradients = []
+    for config in (NON_FINITE_CONFIG, NON_FINITE_CONFIG | {"rms_norm_eps": 1e-9}):
+        job, _ = build_padded_job(tmp_path, config, 1, "llama")
+        trainer = ReferenceTrainer(job, 1)
+        assert not trainer.compute_gradients(1, StepScale()).has_overflow
+        gradients.append(np.concatenate(trainer.gradients))
+    assert np.linalg.norm(gradients[0] - gradients[1]) < 1e-5 * np.linalg.norm(gradients[1])
+    check_first_gradient(job, tmp_path)
+
+
+def test_gradients_that_stay_large_repeat_only_the_first_step(tmp_path):
+    trainer = CountingTrainer(build_tiny_job(tmp_path, config=LARGE_CONFIG, last_step=20))
+    assert list_exponents(map(trainer.run_step, range(1, 21))) == [8] * 20
+    assert list(trainer.counts.values()) == [2] + [1] * 19
+
+
+def test_the_step_after_a_spike_has_the_full_resolution(tmp_path):
+    results = run_reference(build_padded_job(tmp_path / "early", SPIKE_CONFIG, 2)[0])
+    expected = run_reference(build_padded_job(tmp_path / "late", SPIKE_CONFIG, 4)[0])
+    assert list_exponents(results) == [0, 40, 0, 0]
+    assert results[2][0] == expected[2][0]
+
+
+def test_the_exponent_falls_for_the_next_step_without_a_repeat(tmp_path):
+    trainer = CountingTrainer(build_tiny_job(tmp_path))
+    trainer.gradient_exponent = 8
+    assert list_exponents(map(trainer.run_step, (1, 2))) == [8, 0]
+    assert trainer.counts.total() == 2
+
+
+def test_the_losses_have_no_limit(tmp_path):
+    config = {"initializer_range": 1e8, "n_layer": 1, "activation_function": "relu"}
+    job = build_tiny_job(tmp_path, "gpt2", config=config, validation_token_count=300, last_step=1)
+    results = run_reference(job)
+    assert min(results[0][0].loss, results[0][0].validation_loss) > 2**29
+    assert run_engines(job, plan_job(job, build_cluster(2), "tensor")) == results
+
+
+@pytest.mark.parametrize(("strategy", "seed"), PLANS)
+@pytest.mark.parametrize("precision", ["fp32", "bf16"])
+def test_every_plan_takes_the_exponents_of_the_reference(tmp_path, strategy, seed, precision):
+    options = {"precision": precision, "validation_token_count": 100, "validate_every": 2}
+    config = SPIKE_CONFIG | {"num_hidden_layers": 1, "rms_norm_eps": 1e-34}
+    job, _ = build_padded_job(tmp_path, config, 2, global_batch_size=4, last_step=3, **options)
+    expected = run_reference(job)
+    assert max(list_exponents(expected)) >= 16
+    with use_threads(3) if seed == 1 else use_one_cpu():
+        assert run_engines(job, plan_job(job, build_cluster(3), strategy, seed)) == expected
+
+
+@pytest.mark.parametrize("node_count", [0, 1, 2], ids=["reference", "one node", "two nodes"])
+def test_an_overflow_ends_the_computation_when_it_happens(tmp_path, node_count):
+    config = {"initializer_range": 1e6, "n_layer": 1}
+    job = build_tiny_job(tmp_path, "gpt2", config=config, global_batch_size=2048, last_step=1)
+    row_counts = []
+    set_failpoint(
+        "embedding.output",
+        lambda context, values: row_counts.append((context.gradient_scale, len(values))),
+    )
+    if node_count:
+        # The schedule of this plan runs 16 times in a step.
+        plan = plan_job(replace(job, global_batch_size=128), build_cluster(node_count), "pipeline")
+        results = run_engines(job, plan)
+    else:
+        results = run_reference(job)
+    assert list_exponents(results)[0] > 0
+    assert sum(count for scale, count in row_counts if scale == 1) < results[0][0].target_tokens / 2
+
+
+@pytest.mark.parametrize("strategy", [None, "data", "pipeline", "tensor"])
+@pytest.mark.parametrize(
+    ("failpoint", "value"),
+    [
+        ("embedding.gradient", 2.0**30),
+        ("embedding.gradient", math.nan),
+        ("embedding.output", math.nan),
+    ],
+)
+def test_a_false_overflow_changes_no_digest(tmp_path, caplog, strategy, failpoint, value):
+    job = build_tiny_job(tmp_path, last_step=2)
+    expected = run_reference(job)
+    corrupt_values(failpoint, value)
+    if strategy:
+        assert run_engines(job, plan_job(job, build_cluster(3), strategy)) == expected
+    else:
+        assert run_reference(job) == expected
+    assert strategy == "tensor" or "the overflow of step 1 is not confirmed" in caplog.text
+
+
+def test_an_unconfirmed_overflow_that_recurs_stops_the_step(tmp_path):
+    corrupt_values("embedding.gradient", 2.0**30, count=2)
+    with pytest.raises(GradientOverflowError, match=r"step 1: .* model.embed_tokens.weight"):
+        run_reference(build_tiny_job(tmp_path))
