@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from soapstone.failpoints import clear_failpoints, set_failpoint
+from soapstone.failpoints import set_failpoint
 from soapstone.planner.planning import plan_job
 from soapstone.spec.errors import CorruptionError
 from tests.runtime.test_random_strategies import draw_case
@@ -17,12 +17,6 @@ from tests.support.jobs import build_tiny_job
 
 EXPONENT_BIT = 30
 STEP_FAILPOINTS = ("engine.before_passes", "engine.after_passes", "engine.before_update")
-
-
-@pytest.fixture(autouse=True)
-def reset_failpoints():
-    yield
-    clear_failpoints()
 
 
 def flip_once(name, kind=None, *, seed=0, bit=None, **conditions):

@@ -5,7 +5,7 @@ import random
 
 import pytest
 
-from soapstone.failpoints import clear_failpoints, set_failpoint
+from soapstone.failpoints import set_failpoint
 from soapstone.planner.planning import plan_job
 from soapstone.runtime.integrity import recomputation, slices
 from soapstone.spec.errors import CorruptionError, MiscomputationError
@@ -20,8 +20,6 @@ from tests.support.sharding import use_threads
 def recompute_every_pass(monkeypatch):
     monkeypatch.setattr(recomputation, "TIME_FRACTION", 1e9)
     monkeypatch.setattr(recomputation, "MAX_ATTEMPT_COUNT", 1)
-    yield
-    clear_failpoints()
 
 
 def build_case(directory):

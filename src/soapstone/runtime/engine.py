@@ -61,7 +61,8 @@ class Engine:
 
     Fill `states` and call `start`. Then all nodes call `run_step` for each step, for which the
     engine is the `StepBackend`. `work` describes the last step, and `overflow_count` is the number
-    of computations of the current one that overflowed.
+    of computations of the current one that overflowed. `update` has the coefficients of the last
+    update. Whoever stores `states` or `gradients` must verify them afterwards with `chunk_check`.
     """
 
     def __init__(
@@ -156,6 +157,7 @@ class Engine:
     def start(self, step: int, gradient_exponent: int = 0) -> None:
         """Declare that `states` hold the update of `step`, which left `gradient_exponent`."""
         self._gradient_exponent = gradient_exponent
+        self._reach_failpoint("engine.loaded", step)
         self.chunk_check.record_states()
         self._reach_failpoint("engine.started", step)
         self._parameters.exchange.publish_chunks(step, len(self.graph.chunks))

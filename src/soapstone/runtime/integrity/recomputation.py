@@ -27,7 +27,7 @@ from soapstone.runtime.integrity.slices import (
     select_arrays,
 )
 
-TIME_FRACTION = 0.008
+TIME_FRACTION = 0.006
 """The part of the executor thread's CPU time that recomputation takes."""
 
 _SECONDS_PER_ATTEMPT = 0.002

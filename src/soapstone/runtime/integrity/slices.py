@@ -15,7 +15,7 @@ from soapstone.graph.tensor import Tensor
 from soapstone.program.layout import align_size
 from soapstone.runtime.integrity.check import PassArrays
 
-SLICE_SECONDS = 0.0007
+SLICE_SECONDS = 0.0005
 """The intended duration of a slice. Python adds about as much to each (journal/integrity.md)."""
 
 _MIN_ROW_COUNT = 12
