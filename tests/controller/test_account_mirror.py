@@ -3,10 +3,13 @@
 import pytest
 from msgspec.structs import replace
 
+from soapstone.controller import commands
 from soapstone.controller.queue import accounts
 from soapstone.controller.restore.account_mirror import AccountMirror
 from soapstone.protocol.identity import hash_token
 from soapstone.protocol.registry import Account, Limits, Registry
+from tests.simulation.test_restore import finish_job, restore_metadata
+from tests.simulation.test_scenarios import start_job
 from tests.simulation.world import World
 
 TOKEN = "operator token"
@@ -74,6 +77,26 @@ def test_an_old_copy_revives_no_account_and_is_replaced(original):
     original.copy = None
     original.join_node(old_copy)
     assert (original.find_users("bob 2"), original.copy) == ([None], expected)
+
+
+@pytest.mark.parametrize("is_resubmitted", [False, True])
+def test_a_forgotten_deletion_is_repeated_for_that_job_only(is_resubmitted):
+    world = World(seed=1)
+    job_id = start_job(world)
+    backup = {} if is_resubmitted else dict(world.store.entries)
+    finish_job(world, job_id)
+    commands.delete_job(world.coordinator, job_id).flush()
+    world.queue.run_for(1)
+    original = MirroredCluster(world.coordinator.queue.registry, start_seconds=1)
+    original.join_node(None)
+    join = replace(world.coordinator.membership.members["node0"].join, accounts=original.copy)
+    restore_metadata(world, backup)
+    if is_resubmitted:
+        world.checker.check_status = lambda status: None  # The id is now another job's.
+        start_job(world)
+    AccountMirror(world.coordinator, TOKEN).handle_join(join)
+    world.queue.run_for(2)
+    assert world.checker.records[job_id].is_deleted != is_resubmitted
 
 
 def test_a_copy_with_an_invalid_signature_is_ignored(backup, original):

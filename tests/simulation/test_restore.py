@@ -177,6 +177,22 @@ def test_a_job_continues_after_the_loss_of_its_record_or_blobs(world, prefix):
     assert list_stored_steps(world, job_id) == [5, 10, 15, 20, 25, 30]
 
 
+@pytest.mark.parametrize("is_forgotten", [False, True])
+def test_kept_steps_that_no_manifest_describes_are_reported_and_not_deleted(world, is_forgotten):
+    job_id = start_job(world, checkpoint=Checkpoint(keep_every=10))
+    job = world.coordinator.jobs[job_id].job
+    backup = {} if is_forgotten else dict(world.store.entries)
+    finish_job(world, job_id)
+    for agent in world.agents.values():
+        agent.store.disk.manifests.clear()
+    restore_metadata(world, backup)
+    world.queue.run_for(30)
+    assert world.coordinator.restoration.unknown_job_ids == ({job_id} if is_forgotten else set())
+    finish_job(world, world.submit_job(job))
+    assert world.checker.records[job_id].protected_steps[1] == 30
+    assert list_stored_steps(world, job_id) == [10, 20, 30]
+
+
 @pytest.mark.parametrize("seed", range(20))
 def test_repeated_rollbacks_to_any_backup_lose_no_kept_step(seed):
     generator = random.Random(seed)

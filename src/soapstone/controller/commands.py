@@ -172,8 +172,7 @@ def delete_job(coordinator: Coordinator, job_id: str, is_forced: bool = False) -
                 raise InputError(f"job {child_id} still needs step {pin.stored.step} of {job_id}")
         if not is_forced:
             _check_backups(find_job(coordinator, job_id))
-        writer = coordinator.deleted[job_id] = coordinator.jobs.pop(job_id).writer
-        writer.update(is_deleted=True, latest=None, pins=(), plan_id=None)
+        coordinator.delete_job(job_id)
     return coordinator.deleted[job_id]
 
 

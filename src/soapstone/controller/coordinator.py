@@ -27,7 +27,7 @@ from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.record import JobRecord
-from soapstone.protocol.registry import Registry
+from soapstone.protocol.registry import Deletion, Registry
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.cluster import Cluster
 
@@ -94,6 +94,11 @@ class Coordinator:
         self.jobs[record.job_id] = JobMachine(context, self._name, self.jobs.get)
         self.jobs.update(reversed(later))
         self._rotation.wake_job(record.job_id)
+
+    def delete_job(self, job_id: str) -> None:
+        """Replace the record of a job without workers by its tombstone."""
+        writer = self.deleted[job_id] = self.jobs.pop(job_id).writer
+        writer.update(is_deleted=True, latest=None, pins=(), plan_id=None)
 
     def remove_job(self, job_id: str) -> None:
         """Drop the machine or the writer of a job that moves into the archive."""
@@ -199,6 +204,10 @@ class Coordinator:
             return
         self.deleted[job_id].confirm()
         self.deleted[job_id].flush()
+        if self.deleted[job_id].is_idle:
+            record = self.deleted[job_id].desired
+            deletion = Deletion(self.environment.get_unix_time(), job_id, record.submitted_at)
+            self.restoration.add_deletions([deletion])
         if (origin := self.deleted[job_id].desired.origin) is not None:
             self.archive.load_job(origin.job_id)  # It may have a pin to release.
         members = self.membership.members

@@ -54,12 +54,15 @@ def judge_metadata(health: MetadataHealth) -> list[Finding]:
     lost_title = "corrupt values were lost; jobs and accounts are restored from the nodes"
     awaited_title = "restored metadata is not served until these nodes join or are drained"
     unknown_title = "jobs that only the nodes know; submit them with their idempotency keys"
+    protected_title = "pins were lost, so stored steps stay unlisted until their job is deleted"
+    protected = [f"{key} (steps {a} to {b})" for key, (a, b) in health.protected_steps.items()]
     findings = [
         *_report_corrupt_members("metadata", health.corrupt_members),
         *report_items("metadata", "error", lost_title, health.lost_keys),
         *report_items("metadata", "error", awaited_title, health.awaited_nodes),
         *report_items("metadata", "warning", repaired_title, health.repaired_keys),
         *report_items("metadata", "warning", unknown_title, health.unknown_job_ids),
+        *report_items("metadata", "warning", protected_title, protected),
     ]
     if health.has_alarm and not health.corrupt_members:
         message = "etcd's last corruption check failed; its leader's log names the member"

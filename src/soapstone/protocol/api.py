@@ -274,7 +274,7 @@ class MetadataHealth(msgspec.Struct, frozen=True, kw_only=True):
     values of `repaired_keys` were corrected, and those of `lost_keys` could not be. Restored
     metadata is not served before the `awaited_nodes` have reported. Nodes store the jobs
     `unknown_job_ids`, which have neither a record nor a manifest. `has_alarm` is true if etcd's own
-    last corruption check failed.
+    last corruption check failed. `protected_steps` is that of the records, by job id.
     """
 
     corrupt_members: dict[str, str] = {}
@@ -283,6 +283,7 @@ class MetadataHealth(msgspec.Struct, frozen=True, kw_only=True):
     lost_keys: tuple[str, ...] = ()
     awaited_nodes: tuple[str, ...] = ()
     unknown_job_ids: tuple[str, ...] = ()
+    protected_steps: dict[str, tuple[int, int]] = {}
 
 
 class ErrorResponse(msgspec.Struct, frozen=True):

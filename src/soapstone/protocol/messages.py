@@ -244,16 +244,19 @@ class Retain(JobMessage, frozen=True, kw_only=True):
 
     A store ignores this message unless `generation` is its own and `confirmed.key` is at least
     that of its confirmed checkpoint. There is no answer. A generation that `is_recomputing` writes
-    steps up to the confirmed one, and pins each in turn.
+    steps up to the confirmed one, and pins each in turn. `protected_steps` is the record's.
     """
 
     confirmed: Checkpoint
     pinned: tuple[StateKey, ...] = ()
     is_recomputing: bool = False
+    protected_steps: tuple[int, int] | None = None
 
     def is_obsolete(self, key: StateKey) -> bool:
         """Return whether the state `key` is neither confirmed, pinned nor still to be committed."""
         if key == self.confirmed.key or key in self.pinned:
+            return False
+        if self.protected_steps and self.protected_steps[0] <= key.step <= self.protected_steps[1]:
             return False
         if self.is_recomputing and key.generation == self.generation:
             return any(key < other for other in self.pinned if other.generation == key.generation)

@@ -108,7 +108,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     `recomputation` is the current or last one, and `wrong_step` the first committed step that one
     has proved wrong. `participation_id` lists the steps that each node has computed.
     `submission_hash` tells a repeated submission from another with the same idempotency key.
-    `lineage` gains a version whenever the job's `Manifest` changes.
+    `lineage` gains a version whenever the job's `Manifest` changes. A rollback may have lost pins
+    of the inclusive range `protected_steps`, so stores keep whatever they have of it.
     """
 
     job_id: str
@@ -142,6 +143,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     account_id: int | None = None
     submission_hash: str | None = None
     lineage: Lineage = INITIAL_LINEAGE
+    protected_steps: tuple[int, int] | None = None
 
     @property
     def owner(self) -> str:
@@ -175,6 +177,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
             self.is_held,
             self.state if self.state in FINAL_STATES else None,
             self.wrong_step,
+            self.protected_steps,
             self.list_lasting_pins(),
         )
 

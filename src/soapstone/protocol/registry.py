@@ -69,12 +69,21 @@ class Quarantine(msgspec.Struct, frozen=True):
         return f"quarantined: {self.reason}; since its last clean check it has computed {steps}"
 
 
+class Deletion(msgspec.Struct, frozen=True, order=True, array_like=True):
+    """A deleted job. `submitted_at` tells it from one with its id after a loss of the metadata."""
+
+    deleted_at: float
+    job_id: str
+    submitted_at: float
+
+
 class Registry(msgspec.Struct, frozen=True, kw_only=True):
     """`sequence` rises with every write. `usages` are as of `charged_at`, in Unix seconds.
 
     `cluster_id` is that of the first node that joined, and is stored in every node's directory.
     `account_versions` has the version of the last change of each name, also of removed accounts.
     `account_ids` has the version that created each account, unless metadata version 1 stored it.
+    `deleted_jobs` has the last deletions, oldest first.
     """
 
     sequence: int = 0
@@ -87,6 +96,7 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     cluster_id: str | None = None
     account_ids: dict[str, int] = {}
     account_versions: dict[str, int] = {}
+    deleted_jobs: tuple[Deletion, ...] = ()
 
     def get_owner(self, user: str) -> str:
         """Return the `JobRecord.owner` of the jobs of the account that is now named `user`."""

@@ -43,6 +43,11 @@ async def get_metadata_health(active: ActiveController, request: web.Request) ->
         has_alarm=time.monotonic() - store.alarm_seen_at < 1.5 * ETCD_CHECK_SECONDS,
         repaired_keys=tuple(sorted(store.repaired_keys)),
         lost_keys=tuple(sorted(store.lost_keys)),
+        protected_steps={
+            job_id: machine.record.protected_steps
+            for job_id, machine in active.coordinator.jobs.items()
+            if machine.record.protected_steps is not None
+        },
         awaited_nodes=tuple(restoration.list_awaited_nodes()),
         unknown_job_ids=tuple(
             sorted(filter(restoration.is_forgotten, restoration.unknown_job_ids))

@@ -161,7 +161,13 @@ async def get_history(active: ActiveController, request: web.Request) -> object:
 async def list_checkpoints(active: ActiveController, request: web.Request) -> object:
     machine = await find_served_job(active, request)
     record = await read_record(active, machine)
-    return status.list_checkpoints(record, status.count_kept_copies(machine))
+    copy_counts = status.count_kept_copies(machine)
+    if (
+        status.build_job_status(record, machine).copy_count == 0
+        and active.coordinator.membership.is_complete()
+    ):
+        copy_counts[record.step] = 0
+    return status.list_checkpoints(record, copy_counts)
 
 
 async def run_command(active: ActiveController, request: web.Request) -> api.JobStatus:

@@ -5,7 +5,7 @@ from typing import TYPE_CHECKING
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.phases import JobPhase, Restart, get_initial_phase
 from soapstone.controller.replication.backup_schedule import schedule_backup
-from soapstone.controller.restore.manifests import describes_job, is_unknown
+from soapstone.controller.restore.manifests import describes_job, is_unknown, protect_steps
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 
@@ -49,6 +49,8 @@ def adopt_inventory(
     replicas.adopt_checkpoint(inventory.confirmed)
     if machine.record.step > step:
         schedule_backup(machine.writer, machine.job, has_disk=True)
+        if inventory.manifest_version is None:
+            protect_steps(machine.writer, step + 1, machine.record.step)
     record = machine.record
     floor = inventory.store_generation
     if record.wrong_step is not None:

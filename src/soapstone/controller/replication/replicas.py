@@ -115,6 +115,7 @@ class Replicas:
             generation=record.generation,
             confirmed=checkpoint,
             is_recomputing=record.is_recomputing,
+            protected_steps=record.protected_steps,
             pinned=tuple(sorted({pin.stored.checkpoint.key for pin in record.pins})),
         )
         if is_repeat or not _name_same_states(retain, self._retain):

@@ -15,7 +15,8 @@ _SIGNATURE_BYTES = hashlib.sha256().digest_size
 class AccountMirror:
     """The copy is signed with the `operator_token`, which nodes lack, so no node can add a user.
 
-    For each name, the copy with the highest version applies, also if that is a removal.
+    For each name, the copy with the highest version applies, also if that is a removal. The copy
+    also has the last deletions of jobs, of which the stores keep nothing else.
     """
 
     def __init__(self, coordinator: Coordinator, operator_token: str) -> None:
@@ -32,13 +33,14 @@ class AccountMirror:
 
     def handle_join(self, join: Join) -> None:
         """Adopt the changes that only the node of `join` knows, or else bring it up to date."""
-        has_accounts = join.accounts or _get_versions(self._coordinator.queue.registry)
-        if join.accounts == self._signed or not has_accounts:
+        if (join.accounts or self._sign_accounts(Registry())) == self._signed:
             return
         content = (join.accounts or b"")[:-_SIGNATURE_BYTES]
         is_authentic = hmac.compare_digest(self._append_signature(content), join.accounts or b"")
         if is_authentic:
-            self._merge_accounts(decode(content, type=Registry))
+            copy = decode(content, type=Registry)
+            self._merge_accounts(copy)
+            self._coordinator.restoration.add_deletions(copy.deleted_jobs)
         if self._sign_accounts(self._coordinator.queue.registry) == self._signed:
             message = StoreAccounts(accounts=self._signed)
             self._coordinator.environment.send([join.node.name], message)
@@ -67,6 +69,7 @@ class AccountMirror:
             accounts=registry.accounts,
             account_ids=registry.account_ids,
             account_versions=registry.account_versions,
+            deleted_jobs=registry.deleted_jobs,
         )
         return self._append_signature(encode(copy, order="deterministic"))
 

@@ -103,8 +103,16 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
         lineage=merge_lineages(record.lineage, stored.lineage),
         **changes,
     )
+    if stored.protected_steps is not None:
+        protect_steps(writer, *stored.protected_steps)
     if not is_descendant:
         writer.add_version()
+
+
+def protect_steps(writer: RecordWriter, first_step: int, last_step: int) -> None:
+    """Keep the stored states from `first_step` to `last_step`, whose pins no manifest describes."""
+    steps = (first_step, last_step, *(writer.desired.protected_steps or ()))
+    writer.update(protected_steps=(min(steps), max(steps)))
 
 
 def locate_checkpoint(writer: RecordWriter, checkpoint: Checkpoint) -> StoredCheckpoint:

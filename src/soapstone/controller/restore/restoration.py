@@ -1,5 +1,6 @@
 """Waits for the nodes after a rollback of the metadata, and adopts the jobs that it forgot."""
 
+from collections.abc import Iterable
 from math import inf
 from typing import TYPE_CHECKING
 
@@ -7,11 +8,14 @@ from soapstone.controller.job.reconciliation import adopt_inventory
 from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
 from soapstone.protocol.messages import Fence, Inventory
 from soapstone.protocol.record import JobRecord
+from soapstone.protocol.registry import Deletion
 
 if TYPE_CHECKING:
     from soapstone.controller.coordinator import Coordinator
 
 PROBE_GENERATION = 0
+MAX_DELETION_COUNT = 256
+"""Every `Join` carries this many, in 9 KB."""
 
 
 class Restoration:
@@ -27,13 +31,15 @@ class Restoration:
         self._coordinator = coordinator
         self._environment = coordinator.environment
         self._audit_deadline = -inf
+        self._due_deletions: list[Deletion] = []
         self._probe_deadlines: dict[tuple[str, str], float] = {}
 
     @property
     def is_complete(self) -> bool:
         """Whether the metadata has every job and account that the nodes are expected to know."""
         is_auditing = self._environment.get_time() < self._audit_deadline
-        return not (self.is_awaiting_nodes or is_auditing or self._probe_deadlines)
+        is_pending = self._probe_deadlines or self._due_deletions
+        return not (self.is_awaiting_nodes or is_auditing or is_pending)
 
     def list_awaited_nodes(self) -> list[str]:
         """Return the absent nodes, if they are on enough hosts to hide a committed step."""
@@ -51,10 +57,24 @@ class Restoration:
             self.is_awaiting_nodes = False
             self._audit_deadline = now + coordinator.timeouts.startup_seconds
             coordinator.membership.start_timers()
+            self._due_deletions += coordinator.queue.registry.deleted_jobs
+        self._due_deletions = [
+            item for item in self._due_deletions if not self._try_delete_job(item)
+        ]
         if coordinator.archive.is_audited:
             self._audit_deadline = -inf
         deadlines = self._probe_deadlines.items()
         self._probe_deadlines = {key: deadline for key, deadline in deadlines if now < deadline}
+
+    def add_deletions(self, deletions: Iterable[Deletion]) -> None:
+        """Add durable `deletions` to the registry, and repeat those that it has forgotten."""
+        queue = self._coordinator.queue
+        known = set(queue.registry.deleted_jobs)
+        newest = tuple(sorted(known.union(deletions))[-MAX_DELETION_COUNT:])
+        if added := [item for item in newest if item not in known]:
+            queue.update_registry(deleted_jobs=newest)
+            deleted = self._coordinator.deleted
+            self._due_deletions += (item for item in added if item.job_id not in deleted)
 
     def probe_job(self, name: str, job_id: str) -> None:
         """Ask node `name` for its manifest if the metadata lacks `job_id` or its specification."""
@@ -81,12 +101,27 @@ class Restoration:
             machine = coordinator.jobs[job_id]
             with machine.isolate_errors():
                 machine.apply_restart(adopt_inventory(machine, name, inventory))
+            deletions = coordinator.queue.registry.deleted_jobs
+            self._due_deletions += (item for item in deletions if item.job_id == job_id)
 
     def is_forgotten(self, job_id: str) -> bool:
         """Return whether the metadata has no record of `job_id`, which has been probed."""
         coordinator = self._coordinator
         tables = (coordinator.jobs, coordinator.deleted, coordinator.archive.index.entries)
         return all(job_id not in table for table in tables)
+
+    def _try_delete_job(self, deletion: Deletion) -> bool:
+        """Delete the job if it exists. Return False while it is being looked up in the archive."""
+        coordinator = self._coordinator
+        job_id = deletion.job_id
+        if not coordinator.archive.load_job(job_id):
+            return False
+        machine = coordinator.jobs.get(job_id)
+        if machine is not None and machine.record.submitted_at == deletion.submitted_at:
+            machine.restart("cancelled", None)
+            coordinator.delete_job(job_id)
+            machine.writer.flush()
+        return True
 
 
 def _build_submitted_record(stored: JobRecord) -> JobRecord:
