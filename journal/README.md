@@ -40,6 +40,9 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [redo-log](redo-log.md) | Storing gradients between snapshots, against the full state |
 | [recovery](recovery.md) | Where a recovery's time goes, quick repairs, and goodput with a fault every minute |
 | [transport](transport.md) | The TCP transport, congestion control and zero-copy sends |
+| [metadata-integrity](metadata-integrity.md) | Checksums, confirmed reads, and why etcd's own corruption checks cause outages |
+| [restored-metadata](restored-metadata.md) | Manifests on the stores, record lineages, and evidence of a rollback |
+| [concurrent-updates](concurrent-updates.md) | Conditional updates, and account ids |
 | [history-blocks](history-blocks.md) | Keeping job history within etcd's quota; takeovers with many jobs; the planner's timeout |
 | [fault-simulator](fault-simulator.md) | Seeded fault schedules on the real state machines |
 | [fault-testing](fault-testing.md) | The promises checked on real processes, and the bugs found |
