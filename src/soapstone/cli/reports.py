@@ -11,7 +11,11 @@ from soapstone.cli import options
 from soapstone.cli.connection import create_client, open_job
 from soapstone.protocol.api import JobStatus, NodeStatus
 from soapstone.protocol.speed import Speed
-from soapstone.protocol.storage_notes import describe_lost_steps, describe_missing_backups
+from soapstone.protocol.storage_notes import (
+    describe_lost_steps,
+    describe_missing_backups,
+    describe_quarantines,
+)
 from soapstone.spec.cluster_file import format_cluster
 from soapstone.spec.errors import SoapstoneError, warn_user
 from soapstone.spec.units import format_bytes, format_seconds
@@ -146,6 +150,7 @@ def _format_job(status: JobStatus) -> Sequence[str]:
                     _describe_backup(status),
                     describe_missing_backups(status),
                     describe_lost_steps(status),
+                    describe_quarantines(status),
                 ],
             )
         ),
@@ -160,7 +165,11 @@ def _describe_backup(status: JobStatus) -> str | None:
 
 def _format_node(status: NodeStatus) -> Sequence[str]:
     node = status.node
-    connected_state = "draining" if status.is_draining else status.problem or "ready"
+    states = [
+        "" if status.is_connected else "disconnected",
+        "draining" if status.is_connected and status.is_draining else "",
+        status.problem if status.quarantine or not status.is_draining else "",
+    ]
     return (
         node.name,
         node.host,
@@ -171,7 +180,7 @@ def _format_node(status: NodeStatus) -> Sequence[str]:
         f"{format_bytes(status.memory_bytes)} / {format_bytes(node.memory_bytes)}",
         format_bytes(status.free_disk_bytes),
         status.job_id or "",
-        connected_state if status.is_connected else "disconnected",
+        ", ".join(filter(None, states)) or "ready",
     )
 
 

@@ -13,7 +13,7 @@ from soapstone.outputs.step_log import StepLog
 from soapstone.outputs.summary import RunTotals, build_summary
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.checkpoint import HistoryRow
-from soapstone.protocol.storage_notes import describe_missing_backups
+from soapstone.protocol.storage_notes import describe_missing_backups, describe_quarantines
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import Job
 from soapstone.spec.units import format_bytes, format_seconds
@@ -107,6 +107,9 @@ class JobFollower:
             message := describe_missing_backups(status)
         ):
             self._display.show_message(message)
+        is_new = previous is None or status.quarantines.keys() != previous.quarantines.keys()
+        if (is_new or (is_changed and status.is_final)) and status.quarantines:
+            self._display.show_message(describe_quarantines(status))
         self._display.show_position(status.step, status.step_fraction)
         self._status = status
         return status

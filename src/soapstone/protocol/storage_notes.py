@@ -1,4 +1,4 @@
-"""What a job's status says to its user about lost steps and missing backups."""
+"""What a job's status says to its user about lost or suspect steps and missing backups."""
 
 from collections.abc import Sequence
 
@@ -28,3 +28,15 @@ def _format_steps(steps: Sequence[int], total_count: int) -> str:
     if total_count > len(named):
         return f"{text} and {total_count - len(named)} earlier ones (see `status --json`)"
     return text
+
+
+def describe_quarantines(status: JobStatus) -> str:
+    """Return which of the job's steps quarantined nodes have computed, or an empty string."""
+    return "; ".join(
+        f"node {name} is quarantined: {quarantine.reason}. It has computed steps "
+        f"{steps.first_step} to {steps.last_step} since its last clean check; check them with "
+        f"`soapstone verify JOB --from-step {steps.first_step} --to-step {steps.last_step}`"
+        for name, quarantine in status.quarantines.items()
+        for steps in quarantine.suspect_steps
+        if steps.job_id == status.job_id
+    )

@@ -1,0 +1,81 @@
+"""`verify`, `rebuild` and `unquarantine` on the directory of `train`."""
+
+import json
+import os
+
+from tests.support.commands import (
+    get_refusal,
+    read_results,
+    run_command,
+    run_reference,
+    write_job_file,
+)
+
+# The first node has a core that is wrong in step 7, and that a check finds in step 10.
+DEFECTIVE_CORE = """
+from pathlib import Path
+
+from soapstone.failpoints import set_failpoint
+from soapstone.spec.errors import MiscomputationError
+
+marker_path = Path(__file__).with_name("detected")
+is_wrong = False
+
+
+def begin_step(step, node, **_):
+    global is_wrong
+    is_wrong = (step, node) == (7, 0)
+    if (step, node) == (10, 0) and not marker_path.exists():
+        marker_path.touch()
+        raise MiscomputationError("core 0 gave two results")
+
+
+def corrupt_results(arrays, **_):
+    for array in arrays if is_wrong else ():
+        array *= 1.001
+
+
+set_failpoint("engine.before_passes", begin_step)
+set_failpoint("pass.computed", corrupt_results)
+"""
+
+
+def read_status(directory):
+    return json.loads(run_command("status", directory, "--json").stdout)
+
+
+def test_verify_names_the_step_that_a_quarantined_node_miscomputed(tmp_path):
+    job_path = write_job_file(tmp_path, steps=12, checkpoint={"keep_every": 4})
+    output = tmp_path / "output"
+    (tmp_path / "sitecustomize.py").write_text(DEFECTIVE_CORE)
+    python_path = os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")]))
+    train = ("train", job_path, "--nodes", 2, "--strategy", "data", "--output")
+    result = run_command(*train, output, environment={"PYTHONPATH": python_path})
+    assert "quarantined: core 0 gave two results" in result.stdout
+
+    result = run_command("verify", output, "--from-step", 6, "--to-step", 6)
+    assert "steps 5 to 6 were recomputed" in result.stdout
+    message = run_command("verify", output, status=1).stderr
+    assert "the first wrong step is step 7" in message
+    assert f"--resume-from {output} --step 6" in message
+    status = read_status(output)
+    assert (status["state"], status["step"], status["wrong_step"]) == ("failed", 12, 7)
+
+    run_command("unquarantine", *status["quarantines"], "--directory", output)
+    assert read_status(output)["quarantines"] == {}
+    resumed = tmp_path / "resumed"
+    assert "needs an explicit --step" in get_refusal(*train, resumed, "--resume-from", output)
+    run_command(*train, resumed, "--resume-from", output, "--step", 6)
+    assert read_results(resumed) == read_results(run_reference(job_path))[6:]
+
+
+def test_rebuild_restores_the_last_step_of_a_finished_directory(tmp_path):
+    output = tmp_path / "output"
+    run_command("train", write_job_file(tmp_path, steps=6), "--nodes", 1, "--output", output)
+    assert "has lost no chunk" in get_refusal("rebuild", output)
+    for segment in output.glob("state/node*/jobs/*/6-*.segment"):
+        segment.unlink()
+    assert "step 6 is stored again" in run_command("rebuild", output).stdout
+    run_command("export", output, "--output", tmp_path / "model")
+    weights = [path / "model/model.safetensors" for path in (output, tmp_path)]
+    assert weights[0].read_bytes() == weights[1].read_bytes()
