@@ -42,6 +42,9 @@ def resolve_model(
             name and old and old.endswith(f"/{posixpath.normpath(name)}")
         )
 
+    for key, source in sources.items():
+        if is_hub_id(source) and is_same_source(key):  # A deleted directory looks like a hub id.
+            sources[key] = pinned_sources[key]
     if "init_from" in sources and is_same_source("init_from"):
         model = _read_checkpoint_again(sources, file.data.full_hash, pinned)
     else:

@@ -1,8 +1,9 @@
-"""Find the content of a job's tokenizer files, for storing them and for exports."""
+"""Find the content of a job's small files, for storing them and for exports."""
 
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 
+from soapstone.data.files import exists, join_url, read_status, refuse_unreadable_files
 from soapstone.data.locations import get_parent_url
 from soapstone.data.tokenizer import build_bytes_files, prepare_export
 from soapstone.data.tokenizer_files import (
@@ -10,14 +11,39 @@ from soapstone.data.tokenizer_files import (
     CONFIG_NAME,
     Files,
     is_tokenizer_name,
+    read_json_text,
     read_tokenizer_files,
 )
+from soapstone.models.export_layout import GENERATION_CONFIG_NAME
 from soapstone.spec.attachments import decompress_block, list_block_ids, split_files
-from soapstone.spec.errors import SoapstoneError, warn_user
+from soapstone.spec.errors import InputError, SoapstoneError, warn_user
 from soapstone.spec.job import Job
+
+_MAX_GENERATION_CONFIG_BYTES = 1 << 20
 
 BlockReader = Callable[[str], bytes | None]
 """Returns the compressed block with the given id, if it is stored."""
+
+
+@refuse_unreadable_files()
+def read_generation_config(directory: str) -> str | None:
+    """Return the text of the generation config in `directory`, if it has one."""
+    url = join_url(directory, GENERATION_CONFIG_NAME)
+    if not exists(url):
+        return None
+    if (size_bytes := read_status(url).size_bytes) > _MAX_GENERATION_CONFIG_BYTES:
+        raise InputError(
+            f"{url} has {size_bytes} bytes; the limit is {_MAX_GENERATION_CONFIG_BYTES}"
+        )
+    return read_json_text(url)
+
+
+def find_generation_config(job: Job) -> str | None:
+    """Return the job's generation config. A job of metadata version 1 uses that of `init_from`."""
+    if job.model.weights and not job.model.sources:
+        with suppress(InputError):
+            return read_generation_config(get_parent_url(job.model.weights[0].url))
+    return job.model.generation_config
 
 
 def find_source_blocks(job: Job, block_ids: set[str], may_convert: bool = True) -> dict[str, bytes]:

@@ -22,11 +22,11 @@ from soapstone.data.tokenizer_files import (
     CONFIG_NAME,
     TOKENIZER_PATTERNS,
     Files,
-    read_json_text,
     read_tokenizer_files,
     resolve_tokenizer,
 )
 from soapstone.models.architecture import Architecture, parse_architecture
+from soapstone.models.attachments import read_generation_config
 from soapstone.models.export_layout import GENERATION_CONFIG_NAME, WEIGHTS_INDEX_NAME, WEIGHTS_NAME
 from soapstone.models.weights import check_checkpoint
 from soapstone.spec.attachments import hash_block, split_files
@@ -34,7 +34,6 @@ from soapstone.spec.errors import InputError, prefix_errors
 from soapstone.spec.job import Model
 
 _MAX_BLOCK = 512
-_MAX_GENERATION_CONFIG_BYTES = 1 << 20
 
 
 def read_model(
@@ -79,7 +78,7 @@ def freeze_model(sources: dict[str, str], full_hash: bool) -> Model:
     urls = list_weight_urls(sources["init_from"], directory, "model.init_from")
     with refuse_unreadable_files():
         check = choose_check(sum(read_status(url).size_bytes for url in urls), full_hash)
-        generation_config = _read_generation_config(join_url(directory, GENERATION_CONFIG_NAME))
+    generation_config = read_generation_config(directory)
     weights = tuple(freeze_file(url, check).frozen for url in urls)
     check_checkpoint(parse_architecture(config), weights)
     return Model(config, weights, generation_config=generation_config, sources=sources)
@@ -127,16 +126,6 @@ def _read_config(url: str) -> dict[str, Any]:
     config = read_json_object(url)
     parse_architecture(config, url)
     return config
-
-
-def _read_generation_config(url: str) -> str | None:
-    if not exists(url):
-        return None
-    if (size_bytes := read_status(url).size_bytes) > _MAX_GENERATION_CONFIG_BYTES:
-        raise InputError(
-            f"{url} has {size_bytes} bytes; the limit is {_MAX_GENERATION_CONFIG_BYTES}"
-        )
-    return read_json_text(url)
 
 
 def list_weight_urls(source: str, directory: str, key: str) -> list[str]:

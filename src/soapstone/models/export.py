@@ -9,7 +9,7 @@ from typing import Any
 from soapstone.data.tokenizer_files import CONFIG_NAME, Files, write_files
 from soapstone.graph.graph import Graph
 from soapstone.models.architecture import parse_architecture
-from soapstone.models.attachments import collect_tokenizer
+from soapstone.models.attachments import collect_tokenizer, find_generation_config
 from soapstone.models.export_layout import (
     GENERATION_CONFIG_NAME,
     WEIGHTS_INDEX_NAME,
@@ -58,8 +58,8 @@ def write_model(
 def write_small_files(job: Job, directory: Path, tokenizer_files: Files | None) -> None:
     """Write the generation config and `tokenizer_files` (None: read them from their source)."""
     write_files(collect_tokenizer(job) if tokenizer_files is None else tokenizer_files, directory)
-    if job.model.generation_config is not None:
-        (directory / GENERATION_CONFIG_NAME).write_bytes(job.model.generation_config.encode())
+    if (text := find_generation_config(job)) is not None:
+        (directory / GENERATION_CONFIG_NAME).write_bytes(text.encode())
 
 
 def write_tensors(
