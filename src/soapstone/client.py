@@ -273,6 +273,10 @@ class Client:
         query = "?force=true" if is_forced else ""
         self._call("DELETE", _get_job_path(job_id) + query, type(None))
 
+    def get_backup(self, url: str) -> api.BackupDescription:
+        """Have the cluster read the backup at `url`, which only its Unix account can open."""
+        return self._call("GET", f"/backup?url={quote(url, safe='')}", api.BackupDescription)
+
     def list_nodes(self) -> list[api.NodeStatus]:
         """Return every node that has ever joined, by name."""
         return self._call("GET", "/nodes", list[api.NodeStatus])

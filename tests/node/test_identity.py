@@ -45,7 +45,7 @@ def test_only_another_clusters_directory_is_refused(
     )
     refusal = check_cluster(join, cluster_id)
     assert (refusal is None) == is_accepted
-    assert is_accepted or (refusal.is_permanent and "another cluster" in refusal.reason)
+    assert is_accepted or (refusal.is_foreign and "another cluster" in refusal.reason)
 
 
 def test_empty_metadata_takes_the_cluster_id_of_its_first_node():
@@ -54,7 +54,7 @@ def test_empty_metadata_takes_the_cluster_id_of_its_first_node():
         coordinator.handle_join(build_join(name, cluster_id=name))
     assert coordinator.queue.registry.cluster_id == "first"
     foreign = build_join("c", cluster_id="second", has_other_secret=True, job_ids=("job-1",))
-    assert coordinator.check_join(foreign).is_permanent
+    assert coordinator.check_join(foreign).is_foreign
 
 
 @pytest.mark.parametrize(

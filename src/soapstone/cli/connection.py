@@ -29,14 +29,19 @@ def create_client(address: str | None, ca_file: Path | None) -> Client:
 def is_train_directory(reference: str) -> bool:
     """Return whether `reference` is a directory in which `train` has stored a job."""
     directory = OutputDirectory(Path(reference))
-    return directory.job_path.is_file() and directory.state_path.is_dir()
+    with contextlib.suppress(PermissionError):
+        return directory.job_path.is_file() and directory.state_path.is_dir()
+    return False
 
 
 @contextlib.contextmanager
 def open_job(
-    reference: str, address: str | None, ca_file: Path | None
+    reference: str, address: str | None, ca_file: Path | None, is_writing: bool = False
 ) -> Iterator[tuple[Client, str]]:
-    """Yield a client and the job id of `reference`, a job id or the directory of `train`."""
+    """Yield a client and the job id of `reference`, a job id or the directory of `train`.
+
+    Unless the caller `is_writing`, the directory's disk may be full or read-only.
+    """
     if not is_train_directory(reference):
         if os.sep in reference or not reference.startswith(JOB_ID_PREFIX):
             raise InputError(f"{reference!r} is not a job id or a directory of `soapstone train`")
@@ -44,7 +49,7 @@ def open_job(
         return
     if address and address != os.environ.get("SOAPSTONE_ADDRESS"):
         warn_user(f"--address {address} is not used: {reference} is a directory of `train`")
-    with _open_directory(OutputDirectory(Path(reference))) as client:
+    with _open_directory(OutputDirectory(Path(reference)), is_writing) as client:
         statuses = client.list_jobs()
         if not statuses:
             raise InputError(f"{reference}: the directory holds no job")
@@ -52,7 +57,7 @@ def open_job(
 
 
 @contextlib.contextmanager
-def _open_directory(directory: OutputDirectory) -> Iterator[Client]:
+def _open_directory(directory: OutputDirectory, is_writing: bool) -> Iterator[Client]:
     """Use the directory's cluster if it runs, and otherwise start its stores without workers."""
     from soapstone.local.launcher import EmbeddedCluster
     from soapstone.local.scratch import open_for_reading
@@ -61,6 +66,9 @@ def _open_directory(directory: OutputDirectory) -> Iterator[Client]:
         description = json.loads(directory.cluster_path.read_bytes())
         yield Client(description["address"], description["token"])
         return
-    with open_for_reading(directory) as opened, EmbeddedCluster(opened, None) as cluster:
+    with (
+        directory if is_writing else open_for_reading(directory) as opened,
+        EmbeddedCluster(opened, None) as cluster,
+    ):
         cluster.wait_for_nodes()
         yield cluster.create_client()

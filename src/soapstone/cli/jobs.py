@@ -52,7 +52,9 @@ def run_submit(
         )
     planning = options.build_planning(strategy, search_seed, plan_path)
     with contextlib.ExitStack() as stack:
-        with OriginOptions(resume_from, step, address, ca_file).open_origin() as source:
+        with OriginOptions(resume_from, step, address, ca_file).open_origin(
+            is_submission=True
+        ) as source:
             start = None if source is None else (source.job, source.step)
             job, origin = resolve_job(job_path, overrides or (), origin=start), None
             if isinstance(source, Backup):

@@ -7,10 +7,11 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from soapstone.atomic_files import write_atomically
-from soapstone.cli.connection import is_train_directory, open_job
+from soapstone.cli.connection import create_client, is_train_directory, open_job
 from soapstone.data.files import get_absolute_url
-from soapstone.data.roots import is_url
+from soapstone.data.roots import is_url, list_backups
 from soapstone.jobs.backup import Backup, read_backup, read_manifest
+from soapstone.models.export_layout import MANIFEST_NAME
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.export import PinnedStep
 from soapstone.protocol.identity import JOB_ID_PREFIX
@@ -34,12 +35,15 @@ class OriginOptions:
             raise InputError(f"--step {self.step} requires --resume-from")
 
     @contextlib.contextmanager
-    def open_origin(self) -> Iterator[Backup | PinnedStep | None]:
-        """Yield the origin, which stays readable until the context ends, or None without one."""
+    def open_origin(self, is_submission: bool = False) -> Iterator[Backup | PinnedStep | None]:
+        """Yield the origin, which stays readable until the context ends, or None without one.
+
+        For a submission, the cluster reads a backup that only its own Unix account may open.
+        """
         if self.reference is None:
             yield None
-        elif self._is_backup(self.reference):
-            backup = read_backup(self.reference)
+        elif self._is_private(self.reference) or self._is_backup(self.reference):
+            backup = self._read_backup(self.reference, is_submission)
             if self.step not in (None, backup.step):
                 raise InputError(f"--step {self.step}: {self.reference} holds step {backup.step}")
             yield backup
@@ -82,6 +86,29 @@ class OriginOptions:
             return
         if digest != previous.initial_state.digest:
             raise InputError(f"{refusal}, or leave out --resume-from to continue the earlier job")
+
+    def _read_backup(self, reference: str, is_submission: bool) -> Backup:
+        if not self._is_private(reference):
+            return read_backup(reference)
+        path = os.path.realpath(get_absolute_url(reference))
+        if not (is_submission and list_backups(path)):
+            raise InputError(
+                f"--resume-from {reference}: permission denied. Only `submit` can resume from a "
+                "backup that another Unix account's cluster has written"
+            )
+        description = create_client(self.address, self.ca_file).get_backup(path)
+        return Backup(description.job, description.step, description.state)
+
+    @staticmethod
+    def _is_private(reference: str) -> bool:
+        """Return whether `reference` is a directory that this process may not enter."""
+        if is_url(reference) or (reference.startswith(JOB_ID_PREFIX) and os.sep not in reference):
+            return False
+        try:
+            Path(get_absolute_url(reference), MANIFEST_NAME).stat()
+        except OSError as error:
+            return isinstance(error, PermissionError)
+        return False
 
     def _read_digest(self, reference: str, step: int | None) -> str | None:
         """Return the digest of a backup, or of a job's `step` (None: its latest)."""

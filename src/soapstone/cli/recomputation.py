@@ -82,7 +82,7 @@ def run_unquarantine(
         if directory is None:
             client = create_client(address, ca_file)
         elif is_train_directory(directory):
-            client = stack.enter_context(open_job(directory, address, ca_file))[0]
+            client = stack.enter_context(open_job(directory, address, ca_file, is_writing=True))[0]
         else:
             raise InputError(f"--directory {directory}: not a directory of `soapstone train`")
         for name in names:
@@ -104,7 +104,7 @@ def _open_computing_job(
     """
     directory = OutputDirectory(Path(reference))
     is_stopped = is_train_directory(reference) and not directory.is_locked()
-    with open_job(reference, address, ca_file) as (client, job_id):
+    with open_job(reference, address, ca_file, is_writing=True) as (client, job_id):
         if not is_stopped:
             yield client, job_id, None
             return

@@ -10,6 +10,7 @@ from typing import Any
 
 from soapstone.controller.archive.requests import ArchiveRequest
 from soapstone.controller.archive.takeover import add_stored_jobs
+from soapstone.controller.backup_reader import BackupReader
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.environment import (
     HistoryRequest,
@@ -91,6 +92,7 @@ class ActiveController:
             partial(asyncio.to_thread, metadata.store.read_used_fraction)
         )
         self.root_checker = RootChecker(options.data_roots)
+        self.backup_reader = BackupReader(options.data_roots)
         self.admissions = ResumableCalls[Sizing | None]()
         membership = Membership(
             self, options.timeouts, nodes, options.expected_node_count, is_failover

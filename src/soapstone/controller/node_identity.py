@@ -14,11 +14,11 @@ def check_cluster(join: Join, cluster_id: str | None) -> Refusal | None:
     if not (join.job_ids and join.has_other_secret) or join.cluster_id == cluster_id:
         return None
     reason = (
-        f"the directory of node {join.node.name} belongs to another cluster, with the id "
-        f"{join.cluster_id} and another secret. Start the node with an empty --directory; or, if "
-        f"the jobs in it are this cluster's, delete its file {CLUSTER_FILE_NAME}"
+        f"its directory belongs to another cluster, with the id {join.cluster_id} and another "
+        "secret, and is not used. Restart the node with an empty directory; or, if the jobs in it "
+        f"are this cluster's, without its file {CLUSTER_FILE_NAME}"
     )
-    return Refusal(reason=reason, is_permanent=True)
+    return Refusal(reason=reason, is_permanent=False, is_foreign=True)
 
 
 def unify_hosts(join: Join, joins: Iterable[Join]) -> list[Node]:

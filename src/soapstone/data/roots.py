@@ -4,6 +4,7 @@ import os
 import re
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import NamedTuple
 from urllib.parse import unquote
 
 from soapstone.spec.errors import InputError
@@ -15,7 +16,23 @@ _AMBIGUOUS_PATH = re.compile(r"(^|/)\.\.([/;]|$)|\\|%2[ef5]|%5c|[\x00-\x1f]", re
 
 _PROTOCOL = re.compile(r"[a-z][a-z0-9+]*://")
 
+# A job's backup, or the staging directory of one.
+_BACKUP_DIRECTORY = re.compile(r"/(job-[0-9a-f]{12})(?:/\.?)*/(?:step-\d+|\.export-[^/]*)(?=/|$)")
+
 _process_roots: tuple[str, ...] = ()
+
+
+class BackupLocation(NamedTuple):
+    """The directory `BACKUP_URL/JOB_ID/step-N`."""
+
+    url: str
+    job_id: str
+
+
+def list_backups(url: str) -> list[BackupLocation]:
+    """Return the backups that `url` is or lies in, by its spelling alone."""
+    text = unquote(url) if is_url(url) else url
+    return [BackupLocation(text[: m.end()], m[1]) for m in _BACKUP_DIRECTORY.finditer(text)]
 
 
 def is_url(name: str) -> bool:
@@ -33,8 +50,11 @@ def parse_root(text: str) -> str:
     return text
 
 
-def is_under_roots(url: str, roots: Sequence[str]) -> bool:
-    """Return whether `url` is in one of `roots`, after `..` and symbolic links are resolved."""
+def is_under_roots(url: str, roots: Sequence[str], descriptor: int | None = None) -> bool:
+    """Return whether `url`, or its open `descriptor`, is in one of `roots`, with links resolved.
+
+    No link may lead into a backup, because its owner is checked by the spelling of `url`.
+    """
     if is_url(url):
         location = url.partition("?")[0] if url.startswith("http") else url
         if "::" in url or _AMBIGUOUS_PATH.search(unquote(location)):
@@ -42,7 +62,10 @@ def is_under_roots(url: str, roots: Sequence[str]) -> bool:
         return any(_has_prefix(location, root) for root in roots)
     if not url.startswith("/") or "\0" in url:
         return False
-    path = os.path.realpath(url)
+    path = os.path.realpath(url if descriptor is None else f"/proc/self/fd/{descriptor}")
+    for backup in list_backups(path):
+        if backup not in [(os.path.realpath(item.url), item.job_id) for item in list_backups(url)]:
+            return False
     # Likely roots come first, so that another root's hung file system is not touched.
     directories = sorted(
         (root for root in roots if not is_url(root)),
@@ -72,7 +95,7 @@ def check_access(url: str) -> None:
 
 def check_descriptor(descriptor: int, url: str) -> None:
     """Check the file that was opened, because a link may have changed since `check_access`."""
-    if _process_roots and not is_under_roots(f"/proc/self/fd/{descriptor}", _process_roots):
+    if _process_roots and not is_under_roots(url, _process_roots, descriptor):
         raise InputError(describe_refusal(url, _process_roots))
 
 
@@ -83,7 +106,8 @@ def _has_prefix(location: str, root: str) -> bool:
 def describe_refusal(url: str, roots: Sequence[str]) -> str:
     """Return the error message for a `url` that is outside `roots`."""
     listed = ", ".join(roots) or "none; an operator sets them with --data-root"
-    return f"{url!r} is outside the cluster's data_roots ({listed})"
+    suffix = "" if is_url(url) or not roots else ", or is a symbolic link into a job's backup"
+    return f"{url!r} is outside the cluster's data_roots ({listed}){suffix}"
 
 
 def iterate_job_urls(job: Job) -> Iterator[tuple[str, str]]:

@@ -1,5 +1,6 @@
 """Full-state backups: a model directory, the two Adam moments in the same format, and the job."""
 
+import os
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
@@ -13,7 +14,7 @@ from numpy.typing import NDArray
 from soapstone.atomic_files import write_json
 from soapstone.data.files import get_absolute_url, join_url
 from soapstone.data.fingerprints import Check, freeze_file
-from soapstone.data.roots import is_url
+from soapstone.data.roots import is_url, list_backups
 from soapstone.data.tokenizer_files import Files, read_json_text
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.models.architecture import parse_architecture
@@ -39,7 +40,7 @@ PartReader = Callable[[Chunk, str], NDArray[np.float32]]
 class Manifest(msgspec.Struct, frozen=True):
     """The content of `state.json`. It is written last, so it marks a backup as complete.
 
-    The step after `step` starts at `gradient_exponent`.
+    The step after `step` starts at `gradient_exponent`. A node's backup names the job's `user`.
     """
 
     step: int
@@ -47,6 +48,7 @@ class Manifest(msgspec.Struct, frozen=True):
     job: Job
     gradient_exponent: GradientExponent = 0
     version: Literal[1, 2] = 2
+    user: str | None = None
 
 
 class Backup(NamedTuple):
@@ -102,6 +104,8 @@ def read_backup(location: Path | str) -> Backup:
     """Return the backup in a directory or at a URL. Workers check its digest when they load it."""
     directory = get_absolute_url(str(location)).rstrip("/")
     if not is_url(directory):
+        if list_backups(target := os.path.realpath(directory)) and not list_backups(directory):
+            directory = target  # Nodes follow no link into a job's backups.
         complete_interrupted_export(Path(directory))
     manifest = read_manifest(directory)
     files = {

@@ -70,6 +70,14 @@ def complete_interrupted_export(directory: Path) -> None:
             pass
 
 
+def remove_stagings(parent: Path) -> None:
+    """Remove every staging directory in `parent`, also those of writers that are frozen."""
+    for staging in list(parent.glob(f"{_STAGING_PREFIX}*")):
+        if not staging.is_symlink():
+            with suppress(OSError):
+                _remove_staging(staging)
+
+
 def _has_entries(directory: Path) -> bool:
     return directory.is_dir() and any(directory.iterdir())
 
@@ -139,10 +147,14 @@ def _remove_if_unlocked(staging: Path) -> None:
     if not staging.is_symlink() and any(staging.glob(f"{_CONTENT_NAME}*")):
         with _open_lock(staging) as lock:
             if try_lock(lock.fileno(), staging):
-                # If locks are local to each host, the writer fails instead of publishing a part.
-                with suppress(FileNotFoundError):
-                    (staging / _CONTENT_NAME).rename(staging / f"{_CONTENT_NAME}.abandoned")
-                shutil.rmtree(staging)
+                _remove_staging(staging)
+
+
+def _remove_staging(staging: Path) -> None:
+    """A writer that is still alive, as on another host, fails instead of publishing a part."""
+    with suppress(FileNotFoundError):
+        (staging / _CONTENT_NAME).rename(staging / f"{_CONTENT_NAME}.abandoned")
+    shutil.rmtree(staging)
 
 
 def _publish_content(content: Path, directory: Path, check_target: Callable[[Path], None]) -> None:

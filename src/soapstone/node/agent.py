@@ -171,5 +171,6 @@ class _Agent:
         return get_listener_address(listener)[1]
 
     def _report_loss(self, loss: messages.ChunksLost) -> None:
-        if self._session is not None:  # Otherwise the next inventory omits the chunk.
+        """Without a session, the next inventory omits the chunk."""
+        if self._session is not None and self._cluster_file.refusal is None:
             self._session.send_from_thread(loss)

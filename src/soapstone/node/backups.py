@@ -14,6 +14,7 @@ from soapstone.atomic_files import create_directory
 from soapstone.data.files import exists, read_file
 from soapstone.data.roots import check_access, get_process_roots, is_url
 from soapstone.jobs.backup import MANIFEST_NAME, PART_DIRECTORIES, Manifest
+from soapstone.models.publishing import remove_stagings
 from soapstone.node.backup_process import BackupTask, run_backup_process
 from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.errors import refuse_unwritable
@@ -47,6 +48,9 @@ def back_up_state(
         run_backup_process(task, record_progress)
 
     _check_destination(request.url)
+    if not is_url(request.url):
+        record_progress(0)  # A cancelled writer must not remove its successor's files.
+        remove_stagings(Path(request.url).parent)
     if _is_complete(request):
         return
     if not is_url(request.url):

@@ -48,14 +48,17 @@ class Session:
 
     async def run_until_disconnected(self) -> None:
         """Raise OSError when the connection fails, and SoapstoneError at a permanent refusal."""
-        self.channel.send(self.join)
+        join = self.join
+        if self.cluster_file.refusal is not None:
+            join = replace(join, job_ids=(), accounts=None, cluster_id=None)
+        self.channel.send(join)
         welcome = await self._receive_message(JOIN_TIMEOUT_SECONDS)
         if not isinstance(welcome, messages.Welcome):
             raise ConnectionError(f"expected Welcome, received {type(welcome).__name__}")
         logger.info(
             "node %s joined the controller at %s", self.join.node.name, self.channel.peer_host
         )
-        if cluster_id := welcome.cluster_id:
+        if self.cluster_file.refusal is None and (cluster_id := welcome.cluster_id):
             start_daemon("cluster-file", lambda: self.cluster_file.record_join(cluster_id))
         restrict_process(welcome.data_roots)
         self.worker_settings = replace(
@@ -82,18 +85,22 @@ class Session:
         async with asyncio.timeout(timeout_seconds):
             message = await self.channel.receive()
         if isinstance(message, messages.Refusal):
+            if message.is_foreign:
+                self.cluster_file.refusal = message.reason
             error_type = SoapstoneError if message.is_permanent else ConnectionRefusedError
             raise error_type(f"the controller refused node {self.join.node.name}: {message.reason}")
         return message
 
     def _dispatch_message(self, message: messages.ToAgent) -> None:
         match message:
+            case messages.MeasureLinks():
+                self._loop.run_in_executor(None, self._measure_links, message)
+            case _ if self.cluster_file.refusal is not None:
+                pass  # Nothing may read or change another cluster's directory.
             case _ if isinstance(message, messages.ToWorker):
                 self.supervisor.forward_message(message)
             case messages.Ping():
                 self.service.set_controller_time(message.unix_time)
-            case messages.MeasureLinks():
-                self._loop.run_in_executor(None, self._measure_links, message)
             case messages.Retain() | messages.StoreManifest() | messages.StoreAccounts():
                 self.service.submit_request(message, self.send_from_thread)
             case messages.Fence():
@@ -146,7 +153,7 @@ class Session:
                 peak_memory_bytes=self.meter.peak_memory_bytes,
                 free_disk_bytes=disk.free_bytes,
                 store_progress_count=disk.transferred_bytes,
-                store_error=disk.get_error(),
+                store_error=self.cluster_file.refusal or disk.get_error(),
             )
         )
         self.supervisor.enforce_memory_limit(self.join.node.memory_bytes)

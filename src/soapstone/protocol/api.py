@@ -12,7 +12,7 @@ from soapstone.protocol.speed import Speed
 from soapstone.protocol.usage import Usage
 from soapstone.protocol.versions import Versions
 from soapstone.spec.cluster import Cluster, Node
-from soapstone.spec.job import Job
+from soapstone.spec.job import InitialState, Job
 from soapstone.spec.plan import Plan, StrategyName
 
 API_PREFIX = "/api/v1"
@@ -181,6 +181,15 @@ class DrainChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     names: tuple[str, ...]
     is_draining: bool
+
+
+class BackupDescription(msgspec.Struct, frozen=True):
+    """A backup of `job` after `step`, which a node wrote for `user`, if that is known."""
+
+    job: Job
+    step: int
+    state: InitialState
+    user: str | None
 
 
 class DrainBlocker(msgspec.Struct, frozen=True):

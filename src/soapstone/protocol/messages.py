@@ -99,10 +99,14 @@ class Welcome(Message, frozen=True, kw_only=True):
 
 
 class Refusal(Message, frozen=True, kw_only=True):
-    """Rejects a `Join`. The agent exits with `reason` if `is_permanent`, and otherwise retries."""
+    """Rejects a `Join`. The agent exits with `reason` if `is_permanent`, and otherwise retries.
+
+    If its directory `is_foreign`, it joins again without its store, whose error is `reason`.
+    """
 
     reason: str
     is_permanent: bool
+    is_foreign: bool = False
 
 
 class WorkerProgress(msgspec.Struct, frozen=True, kw_only=True):

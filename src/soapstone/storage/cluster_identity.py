@@ -25,10 +25,12 @@ class ClusterIdentity(msgspec.Struct, frozen=True):
 class ClusterFile:
     """The cluster file in `directory`, whose node runs with `secret`.
 
-    Without a valid file, `identity` is a new one.
+    Without a valid file, `identity` is a new one. `refusal` is set once the controller has found
+    that the directory is another cluster's.
     """
 
     def __init__(self, directory: Path, secret: str) -> None:
+        self.refusal: str | None = None
         self._path = directory / CLUSTER_FILE_NAME
         self._secret_hash = hmac.digest(secret.encode(), b"node directory", "sha256").hex()
         self._stored: ClusterIdentity | None = None

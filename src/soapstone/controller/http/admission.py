@@ -7,6 +7,7 @@ import msgspec
 from soapstone.controller.active import ActiveController
 from soapstone.controller.commands import check_specification
 from soapstone.controller.environment import PlanFailure, SizingRequest
+from soapstone.controller.http.backup_access import check_backup_owners
 from soapstone.controller.queue import accounts
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import compress_value
@@ -53,6 +54,8 @@ async def _check_job(
     is_operator = accounts.is_operator(coordinator.queue.registry, user)
     if roots or not is_operator:
         await active.root_checker.check_job(specification.job, user)
+    if not is_operator:
+        await check_backup_owners(active, specification.job, user)
     if membership.known and not is_operator:
         await active.wait_until(membership.has_started)
     if not membership.known or not membership.has_started():

@@ -12,6 +12,7 @@ from soapstone.controller.commands import UnknownJobError
 from soapstone.controller.dashboard import routes as dashboard
 from soapstone.controller.election import Controller
 from soapstone.controller.http.authorization import authorize_request
+from soapstone.controller.http.backup_access import BACKUP_ROUTES
 from soapstone.controller.http.listing_routes import LISTING_ROUTES
 from soapstone.controller.http.metadata_routes import METADATA_ROUTES, wait_for_restoration
 from soapstone.controller.http.queue_routes import QUEUE_ROUTES
@@ -44,6 +45,7 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
     application.router.add_get(api.API_PREFIX + "/controller", describe_controller)
     for method, path, handler in (
         *ROUTES,
+        *BACKUP_ROUTES,
         *LISTING_ROUTES,
         *METADATA_ROUTES,
         *QUEUE_ROUTES,

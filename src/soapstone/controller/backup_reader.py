@@ -1,0 +1,58 @@
+"""Reads the manifests of backups in other processes, because a path can hang."""
+
+import asyncio
+import sys
+from asyncio.subprocess import PIPE
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import suppress
+
+import msgspec
+
+from soapstone.controller.root_checker import PATH_TIMEOUT_SECONDS
+from soapstone.controller.shared_calls import ResumableCalls, start_shared_task
+from soapstone.protocol.api import BackupDescription
+from soapstone.spec.errors import InputError
+
+COMMAND = (sys.executable, "-P", "-m", "soapstone.jobs.backup_process")
+MAX_PROCESSES_PER_USER = 4
+TIMEOUT_SECONDS = 3 * PATH_TIMEOUT_SECONDS
+
+
+class BackupReader:
+    """A process counts against its user's limit until it has exited."""
+
+    def __init__(self, roots: Sequence[str]) -> None:
+        self.requests = ResumableCalls[BackupDescription]()
+        self._roots = roots
+        self._slots = defaultdict[str, asyncio.Semaphore](
+            lambda: asyncio.Semaphore(MAX_PROCESSES_PER_USER)
+        )
+
+    async def describe_backup(self, url: str, user: str) -> BackupDescription:
+        """Return the backup at `url`, or raise InputError."""
+        try:
+            async with asyncio.timeout(TIMEOUT_SECONDS):
+                output = await self._run_process(url, self._slots[user])
+        except TimeoutError:
+            raise InputError(
+                f"the controller could not read {url!r} within {TIMEOUT_SECONDS:g} s"
+            ) from None
+        result: BackupDescription | str = msgspec.json.decode(output, type=BackupDescription | str)
+        if isinstance(result, str):
+            raise InputError(result)
+        return result
+
+    async def _run_process(self, url: str, slots: asyncio.Semaphore) -> bytes:
+        await slots.acquire()
+        try:
+            process = await asyncio.create_subprocess_exec(*COMMAND, stdin=PIPE, stdout=PIPE)
+        except BaseException:
+            slots.release()
+            raise
+        start_shared_task(process.wait()).add_done_callback(lambda _: slots.release())
+        try:
+            return (await process.communicate(msgspec.json.encode((self._roots, url))))[0]
+        finally:
+            with suppress(ProcessLookupError):
+                process.kill()

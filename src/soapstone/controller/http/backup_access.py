@@ -1,0 +1,59 @@
+"""Lets only a backup's owner use it. The cluster's own Unix account can read everyone's."""
+
+from aiohttp import web
+
+from soapstone.controller.active import ActiveController
+from soapstone.controller.commands import UnknownJobError
+from soapstone.controller.http.authorization import authenticate_user, check_owner
+from soapstone.controller.queue import accounts
+from soapstone.data.roots import BackupLocation, describe_refusal, iterate_job_urls, list_backups
+from soapstone.protocol.api import BackupDescription
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Job
+
+
+async def check_backup_owners(active: ActiveController, job: Job, user: str) -> None:
+    """Refuse `user`, who is no operator, if a file of `job` is in another user's backup."""
+    keys = {backup: key for key, url in iterate_job_urls(job) for backup in list_backups(url)}
+    for backup, key in keys.items():
+        await _check_backup_owner(active, backup, key, user)
+
+
+async def get_backup(active: ActiveController, request: web.Request) -> BackupDescription:
+    """Describe the backup at `url` for a user whose own Unix account cannot read it."""
+    user = await authenticate_user(active, request)
+    url = request.query.get("url", "").rstrip("/")
+    requests = active.backup_reader.requests
+    return await requests.await_result((user, url), lambda: _describe_backup(active, url, user))
+
+
+async def _describe_backup(active: ActiveController, url: str, user: str) -> BackupDescription:
+    backups = list_backups(url)
+    roots = active.options.data_roots
+    if not backups or backups[-1].url != url:
+        raise InputError(f"url {url!r} is not of the form BACKUP_URL/JOB_ID/step-N")
+    if not accounts.is_operator(active.coordinator.queue.registry, user):
+        if not roots:
+            raise InputError(describe_refusal(url, roots))
+        for backup in backups:
+            await _check_backup_owner(active, backup, "--resume-from", user)
+    return await active.backup_reader.describe_backup(url, user)
+
+
+async def _check_backup_owner(
+    active: ActiveController, backup: BackupLocation, key: str, user: str
+) -> None:
+    """The backup of a job that this cluster does not know belongs to the user that it names."""
+    prefix = f"{key}: {backup.url} is another user's backup"
+    advice = "Its owner can share the result of `export --full-state`"
+    try:
+        await check_owner(active, user, backup.job_id)
+    except web.HTTPForbidden as error:
+        raise web.HTTPForbidden(text=f"{prefix}: {error.text}. {advice}") from None
+    except UnknownJobError:
+        owner = (await active.backup_reader.describe_backup(backup.url, user)).user
+        if owner not in (None, user):
+            raise web.HTTPForbidden(text=f"{prefix}: it belongs to {owner}. {advice}") from None
+
+
+BACKUP_ROUTES = (("GET", "/backup", get_backup),)
