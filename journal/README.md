@@ -44,6 +44,8 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [restored-metadata](restored-metadata.md) | Manifests on the stores, record lineages, and evidence of a rollback |
 | [concurrent-updates](concurrent-updates.md) | Conditional updates, and account ids |
 | [history-blocks](history-blocks.md) | Keeping job history within etcd's quota; takeovers with many jobs; the planner's timeout |
+| [blame](blame.md) | Telling a job's faults from a node's; quarantine; exceptions in the controller |
+| [recomputation](recomputation.md) | One durable, preemptible mechanism for `rebuild` and `verify` |
 | [fault-simulator](fault-simulator.md) | Seeded fault schedules on the real state machines |
 | [fault-testing](fault-testing.md) | The promises checked on real processes, and the bugs found |
 | [library-review](library-review.md) | The code against etcd, fsspec and Transformers; tests that depended on timing |
