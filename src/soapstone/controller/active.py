@@ -8,6 +8,8 @@ from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any
 
+from msgspec.structs import replace
+
 from soapstone.controller.archive.requests import ArchiveRequest
 from soapstone.controller.archive.takeover import add_stored_jobs
 from soapstone.controller.backup_reader import BackupReader
@@ -23,11 +25,12 @@ from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.listing import JobListing
 from soapstone.controller.membership import Membership
 from soapstone.controller.metadata.archive import ArchiveStore
+from soapstone.controller.metadata.attachments import AttachmentStore
 from soapstone.controller.metadata.compaction import compact_next_job
 from soapstone.controller.metadata.history import BLOCK_STEPS, pack_block
 from soapstone.controller.metadata.layout import DeposedError, Metadata, Term
 from soapstone.controller.metadata.rollback import clear_rollback, has_rollback
-from soapstone.controller.metadata.store import MAX_OPERATIONS
+from soapstone.controller.metadata.store import MAX_OPERATIONS, MetadataUnavailableError
 from soapstone.controller.metadata.threads import CallKind, MetadataThreads, classify_write
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.estimates import Estimates
@@ -39,8 +42,10 @@ from soapstone.controller.status import is_served
 from soapstone.protocol import messages
 from soapstone.protocol.record import JobRecord, Sizing
 from soapstone.protocol.registry import Registry
+from soapstone.spec.attachments import list_block_ids
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.transport.channel import Channel
+from soapstone.transport.frames import MAX_MESSAGE_BYTES
 from soapstone.transport.outbox import Outbox
 
 logger = logging.getLogger(__name__)
@@ -48,6 +53,7 @@ logger = logging.getLogger(__name__)
 TICK_SECONDS = 0.05
 MIN_ADVANCE_INTERVAL_SECONDS = 0.002
 COMPACTION_SECONDS = 60.0
+BLOCK_DELETION_SECONDS = 3600.0
 PACKING_SECONDS = 2.0
 ARCHIVE_COMPACTION_TIME_FRACTION = 0.1
 USAGE_WRITE_SECONDS = 2.0
@@ -70,6 +76,7 @@ class ActiveController:
         is_failover: bool,
     ) -> None:
         self.metadata = metadata
+        self.attachments = AttachmentStore(metadata, term)
         self.options = options
         self._planners = planners
         self._term = term
@@ -127,6 +134,7 @@ class ActiveController:
         self._start_task(self._store_nodes_forever())
         self._start_task(self._store_registry_forever())
         self._start_task(self._compact_forever())
+        self._start_task(self._delete_unused_blocks_forever())
         self._start_task(self._compact_archive_forever())
         self._start_task(self._pack_history_forever())
         self._start_task(self._pulse_forever())
@@ -206,7 +214,12 @@ class ActiveController:
 
     def send(self, names: Iterable[str], message: messages.ToAgent) -> None:
         channels = [self._channels[name] for name in names if name in self._channels]
-        self._outbox.add_message(channels, message)
+        if isinstance(message, messages.WriteBackup) and (
+            block_ids := list_block_ids(self.coordinator.jobs[message.job_id].job)
+        ):
+            self._start_task(self._send_with_blocks(channels, message, block_ids))
+        else:
+            self._outbox.add_message(channels, message)
 
     def disconnect(self, name: str) -> None:
         logger.warning("node %s disconnected", name)
@@ -386,6 +399,19 @@ class ActiveController:
             await self.wait_until(partial(is_served, machine))
         await self.confirm_registry()
         await self._repeat_call(clear_rollback, self.metadata.store)
+
+    async def _send_with_blocks(
+        self, channels: list[Channel], message: messages.WriteBackup, block_ids: list[str]
+    ) -> None:
+        max_bytes = MAX_MESSAGE_BYTES // 2
+        blocks = await self._repeat_call(self.attachments.read_blocks, block_ids, max_bytes)
+        self._outbox.add_message(channels, replace(message, blocks=blocks))
+
+    async def _delete_unused_blocks_forever(self) -> None:
+        while True:
+            await asyncio.sleep(BLOCK_DELETION_SECONDS)
+            with suppress(MetadataUnavailableError):  # A repetition would shorten the interval.
+                await asyncio.to_thread(self.attachments.delete_unused_blocks)
 
     async def _compact_forever(self) -> None:
         while True:
