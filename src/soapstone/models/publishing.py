@@ -52,6 +52,7 @@ def stage_directory(directory: Path, check_target: Callable[[Path], None]) -> It
         with _open_lock(staging) as lock:
             with suppress(InputError):  # Without flock, no staging is taken for abandoned.
                 try_lock(lock.fileno(), staging)
+            (staging / f"{_CONTENT_NAME}.started").touch()  # It stays when the content is moved.
             content = staging / _CONTENT_NAME
             content.mkdir()
             yield content
