@@ -7,6 +7,7 @@ import sys
 import threading
 import time
 import uuid
+import zlib
 from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -20,6 +21,7 @@ from soapstone.protocol.checkpoint import Address, HistoryRow
 from soapstone.protocol.identity import hash_token
 from soapstone.protocol.record import Origin
 from soapstone.protocol.registry import Account, Limits, Reservation
+from soapstone.spec.attachments import list_block_ids
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import Job
@@ -147,6 +149,11 @@ class Client:
 
         With `origin`, the job starts from that job's kept step, which must be `job.start_step`.
         """
+        if not self._store_attachments(job) and job.start_step == 0:
+            raise InputError(
+                f"model.tokenizer = {job.model.tokenizer!r} has changed or cannot be read since "
+                "the job was resolved; resolve it again"
+            )
         specification = api.Specification(job, api.Planning(strategy, search_seed, plan))
         submission = api.Submission(specification, idempotency_key or uuid.uuid4().hex, origin)
         return self._call("POST", "/jobs", api.JobStatus, submission).job_id
@@ -188,6 +195,7 @@ class Client:
         Raises `UpdateConflictError`, instead of undoing an update that another caller has made
         since this thread last read or wrote the specification.
         """
+        self._store_attachments(specification.job)
         return self._call(
             "PUT", _get_job_path(job_id, "specification"), api.JobStatus, specification
         )
@@ -199,6 +207,10 @@ class Client:
         while True:
             with suppress(UpdateConflictError):
                 return self.update_job(job_id, change(self.get_specification(job_id)))
+
+    def read_attachment_block(self, block_id: str) -> bytes | None:
+        """Return a compressed block of a job's `model.attachments`, or None if it is not stored."""
+        return self._call("GET", _join_path("attachments", block_id), bytes | None)  # type: ignore[arg-type]
 
     def get_plan(self, job_id: str) -> Plan | None:
         """Return the job's current plan, or None before it has one."""
@@ -354,6 +366,18 @@ class Client:
     def list_drains(self) -> dict[str, bool]:
         """Return, for each node that is out of service, whether it can be switched off."""
         return self._call("GET", "/drains", dict[str, bool])
+
+    def _store_attachments(self, job: Job) -> bool:
+        """Upload the blocks that the cluster lacks. Return whether all of them were found."""
+        if not (block_ids := list_block_ids(job)):
+            return True
+        from soapstone.models.attachments import find_source_blocks
+
+        missing_ids = set(self._call("POST", "/attachments/missing", list[str], block_ids))
+        blocks = find_source_blocks(job, missing_ids)
+        for block_id, block in blocks.items():
+            self._call("PUT", _join_path("attachments", block_id), type(None), zlib.compress(block))
+        return len(blocks) == len(missing_ids)
 
     def _call(self, method: str, path: str, response_type: type[T], request: object = None) -> T:
         body = None if request is None else msgspec.json.encode(request)

@@ -115,6 +115,6 @@ def iterate_job_urls(job: Job) -> Iterator[tuple[str, str]]:
     yield from ((key, file.url) for key, file in iterate_input_files(job))
     if job.checkpoint.backup_url is not None:
         yield "checkpoint.backup_url", job.checkpoint.backup_url
-        # Only a backup makes a node read the tokenizer. `bytes` is the built-in one.
-        if job.model.tokenizer not in (None, "bytes"):
+        # Only a backup makes a node read a tokenizer that is neither stored nor built in.
+        if job.model.tokenizer not in (None, "bytes") and not job.model.attachments:
             yield "model.tokenizer", str(job.model.tokenizer)

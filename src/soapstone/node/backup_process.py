@@ -66,7 +66,7 @@ def _write_directory(task: BackupTask, record_progress: Callable[[int], None]) -
 
     with StateReader(request.source, task.secret, task.timeout_seconds) as reader:
         manifest = Manifest(step, request.digest, job, request.gradient_exponent, user=request.user)
-        files = collect_tokenizer(job, may_convert=False)
+        files = collect_tokenizer(job, request.blocks.get, may_convert=False)
         write_backup(manifest, graph, read_part, Path(task.directory), tokenizer_files=files)
 
 

@@ -82,7 +82,7 @@ class PinnedStep:
             directory,
             dtype,
             thread_count=THREAD_COUNT,
-            tokenizer_files=collect_tokenizer(self.job),
+            tokenizer_files=collect_tokenizer(self.job, self._client.read_attachment_block),
         )
 
     def write_backup(self, directory: Path) -> None:
@@ -91,7 +91,7 @@ class PinnedStep:
         self._failure = None
         manifest = Manifest(self.step, self.digest, self.job, self._gradient_exponent)
         graph = build_graph(self.job)
-        files = collect_tokenizer(self.job)
+        files = collect_tokenizer(self.job, self._client.read_attachment_block)
         write_backup(manifest, graph, self._read_part, directory, THREAD_COUNT, files)
 
     def _renew_pin(self, step: int | None) -> None:

@@ -11,6 +11,7 @@ from soapstone.controller.active import ActiveController
 from soapstone.controller.commands import UnknownJobError
 from soapstone.controller.dashboard import routes as dashboard
 from soapstone.controller.election import Controller
+from soapstone.controller.http.attachment_routes import ATTACHMENT_ROUTES
 from soapstone.controller.http.authorization import authorize_request
 from soapstone.controller.http.backup_access import BACKUP_ROUTES
 from soapstone.controller.http.listing_routes import LISTING_ROUTES
@@ -29,7 +30,7 @@ logger = logging.getLogger(__name__)
 
 # Shorter than the client's timeout, so that the client learns why it has to repeat a request.
 RESPONSE_TIMEOUT_SECONDS = 2.5
-JOB_PATHS = ("/jobs", "/jobs/{job_id}/specification")
+JOB_PATHS = ("/jobs", "/jobs/{job_id}/specification", "/attachments/{block_id}")
 
 
 def build_application(controller: Controller, channel_port: int) -> web.Application:
@@ -49,6 +50,7 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
         *LISTING_ROUTES,
         *METADATA_ROUTES,
         *QUEUE_ROUTES,
+        *ATTACHMENT_ROUTES,
         *RECOMPUTATION_ROUTES,
         *dashboard.ROUTES,
     ):

@@ -25,6 +25,7 @@ async def authorize_request(active: ActiveController, request: web.Request, path
     """
     user = await authenticate_user(active, request)
     is_open = request.method == "GET" or (request.method, path) == ("POST", "/jobs")
+    is_open |= path.startswith("/attachments/")  # Storing a job's files is part of submitting it.
     if is_open or accounts.is_operator(active.coordinator.queue.registry, user):
         return
     if "job_id" not in request.match_info or request.match_info.get("command") == "rebuild":
