@@ -8,7 +8,9 @@ from msgspec.structs import replace
 
 from soapstone.data.interleaving import Interleaving
 from soapstone.data.schedule import SampleSchedule
+from soapstone.spec.errors import InputError
 from soapstone.spec.job import EpochOrder, Mixture, MixturePhase, SampleSource
+from soapstone.spec.job_checks import check_job_values
 from tests.support.jobs import build_tiny_job
 from tests.support.sample_order import list_sample_ids
 
@@ -75,3 +77,10 @@ def test_a_late_step_of_a_thousand_sources_needs_no_replay(tmp_path):
 def test_refuses_a_phase_without_a_weight_for_each_source(tmp_path, weights):
     with pytest.raises(ValueError, match="needs 2 weights that are not all 0"):
         build_schedule(tmp_path, [5, 5], (MixturePhase(1, 8, weights),))
+
+
+@pytest.mark.parametrize(("files", "sample_count"), [((1,), 5), ((0,), 0)])
+def test_refuses_a_submitted_mixture_without_files_or_samples(tmp_path, files, sample_count):
+    mixture = Mixture((SampleSource(files, sample_count, EpochOrder(1)),))
+    with pytest.raises(InputError, match=r"mixture\.sources"):
+        check_job_values(replace(build_tiny_job(tmp_path), mixture=mixture))

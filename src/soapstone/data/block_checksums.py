@@ -63,6 +63,16 @@ def read_verified_range(frozen: InputFile, blocks: BlockChecksums, start: int, s
     return content[start - offset : stop - offset]
 
 
+def has_mostly_equal_blocks(first: BlockChecksums, second: BlockChecksums) -> bool:
+    """Return whether more than half of the blocks of two equally divided files are equal."""
+    starts = range(0, len(first.checksums), _CHECKSUM_BYTES)
+    equal_count = sum(
+        first.checksums.startswith(second.checksums[start : start + _CHECKSUM_BYTES], start)
+        for start in starts
+    )
+    return 2 * equal_count > len(starts)
+
+
 def _compute_checksums(content: bytes, block_bytes: int) -> Iterator[bytes]:
     view = memoryview(content)
     for start in range(0, len(view), block_bytes):

@@ -4,6 +4,7 @@ import functools
 from collections import defaultdict, deque
 from collections.abc import Hashable, Sequence
 
+from soapstone.data.block_checksums import has_mostly_equal_blocks
 from soapstone.data.files import refuse_unreadable_files
 from soapstone.data.fingerprints import compute_fingerprint, get_content_hash, has_full_fingerprint
 from soapstone.spec.job import InputFile, TokenFile
@@ -12,7 +13,8 @@ from soapstone.spec.job import InputFile, TokenFile
 def match_files(old_files: Sequence[TokenFile], new_files: Sequence[TokenFile]) -> dict[int, int]:
     """Map indices of `old_files` to distinct indices of `new_files` that have the same tokens.
 
-    Among equal files, the one at the same URL is preferred, and then the earliest.
+    Among equal files, the one at the same URL is preferred, and then the earliest. A file
+    that has no equal one matches its own edited version, if most of the content is the same.
     """
     matches: dict[int, int] = {}
     compute_once = functools.cache(compute_fingerprint)
@@ -33,17 +35,30 @@ def match_files(old_files: Sequence[TokenFile], new_files: Sequence[TokenFile]) 
             return old.fingerprint == compute_once(new.url, new.size_bytes, is_full)
 
     # The first two passes keep the work linear for a corpus of equally large files.
-    for attribute in ("url", "fingerprint", "size_bytes"):
+    for attribute, is_match in (
+        ("url", has_same_samples),
+        ("fingerprint", has_same_samples),
+        ("size_bytes", has_same_samples),
+        ("url", _is_small_edit),
+    ):
         candidates: dict[Hashable, deque[int]] = defaultdict(deque)
         for index in sorted(set(range(len(new_files))) - set(matches.values())):
             candidates[_get_key(new_files[index], attribute)].append(index)
         for index in sorted(set(range(len(old_files))) - set(matches)):
             group = candidates[_get_key(old_files[index], attribute)]
-            same = (n for n in group if has_same_samples(old_files[index], new_files[n]))
+            same = (n for n in group if is_match(old_files[index], new_files[n]))
             if (match := next(same, None)) is not None:
                 matches[index] = match
                 group.remove(match)
     return matches
+
+
+def _is_small_edit(old: TokenFile, new: TokenFile) -> bool:
+    old_blocks = old.file.blocks
+    new_blocks = new.file.blocks
+    if old_blocks and new_blocks and old_blocks.block_bytes == new_blocks.block_bytes:
+        return has_mostly_equal_blocks(old_blocks, new_blocks)
+    return old.file.fingerprint == new.file.fingerprint
 
 
 def _get_key(file: TokenFile, attribute: str) -> Hashable:

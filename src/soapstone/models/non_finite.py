@@ -71,12 +71,14 @@ class PassInspector:
     def _describe_sample(self, context: PassContext, row: int) -> str:
         index = int(context.batch.sample_indices[row])
         if context.training:
+            schedule = SampleSchedule(self._job)
             sample = next(
                 sample
-                for sample in SampleSchedule(self._job).get_step(self._step)
+                for sample in schedule.get_step(self._step)
                 if (sample.epoch_key, sample.index) == (context.batch.epochs[row], index)
             )
-            name = f"sample {index} of epoch {sample.epoch}"
+            ((epoch, logged_index),) = schedule.list_labels([sample])
+            name = f"sample {logged_index} of epoch {epoch}"
         else:
             sample = SampleId(0, 0, index)
             name = f"validation sample {index}"

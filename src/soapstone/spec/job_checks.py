@@ -6,7 +6,7 @@ from typing import Any
 import msgspec
 
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import Dataset, Job
+from soapstone.spec.job import Dataset, Job, Mixture
 from soapstone.spec.job_file import (
     DataTable,
     JobFile,
@@ -36,6 +36,8 @@ def check_job_values(job: Job) -> None:
     _check_dataset("data.", job.data)
     if job.validation is not None:
         _check_dataset("validation.", job.validation)
+    if job.mixture is not None:
+        _check_mixture(job.mixture, len(job.data.files))
     last_positions = job.get_positions(job.last_step)
     if job.start_position < 0 or not last_positions or last_positions.stop >= 2**63:
         raise InputError(
@@ -65,6 +67,17 @@ def _check_dataset(prefix: str, dataset: Dataset) -> None:
     ):
         if not 1 <= (value := getattr(dataset, name)) <= maximum:
             raise InputError(f"{prefix}{name} = {value}: expected a value from 1 to {maximum}")
+
+
+def _check_mixture(mixture: Mixture, file_count: int) -> None:
+    for index, source in enumerate(mixture.sources):
+        key = f"mixture.sources[{index}]"
+        if any(isinstance(file, int) and file >= file_count for file in source.files):
+            raise InputError(f"{key}.files: expected indices below {file_count}")
+        if not source.sample_count and any(phase.weights[index] for phase in mixture.phases):
+            raise InputError(f"{key}: a source with a weight needs sample_count > 0")
+    if not any(source.sample_count for source in mixture.sources):
+        raise InputError("mixture.sources: expected a source with sample_count > 0")
 
 
 def _check_resources(job: Job) -> None:
