@@ -93,7 +93,7 @@ def install_breakpoints(directory: Path, member_name: str):
 
 
 def get_disk_fault_path(node_directory: Path, kind: str) -> Path:
-    """Return the file whose presence makes the disk "full", "failing" or "stuck"."""
+    """Return the file that makes the disk "full", "failing", "unreadable" or "stuck"."""
     return node_directory.with_suffix(f".{kind}")
 
 
@@ -112,11 +112,15 @@ def install_disk_faults(node_directory: Path):
         get_disk_fault_path(node_directory, kind) for kind in ("full", "failing", "stuck")
     )
 
+    unreadable = get_disk_fault_path(node_directory, "unreadable")
+
     def call_disk(original, descriptor, *arguments):
         while stuck.exists():
             time.sleep(10 * POLL_SECONDS)
         if full.exists() and _get_path(descriptor).suffix == ".partial":
             raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+        if original.__name__ == "preadv" and unreadable.exists():
+            raise OSError(errno.EIO, os.strerror(errno.EIO))
         if failing.exists() and original.__name__ in ("fsync", "fdatasync"):
             raise OSError(errno.EIO, os.strerror(errno.EIO))
         return original(descriptor, *arguments)

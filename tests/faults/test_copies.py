@@ -1,0 +1,65 @@
+"""Disks that fail reads, and a directory of another cluster."""
+
+from soapstone.protocol.identity import CLUSTER_FILE_NAME
+from soapstone.storage.cluster_identity import ClusterFile
+from tests.faults import disks
+from tests.support.commands import read_tree
+
+
+def get_problem(scenario, node):
+    statuses = scenario.client.list_nodes()
+    return next(status.problem or "" for status in statuses if status.node.name == node.name)
+
+
+def read_durable_files(node):
+    """A node deletes its partial files when it starts."""
+    return {
+        path: data for path, data in read_tree(node.directory).items() if path.suffix != ".partial"
+    }
+
+
+def wait_for_copies_elsewhere(scenario, node, status):
+    others = [other for other in scenario.cluster.nodes if other is not node]
+    scenario.wait_until(lambda: disks.has_two_copies(others, status.job_id, status.latest))
+
+
+def test_an_unreadable_disk_is_replaced_and_its_copies_are_trimmed_later(create_scenario):
+    scenario = create_scenario(node_count=3)
+    status = scenario.pause_job()
+    node = scenario.cluster.get_member(scenario.find_copies(status)[0].node_name)
+    with scenario.break_disks("unreadable", [node]):
+        scenario.wait_until(lambda: "Input/output error" in get_problem(scenario, node))
+        wait_for_copies_elsewhere(scenario, node, status)
+
+    def has_exactly_two_copies():
+        copies = disks.find_valid_copies(scenario.cluster.nodes, status.job_id, status.latest)
+        return {len(holders) for holders in copies.values()} == {2}
+
+    scenario.wait_until(has_exactly_two_copies)
+    scenario.client.resume_job(status.job_id)
+    scenario.check_promises()
+
+
+def test_a_job_continues_after_read_errors_on_all_holders(create_scenario):
+    scenario = create_scenario(node_count=2)
+    with scenario.break_disks("unreadable", scenario.cluster.nodes):
+        scenario.wait_for_status(lambda status: status.state == "paused" and not status.copy_count)
+    scenario.wait_for_progress()
+    scenario.check_promises()
+
+
+def test_a_directory_of_another_cluster_is_neither_counted_nor_changed(create_scenario):
+    scenario = create_scenario(node_count=3)
+    status = scenario.pause_job()
+    node = scenario.cluster.get_member(scenario.find_copies(status)[0].node_name)
+    with scenario.inject_fault("kill", "agent", node):
+        ClusterFile(node.directory, "another secret").record_join("another-id")
+        files = read_durable_files(node)
+    scenario.wait_until(lambda: "another cluster" in get_problem(scenario, node))
+    wait_for_copies_elsewhere(scenario, node, status)
+    scenario.client.resume_job(status.job_id)
+    scenario.wait_for_progress()
+    assert read_durable_files(node) == files
+    with scenario.inject_fault("kill", "agent", node):
+        (node.directory / CLUSTER_FILE_NAME).unlink()
+    scenario.check_promises()
