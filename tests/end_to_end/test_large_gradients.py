@@ -55,6 +55,11 @@ def test_a_run_from_a_stored_step_keeps_the_exponent(tmp_path):
         origin = ("--resume-from", job_id, "--step", 2)
         session.run("submit", path, *origin, "--wait", "--output", tmp_path / "second")
         session.run("verify", job_id, "--from-step", 3)
+        skip = ("--set", "training.skip_steps=[3]")
+        session.run("update", job_id, *skip, status=2)
+        session.run(
+            "submit", path, *origin, *skip, "--wait", "--output", tmp_path / "second", status=2
+        )
     assert read_results(tmp_path / "second") == read_results(run_reference(path))[2:]
 
 

@@ -97,8 +97,9 @@ def test_only_a_backup_of_the_same_job_replaces_a_backup(job, tmp_path):
     for target in (directory, tmp_path / "link", directory / "optimizer/first_moment"):
         with pytest.raises(InputError, match="backup"):
             write_constant_model(job, target)
-    with pytest.raises(InputError, match="step 1 of another job"):
-        write_constant_backup(replace(job, seed=job.seed + 1), directory)
+    for other_job in (replace(job, seed=job.seed + 1), replace(job, skip_steps=(1,))):
+        with pytest.raises(InputError, match="step 1 of another job"):
+            write_constant_backup(other_job, directory)
     assert read_relative_tree(directory) == expected
 
 

@@ -17,7 +17,8 @@ from soapstone.jobs.compare import format_changes, list_changes
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.api import JobStatus, Planning, Specification
 from soapstone.protocol.record import Origin
-from soapstone.spec.errors import InputError
+from soapstone.protocol.skip_steps import check_skip_steps
+from soapstone.spec.errors import InputError, prefix_errors
 from soapstone.spec.job import Job
 
 
@@ -195,6 +196,9 @@ def _open_output(
         if directory.has_steps() and (previous is None or list_changes(previous, job)):
             changes = f": {format_changes(list_changes(previous, job))}" if previous else ""
             raise InputError(f"--output {output} holds the steps of another job{changes}")
+        if previous is not None and directory.has_steps():
+            with prefix_errors(f"--output {output} holds the steps of another job"):
+                check_skip_steps(previous, job, job.start_step + directory.count_steps())
         write_json(directory.job_path, job)
         yield directory
 

@@ -35,7 +35,10 @@ def check_repetition(submission: Submission, record: JobRecord, job: Job) -> Non
     if (fingerprint, submission.origin) != (compute_job_fingerprint(job), record.origin):
         difference = "another model, data, starting point or training settings"
     elif record.submission_hash not in (None, hash_submission(submission)):
-        difference = "other files, or another tokenizer, name, plan, [resources] or [checkpoint]"
+        difference = (
+            "other files or skip_steps, or another tokenizer, name, plan, [resources] "
+            "or [checkpoint]"
+        )
     else:
         return
     raise InputError(

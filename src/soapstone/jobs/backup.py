@@ -29,6 +29,7 @@ from soapstone.models.export_layout import (
 )
 from soapstone.models.publishing import complete_interrupted_export, stage_directory
 from soapstone.models.weights import check_checkpoint
+from soapstone.protocol.skip_steps import list_skipped_steps
 from soapstone.spec.errors import InputError
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import GradientExponent, InitialState, InputFile, Job
@@ -86,7 +87,8 @@ def write_backup(
 def _check_backup_target(job: Job, directory: Path) -> None:
     if is_backup(directory):
         old = read_manifest(str(directory))
-        if compute_job_fingerprint(old.job) != compute_job_fingerprint(job):
+        has_other_skips = list_skipped_steps(old.job, old.step) != list_skipped_steps(job, old.step)
+        if has_other_skips or compute_job_fingerprint(old.job) != compute_job_fingerprint(job):
             raise InputError(
                 f"{directory} holds a backup of step {old.step} of another job, {old.job.name!r}; "
                 "choose another directory, or remove the backup first"

@@ -13,7 +13,7 @@ from soapstone.spec.job import Job
 
 def list_skipped_steps(job: Job, last_step: int) -> list[int]:
     """Return the steps up to `last_step` that `job` skips."""
-    return [step for step in job.skip_steps if job.start_step < step <= last_step]
+    return sorted({step for step in job.skip_steps if job.start_step < step <= last_step})
 
 
 def check_skip_steps(old: Job, new: Job, committed_step: int) -> None:

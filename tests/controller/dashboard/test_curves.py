@@ -3,8 +3,14 @@
 from statistics import fmean
 
 import pytest
+from msgspec.structs import replace
 
-from soapstone.controller.dashboard.curves import MAX_POINT_COUNT, CurveBuilder
+from soapstone.controller.dashboard.curves import (
+    MAX_POINT_COUNT,
+    CurveBuilder,
+    merge_points,
+    summarize_row,
+)
 from tests.support.history import generate_row
 
 ROWS = [generate_row(step) for step in range(1, 10_001)]
@@ -25,6 +31,14 @@ def test_a_short_history_has_one_point_per_step():
     assert build_points(CurveBuilder(), 0) == []
     points = build_points(CurveBuilder(), MAX_POINT_COUNT)
     assert [point.loss for point in points] == [row.metrics.loss for row in ROWS[:MAX_POINT_COUNT]]
+
+
+def test_the_losses_of_a_point_leave_out_skipped_steps():
+    skipped = summarize_row(replace(ROWS[0], metrics=replace(ROWS[0].metrics, loss=None)))
+    skipped = merge_points(skipped, skipped)
+    assert {skipped.loss, skipped.min_loss, skipped.max_loss} == {None}
+    point = merge_points(skipped, summarize_row(ROWS[2]))
+    assert {point.loss, point.min_loss, point.max_loss} == {ROWS[2].metrics.loss}
 
 
 def test_points_keep_the_mean_the_extremes_and_the_validation_loss():
