@@ -127,13 +127,6 @@ def run_cancel(
     _print_state(create_client(address, ca_file).cancel_job(job_id))
 
 
-def run_rebuild(
-    job_id: options.JobId, address: options.Address = None, ca_file: options.CaFile = None
-) -> None:
-    """Recompute a job's committed step from a kept one, when both copies of a chunk are gone."""
-    _print_state(create_client(address, ca_file).rebuild_job(job_id))
-
-
 def run_delete(
     job_id: options.JobId,
     is_forced: Annotated[

@@ -46,7 +46,7 @@ def run_verify(
             raise
     if status.wrong_step is not None and (to_step is None or status.wrong_step <= to_step):
         raise SoapstoneError((status.reason or "").replace(job_id, reference))
-    result = _get_result(status)
+    result = _get_result(status, "; --from-step can start it from a later kept step")
     print(
         f"{reference}: steps {result.first_step} to {result.matched_step} were recomputed, and "
         "their digests equal the committed ones"
@@ -154,11 +154,15 @@ def _follow_recomputation(
     return status
 
 
-def _get_result(status: JobStatus) -> Recomputation:
+def _get_result(status: JobStatus, start_hint: str = "") -> Recomputation:
+    """Raise the recomputation's error, with `start_hint` if it has computed no step."""
     result = status.recomputation
     assert result is not None
     if result.error is not None:
-        raise SoapstoneError(f"{result.purpose} stopped after step {result.step}: {result.error}")
+        hint = start_hint if result.step < result.first_step else ""
+        raise SoapstoneError(
+            f"{result.purpose} stopped after step {result.step}: {result.error}{hint}"
+        )
     return result
 
 

@@ -267,7 +267,7 @@ class Membership:
         if name not in self.members:
             return "disconnected"
         if name in self.quarantines:
-            return f"quarantined: {self.quarantines[name].reason}"
+            return f"quarantined until `soapstone unquarantine`: {self.quarantines[name].reason}"
         return self.get_problem(name) or ("drained" if name in self.drained else None)
 
     def is_complete(self) -> bool:
