@@ -109,7 +109,7 @@ class WeightExchange:
         self._targets: dict[int, _Target] = {}
         self._published: tuple[int, int] | None = None  # The last (step, chunk) that is ready.
         self._arrived: dict[_PieceKey, tuple[int, WeightCopy]] = {}  # With the values' step.
-        self._checksums: dict[_PieceKey, tuple[int, int]] = {}  # Of owned pieces, with the step.
+        self._checksums: dict[tuple[_PieceKey, bool], tuple[int, int]] = {}
         self._unpublished: list[_Pending] = []
         self._unarrived: dict[_PieceKey, list[_Pending]] = defaultdict(list)
         self._ready: list[_Pending] = []
@@ -145,10 +145,12 @@ class WeightExchange:
         """Copy this node's own pieces, wait for the others' and return the weights."""
         if not fetch.is_complete:
             for piece in self._ownership.get_pieces(fetch.shard).get(self._peers.node, ()):
-                source = self._get_piece(piece.chunk, fetch.shard.region)
+                key = (piece.chunk, fetch.shard.region)
+                source = self._get_piece(*key)
                 target = fetch.matrix[piece.shard_index]
                 if not np.may_share_memory(source, target):
-                    fetch.copies.append(WeightCopy(target, compute_checksum(source)))
+                    checksum = self._get_checksum(fetch.step, key, is_rounded=False)
+                    fetch.copies.append(WeightCopy(target, checksum))
                     target[:] = source
             self._monitor.wait_until(lambda: self.has_arrived(fetch))
             fetch.is_complete = True
@@ -225,7 +227,10 @@ class WeightExchange:
 
     def _send_pieces(self, peer: int, request: WeightRequest) -> None:
         pieces: list[NDArray[Any]] = [self._get_piece(c, request.region) for c in request.chunks]
-        checksums = [self._get_checksum(chunk, request) for chunk in request.chunks]
+        checksums = [
+            self._get_checksum(request.step, (chunk, request.region), request.is_rounded)
+            for chunk in request.chunks
+        ]
         on_sent = None
         if request.is_rounded:
             (piece,), buffer = pieces, self._free_staging.pop()
@@ -239,15 +244,15 @@ class WeightExchange:
         payload = [view for piece in pieces for view in get_byte_views(piece)]
         self._peers.send(peer, WeightData(request.request, checksums), payload, on_sent)
 
-    def _get_checksum(self, chunk: int, request: WeightRequest) -> int:
-        """Return the checksum that the part of `chunk` in `request` has in its destination."""
-        key = (chunk, request.region)
-        if chunk not in self._owned:
+    def _get_checksum(self, step: int, key: _PieceKey, is_rounded: bool) -> int:
+        """Return the checksum that a copy of the piece `key` must have for `step`."""
+        if key[0] not in self._owned:
             return self._arrived[key][1].checksum
-        if key not in self._checksums or self._checksums[key][0] != request.step:
-            checksum = compute_checksum(self._get_piece(*key), is_rounded=request.is_rounded)
-            self._checksums[key] = (request.step, checksum)
-        return self._checksums[key][1]
+        cached_step, checksum = self._checksums.get((key, is_rounded), (None, 0))
+        if cached_step != step:
+            checksum = compute_checksum(self._get_piece(*key), is_rounded=is_rounded)
+            self._checksums[key, is_rounded] = (step, checksum)
+        return checksum
 
     def _release_staging(self, buffer: NDArray[np.uint16]) -> None:
         with self._monitor.lock:
