@@ -7,12 +7,15 @@ import threading
 
 import pytest
 
+from soapstone.controller import commands
 from soapstone.controller.active import ActiveController
 from soapstone.controller.election import Controller
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.controller.options import ControllerOptions
+from soapstone.protocol.api import Specification, Submission
+from tests.simulation.training import build_job
 from tests.support.commands import wait_until
 from tests.support.controllers import SECRET, TIMEOUTS, TOKEN
 
@@ -47,6 +50,33 @@ def test_pulse_continues_while_jobs_are_decoded(controller, metadata, monkeypatc
         ActiveController, "add_jobs", lambda *_: wait_until(has_seen_three_pulses, 30)
     )
     asyncio.run(take_over())
+    assert len(pulses) == 3
+
+
+def test_pulse_continues_while_every_record_write_is_blocked(controller, metadata):
+    may_write = threading.Event()
+    pulses = set()
+
+    def has_seen_three_pulses():
+        pulses.add(metadata.read_leadership().pulse)
+        return len(pulses) == 3
+
+    async def submit_jobs():
+        async with asyncio.timeout(60), asyncio.TaskGroup() as group:
+            task = group.create_task(controller.run())
+            while controller.active is None:
+                await asyncio.sleep(0.01)
+            for index in range(100):
+                submission = Submission(Specification(build_job()), str(index))
+                commands.submit_job(controller.active.coordinator, submission).writer.flush()
+            try:
+                await asyncio.to_thread(wait_until, has_seen_three_pulses, 30)
+            finally:
+                task.cancel()
+                may_write.set()
+
+    metadata.write_record = lambda *_: may_write.wait(60)
+    asyncio.run(submit_jobs())
     assert len(pulses) == 3
 
 

@@ -1,5 +1,6 @@
 """Commands that report on a cluster: `status`, `checkpoints`, `nodes` and `profile`."""
 
+import sys
 import time
 from collections.abc import Iterable, Sequence
 from pathlib import Path
@@ -9,7 +10,8 @@ import typer
 
 from soapstone.cli import options
 from soapstone.cli.connection import create_client, open_job
-from soapstone.protocol.api import JobStatus, NodeStatus
+from soapstone.client import Client
+from soapstone.protocol.api import MAX_ENDED_JOBS, JobStatus, NodeStatus
 from soapstone.protocol.speed import Speed
 from soapstone.protocol.storage_notes import (
     describe_lost_steps,
@@ -25,16 +27,20 @@ def run_status(
     reference: Annotated[
         str | None,
         typer.Argument(
-            metavar="[JOB_ID|DIR]", help="A job's id or `train` directory. Default: all jobs."
+            metavar="[JOB_ID|DIR]", help="A job's id or `train` directory. Default: list the jobs."
         ),
     ] = None,
+    limit: Annotated[
+        int, typer.Option(min=0, help="The number of ended jobs to list.")
+    ] = MAX_ENDED_JOBS,
+    lists_all: Annotated[bool, typer.Option("--all", help="List every ended job.")] = False,
     as_json: options.AsJson = False,
     address: options.Address = None,
     ca_file: options.CaFile = None,
 ) -> None:
-    """Show the state and the committed step of one job, or of all jobs."""
+    """Show the state and the committed step of one job, or of unfinished and recent jobs."""
     if reference is None:
-        statuses = create_client(address, ca_file).list_jobs()
+        statuses = _list_jobs(create_client(address, ca_file), None if lists_all else limit)
     else:
         with open_job(reference, address, ca_file) as (client, job_id):
             statuses = [client.get_status(job_id)]
@@ -122,6 +128,15 @@ def run_profile(
         print(format_cluster(cluster), end="")
     else:
         options.write_output("--output", output, format_cluster(cluster))
+
+
+def _list_jobs(client: Client, limit: int | None) -> list[JobStatus]:
+    statuses = client.list_jobs(limit)
+    if sum(status.is_final for status in statuses) == limit:
+        omitted_count = sum(client.get_summary().job_counts.values()) - len(statuses)
+        if omitted_count > 0:
+            print(f"{omitted_count} older ended jobs are not listed; see --all", file=sys.stderr)
+    return statuses
 
 
 def _print_jobs(statuses: Iterable[JobStatus]) -> None:

@@ -3,7 +3,6 @@
 from collections import Counter
 from collections.abc import Sequence
 from functools import lru_cache
-from heapq import nsmallest
 from itertools import islice
 from operator import itemgetter
 
@@ -124,22 +123,19 @@ class JobListing:
         """Return the totals over all jobs."""
         archive = self._archive
         job_counts = Counter(archive.totals.job_counts)
-        underreplicated = []
+        statuses = []
         for machine in self._coordinator.jobs.values():
             if (record := machine.writer.confirmed) is not None:
                 job_counts[record.state] += 1
-                if record.latest and (item := self.build_status(machine)).is_underreplicated:
-                    underreplicated.append(item)
+                if record.latest is not None:
+                    statuses.append(self.build_status(machine))
         job_ids = archive.redundancy.underreplicated_ids
-        count = len(underreplicated) + len(job_ids)
         entries = map(archive.index.entries.__getitem__, islice(job_ids, MAX_SUMMARIZED_JOBS))
-        underreplicated += map(self.build_status, entries)
+        at_risk = [item for item in statuses if item.is_underreplicated or item.backup_error]
         return api.JobSummary(
             job_counts=job_counts,
-            underreplicated_count=count,
-            underreplicated=nsmallest(
-                MAX_SUMMARIZED_JOBS, underreplicated, key=lambda item: item.copy_count or 0
-            ),
+            underreplicated_count=len(job_ids) + sum(item.is_underreplicated for item in statuses),
+            jobs_at_risk=[*at_risk, *map(self.build_status, entries)][:MAX_SUMMARIZED_JOBS],
             is_counted=archive.is_surveyed,
         )
 

@@ -10,7 +10,7 @@ from soapstone.controller.options import EtcdOptions
 from soapstone.operations.controller_checks import Probe, judge_controllers, probe_controllers
 from soapstone.operations.etcd_checks import check_etcd, judge_metadata
 from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, report_items
-from soapstone.protocol.api import JobStatus, NodeStatus
+from soapstone.protocol.api import JobStatus, JobSummary, NodeStatus
 from soapstone.protocol.checkpoint import Address
 from soapstone.spec.units import format_bytes
 
@@ -32,7 +32,9 @@ def examine_cluster(
         findings += judge_metadata(health)
         if health.awaited_nodes:
             raise ClusterUnavailableError("the controller is waiting for nodes")
-        nodes, jobs = client.list_nodes(), client.list_jobs()
+        nodes = client.list_nodes()
+        summary = client.get_summary()
+        jobs = list({job.job_id: job for job in summary.jobs_at_risk + client.list_jobs()}.values())
     except ClusterUnavailableError as error:
         return [*findings, Finding("nodes", "error", f"nodes and jobs not checked: {error}")]
     listeners = {
@@ -41,7 +43,7 @@ def examine_cluster(
     }
     listeners |= {node.node.name: node.store_address for node in nodes if node.store_address}
     findings += judge_nodes(nodes) + check_ports(listeners)
-    replication = judge_replication(jobs) + judge_kept_steps(jobs)
+    replication = judge_replication(jobs) + judge_kept_steps(jobs) + judge_archive(summary, jobs)
     problems = [finding for finding in replication if finding.level != "ok"]
     return findings + judge_disks(nodes) + (problems or replication)
 
@@ -104,6 +106,16 @@ def judge_kept_steps(jobs: Sequence[JobStatus]) -> list[Finding]:
             if count == copy_count
         ]
         findings += report_items("replication", "error", f"kept steps with {description}", steps)
+    return findings
+
+
+def judge_archive(summary: JobSummary, listed: Sequence[JobStatus]) -> list[Finding]:
+    """Check the copies of the ended jobs that are not among the `listed` ones."""
+    findings = []
+    if (count := summary.underreplicated_count - sum(job.is_underreplicated for job in listed)) > 0:
+        findings.append(Finding("replication", "error", f"{count} more jobs lack copies"))
+    if not summary.is_counted:
+        findings.append(Finding("replication", "warning", "archived jobs' copies not counted yet"))
     return findings
 
 

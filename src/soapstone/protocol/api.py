@@ -123,14 +123,14 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class JobSummary(msgspec.Struct, frozen=True, kw_only=True):
-    """Totals over all jobs. `underreplicated` has up to 100 of `underreplicated_count` jobs.
+    """Totals over all jobs. `jobs_at_risk` has up to 100 that lack copies or whose backup fails.
 
     Unless `is_counted`, the controller is still counting the copies of archived jobs.
     """
 
     job_counts: dict[JobState, int]
     underreplicated_count: int
-    underreplicated: list[JobStatus]
+    jobs_at_risk: list[JobStatus]
     is_counted: bool
 
 

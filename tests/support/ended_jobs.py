@@ -1,0 +1,84 @@
+"""Writes many finished jobs straight into a metadata store and into nodes' chunk stores."""
+
+import time
+from contextlib import ExitStack, closing
+from unittest import mock
+
+from msgspec.msgpack import encode
+from msgspec.structs import replace
+
+from soapstone.controller.metadata.history import get_row_key
+from soapstone.controller.metadata.store import MAX_OPERATIONS, Transaction
+from soapstone.protocol.api import Specification
+from soapstone.protocol.checkpoint import Checkpoint, Shard, StateKey
+from soapstone.protocol.encoding import compress_value
+from soapstone.protocol.identity import derive_job_id, hash_bytes
+from soapstone.protocol.messages import Fence, Retain
+from soapstone.protocol.record import JobRecord, Sizing, StoredCheckpoint
+from soapstone.spec.fingerprint import compute_job_fingerprint
+from soapstone.storage.writer import StateWriter
+from tests.support import stores
+from tests.support.etcd import call_until_available
+from tests.support.history import generate_row
+
+ELEMENT_COUNT = 16
+
+
+def write_finished_jobs(store, node_directories, job, job_count, users=("operator",)):
+    """Store `job_count` finished copies of `job`, outside the archive, and return their ids.
+
+    The state of each is one small chunk, on two of the nodes, which are named after their
+    directories. Without nodes, it has no copy.
+    """
+    states = stores.generate_states({0: ELEMENT_COUNT})
+    row = replace(generate_row(job.last_step), digest=stores.compute_digest(states, job.last_step))
+    checkpoint = Checkpoint(
+        key=StateKey(job.last_step, 1),
+        chunk_count=1,
+        job_hash=compute_job_fingerprint(job),
+        row=row,
+    )
+    specification = compress_value(Specification(job))
+    first_submitted_at = time.time() - job_count
+    job_ids = [derive_job_id(f"ended-{index}") for index in range(job_count)]
+    puts = {}
+    with ExitStack() as stack:
+        stack.enter_context(mock.patch.multiple("os", fsync=int, fdatasync=int))
+        served = [stack.enter_context(closing(stores.ServedStore(d))) for d in node_directories]
+        for index, job_id in enumerate(job_ids):
+            holders = [served[(index + offset) % len(served)] for offset in (0, 1) if served]
+            if holders:
+                _write_state(holders, job_id, checkpoint, states)
+            names = tuple(sorted(holder.name for holder in holders))
+            placement = compress_value((Shard(((0, 1),), names),))
+            record = JobRecord(
+                job_id=job_id,
+                name=f"ended-{index}",
+                submitted_at=first_submitted_at + index,
+                start_step=0,
+                last_step=job.last_step,
+                specification_id=hash_bytes(specification),
+                user=users[index % len(users)],
+                sizing=Sizing(1, 1, 12 * ELEMENT_COUNT, 1.0),
+                generation=2,
+                state="finished",
+                latest=StoredCheckpoint(checkpoint, hash_bytes(placement)),
+            )
+            puts[f"jobs/{job_id}"] = encode(record)
+            puts[get_row_key(job_id, job.last_step)] = encode(row)
+            for blob in (specification, placement):
+                puts[f"blobs/{job_id}/{hash_bytes(blob)}/000000"] = blob
+            if len(puts) > MAX_OPERATIONS - 8 or index == job_count - 1:
+                call_until_available(store.apply, Transaction(puts=puts))
+                puts = {}
+    return job_ids
+
+
+def _write_state(holders, job_id, checkpoint, states):
+    for holder in holders:
+        holder.store.apply_fence(Fence(job_id=job_id, generation=1))
+    addresses = {holder.name: holder.address for holder in holders}
+    with closing(StateWriter(job_id, states, addresses, stores.SECRET, 120, None)) as writer:
+        writer.write_state(checkpoint.key, {}, ())
+    for holder in holders:
+        holder.store.apply_retain(Retain(job_id=job_id, generation=1, confirmed=checkpoint))
