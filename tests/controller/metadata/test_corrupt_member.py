@@ -9,6 +9,7 @@ import pytest
 
 from soapstone.controller.metadata.etcd_scrub import scrub_pages
 from soapstone.controller.metadata.etcd_store import EtcdStore
+from soapstone.controller.metadata.migration import upgrade_store
 from soapstone.controller.metadata.store import Transaction
 from soapstone.local.etcd import list_lagging_members
 from soapstone.operations.etcd_checks import check_etcd
@@ -65,6 +66,29 @@ def test_a_corrupt_member_is_outvoted_and_named(tmp_path, index, pattern):
         cluster.processes[1].kill()
         commit_steps(store, 6, 8)
         check_steps(store, 8)
+
+
+def test_version_1_is_migrated_from_the_majority(tmp_path):
+    with run_cluster(tmp_path) as cluster:
+        store = EtcdStore(cluster.options)
+        values = {"version": b"1", "term": b"term", KEY: b"record-0"}
+        call_until_available(store.apply_stored, Transaction(puts=values))
+        with cluster.stop_members(0):
+            for pattern in (b"record-0", b"/soapstone/version"):
+                assert flip_database_byte(tmp_path / "etcd0", pattern) > 0
+        store = EtcdStore(cluster.options)
+        call_until_available(upgrade_store, store)
+        commit_steps(store, 1, 3)
+        check_steps(store, 3)
+        wait_until(lambda: list(scrub_pages(store)) or store.corrupt_members)
+        assert list(store.corrupt_members) == [cluster.options.endpoints[0]]
+
+
+def test_a_replaced_member_is_used_again(etcd_options):
+    store = EtcdStore(etcd_options)
+    store.exclude_member(store.members[0], "its predecessor was corrupt")
+    list(scrub_pages(store))
+    assert store.corrupt_members == {}
 
 
 def test_the_alarm_of_etcds_own_check_stops_no_write(tmp_path):

@@ -8,6 +8,7 @@ member confirms every read. See journal/metadata-integrity.md.
 import logging
 import math
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Any, TypeVar
@@ -132,7 +133,7 @@ class EtcdStore(ChecksummedStore):
     ) -> tuple[list[Entry], int]:
         """Read from `member`. Raise `MemberError` if other members answer and none agrees."""
         result = member.read_ranges(ranges, uses_log=True)
-        disagreeing = []
+        disagreeing = {}
         for witness in self._list_members():
             if witness is member or self._is_dispensable(witness):
                 continue
@@ -140,12 +141,11 @@ class EtcdStore(ChecksummedStore):
                 other = witness.read_ranges(ranges)
                 if _is_confirmed(member, ranges, result, other):
                     return other.entries, max(result.revision, other.revision)
-                disagreeing.append((witness, other))
+                disagreeing[witness] = other
             self._failed_at[witness] = time.monotonic()
-        for witness, other in disagreeing:
-            for suspect, evidence in find_checksum_failures({member: result, witness: other}):
-                self.exclude_member(suspect, evidence)
-        if names := [w.endpoint for w, _ in disagreeing if w.endpoint not in self.corrupt_members]:
+        for suspect, evidence in find_checksum_failures({member: result} | disagreeing):
+            self.exclude_member(suspect, evidence)
+        if names := [w.endpoint for w in disagreeing if w.endpoint not in self.corrupt_members]:
             raise MemberError(f"its key {ranges[0].start!r} differs from that of {names[0]}")
         return result.entries, result.revision
 
@@ -186,11 +186,17 @@ class EtcdStore(ChecksummedStore):
 
 
 def find_checksum_failures(results: dict[EtcdMember, RangeResult]) -> list[tuple[EtcdMember, str]]:
-    """Return each member whose result has a corrupt entry, with the evidence, unless all do."""
+    """Return each member that alone has a corrupt entry, with the evidence, unless all do.
+
+    Members that agree are not blamed, because values of version 1 have no checksum.
+    """
+    if len(results) < 2:
+        return []
+    counts = Counter(entry for result in results.values() for entry in set(result.entries))
     failures = [
         (member, f"key {key!r} does not match its checksum")
         for member, result in results.items()
-        if (key := find_corrupt_key(result.entries)) is not None
+        if (key := find_corrupt_key([e for e in result.entries if counts[e] == 1])) is not None
     ]
     return failures if len(failures) < len(results) else []
 
