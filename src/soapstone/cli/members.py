@@ -185,7 +185,7 @@ def run_node(
     name: Annotated[str | None, typer.Option(help="Default: the machine's host name.")] = None,
     host: Annotated[
         str | None,
-        typer.Option(metavar="ID", help="Copies go to different hosts. Default: the machine id."),
+        typer.Option(metavar="ID", help="Copies go to different hosts. Default: this machine."),
     ] = None,
     rack: Annotated[
         str | None, typer.Option(metavar="ID", help="Copies go to different racks, if possible.")
