@@ -10,7 +10,7 @@ model, `--strategy data`, `--stall-seconds 4`, one run each. Limits were set on 
 |---|---|---|
 | 2 of 6 nodes limited to 7 descriptors | Job failed after 0.4 s | Next commit after 1.1 s; both nodes excluded |
 | 4 of 6 limited to 12 | Not run | 1.3 s; all four excluded |
-| 2 of 6 limited to 18 | Not run | 2.4 s; avoided by the job only |
+| 2 of 6 limited to 18 | Not run | 2.4 s |
 | 3 of 6 with 100 MiB of spare address space | Job failed after 0.3 s | 1.0 s |
 | 2 of 6 with 4 MiB | Not run | 4.1 s |
 | A token file missing for 20 s, 3 nodes | 2 nodes withheld from everybody | 0 |
@@ -20,7 +20,7 @@ model, `--strategy data`, `--stall-seconds 4`, one run each. Limits were set on 
 
 | Option | Why not |
 |---|---|
-| Decide by the exception's type alone | `MemoryError` is a node's address-space limit or a job's batch. A missing file is one node's mount or everybody's. The row with 18 descriptors shows that even a descriptor limit need not be reported as one. |
+| Decide by the exception's type alone | `MemoryError` is a node's address-space limit or a job's batch. A missing file is one node's mount or everybody's. |
 | Fail once a majority of the nodes, or any fixed number, has had the error | Defective nodes are idle, so a small job is given one after another. Any fixed number fails a healthy job when one rack has a bad setting. |
 | Clear a node when another job commits on it | Under an address-space limit a small job works, and a large healthy one does not. |
 | Exclude for everybody at the first `EMFILE` | A job with 1,000 peers could do that to every node. The exclusion now waits until other nodes have committed the same step. |
@@ -40,6 +40,7 @@ Three details were needed.
   restart its neighbours in turn. So a job can wait while only nodes that it avoids are idle; it tries them
   again when the avoidance expires.
 - **Reads of input files are progress.** A slow `init_from` server was a stall only because nothing counted them.
+  With 2 s for each request, a job now loads for 61 s without a restart.
 
 ## Quarantine
 

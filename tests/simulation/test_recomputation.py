@@ -97,6 +97,15 @@ def test_a_rebuild_ends_when_intact_copies_return(world):
     finish_job(world, job_id)
 
 
+def test_a_cancelled_rebuild_ends_when_intact_copies_return(world):
+    job_id, _ = start_rebuild(world)
+    world.run_command(commands.cancel_job, job_id)
+    world.restart_node("node0")
+    assert wait_for_result(world, job_id).state == "cancelled"
+    world.run_command(commands.resume_job, job_id)
+    finish_job(world, job_id)
+
+
 def test_a_rebuild_of_format_version_1_continues(world):
     job_id = start_job(world, min_step=10)
     replace_nodes(world, job_id)

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Callable, Coroutine, Iterable, Iterator
+from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any
@@ -217,7 +217,8 @@ class ActiveController:
         if isinstance(message, messages.WriteBackup) and (
             block_ids := list_block_ids(self.coordinator.jobs[message.job_id].job)
         ):
-            self._start_task(self._send_with_blocks(channels, message, block_ids))
+            send_message = partial(self._send_with_blocks, channels, message, block_ids)
+            self._start_job_task(message.job_id, send_message)
         else:
             self._outbox.add_message(channels, message)
 
@@ -238,13 +239,13 @@ class ActiveController:
         key = (request.job_id, request.is_background)
         if key in self._plan_tasks:
             self._plan_tasks[key].cancel()
-        self._plan_tasks[key] = self._start_task(self._plan(request))
+        self._plan_tasks[key] = self._start_job_task(request.job_id, partial(self._plan, request))
 
     def request_history(self, request: HistoryRequest) -> None:
-        self._start_task(self._read_history(request))
+        self._start_job_task(request.job_id, partial(self._read_history, request))
 
     def request_rebalance(self, request: RebalanceRequest) -> None:
-        self._start_task(self._rebalance(request))
+        self._start_job_task(request.job_id, partial(self._rebalance, request))
 
     async def _receive_messages(self, name: str, channel: Channel) -> None:
         while True:
@@ -425,9 +426,28 @@ class ActiveController:
             for job_id, job in list(self.coordinator.jobs.items()):
                 step = job.writer.confirmed.step if job.writer.confirmed else 0
                 if (block_count := (step + 1) // BLOCK_STEPS) > block_counts.get(job_id, 0):
-                    while await self._repeat_call(pack_block, self.metadata.store, job_id, step):
-                        pass
+                    await self._run_for_job(job_id, partial(self._pack_history, job_id, step))
                     block_counts[job_id] = block_count
+
+    async def _pack_history(self, job_id: str, step: int) -> None:
+        while await self._repeat_call(pack_block, self.metadata.store, job_id, step):
+            pass
+
+    def _start_job_task(
+        self, job_id: str, work: Callable[[], Awaitable[None]]
+    ) -> asyncio.Task[None]:
+        return self._start_task(self._run_for_job(job_id, work))
+
+    async def _run_for_job(self, job_id: str, work: Callable[[], Awaitable[None]]) -> None:
+        """Let an exception of `work` fail the job `job_id`, instead of ending the term."""
+        try:
+            await work()
+        except DeposedError:
+            raise
+        except Exception:
+            if (job := self.coordinator.jobs.get(job_id)) is not None:
+                with job.isolate_errors():
+                    raise
 
     async def _repeat_call(self, function: Callable[..., Any], *arguments: object) -> Any:
         return await self._threads.repeat_call(CallKind.OTHER, function, *arguments)

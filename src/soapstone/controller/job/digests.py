@@ -31,6 +31,10 @@ class CommittedDigests:
             self._steps = request.steps
             self._digests = {row.metrics.step: row.digest for row in rows}
 
+    def cancel_request(self) -> None:
+        """Ignore the pending answer, and ask again when a digest is needed."""
+        self._request = None
+
     def get_digest(self, step: int) -> str | None:
         """Return the digest of `step`, or None if restored metadata lacks it."""
         return self._digests.get(step)

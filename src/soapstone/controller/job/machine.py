@@ -114,7 +114,7 @@ class JobMachine:
         if self.run is not None:
             self._step_phase()
         self._maintain_stored_steps()
-        if self.is_active and self.record.is_recomputing:
+        if self.record.is_recomputing:
             self.apply_restart(self.recomputer.advance())
         if self.run is None:
             self._step_phase()
@@ -195,6 +195,8 @@ class JobMachine:
             if reason != self._logged_error:
                 logger.exception("job %s: %s", self.record.job_id, reason)
                 self._logged_error = reason
+            self.plans.cancel_requests()
+            self.recomputer.digests.cancel_request()
             if self.is_active:
                 self.fail(reason)
 

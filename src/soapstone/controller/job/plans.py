@@ -229,8 +229,12 @@ class PlanSelector:
         vars(self).pop("current", None)
         self.candidate = None
         self._searched_offer = None
-        self._awaited.clear()
+        self.cancel_requests()
         self.has_declined_growth = False
+
+    def cancel_requests(self) -> None:
+        """Ignore the planner's pending answers, and ask again when a plan is needed."""
+        self._awaited.clear()
 
     def forget_failure(self) -> None:
         """Let the planner try again for a cluster that it has failed on."""

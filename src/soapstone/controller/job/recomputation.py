@@ -111,9 +111,11 @@ class Recomputer:
             for pin in machine.record.pins
             if pin.name == PROGRESS_PIN
         )
+        if not machine.is_active:  # It has stopped since the rebuild began, and stays so.
+            self._update(previous=None)
         restart = self.finish()
         self._writer.update(pins=machine.record.pins + pins)
-        return restart
+        return restart if machine.is_active else None
 
     def handle_step(self, run: Run, step: StoredStep) -> Restart | None:
         """Compare `step` with the history, and keep it if it is equal."""

@@ -58,7 +58,9 @@ class Estimates:
             await asyncio.sleep(DEFERRED_SIZING_INTERVAL_SECONDS)
             while (unsized := admission.find_unsized_job()) is not None:
                 machine, request = unsized
-                admission.handle_sizing(machine, request, await self._planners.size_job(request))
+                with machine.isolate_errors():
+                    result = await self._planners.size_job(request)
+                    admission.handle_sizing(machine, request, result)
 
     async def forecast_starts(self) -> dict[str, float]:
         """Return the starts of waiting jobs that are estimated so far, in Unix seconds by id."""
