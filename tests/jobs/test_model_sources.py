@@ -52,7 +52,7 @@ def remove_new_fields(job):
 @pytest.mark.parametrize("name", ["base", "./base"])
 @pytest.mark.parametrize("convert", [replace, remove_new_fields])
 @pytest.mark.parametrize("pattern", [None, "*", "model.*", "tokenizer.*"])
-@pytest.mark.filterwarnings("ignore:continuing from the stored state")
+@pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
 def test_a_job_resumes_without_its_checkpoint(base, name, convert, pattern):
     job = convert(resolve_fine_tuning(init_from=name))
     if pattern is None:
@@ -63,7 +63,23 @@ def test_a_job_resumes_without_its_checkpoint(base, name, convert, pattern):
         model = resolve_fine_tuning(init_from=name, **options).model
         assert model.sources == {"init_from": str(base)}
         assert (model.weights, model.tokenizer) == (job.model.weights, job.model.tokenizer)
-        assert model.attachments == job.model.attachments
+        assert set(model.attachments) >= set(job.model.attachments)
+
+
+def test_a_job_resumes_without_its_config_file():
+    job = resolve_job(Path("job.toml"))
+    Path("config.json").write_text("{")
+    with pytest.raises(InputError, match="not valid JSON"):
+        resolve_job(Path("job.toml"), previous=job)
+    Path("config.json").unlink()
+    with pytest.warns(InputWarning, match="continuing from the stored state"):
+        assert resolve_job(Path("job.toml"), previous=job).model == job.model
+
+
+def test_jobs_from_different_origins_differ():
+    job = resolve_job(Path("job.toml"))
+    (change,) = list_changes(*(replace(job, origin_digest=digest) for digest in "ab"))
+    assert "--resume-from" in change.key
 
 
 def test_a_version_1_job_exports_its_weights_without_its_tokenizer(base):
@@ -115,6 +131,9 @@ def test_an_output_directory_does_not_hide_a_hub_id(base, monkeypatch, names):
         job = resolve_fine_tuning("model.tokenizer=gpt2", init_from="gpt2")
     resumed = resolve_fine_tuning("model.tokenizer=gpt2", init_from="gpt2", previous=job)
     assert resumed.model == job.model
+    other = replace(job, model=replace(job.model, sources={"init_from": "owner/gpt2"}))
+    with pytest.raises(InputError, match="the hub is down"):
+        resolve_fine_tuning(init_from="gpt2", previous=other)
 
 
 def test_a_rerun_accepts_only_its_own_origin():

@@ -18,7 +18,7 @@ from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.api import JobStatus, Planning, Specification
 from soapstone.protocol.record import Origin
 from soapstone.protocol.skip_steps import check_skip_steps
-from soapstone.spec.errors import InputError, prefix_errors
+from soapstone.spec.errors import InputError, prefix_errors, warn_user
 from soapstone.spec.job import Job
 
 
@@ -62,6 +62,7 @@ def run_submit(
                 job = replace(job, initial_state=source.state)
             elif source is not None:
                 origin = Origin(source.job_id, source.step)
+                job = replace(job, origin_digest=source.digest)
             client = create_client(address, ca_file)
             arguments = {"JOB": job_path, "--plan": plan_path}
             directory = stack.enter_context(_open_output(output, job, arguments))
@@ -76,6 +77,8 @@ def run_submit(
             if source is not None:
                 print(describe_resume(job, source.job), file=sys.stderr)
         print(job_id, flush=True)
+        if idempotency_key and client.get_specification(job_id).planning != planning:
+            warn_user(f"job {job_id} exists, and keeps its planning options; `update` changes them")
         if wait:
             _mirror_job(client, job_id, job, directory, sys.stderr, follow=True, list_steps=False)
 

@@ -12,7 +12,7 @@ from soapstone.spec.job import Job
 
 
 def hash_submission(submission: Submission) -> str:
-    """Return a hash of all that was asked for, except the locations of the files."""
+    """Return a hash of the job and its origin, without the locations of its files."""
     job = submission.specification.job
     values = (
         compute_job_fingerprint(job),
@@ -23,7 +23,6 @@ def hash_submission(submission: Submission) -> str:
         job.skip_steps,
         job.checkpoint,
         job.resources,
-        submission.specification.planning,
         submission.origin,
     )
     return hash_bytes(msgspec.json.encode(values, order="sorted"))
@@ -36,8 +35,7 @@ def check_repetition(submission: Submission, record: JobRecord, job: Job) -> Non
         difference = "another model, data, starting point or training settings"
     elif record.submission_hash not in (None, hash_submission(submission)):
         difference = (
-            "other files or skip_steps, or another tokenizer, name, plan, [resources] "
-            "or [checkpoint]"
+            "other files or skip_steps, or another tokenizer, name, [resources] or [checkpoint]"
         )
     else:
         return

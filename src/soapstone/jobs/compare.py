@@ -66,7 +66,7 @@ def _list_start_changes(old: Job, new: Job) -> list[Change]:
         state = job.initial_state
         return {
             "content of model.init_from": " ".join(hashes),
-            "digest of --resume-from": state and state.digest,
+            "digest of --resume-from": state.digest if state else job.origin_digest,
         }
 
     changes = _compare_values(get_hashes(old), get_hashes(new))

@@ -1,13 +1,17 @@
 """Resolve the `[model]` table, also for a resumed job whose sources have changed or are gone."""
 
+import os
 import posixpath
+from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import asdict, replace
 
+from soapstone.data.files import exists
 from soapstone.data.hub import find_cached_hub_id, is_hub_id
-from soapstone.data.locations import get_parent_url
+from soapstone.data.locations import get_parent_url, locate_file
 from soapstone.data.tokenizer_files import BYTES_TOKENIZER, Files
+from soapstone.models.attachments import find_generation_config, warn_of_unrecorded_tokenizer
 from soapstone.models.config import (
     attach_tokenizer,
     find_tokenizer,
@@ -32,24 +36,21 @@ def resolve_model(
     if pinned is None:
         model = freeze_model(sources, file.data.full_hash)
         return attach_tokenizer(model, *find_tokenizer(model)) if reads_tokenizer else model
-    pinned_sources = get_sources(pinned)
-
-    def is_same_source(key: str) -> bool:
-        """A project directory may have moved, so a relative path is compared as written."""
+    pinned_sources = dict(get_sources(pinned))
+    for key in sources:
         name = getattr(file.model, key)
-        old = pinned_sources.get(key)
-        return old == sources.get(key) or bool(
-            name and old and old.endswith(f"/{posixpath.normpath(name)}")
-        )
-
-    for key, source in sources.items():
-        if is_hub_id(source) and is_same_source(key):  # A deleted directory looks like a hub id.
-            sources[key] = pinned_sources[key]
-    if "init_from" in sources and is_same_source("init_from"):
-        model = _read_checkpoint_again(sources, file.data.full_hash, pinned)
+        if _is_same_path(pinned_sources.get(key, ""), name, directory):
+            # A deleted directory would otherwise be taken for a hub id.
+            sources[key] = locate_file(name, directory)
+            pinned_sources[key] = sources[key]
+    changed_keys = {key for key, _ in sources.items() ^ pinned_sources.items()}
+    if changed_keys <= {"tokenizer"}:
+        model = _read_model_again(sources, file.data.full_hash, pinned)
     else:
         model = freeze_model(sources, file.data.full_hash)
-    if is_same_source("tokenizer") and ("tokenizer" in sources or is_same_source("init_from")):
+    if "tokenizer" not in changed_keys and (
+        "tokenizer" in sources or "init_from" not in changed_keys
+    ):
         return _read_tokenizer_again(model, pinned)
     model = attach_tokenizer(model, *find_tokenizer(model))
     if (model.attachments or model.tokenizer) != (pinned.attachments or pinned.tokenizer):
@@ -70,16 +71,27 @@ def get_sources(model: Model) -> dict[str, str]:
     return {key: find_cached_hub_id(path) or path for key, path in directories.items() if path}
 
 
-def _read_checkpoint_again(sources: dict[str, str], full_hash: bool, pinned: Model) -> Model:
-    if not is_hub_id(sources["init_from"]):
+def _is_same_path(old_source: str, name: str, directory: Path) -> bool:
+    """A project directory may have moved, so a path that is gone is compared as it is written."""
+    if name == BYTES_TOKENIZER or not old_source.startswith("/"):
+        return False
+    has_moved = old_source.endswith(f"/{posixpath.normpath(name)}") and not os.path.lexists(
+        old_source
+    )
+    return has_moved or old_source == locate_file(name, directory)
+
+
+def _read_model_again(sources: dict[str, str], full_hash: bool, pinned: Model) -> Model:
+    model = pinned
+    if not is_hub_id(sources.get("init_from", "")):
         try:
             model = freeze_model(sources, full_hash)
         except InputError as error:
-            warn_user(f"continuing from the stored state, without model.init_from: {error}")
-        else:
-            stored = pinned if pinned.sources else model
-            return replace(model, generation_config=stored.generation_config)
-    return replace(pinned, sources=sources)
+            if "config" in sources and exists(sources["config"]):
+                raise
+            warn_user(f"continuing from the stored state, although {error}")
+    generation_config = find_generation_config(pinned) or model.generation_config
+    return replace(model, sources=sources, generation_config=generation_config)
 
 
 def _read_tokenizer_again(model: Model, pinned: Model) -> Model:
@@ -93,6 +105,11 @@ def _read_tokenizer_again(model: Model, pinned: Model) -> Model:
             files = {}
     if files and pinned.tokenizer is None:
         return attach_tokenizer(model, directory, files)
+    if files and not pinned.attachments:
+        with suppress(InputError):  # Metadata version 1 accepted any tokenizer.
+            model = attach_tokenizer(model, directory, files)
+            warn_of_unrecorded_tokenizer(str(directory))
+            return model
     edited = sorted(dict(hash_files(files).items() - pinned.tokenizer_hashes.items()))
     if edited and pinned.attachments:
         raise InputError(

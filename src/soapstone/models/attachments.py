@@ -17,7 +17,7 @@ from soapstone.data.tokenizer_files import (
 from soapstone.models.export_layout import GENERATION_CONFIG_NAME
 from soapstone.spec.attachments import decompress_block, list_block_ids, split_files
 from soapstone.spec.errors import InputError, SoapstoneError, warn_user
-from soapstone.spec.job import Job
+from soapstone.spec.job import Job, Model
 
 _MAX_GENERATION_CONFIG_BYTES = 1 << 20
 
@@ -38,12 +38,20 @@ def read_generation_config(directory: str) -> str | None:
     return read_json_text(url)
 
 
-def find_generation_config(job: Job) -> str | None:
-    """Return the job's generation config. A job of metadata version 1 uses that of `init_from`."""
-    if job.model.weights and not job.model.sources:
+def find_generation_config(model: Model) -> str | None:
+    """Return the generation config. A job of metadata version 1 uses that of `init_from`."""
+    if model.weights and not model.sources:
         with suppress(InputError):
-            return read_generation_config(get_parent_url(job.model.weights[0].url))
-    return job.model.generation_config
+            return read_generation_config(get_parent_url(model.weights[0].url))
+    return model.generation_config
+
+
+def warn_of_unrecorded_tokenizer(directory: str) -> None:
+    """Report that a job of metadata version 1 takes its tokenizer from `directory`, unverified."""
+    warn_user(
+        "the job was submitted without a copy of its tokenizer, so exports have the present files "
+        f"of {directory}, which may have changed since"
+    )
 
 
 def find_source_blocks(job: Job, block_ids: set[str], may_convert: bool = True) -> dict[str, bytes]:
@@ -112,8 +120,5 @@ def _read_unrecorded_tokenizer(job: Job, directory: str, may_convert: bool) -> F
         files = read_tokenizer_files(directory)
         files = prepare_export(files, job.model.config).files if may_convert else files
     if files:
-        warn_user(
-            "the job was submitted without a copy of its tokenizer, so the export has the present "
-            f"files of {directory}, which may have changed since"
-        )
+        warn_of_unrecorded_tokenizer(directory)
     return {name: content for name, content in files.items() if name != CONFIG_NAME}

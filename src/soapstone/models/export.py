@@ -58,7 +58,7 @@ def write_model(
 def write_small_files(job: Job, directory: Path, tokenizer_files: Files | None) -> None:
     """Write the generation config and `tokenizer_files` (None: read them from their source)."""
     write_files(collect_tokenizer(job) if tokenizer_files is None else tokenizer_files, directory)
-    if (text := find_generation_config(job)) is not None:
+    if (text := find_generation_config(job.model)) is not None:
         (directory / GENERATION_CONFIG_NAME).write_bytes(text.encode())
 
 

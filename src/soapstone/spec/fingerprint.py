@@ -12,7 +12,7 @@ import msgspec
 from soapstone.spec.job import Dataset, InputFile, Job, Model, Optimizer, Segment, TokenFile
 
 _IGNORED_FIELDS: dict[type, set[str]] = {
-    Job: {"name", "checkpoint", "resources", "skip_steps"},
+    Job: {"name", "origin_digest", "checkpoint", "resources", "skip_steps"},
     Model: {"tokenizer", "attachments", "tokenizer_hashes", "generation_config", "sources"},
     Dataset: {"checked_at_ns"},
     InputFile: {"url", "version", "content_hash", "stamp", "blocks"},

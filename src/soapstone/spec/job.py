@@ -276,6 +276,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     The job trains steps `start_step + 1` to `last_step`. Step N takes `global_batch_size`
     positions of the sample order from `start_position + (N - start_step - 1) * global_batch_size`,
     and none from `stop_position` on. Without `mixture`, the order has one source, `data`.
+    `origin_digest` identifies a starting state that another job of the cluster stores.
     `skip_steps` consume their samples and apply no update.
     """
 
@@ -295,6 +296,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     stop_position: int | None = None
     mixture: Mixture | None = None
     initial_state: InitialState | None = None
+    origin_digest: str | None = None
     skip_steps: tuple[PositiveInt, ...] = ()
     validation: Dataset | None = None
     validate_every: int | None = None
