@@ -5,11 +5,11 @@ import errno
 import pytest
 
 from soapstone.runtime.failure_kinds import classify_failure
-from soapstone.spec.errors import DataUnavailableError
+from soapstone.spec.errors import DataUnavailableError, InputError
 
 
-def wrap_error(cause):
-    error = DataUnavailableError("cannot read")
+def wrap_error(cause, error_type=DataUnavailableError):
+    error = error_type("cannot read")
     error.__cause__ = cause
     return error
 
@@ -20,6 +20,8 @@ def wrap_error(cause):
         (OSError(errno.EMFILE, "Too many open files"), "system"),
         (wrap_error(OSError(errno.EMFILE, "Too many open files")), "system"),
         (wrap_error(OSError(errno.ENOENT, "No such file")), "data_unavailable"),
+        (wrap_error(ImportError("s3fs"), InputError), "data_unavailable"),
+        (wrap_error(ValueError("protocol"), InputError), "input"),
         (RuntimeError("can't start new thread"), "system"),
         (OSError(errno.ENOMEM, "Cannot allocate memory"), "allocation"),
         (MemoryError(), "allocation"),

@@ -32,6 +32,8 @@ def classify_failure(error: Exception) -> FailureKind:
             return "system"
         if isinstance(cause, OSError) and cause.errno == errno.ENOMEM:
             return "allocation"
+        if isinstance(cause, ImportError) and isinstance(error, errors.InputError):
+            return "data_unavailable"  # This node lacks the package that reads a URL.
         cause = cause.__cause__ or cause.__context__
     kinds = (kind for base, kind in _FAILURE_KINDS.items() if isinstance(error, base))
     return next(kinds, "internal")
