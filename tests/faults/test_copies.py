@@ -1,9 +1,16 @@
-"""Disks that fail reads, and a directory of another cluster."""
+"""Disks that fail reads, logs that fail replay, and a directory of another cluster."""
+
+import functools
 
 from soapstone.protocol.identity import CLUSTER_FILE_NAME
+from soapstone.spec.job import Checkpoint
+from soapstone.storage import writer
 from soapstone.storage.cluster_identity import ClusterFile
 from tests.faults import disks
-from tests.support.commands import read_tree
+from tests.faults.cluster import Cluster
+from tests.faults.patches import wrap_function
+from tests.support.commands import read_tree, wait_until
+from tests.support.jobs import build_tiny_job
 
 
 def get_problem(scenario, node):
@@ -46,6 +53,37 @@ def test_a_job_continues_after_read_errors_on_all_holders(create_scenario):
         scenario.wait_for_status(lambda status: status.state == "paused" and not status.copy_count)
     scenario.wait_for_progress()
     scenario.check_promises()
+
+
+def log_wrong_coefficients(flag_path):
+    """While `flag_path` exists, logs match their checksums and replay to wrong states."""
+
+    def build_update(original, coefficients, digest):
+        divisor = 2 if flag_path.exists() else 1
+        return original(tuple(value / divisor for value in coefficients), digest)
+
+    wrap_function(writer, "LoggedUpdate", build_update)
+
+
+def test_a_job_whose_logs_fail_replay_pauses_until_a_rebuild(launcher, tmp_path):
+    checkpoint = Checkpoint(keep_every=10**5, snapshot_every=8)
+    job = build_tiny_job(tmp_path, last_step=10**6, checkpoint=checkpoint)
+    flag_path = tmp_path / "wrong-logs"
+    flag_path.touch()
+    mutations = [functools.partial(log_wrong_coefficients, flag_path)]
+    with Cluster(launcher, tmp_path / "cluster", 3, mutations=mutations) as cluster:
+        client = cluster.client
+        job_id = client.submit_job(job, strategy="fsdp")
+        wait_until(lambda: client.get_status(job_id).step >= 3)
+        step = client.pause_job(job_id).step
+        flag_path.unlink()
+        client.resume_job(job_id)
+        wait_until(lambda: "copy lost or corrupt" in (client.get_status(job_id).reason or ""))
+        status = client.get_status(job_id)
+        assert (status.state, status.step, status.copy_count) == ("paused", step, 0)
+        assert not any(node.problem for node in client.list_nodes())
+        client.rebuild_job(job_id)
+        wait_until(lambda: client.get_status(job_id).step > step)
 
 
 def test_a_directory_of_another_cluster_is_neither_counted_nor_changed(create_scenario):
