@@ -10,7 +10,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from soapstone.controller.archive.requests import ArchiveRequest
+from soapstone.controller.archive.requests import ArchiveRequest, RestoredJobs
 from soapstone.controller.archive.takeover import add_stored_jobs
 from soapstone.controller.backup_reader import BackupReader
 from soapstone.controller.coordinator import Coordinator
@@ -23,6 +23,7 @@ from soapstone.controller.environment import (
 )
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.listing import JobListing
+from soapstone.controller.listing_cache import ListingCache
 from soapstone.controller.membership import Membership
 from soapstone.controller.metadata.archive import ArchiveStore
 from soapstone.controller.metadata.attachments import AttachmentStore
@@ -98,6 +99,7 @@ class ActiveController:
         self.used_fraction = CoalescedRead(
             partial(asyncio.to_thread, metadata.store.read_used_fraction)
         )
+        self.has_free_space_until = 0.0
         self.root_checker = RootChecker(options.data_roots)
         self.backup_reader = BackupReader(options.data_roots)
         self.admissions = ResumableCalls[Sizing | None]()
@@ -116,6 +118,7 @@ class ActiveController:
         )
         self._account_mirror = AccountMirror(self.coordinator, options.token)
         self.listing = JobListing(self.coordinator)
+        self.listing_cache = ListingCache(self.coordinator, self.listing)
         self.estimates = Estimates(self.coordinator, planners)
         self._registry_sequence = registry.sequence
 
@@ -316,6 +319,8 @@ class ActiveController:
         execute_request = self._archive_store.execute_request
         result = await self._threads.repeat_call(CallKind.ARCHIVE, execute_request, request)
         self.coordinator.archive.handle_result(result)
+        if isinstance(result, RestoredJobs) and not result.jobs:
+            self._wake_waiters()
         self._has_event.set()
 
     async def _compact_archive_forever(self) -> None:

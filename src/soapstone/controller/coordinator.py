@@ -42,7 +42,8 @@ class Coordinator:
     without nodes that describes the links between them.
 
     `jobs` is in order of submission. It and `deleted` lack the ended and deleted jobs that are in
-    the `archive`, until its `load_job` has restored them.
+    the `archive`, until its `load_job` has restored them. `listing_version` rises whenever a job
+    comes or goes or its record is confirmed, except for changes within a state after a commit.
     """
 
     def __init__(
@@ -61,6 +62,7 @@ class Coordinator:
         self.deleted: dict[str, RecordWriter] = {}
         self.queue = JobQueue(environment, membership, network, registry)
         self.timeouts = timeouts
+        self.listing_version = 0
         self.archive = Archiver(self)
         self.restoration = Restoration(self)
         self._rotation = JobRotation(membership)
@@ -93,7 +95,8 @@ class Coordinator:
             later.append(self.jobs.popitem())
         self.jobs[record.job_id] = JobMachine(context, self._name, self.jobs.get)
         self.jobs.update(reversed(later))
-        self._rotation.wake_job(record.job_id)
+        self.listing_version += not is_new
+        self._rotation.wake_jobs([record.job_id])
 
     def delete_job(self, job_id: str) -> None:
         """Replace the record of a job without workers by its tombstone."""
@@ -102,6 +105,7 @@ class Coordinator:
 
     def remove_job(self, job_id: str) -> None:
         """Drop the machine or the writer of a job that moves into the archive."""
+        self.listing_version += 1
         if self.jobs.pop(job_id, None) is None:
             del self.deleted[job_id]
 
@@ -190,18 +194,22 @@ class Coordinator:
             with job.isolate_errors():
                 job.handle_message(name, message)
             job.writer.flush()
-            self._rotation.wake_job(message.job_id)
+            self._rotation.wake_jobs([message.job_id])
         elif isinstance(message, messages.ChunksLost | messages.ChunksFound):
             self.archive.handle_changed_copies(message.job_id)
 
     def handle_written(self, job_id: str) -> None:
         """Continue after the write of the record of `job_id` has been applied."""
         if job_id in self.jobs:
-            with self.jobs[job_id].isolate_errors():
-                self.jobs[job_id].handle_written()
-            self.jobs[job_id].writer.flush()
-            self._rotation.wake_job(job_id)
+            job = self.jobs[job_id]
+            previous = job.writer.confirmed
+            with job.isolate_errors():
+                job.handle_written()
+            job.writer.flush()
+            self.listing_version += not _is_progress(previous, job.writer.confirmed)
+            self._rotation.wake_jobs([job_id])
             return
+        self.listing_version += 1
         self.deleted[job_id].confirm()
         self.deleted[job_id].flush()
         if self.deleted[job_id].is_idle:
@@ -241,8 +249,10 @@ class Coordinator:
         self.restoration.advance()
         if self.restoration.is_awaiting_nodes:
             return
-        self.queue.grant_nodes(self.jobs.values(), self.archive.count_stored_bytes())
-        jobs = self._rotation.select_jobs(self.jobs)
+        if self.queue.is_decision_due():
+            self.queue.grant_nodes(self.jobs.values(), self.archive.count_stored_bytes())
+            self._rotation.wake_jobs(key for key, grant in self.queue.grants.items() if grant.nodes)
+        jobs = self._rotation.select_jobs(self.jobs, self.environment.get_time())
         for job in jobs:
             self._release_origins(job)
             if self._load_parent(job):
@@ -250,7 +260,7 @@ class Coordinator:
                     job.advance()
             job.writer.flush()
         self.archive.advance(jobs)
-        self._running_jobs = [job for job in self.jobs.values() if job.run is not None]
+        self._running_jobs = [job for job in jobs if job.run is not None]
 
     def _load_parent(self, child: JobMachine) -> bool:
         """Return False while a job that `child` may have to load a step from is being restored."""
@@ -283,6 +293,10 @@ class Coordinator:
     def _delete_stored_job(self, job_id: str, names: list[str]) -> None:
         if job_id in self.deleted and self.deleted[job_id].is_idle:
             self.environment.send(names, messages.DeleteJob(job_id=job_id))
+
+
+def _is_progress(previous: JobRecord | None, record: JobRecord | None) -> bool:
+    return bool(previous and record and previous.latest and previous.state == record.state)
 
 
 def _may_load_origin(record: JobRecord) -> bool:

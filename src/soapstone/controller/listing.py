@@ -2,7 +2,6 @@
 
 from collections import Counter
 from collections.abc import Sequence
-from functools import lru_cache
 from itertools import islice
 from operator import itemgetter
 
@@ -15,9 +14,8 @@ from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.protocol import api
 from soapstone.protocol.archive import ArchiveEntry, format_sort_key
-from soapstone.protocol.record import FINAL_STATES, JobRecord
+from soapstone.protocol.record import FINAL_STATES
 
-MAX_CACHED_STATUSES = 16384
 MAX_SUMMARIZED_JOBS = 100
 
 ListedJob = JobMachine | ArchiveEntry
@@ -29,7 +27,6 @@ class JobListing:
     def __init__(self, coordinator: Coordinator) -> None:
         self._coordinator = coordinator
         self._archive = coordinator.archive
-        self._encode_cached = lru_cache(MAX_CACHED_STATUSES)(self._encode_version)
 
     def find_job(self, job_id: str) -> ListedJob | None:
         """Return the job's machine or entry, or None if it is deleted, not stored or not read."""
@@ -78,7 +75,8 @@ class JobListing:
         elapsed_seconds = self._coordinator.environment.get_time() - membership.started_at
         is_overdue = elapsed_seconds > self._coordinator.timeouts.silence_seconds
         machines = [job for job in jobs if isinstance(job, JobMachine)]
-        if not all(status.is_served(job) or (is_overdue and _is_restored(job)) for job in machines):
+        unverified = [job for job in machines if not job.replicas.is_verified]
+        if not all(status.is_served(m) or (is_overdue and _is_restored(m)) for m in unverified):
             return False
         if is_overdue or len(machines) == len(jobs):
             return True
@@ -101,34 +99,17 @@ class JobListing:
             stored, copy_count=copy_count, kept_copy_counts=kept_counts, quarantines=quarantines
         )
 
-    def encode_status(self, job: ListedJob) -> msgspec.Raw | api.JobStatus:
-        """Return the status of `job`, as cached JSON if it rarely changes."""
-        if isinstance(job, ArchiveEntry):
-            membership = self._coordinator.membership
-            version = (job.status, membership.version, len(membership.quarantines))
-            return self._encode_cached(job.job_id, version)
-        if (record := _get_static_record(job)) is not None:
-            return self._encode_cached(record.job_id, record.sequence)
-        return self.build_status(job)
-
-    def encode_queue_entry(
-        self, machine: JobMachine, start_at: float | None
-    ) -> msgspec.Raw | api.QueueEntry:
-        """Like `encode_status`, with the estimated start `start_at`."""
-        if (record := _get_static_record(machine)) is not None:
-            return self._encode_cached(record.job_id, record.sequence, True, start_at)
-        return api.build_queue_entry(self.build_status(machine), start_at)
-
     def build_summary(self) -> api.JobSummary:
         """Return the totals over all jobs."""
         archive = self._archive
-        job_counts = Counter(archive.totals.job_counts)
-        statuses = []
-        for machine in self._coordinator.jobs.values():
-            if (record := machine.writer.confirmed) is not None:
-                job_counts[record.state] += 1
-                if record.latest is not None:
-                    statuses.append(self.build_status(machine))
+        machines = self._coordinator.jobs
+        records = list(filter(None, [machine.writer.confirmed for machine in machines.values()]))
+        job_counts = Counter([record.state for record in records]) + Counter(
+            archive.totals.job_counts
+        )
+        statuses = [
+            self.build_status(machines[record.job_id]) for record in records if record.latest
+        ]
         job_ids = archive.redundancy.underreplicated_ids
         entries = map(archive.index.entries.__getitem__, islice(job_ids, MAX_SUMMARIZED_JOBS))
         at_risk = [item for item in statuses if item.is_underreplicated or item.backup_error]
@@ -138,26 +119,6 @@ class JobListing:
             jobs_at_risk=[*at_risk, *map(self.build_status, entries)][:MAX_SUMMARIZED_JOBS],
             is_counted=archive.is_surveyed,
         )
-
-    def _encode_version(
-        self,
-        job_id: str,
-        version: object,
-        is_queue_entry: bool = False,
-        start_at: float | None = None,
-    ) -> msgspec.Raw:
-        """`version` only distinguishes the cache's entries."""
-        job = self.find_job(job_id)
-        assert job is not None
-        item = self.build_status(job)
-        body = api.build_queue_entry(item, start_at) if is_queue_entry else item
-        return msgspec.Raw(msgspec.json.encode(body))
-
-
-def _get_static_record(machine: JobMachine) -> JobRecord | None:
-    """Return the confirmed record if the job's status depends on nothing else."""
-    record = machine.writer.confirmed
-    return record if machine.run is None and machine.record.latest is None else None
 
 
 def _is_restored(machine: JobMachine) -> bool:

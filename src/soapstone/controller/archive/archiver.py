@@ -22,7 +22,7 @@ from soapstone.controller.archive.requests import (
 )
 from soapstone.controller.job.machine import JobMachine
 from soapstone.protocol.archive import ArchiveEntry, ArchiveTotals
-from soapstone.protocol.record import JobRecord
+from soapstone.protocol.record import FINAL_STATES, JobRecord
 
 if TYPE_CHECKING:
     from soapstone.controller.coordinator import Coordinator
@@ -226,12 +226,13 @@ class Archiver:
     def _select_jobs(self, machines: Iterable[JobMachine]) -> list[tuple[JobRecord, ArchiveEntry]]:
         """Return the surplus deleted jobs and `machines` that are idle and unused."""
         coordinator = self._coordinator
+        ended = [m.record for m in machines if is_archivable(m.record) and _is_idle(m)]
+        if not ended and len(coordinator.deleted) <= RESIDENT_JOB_COUNT:
+            return []
         deleted = [writer.desired for writer in coordinator.deleted.values() if writer.is_idle]
         records = [machine.writer.desired for machine in coordinator.jobs.values()]
         surplus_ids = find_surplus_jobs(records + deleted) - self._used_at.keys()
-        idle = deleted + [
-            m.record for m in machines if m.record.job_id in surplus_ids and _is_idle(m)
-        ]
+        idle = deleted + ended
         jobs = (
             self.try_build_entry(record.job_id) for record in idle if record.job_id in surplus_ids
         )
@@ -244,7 +245,8 @@ def find_surplus_jobs(records: Iterable[JobRecord]) -> set[str]:
     def get_activity_time(record: JobRecord) -> float:
         return record.latest.checkpoint.row.committed_at if record.latest else record.submitted_at
 
-    ended = sorted(filter(is_archivable, records), key=get_activity_time, reverse=True)
+    final = [record for record in records if record.state in FINAL_STATES]
+    ended = sorted(filter(is_archivable, final), key=get_activity_time, reverse=True)
     return {record.job_id for record in ended[RESIDENT_JOB_COUNT:]}
 
 

@@ -17,11 +17,18 @@ from soapstone.spec.errors import InputError, SoapstoneError
 
 # The rest of the quota is left to the commits of accepted jobs. See journal/history-blocks.md.
 MAX_METADATA_FRACTION = 0.8
+FREE_SPACE_REUSE_SECONDS = 0.5
 
 
 async def check_metadata_space(active: ActiveController) -> None:
     """Raise InputError if the metadata store has no room for a new job."""
+    now = active.get_time()
+    if now < active.has_free_space_until:
+        return
     fraction = await active.used_fraction.read_value()
+    if fraction < MAX_METADATA_FRACTION / 2:  # A burst of submissions reuses a low reading.
+        is_burst = now < active.has_free_space_until + FREE_SPACE_REUSE_SECONDS
+        active.has_free_space_until = now + FREE_SPACE_REUSE_SECONDS if is_burst else now
     if fraction > MAX_METADATA_FRACTION:
         raise InputError(
             f"the jobs' metadata takes {fraction:.0%} of etcd's quota, and no job is accepted "

@@ -1,6 +1,6 @@
 """The routes that clients poll. They restore no archived job, and share their metadata reads."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from typing import Annotated, TypeVar
 
 import msgspec
@@ -74,16 +74,24 @@ async def list_jobs(active: ActiveController, request: web.Request) -> object:
             raise InputError(f"before: there is no job with the id {query.before!r}")
         return None
 
-    return list(map(listing.encode_status, await select_served_jobs(active, select_page)))
+    return await _respond_with_listing(active, query, select_page)
 
 
 async def list_queue(active: ActiveController, request: web.Request) -> object:
-    has_waiting_job = any(job.record.state == "queued" for job in active.coordinator.jobs.values())
-    starts = await active.estimates.forecast_starts() if has_waiting_job else {}
-    return [
-        active.listing.encode_queue_entry(machine, starts.get(machine.record.job_id))
-        for machine in await list_unfinished_jobs(active)
-    ]
+    starts = await active.estimates.forecast_starts()
+    return await _respond_with_listing(active, "queue", active.listing.list_unfinished_jobs, starts)
+
+
+async def _respond_with_listing(
+    active: ActiveController,
+    query: Hashable,
+    select_jobs: Callable[[], Sequence[ListedJob] | None],
+    starts: Mapping[str, float] | None = None,
+) -> web.Response:
+    await active.verify_term()
+    while (body := active.listing_cache.encode_listing(query, select_jobs, starts)) is None:
+        await active.wait_for_advance()
+    return web.Response(body=body, content_type="application/json")
 
 
 async def get_summary(active: ActiveController, request: web.Request) -> api.JobSummary:

@@ -95,6 +95,7 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
     if submission.origin is not None and submission.origin.job_id in active.coordinator.jobs:
         await active.confirm_changes(active.coordinator.jobs[submission.origin.job_id].writer)
     await _retain_attachments(active, job_id, machine.job)
+    await active.confirm_changes(machine.writer)
     await active.wait_until(lambda: status.is_served(machine))
     return await confirm_and_report(active, machine)
 

@@ -16,10 +16,10 @@ from soapstone.protocol.record import Sizing
 SIZING_RETENTION_SECONDS = 5.0
 DEFERRED_SIZING_INTERVAL_SECONDS = 0.5
 # A forecast is reused until this many times its own CPU time has passed.
-FORECAST_REUSE_FACTOR = 20
+FORECAST_REUSE_FACTOR = 30
 # Requests wait this long for a new forecast. It then continues at a fraction of the CPU time.
-FORECAST_WAIT_SECONDS = 0.08
-FORECAST_CPU_FRACTION = 0.1
+FORECAST_WAIT_SECONDS = 0.05
+FORECAST_CPU_FRACTION = 0.05
 # Until a new forecast reaches a job, the last one stands in if it expired this recently.
 FORECAST_RETENTION_SECONDS = 60.0
 
@@ -64,6 +64,8 @@ class Estimates:
 
     async def forecast_starts(self) -> dict[str, float]:
         """Return the starts of waiting jobs that are estimated so far, in Unix seconds by id."""
+        if all(demand.is_running for demand in self._coordinator.queue.demands):
+            return {}
         now = time.monotonic()
         task = self._forecast
         if task is None or (task.done() and now > self._forecast_expires_at):
@@ -82,7 +84,7 @@ class Estimates:
         resumed_at = time.thread_time()
         for decided in iterate_starts(build_queue_model(self._coordinator)):
             starts |= decided
-            self._starts |= decided
+            self._starts = self._starts | decided  # Callers keep the earlier dictionary.
             seconds = time.thread_time() - resumed_at
             cpu_seconds += seconds
             is_throttled = cpu_seconds > FORECAST_WAIT_SECONDS

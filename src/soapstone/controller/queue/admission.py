@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
 
 from soapstone.controller.environment import PlanOutline
 from soapstone.controller.job.machine import JobMachine
@@ -18,6 +19,15 @@ from soapstone.spec.units import format_bytes
 # The committed step, and the one that is being written.
 LIVE_STEP_COUNT = 2
 MAX_UNFINISHED_JOBS = 1000
+
+
+class DiskDemand(NamedTuple):
+    """A job is yet to write `unwritten_bytes`."""
+
+    job_id: str
+    unwritten_bytes: int
+    has_started: bool
+    has_nodes: bool
 
 
 def count_stored_bytes(machine: JobMachine) -> int:
@@ -85,6 +95,8 @@ def find_exceeded_quotas(
     """Return, by user, why no job of a user who stores more than the quota may run."""
     stored_bytes = Counter(archived_bytes)
     for machine in machines:
+        if machine.record.latest is None:
+            continue
         user = registry.get_charged_user(machine.record.owner)
         if registry.get_limits(user).storage_quota_bytes is not None:
             stored_bytes[user] += count_stored_bytes(machine)
@@ -96,8 +108,23 @@ def find_exceeded_quotas(
     }
 
 
-def find_disk_shortages(active: Sequence[JobMachine], members: Sequence[Member]) -> dict[str, str]:
-    """Return, by job id, why the disks have no room for an `active` job that has not started.
+def compute_disk_demand(machine: JobMachine) -> DiskDemand:
+    """Return the disk space that an active job needs beyond what it stores."""
+    job = machine.job
+    sizes = _get_sizes(machine)
+    needed_bytes = min(
+        _count_running_bytes(sizes, job.checkpoint.keep_latest or 0), count_peak_bytes(job, sizes)
+    )
+    return DiskDemand(
+        machine.record.job_id,
+        unwritten_bytes=max(0, needed_bytes - count_stored_bytes(machine)),
+        has_started=machine.run is not None or machine.record.latest is not None,
+        has_nodes=bool(machine.queue_view.held_nodes),
+    )
+
+
+def find_disk_shortages(demands: Sequence[DiskDemand], members: Sequence[Member]) -> dict[str, str]:
+    """Return, by job id, why the disks have no room for a job that has not started.
 
     Space that started jobs are yet to write does not count as free.
     """
@@ -105,27 +132,16 @@ def find_disk_shortages(active: Sequence[JobMachine], members: Sequence[Member])
         member.disk_name: member.heartbeat.free_disk_bytes or member.node.disk_bytes
         for member in members
     }
-    free_bytes, shortages = sum(disks.values()), {}
-    for machine in sorted(
-        active, key=lambda job: (not _has_started(job), not job.queue_view.held_nodes)
-    ):
-        job, sizes = machine.job, _get_sizes(machine)
-        needed_bytes = min(
-            _count_running_bytes(sizes, job.checkpoint.keep_latest or 0),
-            count_peak_bytes(job, sizes),
-        )
-        if _has_started(machine):
-            free_bytes -= max(0, needed_bytes - count_stored_bytes(machine))
-        elif disks and needed_bytes > max(0, free_bytes):
-            reason = f"waiting for {format_bytes(needed_bytes)} of free disk space"
-            shortages[machine.record.job_id] = reason
-        elif machine.queue_view.held_nodes:
+    free_bytes = sum(disks.values()) - sum(d.unwritten_bytes for d in demands if d.has_started)
+    shortages = {}
+    for job_id, needed_bytes, has_started, has_nodes in demands:
+        if has_started:
+            continue
+        if disks and needed_bytes > max(0, free_bytes):
+            shortages[job_id] = f"waiting for {format_bytes(needed_bytes)} of free disk space"
+        elif has_nodes:
             free_bytes -= needed_bytes
     return shortages
-
-
-def _has_started(machine: JobMachine) -> bool:
-    return machine.run is not None or machine.record.latest is not None
 
 
 def _count_running_bytes(sizes: Sizing | PlanOutline, kept_count: int) -> int:

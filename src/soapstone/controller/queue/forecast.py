@@ -86,11 +86,12 @@ class QueueModel:
         self.scheduler, self.registry, self.names, self.now = scheduler, registry, names, now
         self.jobs = list(jobs)
         self._grants: dict[str, Grant] = {}
+        self._first_demands: dict[str, Demand] = {}
 
     def start_jobs(self) -> None:
         """Make a decision, and start the jobs whose nodes are idle."""
         for remaining_count in reversed(range(_MAX_DECISIONS_AT_ONCE)):
-            demands = [job.build_demand(self.now) for job in self.jobs]
+            demands = [self._get_demand(job) for job in self.jobs]
             self._grants = self.scheduler.schedule_jobs(
                 demands, self.names, self.registry, self.now
             )
@@ -118,6 +119,14 @@ class QueueModel:
         finished = [job for job in self.jobs if job.step_count <= 0]
         self.jobs = [job for job in self.jobs if job.step_count > 0]
         return finished
+
+    def _get_demand(self, job: ModelledJob) -> Demand:
+        """A job's demand is constant until its first start."""
+        if job.nodes or job.start_count:
+            return job.build_demand(self.now)
+        if job.job_id not in self._first_demands:
+            self._first_demands[job.job_id] = job.build_demand(self.now)
+        return self._first_demands[job.job_id]
 
     def _can_move_now(self, job: ModelledJob) -> bool:
         nodes = self._grants[job.job_id].available

@@ -1,6 +1,7 @@
 """Connects the jobs' state machines to the scheduler."""
 
 from collections.abc import Collection, Mapping
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
@@ -22,6 +23,14 @@ UNTHROTTLED_JOB_COUNT = 150
 INTERVAL_SECONDS_PER_JOB = 0.0006
 
 
+class _Needs(NamedTuple):
+    """The nodes and the disk space that a job asks for."""
+
+    inputs: tuple[object, ...]
+    demand: Demand
+    disk: admission.DiskDemand
+
+
 class JobQueue:
     """Gives every job its `Grant`. `registry` has all changes so far, stored or not.
 
@@ -39,6 +48,7 @@ class JobQueue:
         self._membership = membership
         self._network = network
         self._inputs: tuple[object, ...] = ()
+        self._needs: dict[JobMachine, _Needs] = {}
         self._decided_at = 0.0
         self._next_decision_at = 0.0
         self._membership_version: int | None = None
@@ -57,6 +67,12 @@ class JobQueue:
         recorded = {user: usage.total for user, usage in self.registry.usages.items()}
         return recorded != {user: usage.total for user, usage in self.scheduler.usages.items()}
 
+    def is_decision_due(self) -> bool:
+        """Return whether to call `grant_nodes` now."""
+        has_changed = self._membership.version != self._membership_version
+        is_due = has_changed or self._environment.get_time() >= self._next_decision_at
+        return self._membership.has_started() and is_due
+
     def grant_nodes(
         self, machines: Collection[JobMachine], archived_bytes: Mapping[str, int]
     ) -> None:
@@ -65,29 +81,28 @@ class JobQueue:
         `archived_bytes` is the disk space of each user's other jobs.
         """
         membership, now = self._membership, self._environment.get_time()
-        is_due = now >= self._next_decision_at or membership.version != self._membership_version
-        if not (membership.has_started() and is_due):
-            return
         self._membership_version = membership.version
         throttled_count = len(machines) - UNTHROTTLED_JOB_COUNT
         self._next_decision_at = now + INTERVAL_SECONDS_PER_JOB * throttled_count
         usable = membership.list_usable()
         active = [machine for machine in machines if machine.queue_view.needs_nodes]
         nodes = {node.name: node for node in usable}
-        demands = []
+        previous_needs = self._needs
+        self._needs = {}
         for machine in active:
-            with machine.isolate_errors():
-                demands.append(_build_demand(machine, nodes, len(active) == 1))
-        active = [machine for machine in active if machine.is_active]
-        obstacles = self._find_obstacles(machines, active, archived_bytes)
-        demands = [demand for demand in demands if demand.job_id not in obstacles]
+            self._update_needs(machine, previous_needs.get(machine), nodes, len(active) == 1)
+        obstacles = self._find_obstacles(machines, archived_bytes)
+        demands = [
+            needs.demand for needs in self._needs.values() if needs.demand.job_id not in obstacles
+        ]
         inputs = (demands, obstacles, usable, self.registry.sequence)
         if inputs == self._inputs and now - self._decided_at < DECISION_SECONDS:
             return
         self._inputs, self._decided_at, self.demands = inputs, now, demands
-        stopping = {
-            name for m in active if m.record.job_id in obstacles for name in m.queue_view.held_nodes
-        }
+        blocked = [
+            needs.demand for needs in self._needs.values() if needs.demand.job_id in obstacles
+        ]
+        stopping = {name for demand in blocked for name in demand.held_nodes}
         # A job's sizing assumes that it gets the largest nodes.
         largest_first = sorted(usable, key=lambda node: -node.memory_bytes)
         names = [node.name for node in largest_first if node.name not in stopping]
@@ -96,8 +111,24 @@ class JobQueue:
         for machine in machines:
             job_id = machine.record.job_id
             grant = self.grants.get(job_id) or Grant(reason=obstacles.get(job_id, Grant().reason))
-            cluster = self._network.select_nodes([nodes[name] for name in sorted(grant.available)])
-            machine.queue_view.accept_grant(grant, cluster)
+            view = machine.queue_view
+            if grant.nodes or view.has_assigned_nodes or grant != view.grant:
+                available = [nodes[name] for name in sorted(grant.available)]
+                view.accept_grant(grant, self._network.select_nodes(available))
+
+    def _update_needs(
+        self, machine: JobMachine, previous: _Needs | None, usable: Collection[str], is_alone: bool
+    ) -> None:
+        """The needs of a job that has never had nodes change only with their `inputs`."""
+        record = machine.record
+        inputs = (record, machine.plans.max_unfit_count, len(usable), is_alone)
+        has_had_nodes = record.plan_id is not None or record.state == "starting"
+        if previous is not None and previous.inputs == inputs and not has_had_nodes:
+            self._needs[machine] = previous
+            return
+        with machine.isolate_errors():
+            demand = _build_demand(machine, usable, is_alone)
+            self._needs[machine] = _Needs(inputs, demand, admission.compute_disk_demand(machine))
 
     def _read_unix_time(self) -> float:
         """Keep a change of the system clock from counting as time in which jobs held nodes."""
@@ -111,12 +142,12 @@ class JobQueue:
     def _find_obstacles(
         self,
         machines: Collection[JobMachine],
-        active: list[JobMachine],
         archived_bytes: Mapping[str, int],
     ) -> dict[str, str]:
-        obstacles = admission.find_disk_shortages(active, self._membership.list_writable())
+        disk_demands = [needs.disk for needs in self._needs.values()]
+        obstacles = admission.find_disk_shortages(disk_demands, self._membership.list_writable())
         exceeded = admission.find_exceeded_quotas(machines, archived_bytes, self.registry)
-        for machine in active:
+        for machine in self._needs if exceeded else ():
             if machine.record.user in exceeded:
                 obstacles[machine.record.job_id] = exceeded[machine.record.user]
         return obstacles

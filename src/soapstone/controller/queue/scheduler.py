@@ -56,11 +56,12 @@ class Scheduler:
             self.usages = charge_usage(self.usages, self.held_counts, self._excess_counts, seconds)
             self._aging.add_time(seconds)
         self.charged_at = unix_time
-        quanta = [d.quantum_seconds for d in demands if d.is_running] or [MIN_QUANTUM_SECONDS]
-        claims = build_claims(demands, len(names), self._counts)
-        rules = self._build_rules(demands, len(names), registry, fmean(quanta))
+        candidates = _select_candidates(demands, len(names))
+        quanta = [d.quantum_seconds for d in candidates if d.is_running] or [MIN_QUANTUM_SECONDS]
+        claims = build_claims(candidates, len(names), self._counts)
+        rules = self._build_rules(candidates, len(names), registry, fmean(quanta))
         rules = self._aging.promote_jobs(claims, rules, max(quanta))
-        division, selected = _divide_nodes(demands, claims, names, rules)
+        division, selected = _divide_nodes(candidates, claims, names, rules)
         self._counts = division.counts
         self._aging.record_decision(claims, len(names), rules, division.counts)
         self._measure_shares(claims, division.reserved_counts, rules)
@@ -115,13 +116,20 @@ class Scheduler:
         reserved: Counter[str],
     ) -> dict[str, Grant]:
         """A job starts on the idle part of its nodes if that is at least half of them."""
-        held = frozenset().union(*(demand.held_nodes for demand in demands))
+        held = frozenset().union(*(demand.plan_nodes for demand in demands if demand.is_running))
         counts: Counter[str] = Counter()
         for demand in demands:
-            counts[demand.user] += len(selected[demand.job_id])
+            if selected.get(demand.job_id):
+                counts[demand.user] += len(selected[demand.job_id])
         grants = {}
+        empty_grants: dict[tuple[str, int | None], Grant] = {}
         for demand in demands:
-            nodes = selected[demand.job_id]
+            if not (nodes := selected.get(demand.job_id)):
+                if (key := (demand.user, demand.resources.min_nodes)) not in empty_grants:
+                    reason = _explain_wait(demand, False, counts, rules, reserved)
+                    empty_grants[key] = Grant(reason=reason)
+                grants[demand.job_id] = empty_grants[key]
+                continue
             available = nodes - held | nodes & demand.held_nodes
             least_count = max(demand.min_nodes, 0 if demand.is_running else len(nodes) / 2)
             if len(available) < least_count:
@@ -129,6 +137,21 @@ class Scheduler:
             reason = _explain_wait(demand, bool(nodes), counts, rules, reserved)
             grants[demand.job_id] = Grant(nodes, available, reason)
         return grants
+
+
+def _select_candidates(demands: Sequence[Demand], node_count: int) -> list[Demand]:
+    """Leave out each waiting job behind equal ones of its user that would fill the cluster."""
+    earlier_counts: dict[tuple[object, ...], int] = {}
+    candidates = []
+    for demand in demands:
+        if not (demand.is_running or demand.avoided_nodes):
+            resources = demand.resources
+            key = (demand.user, resources.priority, resources.min_nodes, demand.is_new)
+            if (earlier_count := earlier_counts.get(key, 0)) >= node_count:
+                continue
+            earlier_counts[key] = earlier_count + demand.min_nodes
+        candidates.append(demand)
+    return candidates
 
 
 def _divide_nodes(
