@@ -66,6 +66,16 @@ def test_the_exported_bytes_tokenizer_gives_bytes(tmp_path, family):
     assert encode_with_transformers(directory, text) == [*text.encode(), 0]
 
 
+def test_a_qwen2_export_also_loads_with_trust_remote_code(tmp_path, monkeypatch):
+    monkeypatch.setattr("transformers.dynamic_module_utils.HF_MODULES_CACHE", f"{tmp_path}/modules")
+    path = write_job_file(
+        tmp_path, "qwen2", config={"vocab_size": 256}, model={"tokenizer": "bytes"}
+    )
+    directory = write_constant_model(resolve_job(path), tmp_path / "model")
+    AutoTokenizer.from_pretrained(directory, trust_remote_code=True).save_pretrained(tmp_path)
+    assert encode_with_transformers(tmp_path) == [*TEXT.encode(), 0]
+
+
 def test_bos_can_be_forced_and_omitted(tmp_path):
     source = write_tokenizer(tmp_path / "tokenizer")
     assert tokenize_text(tmp_path, source, "red kite", adds_bos=False) == [3, 4, 2]

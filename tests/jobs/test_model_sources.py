@@ -3,17 +3,20 @@
 import os
 import shutil
 from pathlib import Path
+from unittest.mock import Mock
 
 import fsspec
 import pytest
 from msgspec.structs import replace
 
+from soapstone.atomic_files import write_json
 from soapstone.cli.origin import OriginOptions
 from soapstone.data import fingerprints
 from soapstone.jobs.backup import read_backup
 from soapstone.jobs.compare import list_changes
 from soapstone.jobs.resolve import resolve_job
 from soapstone.outputs.directory import OutputDirectory
+from soapstone.outputs.export import PinnedStep
 from soapstone.spec.errors import InputError, InputWarning
 from soapstone.spec.job import Model
 from tests.support.checkpoints import (
@@ -90,6 +93,22 @@ def test_a_version_1_job_exports_its_weights_without_its_tokenizer(base):
     with pytest.warns(InputWarning, match="no tokenizer"):
         directory = write_constant_model(job, Path("a"))
     assert sorted(read_relative_tree(directory)) == ["config.json", "model.safetensors"]
+
+
+def test_an_export_of_a_version_1_job_keeps_the_last_copy_of_its_tokenizer(base):
+    job = resolve_fine_tuning()
+    for name in ("run/model", "other"):
+        write_constant_model(job, Path(name))
+    write_json(Path("run/job.json"), job)
+    Path("run/steps.jsonl").write_text("{}\n")
+    shutil.rmtree(base)
+    client = Mock(**{"get_job.return_value": remove_new_fields(job)})
+    for train_path, output in ((None, "run/model"), (Path("run"), "new")):
+        with pytest.warns(InputWarning, match="run/model"):
+            files = PinnedStep(client, "job", None, train_path)._collect_tokenizer(Path(output))
+        assert files == {"tokenizer.model": b"first"}
+    with pytest.warns(InputWarning), pytest.raises(InputError, match="last copy"):
+        PinnedStep(client, "job").write_model(Path("other"))
 
 
 def test_an_edited_tokenizer_is_refused_and_another_one_takes_effect(base):

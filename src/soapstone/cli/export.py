@@ -1,5 +1,6 @@
 """`soapstone export`: the weights or the full state of one committed step."""
 
+from pathlib import Path
 from typing import Annotated, Literal
 
 import typer
@@ -32,7 +33,7 @@ def run_export(
         raise InputError(f"--dtype {dtype}: --full-state is exact, so it is always float32")
     with (
         open_job(reference, address, ca_file) as (client, job_id),
-        PinnedStep(client, job_id, step) as pinned,
+        PinnedStep(client, job_id, step, Path(reference)) as pinned,
     ):
         if full_state:
             pinned.write_backup(output)

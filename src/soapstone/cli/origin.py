@@ -50,7 +50,7 @@ class OriginOptions:
         else:
             with (
                 open_job(self.reference, self.address, self.ca_file) as (client, job_id),
-                PinnedStep(client, job_id, self.step) as pinned,
+                PinnedStep(client, job_id, self.step, Path(self.reference)) as pinned,
             ):
                 yield pinned
 

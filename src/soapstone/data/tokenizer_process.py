@@ -24,6 +24,12 @@ from soapstone.data.tokenizer_files import (
 from soapstone.spec.errors import InputError, SoapstoneError
 
 _GENERIC_CLASS = "PreTrainedTokenizerFast"
+_GENERIC_MODULE = f"""from transformers import {_GENERIC_CLASS}
+
+
+class GenericTokenizerFast({_GENERIC_CLASS}):
+    pass
+"""
 _OVERRIDING_FAMILIES = ("qwen2",)
 """For these, AutoTokenizer ignores `tokenizer_class` unless the tokenizer has an `auto_map`."""
 
@@ -69,9 +75,9 @@ def build_generic_files(pipeline: str, settings: dict[str, Any], family: str) ->
     settings = settings | {"tokenizer_class": _GENERIC_CLASS}
     settings.pop("auto_map", None)
     if family in _OVERRIDING_FAMILIES:  # Only `trust_remote_code=True` imports the module.
-        reference = f"{GENERIC_MODULE_NAME.removesuffix('.py')}.{_GENERIC_CLASS}"
+        reference = f"{GENERIC_MODULE_NAME.removesuffix('.py')}.GenericTokenizerFast"
         settings["auto_map"] = {"AutoTokenizer": [None, reference]}
-        files[GENERIC_MODULE_NAME] = f"from transformers import {_GENERIC_CLASS}\n".encode()
+        files[GENERIC_MODULE_NAME] = _GENERIC_MODULE.encode()
     return files | {SETTINGS_NAME: json.dumps(settings, indent=2).encode()}
 
 

@@ -1,6 +1,6 @@
 """Find the content of a job's small files, for storing them and for exports."""
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 
 from soapstone.data.files import exists, join_url, read_status, refuse_unreadable_files
@@ -67,10 +67,14 @@ def find_source_blocks(job: Job, block_ids: set[str], may_convert: bool = True) 
     return found
 
 
+def _list_origin_backups(job: Job) -> list[str]:
+    return [get_parent_url(job.initial_state.weights[0].url)] if job.initial_state else []
+
+
 def _iterate_sources(job: Job, may_convert: bool) -> Iterator[Files]:
-    if job.initial_state is not None:
+    for directory in _list_origin_backups(job):
         with suppress(SoapstoneError):
-            yield read_tokenizer_files(get_parent_url(job.initial_state.weights[0].url))
+            yield read_tokenizer_files(directory)
     if job.model.tokenizer is not None:
         with suppress(SoapstoneError):
             files = read_tokenizer_files(job.model.tokenizer)
@@ -80,9 +84,15 @@ def _iterate_sources(job: Job, may_convert: bool) -> Iterator[Files]:
 
 
 def collect_tokenizer(
-    job: Job, read_block: BlockReader = lambda _: None, may_convert: bool = True
+    job: Job,
+    read_block: BlockReader = lambda _: None,
+    may_convert: bool = True,
+    earlier_exports: Sequence[str] = (),
 ) -> Files:
-    """Return the tokenizer files of an export. If they are lost, warn and return none."""
+    """Return the tokenizer files of an export. If they are lost, warn and return none.
+
+    `earlier_exports` of the job may have the last copy of a tokenizer that was never stored.
+    """
     model = job.model
     if model.tokenizer is None:
         return {}
@@ -91,7 +101,9 @@ def collect_tokenizer(
     if model.attachments:
         files = _join_blocks(job, read_block, may_convert)
     else:
-        files = _read_unrecorded_tokenizer(job, model.tokenizer, may_convert)
+        directories = (model.tokenizer, *earlier_exports, *_list_origin_backups(job))
+        found = (_read_unrecorded_tokenizer(job, item, may_convert) for item in directories)
+        files = next(filter(None, found), {})
     if not files:
         warn_user(
             "the export has no tokenizer: the job has no stored copy, and model.tokenizer = "

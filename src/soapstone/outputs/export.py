@@ -12,15 +12,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.client import Client, ClusterUnavailableError
+from soapstone.data.tokenizer_files import Files, list_tokenizer_files
 from soapstone.graph.graph import Chunk
 from soapstone.jobs.backup import Manifest, write_backup
+from soapstone.jobs.compare import list_changes
 from soapstone.models.attachments import collect_tokenizer
 from soapstone.models.build import build_graph
 from soapstone.models.export import write_model
+from soapstone.models.export_layout import is_backup
 from soapstone.optimizer.state import sum_digests
+from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.protection import check_export_directory
 from soapstone.protocol.api import PinnedState
-from soapstone.spec.errors import SoapstoneError
+from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.storage.client import StateReader
 from soapstone.storage.errors import ChunksUnavailableError
 
@@ -49,10 +53,14 @@ class PinnedStep:
     """A context manager that keeps `step` of a job (None: the latest) stored and readable.
 
     The pin is renewed while chunks are read, and expires by itself if this process is killed.
+    `train_path` may be the job's directory of `train`.
     """
 
-    def __init__(self, client: Client, job_id: str, step: int | None = None) -> None:
+    def __init__(
+        self, client: Client, job_id: str, step: int | None = None, train_path: Path | None = None
+    ) -> None:
         self._client = client
+        self._train_path = train_path
         self.job_id = job_id
         self.job = client.get_job(job_id)
         self._pin_name = f"export-{uuid.uuid4().hex[:12]}"
@@ -82,7 +90,7 @@ class PinnedStep:
             directory,
             dtype,
             thread_count=THREAD_COUNT,
-            tokenizer_files=collect_tokenizer(self.job, self._client.read_attachment_block),
+            tokenizer_files=self._collect_tokenizer(directory),
         )
 
     def write_backup(self, directory: Path) -> None:
@@ -91,8 +99,32 @@ class PinnedStep:
         self._failure = None
         manifest = Manifest(self.step, self.digest, self.job, self._gradient_exponent)
         graph = build_graph(self.job)
-        files = collect_tokenizer(self.job, self._client.read_attachment_block)
+        files = self._collect_tokenizer(directory)
         write_backup(manifest, graph, self._read_part, directory, THREAD_COUNT, files)
+
+    def _collect_tokenizer(self, directory: Path) -> Files:
+        candidates = [directory]
+        if self._train_path is not None:
+            candidates.append(OutputDirectory(self._train_path).model_path)
+        earlier_exports = [str(path.absolute()) for path in candidates if self._is_own_export(path)]
+        read_block = self._client.read_attachment_block
+        files = collect_tokenizer(self.job, read_block, earlier_exports=earlier_exports)
+        if self.job.model.tokenizer and not files and list_tokenizer_files(str(directory)):
+            raise InputError(
+                f"{directory} may hold the last copy of the job's tokenizer, which the export "
+                "would remove; choose another directory"
+            )
+        return files
+
+    def _is_own_export(self, path: Path) -> bool:
+        """Only a backup of the same job is ever replaced."""
+        parent = OutputDirectory(path.parent)
+        job = (
+            parent.read_job()
+            if path.absolute() == parent.model_path and parent.has_steps()
+            else None
+        )
+        return is_backup(path) or (job is not None and not list_changes(job, self.job))
 
     def _renew_pin(self, step: int | None) -> None:
         pinned = self._pinned = self._client.pin_step(self.job_id, self._pin_name, step)
