@@ -145,13 +145,16 @@ def test_lowering_keep_latest_frees_steps_without_a_commit(world):
 
 
 def test_every_due_step_is_backed_up_or_reported_as_missing(world):
-    job_id = start_job(world, checkpoint=Checkpoint(backup_url="/hung", backup_every=2))
+    job_id = start_job(
+        world,
+        checkpoint=Checkpoint(keep_every=10, keep_latest=1, backup_url="/hung", backup_every=2),
+    )
     finish_job(world, job_id)
     assert world.get_status(job_id).backup_error
     update_checkpoint(world, job_id, backup_url="/healthy")
     world.run_until(lambda: world.get_status(job_id).pending_backup_step is None, seconds=10)
     written = list_backup_steps(world, "/healthy")
-    assert written == [*range(2, 31, 2)[:MAX_WAITING_STEP_COUNT], 30]
+    assert written == [*range(2, 31, 2)[:MAX_WAITING_STEP_COUNT], 20, 30]
     job_status = world.get_status(job_id)
     assert sorted([*written, *job_status.missing_backup_steps]) == list(range(2, 31, 2))
     assert job_status.missing_backup_count == len(job_status.missing_backup_steps)

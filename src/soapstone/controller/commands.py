@@ -12,6 +12,7 @@ from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.queue import admission
 from soapstone.controller.replication import retention
 from soapstone.controller.replication.backup_schedule import (
+    limit_waiting_steps,
     record_missing_backup,
     reschedule_backups,
 )
@@ -125,6 +126,7 @@ def update_job(
         check_checkpoint_keys(f"job {machine.record.job_id}", specification.job.checkpoint)
     reschedule_backups(machine.writer, machine.job, specification.job)
     machine.writer.update(pins=retention.apply_keep_latest(specification.job, machine.record.pins))
+    limit_waiting_steps(machine.writer)
     specification_id = machine.writer.add_blob(compress_value(specification))
     machine.writer.update(
         specification_id=specification_id, name=specification.job.name, sizing=sizing

@@ -17,20 +17,22 @@ MAX_LISTED_STEP_COUNT = 1000
 
 
 def schedule_backup(writer: RecordWriter, job: Job, has_disk: bool) -> None:
-    """Pin the latest step if it is due for a backup, or record that it gets none.
-
-    The last step always gets one.
-    """
+    """Pin the latest step if it is due for a backup, within the limit on waiting steps."""
     record = writer.desired
-    if record.latest is None or not _is_due(job, record.step):
-        return
-    kept_steps = {pin.stored.step for pin in record.pins if not pin.name.startswith(BACKUP_PREFIX)}
-    waiting_steps = {pin.stored.step for pin in list_backup_pins(record.pins)} - kept_steps
-    max_count = MAX_WAITING_STEP_COUNT if has_disk else 1
-    if len(waiting_steps) < max_count or record.step == job.last_step:
+    if record.latest is not None and _is_due(job, record.step):
         _pin_for_backup(writer, record.latest)
-    else:
-        record_missing_backup(writer, record.step)
+        limit_waiting_steps(writer, MAX_WAITING_STEP_COUNT if has_disk else 1)
+
+
+def limit_waiting_steps(writer: RecordWriter, max_count: int = MAX_WAITING_STEP_COUNT) -> None:
+    """Give up all but the oldest `max_count` backups whose steps are stored only for them."""
+    record = writer.desired
+    kept_steps = {pin.stored.step for pin in record.pins if not pin.name.startswith(BACKUP_PREFIX)}
+    kept_steps.add(record.step if record.state in FINAL_STATES else record.last_step)
+    waiting = [pin for pin in list_backup_pins(record.pins) if pin.stored.step not in kept_steps]
+    writer.update(pins=tuple(pin for pin in record.pins if pin not in waiting[max_count:]))
+    for pin in waiting[max_count:]:
+        record_missing_backup(writer, pin.stored.step)
 
 
 def reschedule_backups(writer: RecordWriter, previous: Job, job: Job) -> None:
@@ -87,6 +89,11 @@ def _pin_for_backup(writer: RecordWriter, stored: StoredCheckpoint) -> None:
     name = f"{BACKUP_PREFIX}{stored.step}"
     if all(pin.name != name for pin in writer.desired.pins):
         writer.update(pins=(*writer.desired.pins, Pin(name, stored)))
+    missing = writer.desired.missing_backups
+    spans = [range(*fields) for fields in missing.ranges]
+    if any(stored.step in span for span in spans):
+        spans = _remove_step(spans, stored.step)
+        writer.update(missing_backups=_build_missing(missing.count - 1, spans))
 
 
 def _remove_step(spans: Iterable[range], step: int) -> list[range]:
