@@ -60,7 +60,10 @@ class Training:
                 if self.directory.count_steps() < job.last_step - job.start_step:
                     self._check_fit(job)
                 stack.enter_context(self.directory)
-            cluster = stack.enter_context(EmbeddedCluster(self.directory, self._get_shares(job)))
+            # The stored job must not train on before it has this invocation's settings.
+            cluster = stack.enter_context(
+                EmbeddedCluster(self.directory, self._get_shares(job), awaits_client=True)
+            )
             try:
                 self._train_and_export(cluster, Specification(job, self.planning))
             except KeyboardInterrupt:

@@ -107,6 +107,7 @@ class ActiveController:
             self, options.timeouts, nodes, options.expected_node_count, is_failover
         )
         network = Cluster((), options.rack_uplink_gbit_s, options.round_trip_ms)
+        membership.may_start_workers = not options.awaits_client
         self.coordinator = Coordinator(
             term.controller,
             self,

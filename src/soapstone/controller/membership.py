@@ -100,6 +100,7 @@ class Membership:
         self.checks = CheckLedger()
         self.speeds = SpeedTracker()
         self.version = 0
+        self.may_start_workers = True
         self._environment = environment
         self._timeouts = timeouts
         self._expected_node_count = expected_node_count

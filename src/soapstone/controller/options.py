@@ -34,7 +34,8 @@ class ControllerOptions:
     writes its URL to the file `address` in `directory`. A `host` other than loopback requires
     `etcd`, `certificate_file` and `key_file`. A controller that has just started plans no job
     until `expected_node_count` nodes have joined, or nodes have stopped joining. Jobs' files must
-    lie under `data_roots`; without any, only operators may submit jobs.
+    lie under `data_roots`; without any, only operators may submit jobs. With `awaits_client`, no
+    worker starts before a client has submitted or resumed a job.
     """
 
     directory: Path
@@ -47,6 +48,7 @@ class ControllerOptions:
     certificate_file: Path | None = None
     key_file: Path | None = None
     expected_node_count: int = 0
+    awaits_client: bool = False
     data_roots: tuple[str, ...] = ()
     rack_uplink_gbit_s: float | None = None
     round_trip_ms: float = 0.1

@@ -9,7 +9,7 @@ from numpy.typing import NDArray
 
 from soapstone.spec.errors import InputError
 
-MAX_LEAF_COUNT = 1 << 17
+MAX_LEAF_COUNT = 1 << 18
 
 TreePath = tuple[int, ...]
 """The branches (0: left, 1: right) that lead from the root of a sum tree to a subtree."""

@@ -53,6 +53,7 @@ class EmbeddedCluster:
         controller_count: int = 1,
         port: int = 0,
         data_roots: tuple[str, ...] = (),
+        awaits_client: bool = False,
     ) -> None:
         self._directory = directory
         self._shares = shares
@@ -61,6 +62,7 @@ class EmbeddedCluster:
         self._controller_count = controller_count
         self._first_port = port
         self._data_roots = data_roots
+        self._awaits_client = awaits_client
         self._controllers: list[ChildMember] = []
         self._etcd_members: list[ChildMember] = []
         self.exited_members: list[Member] = []
@@ -157,6 +159,7 @@ class EmbeddedCluster:
                 port=port,
                 etcd=etcd,
                 data_roots=self._data_roots,
+                awaits_client=self._awaits_client,
                 expected_node_count=len(nodes),
                 timeouts=Timeouts().scale_detection(self._timeout_factor),
             )

@@ -5,7 +5,7 @@ import msgspec
 from soapstone.kernels.constants import ARITHMETIC_VERSION
 
 PROTOCOL_VERSION = 2
-STORAGE_VERSION = 1
+STORAGE_VERSION = 2
 METADATA_VERSION = 2
 
 

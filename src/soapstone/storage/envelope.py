@@ -27,10 +27,10 @@ def get_envelope_bytes(data: bytes) -> int:
     if len(data) < FOOTER_BYTES:
         raise CorruptDataError(f"{len(data)} bytes are too few for a footer")
     magic, version, body_bytes, _ = _FOOTER.unpack(data[-FOOTER_BYTES:])
-    if (magic, version) != (_MAGIC, STORAGE_VERSION):
+    if magic != _MAGIC or not 1 <= version <= STORAGE_VERSION:
         raise CorruptDataError(
             f"the footer has magic {magic!r} and storage version {version},"
-            f" expected {_MAGIC!r} and {STORAGE_VERSION}"
+            f" expected {_MAGIC!r} and 1 to {STORAGE_VERSION}"
         )
     return body_bytes + FOOTER_BYTES
 

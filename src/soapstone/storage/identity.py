@@ -73,9 +73,9 @@ def _read_identity(path: Path) -> Identity | None:
     data = path.read_bytes()
     try:
         version = msgspec.json.decode(data, type=_Format).storage_version
-        if version != STORAGE_VERSION:
+        if not 1 <= version <= STORAGE_VERSION:
             raise InputError(
-                f"{path}: storage_version is {version}, but this release reads {STORAGE_VERSION}"
+                f"{path}: storage_version is {version}, expected 1 to {STORAGE_VERSION}"
             )
         return msgspec.json.decode(data, type=Identity)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:

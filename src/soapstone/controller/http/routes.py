@@ -92,6 +92,7 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
         sizing = await admit_job(active, submission.specification, user)
         await authenticate_user(active, request)  # The account may have been removed meanwhile.
     machine = commands.submit_job(active.coordinator, submission, user, sizing)
+    active.coordinator.membership.may_start_workers = True
     if submission.origin is not None and submission.origin.job_id in active.coordinator.jobs:
         await active.confirm_changes(active.coordinator.jobs[submission.origin.job_id].writer)
     await _retain_attachments(active, job_id, machine.job)
@@ -182,7 +183,9 @@ async def list_checkpoints(active: ActiveController, request: web.Request) -> ob
 
 async def run_command(active: ActiveController, request: web.Request) -> api.JobStatus:
     machine = await find_served_job(active, request)
-    JOB_COMMANDS[request.match_info["command"]](machine)
+    command = request.match_info["command"]
+    JOB_COMMANDS[command](machine)
+    active.coordinator.membership.may_start_workers |= command == "resume"
     return await confirm_and_report(active, machine)
 
 

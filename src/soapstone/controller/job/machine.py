@@ -246,6 +246,8 @@ class JobMachine:
         is_recovering = self.record.state == "starting"
         if not membership.has_started() or not (is_recovering or membership.is_settled()):
             return
+        if not membership.may_start_workers:
+            return
         source = self.startup.find_source()
         if isinstance(source, BlockedReason) and self.record.is_recomputing:
             self.apply_restart(self.recomputer.finish(source.reason))
