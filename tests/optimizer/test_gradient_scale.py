@@ -11,19 +11,23 @@ import transformers
 from msgspec.structs import replace
 
 from soapstone.failpoints import set_failpoint
+from soapstone.jobs.resolve import resolve_job
 from soapstone.kernels.threadpool.pool import submit_launch
 from soapstone.optimizer.scale import StepScale
 from soapstone.planner.planning import plan_job
 from soapstone.reference import ReferenceTrainer
 from soapstone.spec.errors import GradientOverflowError
 from tests.support import transformers_peer as peer
+from tests.support.commands import write_job_file
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 from tests.support.jobs import build_tiny_job
 from tests.support.large_gradients import (
     LARGE_CONFIG,
     NON_FINITE_CONFIG,
+    PAD_TOKEN_ID,
     SPIKE_CONFIG,
     build_padded_job,
+    write_padded_tokens,
 )
 from tests.support.sharding import use_threads
 
@@ -100,6 +104,19 @@ def test_leading_padding_adds_no_gradient_in_a_model_without_biases(tmp_path):
         gradients.append(np.concatenate(trainer.gradients))
     assert np.linalg.norm(gradients[0] - gradients[1]) < 1e-5 * np.linalg.norm(gradients[1])
     check_first_gradient(job, tmp_path)
+
+
+@pytest.mark.parametrize(
+    ("is_tied", "digest"),
+    [(False, "963bea9833435ce30f4cd9830800f637"), (True, "723ec09ae7d99a1ea21ec134aa353e42")],
+)
+def test_a_job_with_leading_padding_keeps_the_digest_of_the_first_release(
+    tmp_path, is_tied, digest
+):
+    config = {"pad_token_id": PAD_TOKEN_ID, "tie_word_embeddings": is_tied}
+    path = write_job_file(tmp_path, config=config)
+    write_padded_tokens(tmp_path / "tokens.bin", range(0, 240, 2))
+    assert run_reference(resolve_job(path))[-1][1] == digest
 
 
 def test_gradients_that_stay_large_repeat_only_the_first_step(tmp_path):
