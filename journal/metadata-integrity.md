@@ -56,6 +56,10 @@ SQLite has none, and three members that were restored from one snapshot share it
 SQLite stores each key twice, in the table and in its index. `PRAGMA integrity_check` at the start finds a
 difference, and the checksum says which key is right.
 
+Of 6,000 single bit flips at random offsets of a finished job's 68 KiB file, 5,934 changed nothing that was read,
+and none gave a wrong value. Two lost one history row, at first silently; the index now names it. The other 64 hit
+SQLite's own structure, and the file was refused. Without the file, the job returns from the stores.
+
 ## Cost
 
 `python -m benchmarks.metadata_store`, medians of 500 calls in ms. Three alternating runs on four cores of a

@@ -92,6 +92,16 @@ def test_a_corrupt_version_in_an_sqlite_file_is_repaired(tmp_path):
         assert store.read_value("version") == b"2"
 
 
+def test_an_unreadable_sqlite_file_is_left_as_it_is_with_advice(tmp_path):
+    path = tmp_path / "metadata.sqlite"
+    SqliteStore(path).close()
+    flip_file_byte(path, b"SQLite format")
+    content = path.read_bytes()
+    with pytest.raises(MetadataUnavailableError, match="move this corrupt file"):
+        SqliteStore(path)
+    assert path.read_bytes() == content
+
+
 def test_a_restored_file_is_refused_by_a_controller_that_has_seen_a_later_one(tmp_path):
     path = tmp_path / "metadata.sqlite"
 

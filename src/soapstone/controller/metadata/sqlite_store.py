@@ -98,17 +98,32 @@ class SqliteStore(ChecksummedStore):
         with self._connection as connection:
             connection.execute("BEGIN IMMEDIATE")
             rows = [row for row in connection.execute(query) if None not in row]
+            index_query = "SELECT CAST(key AS BLOB) FROM entries ORDER BY key"
+            indexed_keys = {key for (key,) in connection.execute(index_query) if key}
+            valid_keys = set()
             connection.execute("DELETE FROM entries")
             for stored_key, stored in rows:
                 entry = correct_entry(stored_key, stored)
                 key = (entry[0] if entry else stored_key).decode(errors="replace")
                 connection.execute("REPLACE INTO entries VALUES (?, ?)", (key, stored))
-                if key.encode() != stored_key:
-                    self.repaired_keys.add(key)
+                if entry is not None:
+                    valid_keys.add(entry[0])
+                    if entry[0] != stored_key:
+                        self.repaired_keys.add(key)
+            if 0 < len(valid_keys) < len(indexed_keys):
+                self.lost_keys |= {
+                    key.decode(errors="replace") for key in indexed_keys - valid_keys
+                }
 
     @contextmanager
     def _translate_errors(self) -> Iterator[None]:
         try:
             yield
         except sqlite3.Error as error:
-            raise MetadataUnavailableError(f"{self._path}: {error}") from error
+            message = f"{self._path}: {error}"
+            if type(error) is sqlite3.DatabaseError:  # Its subclasses do not indicate corruption.
+                message += (
+                    "; move this corrupt file and its -wal file away, and the controller restores "
+                    "the jobs from the nodes"
+                )
+            raise MetadataUnavailableError(message) from error
