@@ -2,13 +2,19 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Coroutine, Hashable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, Generic, TypeVar
+
+from soapstone.spec.job import Job
 
 T = TypeVar("T")
 
 # Shorter than the API's response timeout.
 RESULT_WAIT_SECONDS = 1.5
 RESULT_RETENTION_SECONDS = 30.0
+MAX_INLINE_FILE_COUNT = 500
+
+_large_job_executor = ThreadPoolExecutor(1, "large-jobs")
 
 
 class InProgressError(Exception):
@@ -63,6 +69,18 @@ class ResumableCalls(Generic[T]):
     def _remove_task(self, key: Hashable, task: asyncio.Task[T]) -> None:
         if self._tasks.get(key) is task:
             del self._tasks[key]
+
+
+async def compute_for_job(job: Job, function: Callable[..., T], *arguments: object) -> T:
+    """Return `function(*arguments)`, whose CPU time is in proportion to the files of `job`.
+
+    Large jobs share one thread: more threads would only take the GIL from the event loop.
+    """
+    file_count = len(job.data.files) + (len(job.validation.files) if job.validation else 0)
+    if file_count <= MAX_INLINE_FILE_COUNT:
+        return function(*arguments)
+    loop = asyncio.get_running_loop()
+    return await loop.run_in_executor(_large_job_executor, function, *arguments)
 
 
 def start_shared_task(coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:

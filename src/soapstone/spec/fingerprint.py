@@ -72,6 +72,12 @@ def _get_omitted_values(struct_type: type[msgspec.Struct]) -> dict[str, object]:
     return omitted_values
 
 
+@functools.lru_cache(maxsize=8)
+def _encode_files(files: tuple[TokenFile, ...]) -> msgspec.Raw:
+    """Jobs share their corpora, and 10,000 files take 0.1 s."""
+    return msgspec.Raw(msgspec.json.encode(list(map(_select_values, files)), order="sorted"))
+
+
 def _select_values(value: object) -> object:
     if isinstance(value, Segment):
         return value
@@ -84,6 +90,8 @@ def _select_values(value: object) -> object:
     if isinstance(value, dict):  # Version 1 also omitted these keys from a model's config.
         ignored = ("url", "version", "content_hash") if "fingerprint" in value else ("url",)
         return {key: _select_values(item) for key, item in value.items() if key not in ignored}
+    if isinstance(value, tuple) and value and isinstance(value[0], TokenFile):
+        return _encode_files(value)
     if isinstance(value, list | tuple):
         return [_select_values(item) for item in value]
     return value

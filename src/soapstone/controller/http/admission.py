@@ -9,11 +9,13 @@ from soapstone.controller.commands import check_specification
 from soapstone.controller.environment import PlanFailure, SizingRequest
 from soapstone.controller.http.backup_access import check_backup_owners
 from soapstone.controller.queue import accounts
+from soapstone.controller.shared_calls import compute_for_job
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import Sizing
 from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.spec.fingerprint import compute_job_fingerprint
 
 # The rest of the quota is left to the commits of accepted jobs. See journal/history-blocks.md.
 MAX_METADATA_FRACTION = 0.8
@@ -63,6 +65,8 @@ async def _check_job(
         await active.root_checker.check_job(specification.job, user)
     if not is_operator:
         await check_backup_owners(active, specification.job, user)
+    job = specification.job
+    await compute_for_job(job, compute_job_fingerprint, job)  # Fills its cache.
     if membership.known and not is_operator:
         await active.wait_until(membership.has_started)
     if not membership.known or not membership.has_started():
@@ -70,7 +74,7 @@ async def _check_job(
     cluster = coordinator.get_known_cluster()
     if not cluster.nodes:
         return None
-    blob = await asyncio.to_thread(compress_value, specification)
+    blob = await compute_for_job(job, compress_value, specification)
     result = await active.estimates.size_job(SizingRequest(blob, cluster), user)
     if isinstance(result, PlanFailure):
         raise (InputError if result.is_input_error else SoapstoneError)(result.reason)

@@ -6,6 +6,7 @@ from soapstone.controller.active import ActiveController
 from soapstone.controller.commands import UnknownJobError
 from soapstone.controller.http.authorization import authenticate_user, check_owner
 from soapstone.controller.queue import accounts
+from soapstone.controller.shared_calls import compute_for_job
 from soapstone.data.roots import BackupLocation, describe_refusal, iterate_job_urls, list_backups
 from soapstone.protocol.api import BackupDescription
 from soapstone.spec.errors import InputError
@@ -14,9 +15,12 @@ from soapstone.spec.job import Job
 
 async def check_backup_owners(active: ActiveController, job: Job, user: str) -> None:
     """Refuse `user`, who is no operator, if a file of `job` is in another user's backup."""
-    keys = {backup: key for key, url in iterate_job_urls(job) for backup in list_backups(url)}
-    for backup, key in keys.items():
+    for backup, key in (await compute_for_job(job, _find_backups, job)).items():
         await _check_backup_owner(active, backup, key, user)
+
+
+def _find_backups(job: Job) -> dict[BackupLocation, str]:
+    return {backup: key for key, url in iterate_job_urls(job) for backup in list_backups(url)}
 
 
 async def get_backup(active: ActiveController, request: web.Request) -> BackupDescription:

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import TypeVar
 
 import msgspec
@@ -19,6 +20,7 @@ from soapstone.controller.stragglers.speeds import scale_cluster
 from soapstone.protocol import api
 from soapstone.protocol.credentials import CREDENTIAL_SECONDS, derive_credential
 from soapstone.protocol.encoding import decompress_broadcast
+from soapstone.protocol.file_lists import decode_specification, decode_submission
 from soapstone.protocol.identity import derive_job_id
 from soapstone.protocol.record import JobRecord
 from soapstone.spec.attachments import list_block_ids
@@ -44,8 +46,12 @@ class StepUnavailableError(Exception):
 
 async def read_body(request: web.Request, body_type: type[T]) -> T:
     """Decode the request's JSON body as `body_type`."""
+    return await _decode_body(request, partial(msgspec.json.decode, type=body_type))
+
+
+async def _decode_body(request: web.Request, decode: Callable[[bytes], T]) -> T:
     try:
-        return msgspec.json.decode(await request.read(), type=body_type)
+        return decode(await request.read())
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"invalid request body: {error}") from error
 
@@ -78,7 +84,7 @@ async def confirm_and_report(active: ActiveController, machine: JobMachine) -> a
 
 
 async def submit_job(active: ActiveController, request: web.Request) -> api.JobStatus:
-    submission = await read_body(request, api.Submission)
+    submission = await _decode_body(request, decode_submission)
     user, sizing = await authenticate_user(active, request), None
     owner = active.coordinator.queue.registry.get_owner(user)
     job_id = derive_job_id(submission.idempotency_key, owner)
@@ -112,7 +118,7 @@ async def get_specification(active: ActiveController, request: web.Request) -> w
 
 
 async def update_job(active: ActiveController, request: web.Request) -> web.Response:
-    specification = await read_body(request, api.Specification)
+    specification = await _decode_body(request, partial(decode_specification, format_name="json"))
     machine = await find_served_job(active, request)
     if specification != machine.specification:
         _check_precondition(request, machine.record)

@@ -1,22 +1,15 @@
 """A job's specification, decoded on first use."""
 
-from functools import lru_cache
+import zlib
 
 from msgspec.structs import replace
 
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.protocol.api import Specification
-from soapstone.protocol.encoding import decompress_value
+from soapstone.protocol.file_lists import decode_specification
 from soapstone.protocol.record import StoredCheckpoint
 from soapstone.protocol.skip_steps import restore_skip_steps
 from soapstone.spec.fingerprint import compute_job_fingerprint
-from soapstone.spec.job import TokenFile
-
-
-@lru_cache(maxsize=64)
-def _intern_files(files: tuple[TokenFile, ...]) -> tuple[TokenFile, ...]:
-    """Let the jobs of one corpus share its file list, which takes 5 MB for 10,000 files."""
-    return files
 
 
 class SpecificationCache:
@@ -32,10 +25,8 @@ class SpecificationCache:
         """Return the specification that the record refers to."""
         blob_id = self._writer.desired.specification_id
         if self._decoded is None or self._decoded[0] != blob_id:
-            specification = decompress_value(self._writer.blobs[blob_id], Specification)
-            job = specification.job
-            job = replace(job, data=replace(job.data, files=_intern_files(job.data.files)))
-            self._decoded = (blob_id, replace(specification, job=job))
+            encoded = zlib.decompress(self._writer.blobs[blob_id])
+            self._decoded = (blob_id, decode_specification(encoded, "msgpack"))
         specification = self._decoded[1]
         latest = self._writer.desired.latest
         if self._skips_checked_for != (blob_id, latest) and latest is not None:

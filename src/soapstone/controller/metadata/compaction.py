@@ -20,24 +20,11 @@ from soapstone.controller.metadata.history import pack_block
 from soapstone.controller.metadata.layout import Term, get_archived_key
 from soapstone.controller.metadata.store import MetadataStore, Transaction
 from soapstone.protocol.encoding import compress_value, decompress_value
+from soapstone.protocol.file_lists import MIN_SHARED_BYTES, find_file_list
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import JobRecord
 
-MIN_SHARED_BYTES = 4096
-
 Conditions = dict[str, bytes | None]
-
-
-class _Dataset(msgspec.Struct):
-    files: msgspec.Raw
-
-
-class _Job(msgspec.Struct):
-    data: _Dataset
-
-
-class _Specification(msgspec.Struct):
-    job: _Job
 
 
 def compact_next_job(store: MetadataStore, term: Term) -> bool:
@@ -79,11 +66,11 @@ def _compact_specification(store: MetadataStore, record: JobRecord, conditions: 
     if hash_bytes(blob) != record.specification_id:  # The job is deleted, or the blob is corrupt.
         return True
     encoded = zlib.decompress(blob)
-    files = decode(encoded, type=_Specification).job.data.files
+    files = find_file_list(encoded)
     if len(files) < MIN_SHARED_BYTES:
         return True
     head, _, tail = encoded.partition(files)
-    file_list = compress_value(files)
+    file_list = compress_value(msgspec.Raw(files))
     file_list_id = hash_bytes(file_list)
     count_key = f"file-lists/{file_list_id}/count"
     if store.read_value(count_key) is None:

@@ -1,0 +1,90 @@
+"""Decodes jobs so that those of one corpus share its list of token files, and the work for it.
+
+A list of 10,000 files takes 5 MB of memory, and 30 ms to decode.
+"""
+
+from contextlib import suppress
+from functools import lru_cache
+from typing import Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from soapstone.protocol.api import Specification, Submission
+from soapstone.spec.job import TokenFile
+
+Format = Literal["json", "msgpack"]
+
+_CODECS = {"json": msgspec.json, "msgpack": msgspec.msgpack}
+MIN_SHARED_BYTES = 4096
+
+
+class _Dataset(msgspec.Struct):
+    files: msgspec.Raw
+
+
+class _Job(msgspec.Struct):
+    data: _Dataset
+
+
+class _Specification(msgspec.Struct):
+    job: _Job
+
+
+class _Submission(msgspec.Struct):
+    specification: _Specification
+
+
+def find_file_list(specification: bytes) -> bytes:
+    """Return the part of a MessagePack `specification` that is the list of its training files."""
+    return bytes(msgspec.msgpack.decode(specification, type=_Specification).job.data.files)
+
+
+def decode_specification(data: bytes, format_name: Format) -> Specification:
+    """Return what the codec's own `decode` would."""
+    codec = _CODECS[format_name]
+    with suppress(msgspec.ValidationError):  # The error below has the value's whole path.
+        file_list = bytes(codec.decode(data, type=_Specification).job.data.files)
+        if rest := _remove_file_list(data, file_list, format_name):
+            return _add_files(codec.decode(rest, type=Specification), file_list, format_name)
+    return codec.decode(data, type=Specification)
+
+
+def decode_submission(data: bytes) -> Submission:
+    """Like `decode_specification`, for a submission in JSON."""
+    with suppress(msgspec.ValidationError):
+        file_list = bytes(msgspec.json.decode(data, type=_Submission).specification.job.data.files)
+        if rest := _remove_file_list(data, file_list, "json"):
+            submission = msgspec.json.decode(rest, type=Submission)
+            specification = _add_files(submission.specification, file_list, "json")
+            return replace(submission, specification=specification)
+    return msgspec.json.decode(data, type=Submission)
+
+
+def _remove_file_list(data: bytes, file_list: bytes, format_name: Format) -> bytes | None:
+    """Return `data` with an empty list, or None if `file_list` is short or occurs twice."""
+    if len(file_list) < MIN_SHARED_BYTES:
+        return None
+    start = data.find(file_list[:MIN_SHARED_BYTES])
+    tail = data[start + len(file_list) :]
+    if not data.startswith(file_list, start) or file_list[:MIN_SHARED_BYTES] in tail:
+        return None
+    return data[:start] + _CODECS[format_name].encode(()) + tail
+
+
+def _add_files(
+    specification: Specification, file_list: bytes, format_name: Format
+) -> Specification:
+    job = specification.job
+    data = replace(job.data, files=_decode_files(file_list, format_name))
+    return replace(specification, job=replace(job, data=data))
+
+
+@lru_cache(maxsize=16)
+def _decode_files(file_list: bytes, format_name: Format) -> tuple[TokenFile, ...]:
+    return _intern_files(_CODECS[format_name].decode(file_list, type=tuple[TokenFile, ...]))
+
+
+@lru_cache(maxsize=64)
+def _intern_files(files: tuple[TokenFile, ...]) -> tuple[TokenFile, ...]:
+    return files
