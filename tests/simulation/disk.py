@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.protocol.lineage import contains_version, get_version
+from soapstone.protocol.lineage import get_version
 from soapstone.protocol.ranges import build_ranges
 from soapstone.protocol.record import Manifest
 from soapstone.storage.ledger import Ledger, SegmentId, StoreRecord
@@ -80,7 +80,7 @@ class Store:
         if (manifest := self.disk.manifests.get(inventory.job_id)) is None:
             return inventory
         version = get_version(manifest.record.lineage)
-        is_known = lineage is None or contains_version(lineage, version)
+        is_known = lineage is None or manifest.record.is_ancestor_of(lineage)
         return replace(inventory, manifest_version=version, manifest=None if is_known else manifest)
 
     def store_manifest(self, request):

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from soapstone.controller import commands
 from soapstone.controller.archive import archiver
+from soapstone.controller.job.writer import RecordWriter
 from soapstone.protocol import api
 from soapstone.spec.job import Checkpoint
 from tests.simulation.test_scenarios import hold_job, list_stored_steps, start_job
@@ -190,6 +191,22 @@ def test_kept_steps_that_no_manifest_describes_are_reported_and_not_deleted(worl
     assert world.coordinator.restoration.unknown_job_ids == ({job_id} if is_forgotten else set())
     finish_job(world, world.submit_job(job))
     assert world.checker.records[job_id].protected_steps[1] == 30
+    assert list_stored_steps(world, job_id) == [10, 20, 30]
+
+
+def test_a_backup_from_long_before_the_upgrade_loses_no_kept_step(world, monkeypatch):
+    with monkeypatch.context() as patch:  # Metadata version 1 has no versions.
+        patch.setattr(RecordWriter, "add_version", lambda writer: None)
+        job_id = start_job(world, min_step=11, checkpoint=Checkpoint(keep_every=10))
+        backup = dict(world.store.entries)
+        finish_job(world, job_id)
+    for agent in world.agents.values():
+        agent.store.disk.manifests.clear()
+    restore_metadata(world, world.store.entries)  # The upgraded controller writes the manifests.
+    finish_job(world, job_id)
+    restore_metadata(world, backup)
+    finish_job(world, job_id)
+    assert list_pins(world, job_id) == ["kept-10", "kept-20"]
     assert list_stored_steps(world, job_id) == [10, 20, 30]
 
 

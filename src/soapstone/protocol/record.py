@@ -6,7 +6,7 @@ import msgspec
 
 from soapstone.protocol.checkpoint import Checkpoint
 from soapstone.protocol.identity import OPERATOR, format_owner
-from soapstone.protocol.lineage import INITIAL_LINEAGE, Lineage
+from soapstone.protocol.lineage import INITIAL_LINEAGE, Lineage, contains_version, get_version
 
 JobState = Literal["queued", "starting", "running", "paused", "finished", "failed", "cancelled"]
 FINAL_STATES: tuple[JobState, ...] = ("finished", "failed", "cancelled")
@@ -169,6 +169,14 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def list_lasting_pins(self) -> list[Pin]:
         """Return the pins that neither expire nor move with every recomputed step."""
         return [p for p in self.pins if p.lifetime_seconds is None and p.name != PROGRESS_PIN]
+
+    def is_ancestor_of(self, lineage: Lineage) -> bool:
+        """Return whether the record with `lineage` is known to have had this record's pins.
+
+        Metadata version 1 changed pins without adding a version, so those prove nothing.
+        """
+        is_unversioned = self.lineage == INITIAL_LINEAGE and bool(self.list_lasting_pins())
+        return not is_unversioned and contains_version(lineage, get_version(self.lineage))
 
     def get_versioned_values(self) -> tuple[object, ...]:
         """Return the values of which a change adds a version to `lineage`."""

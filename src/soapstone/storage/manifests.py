@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from soapstone.atomic_files import write_atomically
 from soapstone.protocol.identity import hash_bytes
-from soapstone.protocol.lineage import Lineage, contains_version, get_version
+from soapstone.protocol.lineage import Lineage, get_version
 from soapstone.protocol.messages import Inventory, StoreAccounts, StoreManifest
 from soapstone.protocol.record import JobRecord, Manifest
 from soapstone.storage.envelope import pack_envelope, unpack_envelope
@@ -65,7 +65,7 @@ class ManifestFiles:
             return inventory
         version = get_version(record.lineage)
         path = self._get_specification_path(record)
-        if lineage is None or contains_version(lineage, version):
+        if lineage is None or record.is_ancestor_of(lineage):
             # Without a version, the controller sends the specification again.
             return replace(
                 inventory, manifest_version=version if os.access(path, os.R_OK) else None

@@ -20,6 +20,7 @@ MAX_ADOPTED_ROWS = 16
 """The history rows of adopted pins share one transaction with the deletions of released ones."""
 
 _SPECIFICATION_FIELDS = ("specification_id", "name", "sizing")
+_OPTIONAL_BLOB_FIELDS = ("plan_id", "participation_id")
 _STATE_FIELDS = ("state", "reason", "is_held", "is_input_error", "wrong_step", "missing_backups")
 
 
@@ -53,21 +54,21 @@ class ManifestPublisher:
             self._specification_ids[name] = record.specification_id
             self._outdated.remove(name)
         for specification_id, names in names_by_specification_id.items():
-            specification = self._context.writer.blobs[record.specification_id] or None
+            specification = self._context.writer.blobs[record.specification_id]
+            is_needed = specification and specification_id != record.specification_id
             message = StoreManifest(
                 job_id=record.job_id,
                 generation=record.generation,
                 record=record,
-                specification=None
-                if specification_id == record.specification_id
-                else specification,
+                specification=specification if is_needed else None,
             )
             self._context.environment.send(names, message)
 
 
 def is_unknown(manifest: Manifest, record: JobRecord) -> bool:
-    """Return whether `manifest` has a version that `record` does not descend from."""
-    return not contains_version(record.lineage, get_version(manifest.record.lineage))
+    """Return whether `manifest` has a version or a step that `record` does not descend from."""
+    has_version = contains_version(record.lineage, get_version(manifest.record.lineage))
+    return not has_version or manifest.record.step > record.step
 
 
 def describes_job(manifest: Manifest, job_hash: str) -> bool:
@@ -130,10 +131,7 @@ def drop_lost_blobs(writer: RecordWriter) -> None:
     lost_ids = {blob_id for blob_id, data in writer.blobs.items() if not data}
     if lost_ids:
         writer.update(
-            plan_id=None if record.plan_id in lost_ids else record.plan_id,
-            participation_id=None
-            if record.participation_id in lost_ids
-            else record.participation_id,
+            **{name: None for name in _OPTIONAL_BLOB_FIELDS if getattr(record, name) in lost_ids},
             latest=record.latest and locate_checkpoint(writer, record.latest.checkpoint),
             pins=tuple(_locate_pin(writer, pin) for pin in record.pins),
         )

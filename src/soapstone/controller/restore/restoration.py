@@ -63,8 +63,11 @@ class Restoration:
         ]
         if coordinator.archive.is_audited:
             self._audit_deadline = -inf
-        deadlines = self._probe_deadlines.items()
-        self._probe_deadlines = {key: deadline for key, deadline in deadlines if now < deadline}
+        self._probe_deadlines = {
+            (name, job_id): deadline
+            for (name, job_id), deadline in self._probe_deadlines.items()
+            if now < deadline and name in coordinator.membership.members
+        }
 
     def add_deletions(self, deletions: Iterable[Deletion]) -> None:
         """Add durable `deletions` to the registry, and repeat those that it has forgotten."""
