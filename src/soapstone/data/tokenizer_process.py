@@ -4,6 +4,7 @@ AutoTokenizer rebuilds `tokenizer.json` from the other files and from the model'
 a child process, which does not import PyTorch even if that is installed, and runs no custom code.
 """
 
+import contextlib
 import json
 import subprocess
 import sys
@@ -84,15 +85,16 @@ def build_generic_files(pipeline: str, settings: dict[str, Any], family: str) ->
 def _load_files(files: Files) -> LoadedTokenizer:
     from transformers import AutoTokenizer, PreTrainedTokenizerFast
 
-    with tempfile.TemporaryDirectory() as directory:
-        write_files(files, Path(directory))
+    # Transformers 5.0 guesses a missing model_type from the path, such as "mpt" from "tmpt4x".
+    with tempfile.TemporaryDirectory() as directory, contextlib.chdir(directory):
+        write_files(files, Path())
         options = {"trust_remote_code": False, "local_files_only": True}
         try:
-            tokenizer = AutoTokenizer.from_pretrained(directory, **options)
+            tokenizer = AutoTokenizer.from_pretrained(".", **options)
         except ValueError:
             if b'"auto_map"' not in files.get(SETTINGS_NAME, b""):
                 raise
-            tokenizer = PreTrainedTokenizerFast.from_pretrained(directory, **options)
+            tokenizer = PreTrainedTokenizerFast.from_pretrained(".", **options)
     backend = tokenizer.backend_tokenizer
     backend.no_truncation()
     backend.no_padding()
