@@ -66,6 +66,9 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [installation](installation.md) | `init`, `doctor`, and how the operator's guide was checked |
 | [web-page](web-page.md) | A page that stays usable with 1,000 nodes and 100,000 steps |
 | [structure-review](structure-review.md) | A newcomer's reading of the code and the manual; three gaps in the queue |
+| [export-publishing](export-publishing.md) | Replacing an export as a whole, and outputs that destroyed inputs |
+| [attachments](attachments.md) | Storing tokenizers at submission, and resumes whose sources have changed |
+| [tokenizer-parity](tokenizer-parity.md) | The same ids in `tokenize`, in Transformers and in exports |
 | [ignored-input](ignored-input.md) | Keys and options that did nothing, and limits on extreme input |
 | [package-layout](package-layout.md) | Packages by layer, and a job fingerprint that survives new fields |
 
