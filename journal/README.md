@@ -38,6 +38,9 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 |---|---|
 | [commit-protocol](commit-protocol.md) | Making each step durable on two hosts, and then visible |
 | [chunk-store](chunk-store.md) | How segments are written and verified, and what a byte costs |
+| [counting-copies](counting-copies.md) | Unreadable disks, logs that fail replay, surplus copies, and steps without a copy |
+| [node-identity](node-identity.md) | Recognizing another cluster's directory, and one machine behind containers |
+| [backup-isolation](backup-isolation.md) | Hung backups, suspended exports, missing backups and their owners |
 | [redo-log](redo-log.md) | Storing gradients between snapshots, against the full state |
 | [recovery](recovery.md) | Where a recovery's time goes, quick repairs, and goodput with a fault every minute |
 | [transport](transport.md) | The TCP transport, congestion control and zero-copy sends |

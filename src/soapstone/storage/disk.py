@@ -66,7 +66,8 @@ class Disk:
         self._required_bytes = 0
         self._start_times: dict[object, float] = {}
         self._free_buffers: list[memoryview] = []
-        self._read_buffer_slots = threading.Semaphore(MAX_READ_BUFFER_COUNT)
+        self._node_read_slots = threading.Semaphore(MAX_READ_BUFFER_COUNT)
+        self._user_read_slots = threading.Semaphore(MAX_READ_BUFFER_COUNT)
 
     def get_error(self) -> str | None:
         """Return why the disk is full, failing or stuck, or None. This never blocks."""
@@ -127,16 +128,20 @@ class Disk:
             self._free_buffers.append(buffer)
 
     @contextmanager
-    def borrow_read_buffer(self) -> Iterator[memoryview]:
-        """Lend a buffer without waiting: a reader that has stopped receiving may hold any other."""
-        if not self._read_buffer_slots.acquire(blocking=False):
+    def borrow_read_buffer(self, is_for_user: bool) -> Iterator[memoryview]:
+        """Lend a buffer without waiting: a reader that has stopped receiving may hold any other.
+
+        A small buffer reads more slowly, so users' reads never take the nodes' large ones.
+        """
+        slots = self._user_read_slots if is_for_user else self._node_read_slots
+        if not slots.acquire(blocking=False):
             yield allocate_buffer(SMALL_BUFFER_BYTES)
             return
         try:
             with self.borrow_buffer() as buffer:
                 yield buffer
         finally:
-            self._read_buffer_slots.release()
+            slots.release()
 
     def release_buffers(self) -> None:
         """Return the memory of the buffers that are not borrowed to the operating system."""

@@ -117,7 +117,7 @@ class StoreServer:
             return
         for number in request.numbers:
             if chain := self._store.find_chain(request.job_id, request.key, number):
-                self._send_chain(connection, chain, request.part)
+                self._send_chain(connection, chain, request.part, is_for_user=bool(identity))
             else:
                 connection.send(messages.Failure(f"no valid copy of chunk {number} is stored"))
 
@@ -139,7 +139,12 @@ class StoreServer:
         connection.send(messages.SegmentStored(self._store.identity.name, tuple(broken)))
 
     def _send_chain(
-        self, connection: Connection, chain: list[StoredChunk], part: int | None
+        self,
+        connection: Connection,
+        chain: list[StoredChunk],
+        part: int | None,
+        *,
+        is_for_user: bool,
     ) -> None:
         links = tuple(link for chunk in chain for link in chunk.entry.links)
         remaining_bytes, skipped_bytes, hasher = sum(link.byte_count for link in links), 0, None
@@ -161,7 +166,7 @@ class StoreServer:
 
         try:
             for chunk in chain:
-                self._store.read_chunk(chunk, send_piece)
+                self._store.read_chunk(chunk, send_piece, is_for_user)
         except StoreError as error:
             while remaining_bytes:
                 send_piece(memoryview(bytes(PIECE_BYTES)))

@@ -225,7 +225,9 @@ class ChunkStore:
             job = self._jobs.get(job_id)
             return job.ledger.find_unavailable(key, numbers) if job else set(numbers)
 
-    def read_chunk(self, chunk: StoredChunk, use_piece: Callable[[memoryview], None]) -> None:
+    def read_chunk(
+        self, chunk: StoredChunk, use_piece: Callable[[memoryview], None], is_for_user: bool = False
+    ) -> None:
         """Pass the bytes of `chunk` to `use_piece`, then raise StoreError if they are invalid."""
         _, segment_id, entry = chunk
         path = self.get_path(chunk)
@@ -237,7 +239,7 @@ class ChunkStore:
 
         try:
             with (
-                self.disk.borrow_read_buffer() as buffer,
+                self.disk.borrow_read_buffer(is_for_user) as buffer,
                 closing(
                     segment.read_file_range(self.disk, path, entry.offset, entry.byte_count, buffer)
                 ) as pieces,
