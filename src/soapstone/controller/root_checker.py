@@ -83,7 +83,7 @@ class RootChecker:
             process = self._idle.pop()
         else:
             process = await asyncio.create_subprocess_exec(
-                "nice", *self._command, stdin=PIPE, stdout=PIPE, start_new_session=True
+                "nice", *self._command, stdin=PIPE, stdout=PIPE, process_group=0
             )
         self._busy.add(process)
         return process

@@ -30,6 +30,8 @@ logger = logging.getLogger(__name__)
 
 # Shorter than the client's timeout, so that the client learns why it has to repeat a request.
 RESPONSE_TIMEOUT_SECONDS = 2.5
+# Large bodies reach their handler at this rate, so that other requests run between them.
+LARGE_REQUEST_BYTES_PER_SECOND = 50e6
 JOB_PATHS = ("/jobs", "/jobs/{job_id}/specification", "/attachments/{block_id}")
 
 
@@ -63,6 +65,7 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
 
 def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler:
     max_bytes = api.MAX_REQUEST_BYTES if path in JOB_PATHS else api.MAX_SMALL_REQUEST_BYTES
+    large_request_lock = asyncio.Lock()
 
     async def handle_request(request: web.Request) -> web.Response:
         """No body is read before its sender and its size are accepted."""
@@ -74,9 +77,12 @@ def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler
             raise web.HTTPRequestEntityTooLarge(max_bytes, request.content_length or 0)
         request = request.clone(client_max_size=max_bytes + 1)
         try:
-            await request.read()
+            body = await request.read()
         except OSError as error:
             raise InputError(f"the request's connection failed: {error}") from error
+        if len(body) > api.MAX_SMALL_REQUEST_BYTES:
+            async with large_request_lock:
+                await asyncio.sleep(len(body) / LARGE_REQUEST_BYTES_PER_SECOND)
         async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS):
             return _respond(await handler(_get_active(controller), request))
 
