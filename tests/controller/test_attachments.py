@@ -7,6 +7,7 @@ import zlib
 import pytest
 from msgspec.structs import replace
 
+from soapstone.client import Client
 from soapstone.controller.metadata.attachments import AttachmentStore
 from soapstone.controller.metadata.layout import DeposedError, Metadata
 from soapstone.models.attachments import collect_tokenizer
@@ -22,8 +23,10 @@ pytestmark = pytest.mark.process
 
 @pytest.fixture(scope="module")
 def client(tmp_path_factory):
-    with ControllerProcess(tmp_path_factory.mktemp("controller")) as controller:
-        yield controller.client
+    """The client of a user who is not an operator."""
+    roots = (str(tmp_path_factory.getbasetemp()),)
+    with ControllerProcess(tmp_path_factory.mktemp("controller"), data_roots=roots) as controller:
+        yield Client(controller.address, controller.client.add_user("user"), 120)
 
 
 def build_job_with_tokenizer(directory, content):

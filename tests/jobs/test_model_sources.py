@@ -69,14 +69,24 @@ def test_a_job_resumes_without_its_checkpoint(base, name, convert, pattern):
         assert set(model.attachments) >= set(job.model.attachments)
 
 
-def test_a_job_resumes_without_its_config_file():
-    job = resolve_job(Path("job.toml"))
+@pytest.mark.parametrize("convert", [replace, remove_new_fields])
+def test_a_job_resumes_without_a_checkpoint_that_is_also_its_tokenizer(base, convert):
+    job = convert(resolve_fine_tuning("model.tokenizer=base"))
+    shutil.rmtree(base)
+    with pytest.warns(InputWarning, match="continuing from the stored state"):
+        resumed = resolve_fine_tuning("model.tokenizer=base", previous=job)
+    assert resumed.model.tokenizer == str(base)
+
+
+@pytest.mark.parametrize("convert", [replace, remove_new_fields])
+def test_a_job_resumes_without_its_config_file(convert):
+    job = convert(resolve_job(Path("job.toml")))
     Path("config.json").write_text("{")
     with pytest.raises(InputError, match="not valid JSON"):
         resolve_job(Path("job.toml"), previous=job)
     Path("config.json").unlink()
     with pytest.warns(InputWarning, match="continuing from the stored state"):
-        assert resolve_job(Path("job.toml"), previous=job).model == job.model
+        assert resolve_job(Path("job.toml"), previous=job).model.config == job.model.config
 
 
 def test_jobs_from_different_origins_differ():

@@ -60,6 +60,7 @@ def run_until_killed(function, failpoint_index) -> bool:
     return status == KILLED_STATUS
 
 
+@pytest.mark.process
 @OTHER_FILES
 def test_a_kill_at_any_point_leaves_one_whole_backup(job, tmp_path, other_name):
     expected = build_expected_trees(job, tmp_path, other_name, (1, 2))

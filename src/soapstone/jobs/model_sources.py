@@ -37,6 +37,11 @@ def resolve_model(
         model = freeze_model(sources, file.data.full_hash)
         return attach_tokenizer(model, *find_tokenizer(model)) if reads_tokenizer else model
     pinned_sources = dict(get_sources(pinned))
+    if not pinned.sources:  # Metadata version 1 does not show these two sources.
+        if "config" in sources and not pinned.weights:
+            pinned_sources["config"] = sources["config"]
+        if pinned.weights and file.model.tokenizer == file.model.init_from:
+            pinned_sources.setdefault("tokenizer", pinned_sources["init_from"])
     for key in sources:
         name = getattr(file.model, key)
         if _is_same_path(pinned_sources.get(key, ""), name, directory):
@@ -48,9 +53,8 @@ def resolve_model(
         model = _read_model_again(sources, file.data.full_hash, pinned)
     else:
         model = freeze_model(sources, file.data.full_hash)
-    if "tokenizer" not in changed_keys and (
-        "tokenizer" in sources or "init_from" not in changed_keys
-    ):
+    tokenizer_keys = {"tokenizer"} if "tokenizer" in sources else {"tokenizer", "init_from"}
+    if changed_keys.isdisjoint(tokenizer_keys):
         return _read_tokenizer_again(model, pinned)
     model = attach_tokenizer(model, *find_tokenizer(model))
     if (model.attachments or model.tokenizer) != (pinned.attachments or pinned.tokenizer):
@@ -75,9 +79,8 @@ def _is_same_path(old_source: str, name: str, directory: Path) -> bool:
     """A project directory may have moved, so a path that is gone is compared as it is written."""
     if name == BYTES_TOKENIZER or not old_source.startswith("/"):
         return False
-    has_moved = old_source.endswith(f"/{posixpath.normpath(name)}") and not os.path.lexists(
-        old_source
-    )
+    has_same_suffix = old_source.endswith(f"/{posixpath.normpath(name)}")
+    has_moved = has_same_suffix and not os.path.lexists(old_source)
     return has_moved or old_source == locate_file(name, directory)
 
 
