@@ -2,8 +2,9 @@
 
 Run from the repository root: python -m benchmarks.fault_campaign --directory DIR
 Each seed is one cluster of 3 etcd members, 3 controllers and 3 to 6 nodes, with one job at a time.
-With --shared it has 8 to 12 nodes on 3 to 6 hosts, and two or three jobs at a time. The files of
-a seed that fails stay in DIR. The last line of standard output is one JSON object.
+With --shared it has 8 to 12 nodes on 3 to 6 hosts, and two or three jobs at a time. With
+--corruption it also gets flipped bits and read errors, and --faults-per-cluster counts only those.
+The files of a seed that fails stay in DIR. The last line of standard output is one JSON object.
 """
 
 import argparse
@@ -19,6 +20,7 @@ from pathlib import Path
 
 from tests.faults import checker
 from tests.faults.campaign import run_campaign
+from tests.faults.corruption_campaign import CORRUPTION_KINDS, run_corruption_campaign
 from tests.faults.history import read_events
 from tests.faults.launcher import Launcher
 from tests.faults.shared_campaign import run_shared_campaign
@@ -32,8 +34,10 @@ def parse_arguments() -> argparse.Namespace:
     add("--clusters", type=int, default=12)
     add("--faults-per-cluster", type=int, default=45)
     add("--snapshot-every", type=int, nargs="+", default=[1, 1, 3, 8], help="each seed draws one")
-    add("--shared", action="store_true", help="concurrent jobs, in both precisions and formats")
     add("--parallel", type=int, default=6, help="clusters that run at the same time")
+    add = parser.add_mutually_exclusive_group().add_argument
+    add("--shared", action="store_true", help="concurrent jobs, in both precisions and formats")
+    add("--corruption", action="store_true", help="flipped bits, in both precisions and formats")
     return parser.parse_args()
 
 
@@ -59,6 +63,8 @@ def run_seed(options: argparse.Namespace, seed: int) -> dict:
         with Launcher() as launcher:
             if options.shared:
                 run_shared_campaign(launcher, directory, seed, options.faults_per_cluster)
+            elif options.corruption:
+                run_corruption_campaign(launcher, directory, seed, options.faults_per_cluster)
             else:
                 interval = random.Random(f"interval {seed}").choice(options.snapshot_every)
                 run_campaign(launcher, directory, seed, options.faults_per_cluster, interval)
@@ -80,6 +86,7 @@ def main() -> None:
         summaries = list(executor.map(partial(run_seed, options), seeds))
     report = add_summaries(summaries)
     report["fault_count"] = report["faults"].total()
+    report["corruption_count"] = sum(report["faults"][kind] for kind in CORRUPTION_KINDS)
     report["failed_seeds"] = [summary["seed"] for summary in summaries if summary["has_failed"]]
     print(json.dumps(report))
     sys.exit(bool(report["failed_seeds"]))

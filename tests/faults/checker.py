@@ -19,7 +19,7 @@ USER_PAUSE_REASON = "paused by a user"
 
 
 class Violation(NamedTuple):
-    """A broken `promise`: "P1" to "P5", "hang", "submit", "queue", "error" or "record"."""
+    """A broken `promise`: "record", or one of the labels in docs/fault-testing.md."""
 
     promise: str
     message: str
@@ -150,6 +150,7 @@ def check_record(record, reference, recovery_limit_seconds=RECOVERY_LIMIT_SECOND
         *_check_states(record),
         *_check_cancellations(record),
         *_check_nodes_serve_one_job(record),
+        *_check_quarantines(record),
         *_check_outages(record),
         *_check_progress(record, recovery_limit_seconds),
         *_check_errors(record),
@@ -313,6 +314,13 @@ def _check_nodes_serve_one_job(record):
         counts = Counter(name for status in reply.statuses for name in status.nodes)
         if shared := sorted(name for name, count in counts.items() if count > 1):
             yield Violation("queue", f"{_describe_request(request)} has {shared} in two jobs")
+
+
+def _check_quarantines(record):
+    """No injected fault makes a core miscompute repeatedly, so every node is healthy."""
+    quarantines = {name: item for _, s in record.statuses for name, item in s.quarantines.items()}
+    for name, quarantine in quarantines.items():
+        yield Violation("quarantine", f"{name} was quarantined: {quarantine.reason}")
 
 
 def _check_outages(record):

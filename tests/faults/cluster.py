@@ -115,7 +115,7 @@ class Cluster:
             f"etcd{index}": f"http://127.0.0.1:{self._reserve_port()}"
             for index in range(3 if controller_count > 1 else 0)
         }
-        self._etcd_options = EtcdOptions(endpoints=tuple(self._etcd_urls.values()))
+        self.etcd_options = EtcdOptions(endpoints=tuple(self._etcd_urls.values()))
         self.etcd_members = [
             Member(launcher, directory / name, self._build_etcd_function(name))
             for name in self._etcd_urls
@@ -163,7 +163,7 @@ class Cluster:
 
     def replace_etcd_member(self, member):
         """Remove the stopped `member`, whose directory is gone, and add it anew."""
-        wait_until(lambda: try_replace_member(member.name, self._etcd_options))
+        wait_until(lambda: try_replace_member(member.name, self.etcd_options))
         member.function = self._build_etcd_function(member.name, is_replacement=True)
 
     @contextlib.contextmanager
@@ -187,7 +187,7 @@ class Cluster:
         return (self.directory / f"{phase}.armed").exists()
 
     def _build_etcd_function(self, name, is_replacement=False):
-        command = build_etcd_command(name, [*self._etcd_urls], self._etcd_options, is_replacement)
+        command = build_etcd_command(name, [*self._etcd_urls], self.etcd_options, is_replacement)
         return functools.partial(run_program, command, self.directory)
 
     def _build_controller(self, index, port, node_count):
@@ -196,7 +196,7 @@ class Cluster:
             secret=SECRET,
             token=TOKEN,
             port=port,
-            etcd=self._etcd_options if self._etcd_urls else None,
+            etcd=self.etcd_options if self._etcd_urls else None,
             expected_node_count=node_count,
         )
         return self._build_member(options.directory, run_patched_controller, options)

@@ -43,7 +43,7 @@ def run_shared_campaign(launcher, directory, seed, fault_count):
         while campaign.fault_count < fault_count:
             campaign.run_episode()
         scenario.check_promises()
-        _check_backups(scenario, recorders[1], directory / "backups")
+        check_backups(scenario, recorders[1], directory / "backups")
 
 
 def build_relay_plan(job, node_count, exchange, nodes_per_host=2):
@@ -92,7 +92,7 @@ def _build_recorders(directory, cluster, generator):
     return recorders
 
 
-def _check_backups(scenario, recorder, backup_directory):
+def check_backups(scenario, recorder, backup_directory):
     """Every complete backup has the reference's state, and a finished job has one of its end."""
     client, last_step = scenario.client, recorder.job.last_step
     scenario.wait_until(lambda: all(s.pending_backup_step is None for s in client.list_jobs()))

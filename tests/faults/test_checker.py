@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.protocol.registry import Quarantine
 from soapstone.spec.job import Checkpoint
 from soapstone.spec.metrics import StepMetrics
 from tests.faults import checker
@@ -131,6 +132,7 @@ BAD_REPLIES = {
         Statuses([build_status(2, job_id=key, nodes=("node1",)).statuses[0] for key in "ab"]),
         "queue",
     ),
+    "quarantine": (4, build_status(2, quarantines={"node1": Quarantine("", 0)}), "quarantine"),
     "unknown job": (4, Failure("InputError", "no job a"), "error"),
 }
 
