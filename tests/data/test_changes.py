@@ -10,6 +10,7 @@ from soapstone.data import dataset as dataset_module
 from soapstone.data import fingerprints
 from soapstone.data.reader import SampleReader
 from soapstone.spec.errors import DataChangedError, DataUnavailableError
+from tests.data.test_hidden_edits import wait_for_clock_tick
 from tests.support.token_files import (
     freeze_paths,
     generate_documents,
@@ -49,6 +50,12 @@ def change_token_between_probes(path):
     write_numpy(path, [TOKENS[:33_333], [0], TOKENS[33_334:]])
 
 
+def check_confirmation_is_needed(readers):
+    for reader in readers:
+        with pytest.raises(DataChangedError, match="--accept-timestamps"):
+            reader.read_tokens(1)
+
+
 def check_readable(readers):
     for reader in readers:
         assert reader.read_tokens(1).tolist() == TOKENS[8:17].tolist()
@@ -82,6 +89,16 @@ def test_an_unhashed_file_with_another_modification_time_needs_confirmation(path
     for reader in readers * 2:
         with pytest.raises(DataChangedError, match=r"1700000000\.123456789 and is 1\..*--accept"):
             reader.read_tokens(1)
+
+
+@pytest.mark.parametrize("path", ["version"], indirect=True)
+@pytest.mark.parametrize("time_ns", [WRITE_TIME_NS, WRITE_TIME_NS // 10**9 * 10**9])
+def test_an_unhashed_copy_needs_confirmation(path, time_ns):
+    readers = open_readers(path)
+    wait_for_clock_tick()
+    shutil.copy(path, path.with_name("copy")).replace(path)
+    os.utime(path, ns=(0, time_ns))
+    check_confirmation_is_needed(readers)
 
 
 @pytest.mark.parametrize("tokens", [TOKENS[::-1], TOKENS[:50], np.append(TOKENS, 1)])
@@ -122,7 +139,27 @@ def test_detects_a_changed_index(tmp_path):
         SampleReader(dataset).get_input_counts([0])
 
 
-def test_a_missing_file_is_unavailable_until_it_returns(path):
+@pytest.mark.parametrize(
+    ("path", "check_returned_file"),
+    [
+        ("full", check_readable),
+        ("version_or_hash", check_readable),
+        ("version", check_confirmation_is_needed),  # A rename sets the change time, like an edit.
+    ],
+    indirect=["path"],
+)
+def test_a_missing_file_is_unavailable_until_it_returns(path, check_returned_file):
+    readers = open_readers(path)
+    wait_for_clock_tick()
+    moved = path.rename(path.with_name("moved"))
+    for reader in readers:
+        with pytest.raises(DataUnavailableError, match=r"a\.npy"):
+            reader.read_tokens(1)
+    moved.rename(path)
+    check_returned_file(readers)
+
+
+def test_a_missing_directory_is_unavailable_until_it_returns(path):
     readers = open_readers(path)
     moved = path.parent.rename(f"{path.parent}-unmounted")
     for reader in readers:

@@ -383,6 +383,21 @@ def test_old_or_lost_metadata_adopts_the_stores_step_before_it_is_served(world, 
     assert world.wait_for_status(job_id, "finished").step == 30
 
 
+def test_another_job_with_the_key_of_a_restored_job_is_refused(world):
+    job_id = start_job(world)
+    finish_job(world, job_id)
+    world.controllers[-1].kill()
+    world.store.entries = {}
+    world.checker.records.clear()
+    world.take_over()
+    world.queue.run_for(10)
+    with pytest.raises(InputError, match=f"already belongs to job {job_id}"):
+        world.submit_job(build_job(30, seed=2))
+    world.queue.run_for(10)
+    assert world.wait_for_status(job_id, "finished").step == 30
+    assert list_stored_steps(world, job_id) == [30]
+
+
 def test_stored_state_of_another_job_with_the_same_id_is_neither_adopted_nor_deleted(world):
     job_id = start_job(world)
     finish_job(world, job_id)
