@@ -8,6 +8,7 @@ import pytest
 from tokenizers import Tokenizer, models, normalizers, pre_tokenizers, trainers
 
 from soapstone.data import text as text_module
+from soapstone.data import text_pieces
 from soapstone.data import tokenize as tokenize_module
 from soapstone.data.tokenize import tokenize_files
 from soapstone.spec.errors import InputError
@@ -20,7 +21,7 @@ TEXT = " ".join(random.Random(0).choices(WORDS, k=3000))
 @pytest.fixture(autouse=True, params=[math.inf, 0], ids=["threads", "processes"])
 def use_small_blocks(monkeypatch, request):
     monkeypatch.setattr(tokenize_module, "_MIN_PARALLEL_BYTES", request.param)
-    monkeypatch.setattr(text_module, "PIECE_CHARACTERS", 40)
+    monkeypatch.setattr(text_pieces, "PIECE_CHARACTERS", 40)
     monkeypatch.setattr(text_module, "_READ_BYTES", 101)
     monkeypatch.setattr(tokenize_module, "_BATCH_BYTES", 300)
 
@@ -87,6 +88,28 @@ def test_text_without_spaces_is_cut_at_the_ends_of_clauses(tmp_path):
     tokenizer.save(str(tmp_path / "tokenizer.json"))
     (tmp_path / "a.txt").write_text(text, "utf-8")
     assert tokenize_documents(tmp_path, "a.txt", str(tmp_path)) == [tokenizer.encode(text).ids]
+
+
+@pytest.mark.parametrize("name", ["a.txt", "a.jsonl"])
+@pytest.mark.parametrize(
+    ("words", "pre_tokenizer"),
+    [
+        (["<tool call> ", "good lord ", "42 "], pre_tokenizers.ByteLevel()),
+        (["by the way ", "of course ", "in fact "], None),
+        (["ACG", "TT", "GATC", "C"], None),
+        (["12 ", "345 ", "6789 "], pre_tokenizers.Metaspace()),
+    ],
+    ids=["added-tokens", "merges-across-spaces", "no-spaces", "no-letters"],
+)
+def test_no_token_is_cut(tmp_path, name, words, pre_tokenizer):
+    text = "".join(random.Random(0).choices(words, k=1000))
+    tokenizer = Tokenizer(models.BPE())
+    tokenizer.pre_tokenizer = pre_tokenizer
+    tokenizer.train_from_iterator([text], trainers.BpeTrainer(vocab_size=45, show_progress=False))
+    tokenizer.add_tokens(["<tool call>", "good lord"])
+    tokenizer.save(str(tmp_path / "tokenizer.json"))
+    (tmp_path / name).write_text(text if name == "a.txt" else json.dumps({"text": text}))
+    assert tokenize_documents(tmp_path, name, str(tmp_path)) == [tokenizer.encode(text).ids]
 
 
 def test_ids_above_65535_are_kept(tmp_path):

@@ -1,9 +1,8 @@
-"""Stream the documents of text and JSON Lines files, in pieces of bounded size."""
+"""Stream the documents of text and JSON Lines files, in blocks of bounded size."""
 
 import codecs
 import io
 import json
-import re
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -14,31 +13,16 @@ import msgspec
 
 from soapstone.data.files import read_range, read_status
 from soapstone.data.text_formats import TextFormat, choose_format, detect_encoding
+from soapstone.data.text_pieces import BoundaryCheck, Piece, split_piece
 from soapstone.spec.errors import InputError, warn_user
 
 DEFAULT_TEXT_KEY = "text"
-PIECE_CHARACTERS = 1 << 15
-"""A longer document is tokenized in pieces of about this size, in parallel."""
-
-CLAUSE_ENDS = "\uff0c\u3002\u3001\uff01\uff1f\n"
-"""The full-width comma, full stop and other marks before which text without spaces is cut."""
 
 _READ_BYTES = 1 << 20
-# Pre-tokenizers start a new word at a single space between two letters.
-_WORD_BOUNDARY = re.compile(r"(?<=[^\W\d_]) (?=[^\W\d_])")
-_CLAUSE_BOUNDARY = re.compile(rf"(?<=[^\W\d_])[{CLAUSE_ENDS}]")
-
-
-class Piece(msgspec.Struct, frozen=True):
-    """Consecutive characters of one document."""
-
-    text: str
-    starts_document: bool
-    ends_document: bool
 
 
 class ParsedBlock(NamedTuple):
-    """The pieces of the valid documents in a block, and why each other document was skipped."""
+    """The valid documents in a block, whole or in pieces, and why each other one was skipped."""
 
     pieces: list[Piece]
     skip_reasons: list[str]
@@ -59,23 +43,9 @@ class TextOptions(NamedTuple):
     skips_invalid: bool
 
 
-def split_text(text: str) -> list[str]:
-    """Cut `text` before single spaces between words, else at a clause's end, else anywhere."""
-    pieces, start = [], 0
-    while len(text) - start > 8 * PIECE_CHARACTERS or _find_cut(text, start):
-        stop = _find_cut(text, start) or _find_cut(text, start, _CLAUSE_BOUNDARY)
-        stop = stop or start + 8 * PIECE_CHARACTERS
-        pieces.append(text[start:stop])
-        start = stop
-    return [*pieces, text[start:]]
-
-
-def _find_cut(text: str, start: int, boundary: re.Pattern[str] = _WORD_BOUNDARY) -> int | None:
-    match = boundary.search(text, start + PIECE_CHARACTERS, start + 8 * PIECE_CHARACTERS)
-    return match.start() if match else None
-
-
-def read_text_blocks(url: str, options: TextOptions) -> Iterator[TextBlock]:
+def read_text_blocks(
+    url: str, options: TextOptions, is_token_boundary: BoundaryCheck
+) -> Iterator[TextBlock]:
     """Yield the non-empty documents of `url`."""
     if choose_format(url, options.text_format, options.text_key is not None) == "jsonl":
         return _read_json_lines(url, options.text_key or DEFAULT_TEXT_KEY, options.skips_invalid)
@@ -87,7 +57,7 @@ def read_text_blocks(url: str, options: TextOptions) -> Iterator[TextBlock]:
             deque(_decode_blocks(url, "strict", allows_nul), maxlen=0)
         except InputError as error:
             return iter([TextBlock(read_status(url).size_bytes, partial(_skip_file, str(error)))])
-    return _read_plain_text(url, allows_nul)
+    return _read_plain_text(url, allows_nul, is_token_boundary)
 
 
 def _decode_blocks(url: str, errors: str, allows_nul: bool) -> Iterator[tuple[str, int, bool]]:
@@ -113,16 +83,16 @@ def _decode_blocks(url: str, errors: str, allows_nul: bool) -> Iterator[tuple[st
         yield text, stop - start, stop == size
 
 
-def _read_plain_text(url: str, allows_nul: bool) -> Iterator[TextBlock]:
-    remainder = ""
-    is_first = True
+def _read_plain_text(
+    url: str, allows_nul: bool, is_token_boundary: BoundaryCheck
+) -> Iterator[TextBlock]:
+    remainder = Piece("", "", ends_document=False)
     for text, input_bytes, is_last in _decode_blocks(url, "strict", allows_nul):
-        *texts, remainder = split_text(remainder + text)
-        if is_last and remainder:
-            texts.append(remainder)
-        pieces = _build_pieces(texts, is_first, is_last)
+        extended = Piece(remainder.context, remainder.text + text, is_last)
+        *pieces, remainder = split_piece(extended, is_token_boundary)
+        if is_last and remainder.text:
+            pieces.append(remainder)
         yield TextBlock(input_bytes, partial(ParsedBlock, pieces, []))
-        is_first = is_first and not texts
 
 
 def _read_json_lines(url: str, text_key: str, skips_invalid: bool) -> Iterator[TextBlock]:
@@ -144,13 +114,6 @@ def _skip_file(reason: str) -> ParsedBlock:
     return ParsedBlock([], [reason])
 
 
-def _build_pieces(texts: list[str], starts_document: bool, ends_document: bool) -> list[Piece]:
-    return [
-        Piece(text, starts_document and index == 0, ends_document and index == len(texts) - 1)
-        for index, text in enumerate(texts)
-    ]
-
-
 def _parse_lines(
     lines: str, text_key: str, url: str, first_line_number: int, skips_invalid: bool
 ) -> ParsedBlock:
@@ -165,8 +128,7 @@ def _parse_lines(
             parsed.skip_reasons.append(str(error))
             continue
         if document:
-            texts = split_text(document)
-            parsed.pieces.extend(_build_pieces(texts, starts_document=True, ends_document=True))
+            parsed.pieces.append(Piece("", document, ends_document=True))
     return parsed
 
 

@@ -22,8 +22,9 @@ from soapstone.data.indexes import (
 )
 from soapstone.data.parallel import map_in_processes
 from soapstone.data.roots import is_url
-from soapstone.data.text import CLAUSE_ENDS, TextBlock, TextOptions, read_text_blocks
+from soapstone.data.text import TextBlock, TextOptions, read_text_blocks
 from soapstone.data.text_formats import TextFormat
+from soapstone.data.text_pieces import split_piece
 from soapstone.data.token_source import Tokens
 from soapstone.data.tokenizer import TextEncoder, load_encoder
 from soapstone.data.tokenizer_files import (
@@ -36,7 +37,6 @@ from soapstone.spec.errors import InputError, refuse_unwritable, warn_user
 
 _BATCH_BYTES = 1 << 20
 _MIN_PARALLEL_BYTES = 1 << 23
-_DUMMY_WORD = "a"
 
 
 class TokenizeResult(msgspec.Struct, frozen=True):
@@ -137,7 +137,11 @@ def tokenize_files(
             stack.enter_context(Path(temporary, n).open("w+b")) for n in spool_names
         )
         writer = _MegatronWriter(tokens, spools, dtype)
-        blocks = (block for url in urls for block in read_text_blocks(url, options))
+        blocks = (
+            block
+            for url in urls
+            for block in read_text_blocks(url, options, encoder.is_token_boundary)
+        )
         results = stack.enter_context(closing(_encode_blocks(blocks, total_bytes, encoder, dtype)))
         for sequences in results:
             writer.write_sequences(sequences)
@@ -206,23 +210,21 @@ def _group_blocks(blocks: Iterable[TextBlock]) -> Iterator[list[TextBlock]]:
 def _encode_batch(batch: list[TextBlock], encoder: TextEncoder, dtype: str) -> _Sequences:
     """Return the ids of each piece, with the encoder's special ids around each document.
 
-    Some tokenizers mark the start of a text, so a piece that continues a document is encoded
-    after a dummy word, whose ids are then dropped.
+    Some tokenizers mark the start of a text, so a piece is encoded after its context, whose ids
+    are then dropped.
     """
     parsed_blocks = [block.parse() for block in batch]
-    pieces = [piece for parsed in parsed_blocks for piece in parsed.pieces]
-    texts = [
-        piece.text
-        if piece.starts_document or not piece.text.startswith((" ", *CLAUSE_ENDS))
-        else _DUMMY_WORD + piece.text
-        for piece in pieces
+    pieces = [
+        piece
+        for parsed in parsed_blocks
+        for unsplit in parsed.pieces
+        for piece in split_piece(unsplit, encoder.is_token_boundary)
     ]
-    dummy_word = "" if all(piece.starts_document for piece in pieces) else _DUMMY_WORD
-    dummy_ids, *sequences = encoder.encode_texts([dummy_word, *texts])
+    sequences = encoder.encode_texts([piece.context + piece.text for piece in pieces])
     for index, piece in enumerate(pieces):
-        if len(texts[index]) != len(piece.text):
-            sequences[index] = sequences[index][len(dummy_ids) :]
-    tokens = np.concatenate(sequences or [dummy_ids[:0]]).astype(dtype)
+        if piece.context:
+            sequences[index] = sequences[index][len(encoder.encode_text(piece.context)) :]
+    tokens = np.concatenate(sequences or [np.empty(0, dtype)]).astype(dtype)
     lengths = np.array([len(sequence) for sequence in sequences], np.int64)
     ends_document = [piece.ends_document for piece in pieces]
     starts_document = [piece.starts_document for piece in pieces]

@@ -2,7 +2,8 @@
 
 import functools
 import json
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -31,12 +32,21 @@ _VOCABULARY_FILES = (PIPELINE_NAME, "vocab.json", "vocab.txt")
 
 
 class TextEncoder(NamedTuple):
-    """`encode_texts` adds no special tokens. `start_ids` and `end_ids` enclose each document."""
+    """Encoding adds no special tokens. `start_ids` and `end_ids` enclose each document.
+
+    `encode_text` starts no thread, so a process may fork after it.
+    """
 
     encode_texts: Callable[[Sequence[str]], list[NDArray[np.integer]]]
+    encode_text: Callable[[str], Sequence[int]]
     vocabulary_size: int
     start_ids: tuple[int, ...]
     end_ids: tuple[int, ...]
+
+    def is_token_boundary(self, left: str, right: str) -> bool:
+        """Return whether `left` keeps its ids when `right` is appended."""
+        left_ids = self.encode_text(left)
+        return self.encode_text(left + right)[: len(left_ids)] == left_ids
 
 
 class ExportedTokenizer(NamedTuple):
@@ -86,6 +96,7 @@ def load_encoder(directory: str, adds_bos: bool | None = None) -> TextEncoder:
             raise InputError(f"--bos: the tokenizer {BYTES_TOKENIZER} has no BOS token")
         return TextEncoder(
             lambda texts: [np.frombuffer(text.encode(), np.uint8) for text in texts],
+            str.encode,
             BYTES_VOCABULARY_SIZE,
             (),
             (BYTES_EOS_TOKEN_ID,),
@@ -102,11 +113,13 @@ def load_encoder(directory: str, adds_bos: bool | None = None) -> TextEncoder:
     tokenizer.encode_special_tokens = loaded.splits_special_tokens
 
     def encode_texts(texts: Sequence[str]) -> list[NDArray[np.integer]]:
-        try:
+        with _refuse_unencodable_text(directory):
             encodings = tokenizer.encode_batch_fast(texts, add_special_tokens=False)
-        except Exception as error:  # The tokenizers library raises no narrower type.
-            raise InputError(f"the tokenizer {directory} cannot encode the text: {error}") from None
         return [np.array(encoding.ids, np.int32) for encoding in encodings]
+
+    def encode_text(text: str) -> list[int]:
+        with _refuse_unencodable_text(directory):
+            return list(tokenizer.encode(text, add_special_tokens=False).ids)
 
     start_ids, end_ids = _find_enclosing_ids(tokenizer, loaded)
     if adds_bos and not start_ids:
@@ -115,7 +128,15 @@ def load_encoder(directory: str, adds_bos: bool | None = None) -> TextEncoder:
         start_ids = (loaded.bos_token_id,)
     start_ids = () if adds_bos is False else start_ids
     vocabulary_size = max(loaded.vocabulary_size - 1, 0, *start_ids, *end_ids) + 1
-    return TextEncoder(encode_texts, vocabulary_size, start_ids, end_ids)
+    return TextEncoder(encode_texts, encode_text, vocabulary_size, start_ids, end_ids)
+
+
+@contextmanager
+def _refuse_unencodable_text(directory: str) -> Iterator[None]:
+    try:
+        yield
+    except Exception as error:  # The tokenizers library raises no narrower type.
+        raise InputError(f"the tokenizer {directory} cannot encode the text: {error}") from None
 
 
 def _find_enclosing_ids(
