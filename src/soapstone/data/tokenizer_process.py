@@ -5,6 +5,7 @@ a child process, which does not import PyTorch even if that is installed, and ru
 """
 
 import contextlib
+import hashlib
 import json
 import subprocess
 import sys
@@ -22,6 +23,7 @@ from soapstone.data.tokenizer_files import (
     Files,
     write_files,
 )
+from soapstone.disk_cache import get_cache_root, read_cache_file, write_cache_file
 from soapstone.spec.errors import InputError, SoapstoneError
 
 _GENERIC_CLASS = "PreTrainedTokenizerFast"
@@ -53,21 +55,41 @@ class LoadedTokenizer(msgspec.Struct, frozen=True):
 
 
 def load_with_transformers(files: Files, export_config: bytes | None = None) -> LoadedTokenizer:
-    """Load `files` as AutoTokenizer does. Raise InputError with its reason if it cannot."""
-    result = subprocess.run(
-        [sys.executable, "-P", "-m", __name__],
-        input=msgspec.msgpack.encode((files, export_config)),
-        capture_output=True,
-    )
+    """Load `files` as AutoTokenizer does. Raise InputError with its reason if it cannot.
+
+    The result is cached on disk, because importing Transformers takes over a second.
+    """
+    request = msgspec.msgpack.encode((files, export_config))
+    path = get_cache_root() / "tokenizers" / _compute_cache_key(request)
+    if (cached := read_cache_file(path)) is not None:
+        return msgspec.msgpack.decode(cached, type=LoadedTokenizer)
+    response = _run_child(request)
+    loaded = msgspec.msgpack.decode(response, type=LoadedTokenizer | str)
+    if isinstance(loaded, str):
+        raise InputError(loaded)
+    write_cache_file(path, response)
+    return loaded
+
+
+def _compute_cache_key(request: bytes) -> str:
+    """Hash `request` with the code that answers it."""
+    from importlib.metadata import version
+
+    digest = hashlib.sha256(request)
+    digest.update(f"{version('transformers')} {version('tokenizers')}".encode())
+    digest.update(Path(__file__).read_bytes())
+    return digest.hexdigest()
+
+
+def _run_child(request: bytes) -> bytes:
+    command = [sys.executable, "-P", "-m", __name__]
+    result = subprocess.run(command, input=request, capture_output=True)
     if result.returncode:
         cause = result.stderr.decode(errors="replace").strip().rpartition("\n")[2]
         raise SoapstoneError(
             f"loading the tokenizer ended with status {result.returncode}: {cause}"
         )
-    loaded = msgspec.msgpack.decode(result.stdout, type=LoadedTokenizer | str)
-    if isinstance(loaded, str):
-        raise InputError(loaded)
-    return loaded
+    return result.stdout
 
 
 def build_generic_files(pipeline: str, settings: dict[str, Any], family: str) -> Files:

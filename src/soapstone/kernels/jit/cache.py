@@ -9,19 +9,18 @@ import functools
 import hashlib
 import pickle
 import sys
-import uuid
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import numba
-import platformdirs
 from numba.core.caching import NullCache
 from numba.core.compiler import CompileResult
 from numba.core.registry import cpu_target
 from numba.core.serialize import dumps
 
 from soapstone import kernels
+from soapstone.disk_cache import get_cache_root, read_cache_file, write_cache_file
 
 PACKAGE_DIRECTORY = Path(kernels.__file__).parent
 
@@ -43,7 +42,7 @@ def get_cache_directory() -> Path:
     digest = hashlib.sha256(repr((get_target(), numba.__version__, sys.version)).encode())
     for path in sorted(PACKAGE_DIRECTORY.rglob("*.py")):
         digest.update(path.read_bytes())
-    return platformdirs.user_cache_path("soapstone") / "kernels" / digest.hexdigest()[:24]
+    return get_cache_root() / "kernels" / digest.hexdigest()[:24]
 
 
 class FunctionCache(NullCache):
@@ -59,23 +58,10 @@ class FunctionCache(NullCache):
 
     def load_overload(self, signature: Any, target_context: Any) -> Any:
         """Return the cached compilation result, or None if it is absent or corrupt."""
-        try:
-            content = self.get_path(signature).read_bytes()
-        except OSError:
-            return None
-        checksum, payload = content[:32], content[32:]
-        if hashlib.sha256(payload).digest() != checksum:
+        if (payload := read_cache_file(self.get_path(signature))) is None:
             return None
         return CompileResult._rebuild(target_context, *pickle.loads(payload))
 
     def save_overload(self, signature: Any, result: Any) -> None:
         """Store a compilation result. An unwritable cache costs only compilation time."""
-        payload = dumps(result._reduce())
-        path = self.get_path(signature)
-        temporary_path = path.with_name(f"{uuid.uuid4().hex}.tmp")
-        try:
-            path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-            temporary_path.write_bytes(hashlib.sha256(payload).digest() + payload)
-            temporary_path.replace(path)
-        except OSError:
-            return
+        write_cache_file(self.get_path(signature), dumps(result._reduce()))
