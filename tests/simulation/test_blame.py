@@ -4,6 +4,7 @@ import pytest
 
 from soapstone.controller import quarantine, status
 from soapstone.controller.check_ledger import CLEAN_RECOMPUTATION_COUNT, CheckLedger
+from soapstone.controller.job.phases import JobPhase
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.operations.doctor import judge_nodes
 from soapstone.protocol.messages import StepWork
@@ -76,6 +77,52 @@ def test_an_exception_on_every_node_fails_the_job(max_nodes):
     failed = world.wait_for_status(job_id, "failed")
     assert failed.step == 2
     assert failed.reason.startswith(f"step 3 failed {4 if max_nodes else 3} times")
+
+
+@pytest.mark.parametrize("max_nodes", [None, 1])
+@pytest.mark.parametrize("kind", ["overflow", "memory"])
+def test_three_nodes_that_overflow_or_exceed_their_memory_fail_no_job(kind, max_nodes):
+    world = World(seed=1, node_count=6)
+    world.slow_seconds = 100
+    job_id = submit_job(world, "a", last_step=3, resources=Resources(max_nodes=max_nodes))
+    for index in range(3):
+        name = world.wait_for_status(job_id, "running").nodes[0]
+        world.agents[name].worker.fail(kind, f"in sample {index}")
+        world.run_until(lambda: world.get_status(job_id).state != "running")
+    world.slow_seconds = 0
+    finish_job(world, job_id)
+
+
+@pytest.mark.parametrize("kind", ["overflow", "memory"])
+def test_one_attempt_finds_all_nodes_with_the_same_error(kind):
+    world = World(seed=1, node_count=6)
+    world.node_errors = {f"node{index}": kind for index in range(4)}
+    finish_job(world, submit_job(world, "a", last_step=3))
+
+
+@pytest.mark.parametrize(("node_count", "min_nodes"), [(6, 4), (30, 1)])
+@pytest.mark.parametrize("kind", ["internal", "overflow", "memory"])
+def test_an_error_that_follows_one_rank_from_node_to_node_fails_the_job(
+    kind, node_count, min_nodes
+):
+    world = World(seed=1, node_count=node_count)
+    world.slow_seconds = 100
+    job_id = submit_job(world, "a", resources=Resources(min_nodes=min_nodes))
+    machine = world.coordinator.jobs[job_id]
+    for index in range(25):
+        world.run_until(lambda: machine.phase in (JobPhase.RUNNING, JobPhase.ENDED), 100)
+        if machine.run is not None:
+            world.agents[machine.run.outline.nodes[0]].worker.fail(kind, f"error {index}")
+            world.run_until(lambda: machine.phase is not JobPhase.RUNNING)
+    assert machine.record.state == "failed"
+
+
+def test_a_disconnected_node_does_not_keep_an_exception_from_failing_its_job():
+    world = World(seed=1)
+    world.step_errors[3] = "internal"
+    job_id = start_job(world, min_step=1)
+    world.agents["node3"].kill()
+    assert "failed 20 times" in world.wait_for_status(job_id, "failed", seconds=900).reason
 
 
 def test_a_node_without_descriptors_is_excluded_once_other_nodes_have_done_the_step():

@@ -253,7 +253,7 @@ def test_a_reproducible_error_stops_the_job_at_the_step_before(kind, reason, is_
 
 def test_the_cause_of_a_broken_connection_counts_even_if_it_is_reported_later(world):
     world.slow_seconds = 100
-    job_id = world.submit_job(build_job())
+    job_id = world.submit_job(build_job(resources=Resources(min_nodes=4)))
     for _ in range(3):
         nodes = world.wait_for_status(job_id, "running").nodes
         world.agents[nodes[0]].worker.fail("peer", peer=nodes[1])

@@ -23,7 +23,7 @@ class FaultRule(NamedTuple):
     """How faults of one kind are treated.
 
     The job avoids a node from its `suspicion_count`th fault. It may fail from `max_attempts`
-    faults in one step; unless the `cause` is the job, only once every node has had one.
+    faults in one step, once they have shown that no node is to blame.
     """
 
     cause: FaultCause

@@ -6,7 +6,8 @@ import msgspec
 
 from soapstone.controller.job.avoidance import Avoidance
 from soapstone.controller.job.context import JobContext
-from soapstone.controller.job.fault_kinds import Fault, FaultCause
+from soapstone.controller.job.fault_history import FaultHistory
+from soapstone.controller.job.fault_kinds import Fault
 
 MAX_RETRY_DOUBLINGS = 3
 # From this many faults without a commit, the job's status reports their count and the last one.
@@ -43,7 +44,7 @@ class FaultPolicy:
         self._timeouts = context.timeouts
         self._membership = context.membership
         self._counts: Counter[str] = Counter()
-        self._suspects: dict[str, set[str]] = defaultdict(set)
+        self._histories: dict[str, FaultHistory] = defaultdict(FaultHistory)
 
     def reset(self) -> None:
         """Forget all faults, because the job has made progress or a user has resumed it."""
@@ -51,7 +52,7 @@ class FaultPolicy:
         self.pause_reason = None
         self.avoidance.end_step()
         self._counts.clear()
-        self._suspects.clear()
+        self._histories.clear()
 
     def get_silence_seconds(self) -> float:
         """Return the timeout for a worker's reports, which doubles like the stall timeout."""
@@ -66,15 +67,14 @@ class FaultPolicy:
         if fault.kind in ("disconnect", "miscomputation"):  # The node cannot cause another.
             return Reaction()
         self._counts[fault.kind] += 1
-        self._suspects[fault.kind].update(fault.suspects)
+        self._histories[fault.kind].add_fault(fault)
         reaction = self._choose_reaction(fault, step)
         self.avoidance.add_fault(fault, reaction.delay_seconds)
         return reaction
 
     def _choose_reaction(self, fault: Fault, step: int) -> Reaction:
         count = self._counts[fault.kind]
-        max_attempts = fault.rule.max_attempts
-        if max_attempts is not None and count >= max_attempts and self._is_caused_by_job(fault):
+        if self._histories[fault.kind].is_caused_by_job(fault, self._membership):
             prefix = f"step {step} failed {count} times: " if count > 1 else ""
             return Reaction(stop_reason=prefix + fault.reason)
         fault_count = self._counts.total()
@@ -92,8 +92,3 @@ class FaultPolicy:
             releases_nodes=is_missing_data,
             delay_seconds=delay if retry_count >= 0 else 0.0,
         )
-
-    def _is_caused_by_job(self, fault: Fault) -> bool:
-        if fault.rule.cause is FaultCause.JOB or not fault.suspects:
-            return True
-        return self._suspects[fault.kind].issuperset(self._membership.list_compute_names())

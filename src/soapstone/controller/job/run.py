@@ -39,7 +39,7 @@ class Start(msgspec.Struct, frozen=True):
 BUSY_WEIGHT = 0.25
 REPRODUCIBLE_KINDS = ("overflow", "data_unavailable", "data_changed", "input")
 # Several workers may have these at once. One attempt finds them all, if it awaits their reports.
-COLLECTED_KINDS = ("system", "allocation", "internal", "data_unavailable")
+COLLECTED_KINDS = ("system", "allocation", "internal", "data_unavailable", "overflow", "memory")
 
 
 class Run:
@@ -238,6 +238,8 @@ class Run:
             return None
         if self._fault is not None and self._fault.kind in ("corruption", "miscomputation"):
             return None
+        if any(node in self._holders for node in self._context.membership.quarantines):
+            return None  # Its suspect steps end with the last commit.
         if set(report.holders) != set(self._holders[name]):
             reason = f"{name} stored on {report.holders}, expected {self._holders[name]}"
             self.report_fault(Fault("store", reason, (name,)))
