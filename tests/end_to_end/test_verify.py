@@ -50,8 +50,10 @@ def test_verify_names_the_step_that_a_quarantined_node_miscomputed(tmp_path):
     (tmp_path / "sitecustomize.py").write_text(DEFECTIVE_CORE)
     python_path = os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")]))
     train = ("train", job_path, "--nodes", 2, "--strategy", "data", "--output")
-    result = run_command(*train, output, environment={"PYTHONPATH": python_path})
+    result = run_command(*train, output, environment={"PYTHONPATH": python_path}, status=1)
     assert "quarantined: core 0 gave two results" in result.stdout
+    assert "the first wrong step is step 7" in result.stderr
+    assert not (output / "model").exists()
 
     result = run_command("verify", output, "--from-step", 6, "--to-step", 6)
     assert "steps 5 to 6 were recomputed" in result.stdout
@@ -59,7 +61,8 @@ def test_verify_names_the_step_that_a_quarantined_node_miscomputed(tmp_path):
     assert "the first wrong step is step 7" in message
     assert f"--resume-from {output} --step 6" in message
     status = read_status(output)
-    assert (status["state"], status["step"], status["wrong_step"]) == ("failed", 12, 7)
+    assert (status["state"], status["wrong_step"]) == ("failed", 7)
+    assert status["step"] in (8, 9)
 
     run_command("unquarantine", *status["quarantines"], "--directory", output)
     assert read_status(output)["quarantines"] == {}

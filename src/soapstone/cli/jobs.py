@@ -220,7 +220,7 @@ def _mirror_job(
         check_finished(status)
     elif status.is_final and status.reason is not None:
         display.show_message(f"{status.state}: {status.reason}")
-    if directory is not None and status.state == "finished":
+    if directory is not None and status.state == "finished" and status.suspect_steps is None:
         with PinnedStep(client, job_id) as pinned:
             pinned.write_model(directory.model_path)
     if follow:

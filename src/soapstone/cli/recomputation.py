@@ -33,10 +33,20 @@ def run_verify(
         int | None,
         typer.Option(min=0, metavar="M", help="The last step to check. Default: the latest."),
     ] = None,
+    is_cancelling: Annotated[
+        bool, typer.Option("--cancel", help="End the verification that is running instead.")
+    ] = False,
     address: options.Address = None,
     ca_file: options.CaFile = None,
 ) -> None:
     """Recompute committed steps from a kept one, on other nodes, and compare their digests."""
+    if is_cancelling:
+        if from_step is not None or to_step is not None:
+            raise InputError("--cancel cannot be combined with --from-step or --to-step")
+        with open_job(reference, address, ca_file, is_writing=True) as (client, job_id):
+            client.cancel_verification(job_id)
+        print(f"{reference}: no verification is running")
+        return
     with _open_computing_job(reference, address, ca_file) as (client, job_id, pause_timeout):
         try:
             status = client.verify_job(job_id, from_step, to_step)

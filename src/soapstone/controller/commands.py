@@ -21,6 +21,7 @@ from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import OPERATOR, derive_job_id, hash_bytes
 from soapstone.protocol.record import FINAL_STATES, JobRecord, Origin, Sizing
 from soapstone.protocol.skip_steps import check_skip_steps
+from soapstone.protocol.storage_notes import describe_suspect_steps
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.attachments import check_attachments
 from soapstone.spec.errors import InputError, SoapstoneError
@@ -146,7 +147,10 @@ def pause_job(machine: JobMachine) -> None:
 
 
 def resume_job(machine: JobMachine) -> None:
-    """Continue a job that a user has paused, or that has failed or been cancelled."""
+    """Continue a job that a user has paused, or that has failed or been cancelled.
+
+    A finished job verifies its suspect steps.
+    """
     record = machine.record
     if record.wrong_step is not None:
         raise InputError(f"job {record.job_id} cannot continue: {record.reason}")
@@ -154,6 +158,9 @@ def resume_job(machine: JobMachine) -> None:
         machine.recomputer.resume_afterwards()
     if not machine.is_active and record.state != "finished":
         _queue_again(machine, "resumed by a user")
+    elif record.state == "finished" and record.suspect_steps is not None:
+        machine.forget_faults()
+        machine.writer.update(is_verification_due=True)
 
 
 def cancel_job(machine: JobMachine) -> None:
@@ -201,6 +208,9 @@ def pin_step(machine: JobMachine, name: str, request: api.PinRequest) -> None:
     is_latest = request.step is None and all(pin.name != name for pin in record.pins)
     if record.wrong_step is not None and is_latest:
         raise InputError(f"job {record.job_id} needs an explicit --step, since {record.reason}")
+    if record.suspect_steps is not None and is_latest:
+        reason = describe_suspect_steps(record.suspect_steps, record.is_awaiting_verification)
+        raise InputError(f"job {record.job_id} needs an explicit --step, since {reason}")
     pins = retention.add_pin(machine.record, name, request.step, lifetime_seconds)
     machine.writer.update(pins=pins)
     machine.pin_timers.renew_pin(name, machine.context.environment.get_time())

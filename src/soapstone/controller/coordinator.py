@@ -265,9 +265,8 @@ class Coordinator:
     def _load_parent(self, child: JobMachine) -> bool:
         """Return False while a job that `child` may have to load a step from is being restored."""
         record = child.record
-        if record.origin is None or not child.is_active or not _may_load_origin(record):
-            return True
-        return self.archive.load_job(record.origin.job_id)
+        may_load = (child.is_active and _may_load_origin(record)) or record.is_awaiting_verification
+        return record.origin is None or not may_load or self.archive.load_job(record.origin.job_id)
 
     def _release_origins(self, parent: JobMachine) -> None:
         """Unpin the steps that other jobs started from, once these have a step of their own."""

@@ -2,6 +2,7 @@
 
 from typing import TYPE_CHECKING
 
+from soapstone.controller.job.suspect_steps import record_suspect_steps
 from soapstone.protocol.registry import Quarantine, SuspectSteps
 from soapstone.spec.errors import InputError
 
@@ -23,6 +24,11 @@ def quarantine_node(coordinator: "Coordinator", name: str, reason: str) -> None:
         ]
     quarantine = Quarantine(reason, coordinator.environment.get_unix_time(), tuple(suspect_steps))
     coordinator.queue.update_registry(quarantines=quarantines | {name: quarantine})
+    for item in suspect_steps:
+        coordinator.archive.load_job(item.job_id)
+        if (machine := coordinator.jobs.get(item.job_id)) is not None:
+            record_suspect_steps(machine)
+            machine.writer.flush()
 
 
 def lift_quarantine(coordinator: "Coordinator", name: str) -> None:

@@ -14,7 +14,7 @@ def rebuild_job(machine: JobMachine, resumes_job: bool = True) -> None:
     """
     record = machine.record
     survey = machine.replicas.survey
-    if record.is_recomputing and machine.is_active:
+    if record.is_recomputing and machine.is_active and not machine.recomputer.current.is_automatic:
         _check_same_request(machine, machine.recomputer.current.purpose == "rebuild")
         return
     checkpoints = [record.latest] + [pin.stored for pin in record.pins if pin.name != PROGRESS_PIN]
@@ -46,7 +46,7 @@ def verify_job(machine: JobMachine, request: api.VerifyRequest) -> None:
     first_step, last_step = _resolve_steps(machine, request)
     if record.wrong_step is not None:
         last_step = min(last_step, record.wrong_step - 1)
-    if record.is_recomputing:
+    if record.is_recomputing and not machine.recomputer.current.is_automatic:
         current = machine.recomputer.current
         is_same = current.first_step <= first_step and request.to_step in (None, current.last_step)
         _check_same_request(machine, current.purpose == "verify" and is_same)
@@ -71,6 +71,8 @@ def verify_job(machine: JobMachine, request: api.VerifyRequest) -> None:
 def cancel_verification(machine: JobMachine) -> None:
     """End the job's `verify`, if one is active."""
     if machine.record.is_recomputing and machine.recomputer.current.purpose == "verify":
+        if machine.recomputer.current.is_automatic:
+            machine.writer.update(is_verification_due=False)
         machine.apply_restart(machine.recomputer.finish("cancelled by a user"))
 
 

@@ -73,6 +73,8 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         recomputation=record.recomputation,
         recomputation_state=record.state if record.is_recomputing else None,
         wrong_step=record.wrong_step,
+        suspect_steps=record.suspect_steps,
+        is_awaiting_verification=record.is_awaiting_verification,
         recovery_count=record.recovery_count,
         moved_bytes=machine.moved_bytes,
         peak_memory_bytes=max(record.peak_memory_bytes, run.peak_memory_bytes if run else 0),
@@ -87,7 +89,7 @@ def select_quarantines(quarantines: Mapping[str, Quarantine], job_id: str) -> di
     return {
         name: quarantine
         for name, quarantine in quarantines.items()
-        if any(steps.job_id == job_id for steps in quarantine.suspect_steps)
+        if quarantine.find_suspect_steps(job_id) is not None
     }
 
 

@@ -66,7 +66,7 @@ class JobFollower:
             self._write_summary()
 
     def follow(self, monitor: Monitor | None = None) -> JobStatus:
-        """Poll until the job and its last backup have ended, also while no controller is active."""
+        """Poll until the job, its backups and its verification have ended, through any failover."""
         is_available = True
         while True:
             try:
@@ -76,7 +76,7 @@ class JobFollower:
                     self._display.show_message(f"waiting: {error}")
                 status = None
             is_available = status is not None
-            if status is not None and status.is_final and not _is_writing_last_backup(status):
+            if status is not None and status.is_final and not _has_remaining_work(status):
                 return status
             if monitor is not None:
                 monitor(status, self._display)
@@ -107,9 +107,9 @@ class JobFollower:
             message := describe_missing_backups(status)
         ):
             self._display.show_message(message)
-        is_new = previous is None or status.quarantines.keys() != previous.quarantines.keys()
-        if (is_new or (is_changed and status.is_final)) and status.quarantines:
-            self._display.show_message(describe_quarantines(status))
+        note = describe_quarantines(status)
+        if note not in ("", previous and describe_quarantines(previous)):
+            self._display.show_message(note)
         self._display.show_position(status.step, status.step_fraction)
         self._status = status
         return status
@@ -159,9 +159,9 @@ class JobFollower:
         write_json(self._directory.summary_path, summary)
 
 
-def _is_writing_last_backup(status: JobStatus) -> bool:
-    is_pending = status.pending_backup_step is not None and status.backup_error is None
-    return status.state == "finished" and is_pending
+def _has_remaining_work(status: JobStatus) -> bool:
+    is_backing_up = status.pending_backup_step is not None and status.backup_error is None
+    return status.state == "finished" and (is_backing_up or status.is_awaiting_verification)
 
 
 def describe_backup_error(status: JobStatus) -> str:
@@ -176,8 +176,15 @@ def check_backup(status: JobStatus) -> None:
 
 
 def check_finished(status: JobStatus) -> None:
-    """Raise the error that ended the job, unless it has finished."""
+    """Raise the error that ended the job, unless it has finished without suspect steps."""
     if status.state != "finished":
         reason = f": {status.reason}" if status.reason else ""
         error_type = InputError if status.is_input_error else SoapstoneError
         raise error_type(f"job {status.job_id} {status.state} after step {status.step}{reason}")
+    if status.suspect_steps is not None:
+        error = status.recomputation.error if status.recomputation else None
+        raise SoapstoneError(
+            f"job {status.job_id} has finished, but {describe_quarantines(status)}. Verifying them "
+            f"failed: {error or 'no earlier step is stored'}. `export --step {status.step}` "
+            "exports the unverified result"
+        )

@@ -76,6 +76,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     `recomputation` is the current or last `rebuild` or `verify`, and `wrong_step` the first step
     that one has proved wrong. `quarantines` are those of the nodes that have computed for the job.
     A job that has stopped keeps its `state` in a `verify`; `recomputation_state` is its workers'.
+    The steps in the inclusive range `suspect_steps` may be wrong, and no `verify` has confirmed
+    them. While `is_awaiting_verification`, one is running or about to start.
     """
 
     job_id: str
@@ -110,6 +112,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     recomputation_state: JobState | None = None
     wrong_step: int | None = None
     quarantines: dict[str, Quarantine] = {}
+    suspect_steps: tuple[int, int] | None = None
+    is_awaiting_verification: bool = False
 
     @property
     def is_final(self) -> bool:

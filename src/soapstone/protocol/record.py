@@ -80,7 +80,8 @@ class Recomputation(msgspec.Struct, frozen=True, kw_only=True):
     It has reached `step`, and `matched_step` is the last one whose digest equalled the history's.
     It has failed if there is an `error`. `number` rises with each recomputation of the job. If
     `has_shared_nodes`, a node has recomputed steps that it had computed before. Afterwards the job
-    returns to its previous plan, and to the state `previous`; without one it trains on.
+    returns to its previous plan, and to the state `previous`; without one it trains on. If it
+    `is_automatic`, a quarantine has started it.
     """
 
     purpose: Literal["rebuild", "verify"]
@@ -94,6 +95,7 @@ class Recomputation(msgspec.Struct, frozen=True, kw_only=True):
     has_shared_nodes: bool = False
     previous: InactiveState | None = None
     previous_plan_id: str | None = None
+    is_automatic: bool = False
 
 
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
@@ -110,6 +112,10 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     `submission_hash` tells a repeated submission from another with the same idempotency key.
     `lineage` gains a version whenever the job's `Manifest` changes. A rollback may have lost pins
     of the inclusive range `protected_steps`, so stores keep whatever they have of it.
+
+    The inclusive range `suspect_steps` covers the unverified steps of the quarantines in
+    `quarantine_ids`, which are node names and start times. While `is_verification_due`, the
+    controller has yet to start their verification.
     """
 
     job_id: str
@@ -144,6 +150,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     submission_hash: str | None = None
     lineage: Lineage = INITIAL_LINEAGE
     protected_steps: tuple[int, int] | None = None
+    suspect_steps: tuple[int, int] | None = None
+    quarantine_ids: tuple[tuple[str, float], ...] = ()
+    is_verification_due: bool = False
 
     @property
     def owner(self) -> str:
@@ -159,6 +168,13 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def is_recomputing(self) -> bool:
         """Whether the job's workers compute committed steps again, instead of new ones."""
         return self.recomputation is not None and self.recomputation.is_active
+
+    @property
+    def is_awaiting_verification(self) -> bool:
+        """Whether the `suspect_steps` are being verified, or will be without a user's command."""
+        may_compute = not (self.is_held or self.state in ("failed", "cancelled"))
+        is_pending = self.is_recomputing or self.is_verification_due
+        return self.suspect_steps is not None and may_compute and is_pending
 
     def list_checkpoints(self) -> list[StoredCheckpoint]:
         """Return the latest and the pinned checkpoints, each once, newest first."""
@@ -186,6 +202,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
             self.state if self.state in FINAL_STATES else None,
             self.wrong_step,
             self.protected_steps,
+            self.suspect_steps,
             self.list_lasting_pins(),
         )
 

@@ -58,6 +58,10 @@ class Quarantine(msgspec.Struct, frozen=True):
     started_at: float
     suspect_steps: tuple[SuspectSteps, ...] = ()
 
+    def find_suspect_steps(self, job_id: str) -> SuspectSteps | None:
+        """Return the suspect steps of the job `job_id`, if it has any."""
+        return next((steps for steps in self.suspect_steps if steps.job_id == job_id), None)
+
     def describe(self) -> str:
         """Return the reason, and the commands that check the suspect steps."""
         checks = [

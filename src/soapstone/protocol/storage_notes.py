@@ -31,12 +31,25 @@ def _format_steps(steps: Sequence[int], total_count: int) -> str:
 
 
 def describe_quarantines(status: JobStatus) -> str:
-    """Return which of the job's steps quarantined nodes have computed, or an empty string."""
-    return "; ".join(
-        f"node {name} is quarantined: {quarantine.reason}. It has computed steps "
-        f"{steps.first_step} to {steps.last_step} since its last clean check; check them with "
-        f"`soapstone verify JOB --from-step {steps.first_step} --to-step {steps.last_step}`"
+    """Return the job's quarantined nodes and its suspect steps, or an empty string."""
+    notes = [
+        f"node {name} is quarantined: {quarantine.reason}"
         for name, quarantine in status.quarantines.items()
-        for steps in quarantine.suspect_steps
-        if steps.job_id == status.job_id
+    ]
+    if status.suspect_steps is not None:
+        notes.append(describe_suspect_steps(status.suspect_steps, status.is_awaiting_verification))
+    elif notes and status.wrong_step is None:
+        notes.append("no step of this job is suspect any more")
+    return "; ".join(notes)
+
+
+def describe_suspect_steps(steps: tuple[int, int], is_awaiting_verification: bool) -> str:
+    """Name the inclusive range `steps`, and what will check it."""
+    first_step, last_step = steps
+    text = f"steps {first_step} to {last_step} may be wrong, because a node miscomputed"
+    if is_awaiting_verification:
+        return f"{text}; they are being verified"
+    return (
+        f"{text}; check them with "
+        f"`soapstone verify JOB --from-step {first_step} --to-step {last_step}`"
     )

@@ -20,6 +20,7 @@ from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job.specification import SpecificationCache
 from soapstone.controller.job.startup import Startup
 from soapstone.controller.job.supervision import can_reach_commit, detect_fault, find_preemption
+from soapstone.controller.job.suspect_steps import record_suspect_steps, start_due_verification
 from soapstone.controller.membership import Member
 from soapstone.controller.replication.backups import Backups
 from soapstone.controller.replication.replicas import Replicas
@@ -76,6 +77,7 @@ class JobMachine:
         self._retry_at = 0.0
         self._stored_step: StoredStep | None = None
         self._logged_error: str | None = None
+        record_suspect_steps(self)
         if self.phase is not JobPhase.ENDED:
             self._begin_generation()
         if self.record.state == "running":
@@ -116,6 +118,7 @@ class JobMachine:
         self._maintain_stored_steps()
         if self.record.is_recomputing:
             self.apply_restart(self.recomputer.advance())
+        self.apply_restart(start_due_verification(self))
         if self.run is None:
             self._step_phase()
 

@@ -72,10 +72,13 @@ class Recomputer:
         source_step: int,
         last_step: int,
         resumes_job: bool = False,
+        is_automatic: bool = False,
     ) -> Restart:
         """Begin with the step after `source_step`. If `resumes_job`, the job trains afterwards."""
         record = self._writer.desired
         previous = self.current.previous if record.is_recomputing else None
+        if record.is_recomputing and self.current.is_automatic:  # It is repeated if still needed.
+            self._writer.update(is_verification_due=True)
         if not self._machine.is_active:
             previous = InactiveState(
                 record.state, record.reason, record.is_held, record.is_input_error
@@ -91,7 +94,8 @@ class Recomputer:
             step=source_step,
             matched_step=source_step,
             previous=None if resumes_job and record.wrong_step is None else previous,
-            previous_plan_id=record.plan_id if purpose == "verify" else None,
+            previous_plan_id=record.plan_id if purpose == "verify" and not is_automatic else None,
+            is_automatic=is_automatic,
         )
         self._writer.update(recomputation=recomputation, is_held=False, is_input_error=False)
         self._reset_attempts()
@@ -145,6 +149,7 @@ class Recomputer:
             self._machine.plans.restore_plan(plan_id)
         self._update(is_active=False, error=error, previous=None, previous_plan_id=None)
         self._replace_progress_pin()
+        self._clear_matched_steps()
         if previous is not None:
             self._writer.update(is_held=previous.is_held, is_input_error=previous.is_input_error)
             return Restart(previous.state, previous.reason)
@@ -160,6 +165,8 @@ class Recomputer:
         if previous is not None and previous.state in FINAL_STATES:
             return restart
         self._writer.update(is_held=is_held)
+        if self.current.is_automatic:
+            self._writer.update(is_verification_due=True)
         return Restart(state, reason)
 
     def resume_afterwards(self) -> None:
@@ -190,10 +197,28 @@ class Recomputer:
     def _update(self, **changes: object) -> None:
         self._writer.update(recomputation=replace(self.current, **changes))
 
+    def _clear_matched_steps(self) -> None:
+        """Remove the steps that this recomputation has confirmed from the suspect ones."""
+        current = self.current
+        suspect_steps = self._writer.desired.suspect_steps
+        if suspect_steps is None or current.matched_step < current.first_step:
+            return
+        first_step, last_step = suspect_steps
+        if current.first_step <= first_step:
+            first_step = max(first_step, current.matched_step + 1)
+        elif current.matched_step >= last_step:
+            last_step = min(last_step, current.first_step - 1)
+        self._set_suspect_steps(first_step, last_step)
+
+    def _set_suspect_steps(self, first_step: int, last_step: int) -> None:
+        steps = (first_step, last_step) if first_step <= last_step else None
+        self._writer.update(suspect_steps=steps)
+
     def _list_original_nodes(self) -> list[str]:
+        """An automatic verification distrusts only the quarantined node, which gets no work."""
         machine = self._machine
         current = self.current
-        if current.purpose != "verify":
+        if current.purpose != "verify" or current.is_automatic:
             return []
         return machine.participation.list_nodes(current.first_step, current.last_step)
 
@@ -250,6 +275,8 @@ class Recomputer:
         record = self._writer.desired
         matched_step = min(self.current.matched_step, step - 1)
         stored = next((s for s in record.list_checkpoints() if s.step <= matched_step), None)
+        pins = (pin for pin in record.pins if pin.name != f"{VERIFIED_PREFIX}{pin.stored.step}")
+        self._writer.update(pins=tuple(pins))  # An earlier verdict may have begun at a wrong step.
         if stored is None:
             remedy = "No earlier step is stored, so submit the job again"
         else:
@@ -265,6 +292,10 @@ class Recomputer:
             f"{digest}. {remedy}"
         )
         self.finish(reason)
+        if (suspect_steps := self._writer.desired.suspect_steps) is not None:
+            self._set_suspect_steps(
+                suspect_steps[0], min(suspect_steps[1], self.current.first_step - 1)
+            )
         self._writer.update(wrong_step=matched_step + 1, is_held=False, is_input_error=False)
         return Restart("failed", reason)
 

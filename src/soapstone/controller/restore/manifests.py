@@ -22,6 +22,7 @@ MAX_ADOPTED_ROWS = 16
 _SPECIFICATION_FIELDS = ("specification_id", "name", "sizing")
 _OPTIONAL_BLOB_FIELDS = ("plan_id", "participation_id")
 _STATE_FIELDS = ("state", "reason", "is_held", "is_input_error", "wrong_step", "missing_backups")
+_SUSPICION_FIELDS = ("suspect_steps", "quarantine_ids")
 
 
 class ManifestPublisher:
@@ -92,7 +93,8 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
     is_descendant = contains_version(stored.lineage, get_version(record.lineage))
     changes: dict[str, Any] = {}
     if get_version(stored.lineage) > get_version(record.lineage):
-        changes = {name: getattr(stored, name) for name in _STATE_FIELDS}
+        changes = {name: getattr(stored, name) for name in _STATE_FIELDS + _SUSPICION_FIELDS}
+        changes["is_verification_due"] = stored.suspect_steps is not None
         if stored.recomputation and stored.is_recomputing and stored.recomputation.previous:
             changes |= asdict(stored.recomputation.previous)
         if manifest.specification is not None:

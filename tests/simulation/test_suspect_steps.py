@@ -1,0 +1,138 @@
+"""The steps that a quarantined node has computed are verified, or else never pass as good."""
+
+import pytest
+
+from soapstone.controller import commands, quarantine
+from soapstone.controller.archive import archiver
+from soapstone.controller.check_ledger import CLEAN_RECOMPUTATION_COUNT
+from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.recomputation_commands import cancel_verification
+from soapstone.outputs.follow import check_finished
+from soapstone.protocol.api import PinRequest
+from soapstone.protocol.messages import StepWork
+from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.spec.job import Checkpoint
+from tests.simulation.test_recomputation import (
+    run_verification,
+    start_child,
+    wait_for_recomputed_step,
+)
+from tests.simulation.test_scenarios import finish_job, hold_job
+from tests.simulation.training import build_job
+from tests.simulation.world import World
+
+
+@pytest.fixture(params=[1, 4], ids=["full-state", "redo-log"])
+def world(request):
+    return World(seed=1, node_count=3, snapshot_interval=request.param)
+
+
+def start_job(world, min_step=22, wrong_steps=()):
+    world.miscompute = lambda name, step: int(name == "node0" and step in wrong_steps)
+    job_id = world.submit_job(build_job(30, checkpoint=Checkpoint(keep_every=10)))
+    if wrong_steps:
+        world.checker.miscomputed_job_ids.add(job_id)
+    world.wait_for_status(job_id, min_step=min_step)
+    return job_id
+
+
+def quarantine_node(world):
+    quarantine.quarantine_node(world.coordinator, "node0", "core 3 is wrong")
+
+
+def pause_and_resume(world, job_id):
+    hold_job(world, job_id)
+    world.run_command(commands.resume_job, job_id)
+
+
+def kill_controller(world, job_id):
+    world.controllers[-1].kill()
+
+
+def test_a_job_stops_by_itself_if_a_quarantined_node_has_committed_a_wrong_step(world):
+    job_id = start_job(world, wrong_steps=[14])
+    world.agents["node0"].worker.fail("miscomputation")
+    status = world.wait_for_status(job_id, "failed")
+    assert (status.wrong_step, status.suspect_steps) == (14, None)
+    assert status.step <= 23
+
+
+def test_only_the_steps_since_the_kept_one_before_the_last_clean_check_are_verified(world):
+    world.work["node0"] = StepWork(recomputation_count=CLEAN_RECOMPUTATION_COUNT // 5)
+    job_id = start_job(world)
+    quarantine_node(world)
+    status = finish_job(world, job_id)
+    assert (status.recomputation.first_step, status.suspect_steps) == (11, None)
+    check_finished(status)
+
+
+@pytest.mark.parametrize("interrupt", [pause_and_resume, kill_controller])
+def test_an_interrupted_verification_continues(world, interrupt):
+    job_id = start_job(world, wrong_steps=[14])
+    world.miscompute = lambda name, step: 0
+    quarantine_node(world)
+    wait_for_recomputed_step(world, job_id, 3)
+    interrupt(world, job_id)
+    assert world.wait_for_status(job_id, "failed").wrong_step == 14
+
+
+def test_a_successor_that_finds_only_the_quarantine_verifies_its_steps(world):
+    job_id = start_job(world, wrong_steps=[14])
+    quarantine_node(world)
+    registry = world.coordinator.queue.registry
+    Metadata(world.store).write_registry(world.controllers[-1].term, registry)
+    world.controllers[-1].kill()
+    assert world.wait_for_status(job_id, "failed").wrong_step == 14
+
+
+@pytest.mark.parametrize("resident_count", [0, 1], ids=["archived", "resident"])
+def test_a_finished_job_is_verified(world, monkeypatch, resident_count):
+    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", resident_count)
+    world.work["node0"] = StepWork(recomputation_count=CLEAN_RECOMPUTATION_COUNT // 5)
+    job_id = start_job(world, min_step=30, wrong_steps=[28])
+    world.queue.run_for(20)
+    assert (job_id in world.coordinator.jobs) == bool(resident_count)
+    quarantine_node(world)
+    assert world.wait_for_status(job_id, "failed").wrong_step == 28
+
+
+def test_unverified_steps_outlast_the_quarantine_and_need_an_explicit_step(world):
+    job_id = start_job(world)
+    quarantine_node(world)
+    wait_for_recomputed_step(world, job_id, 3)
+    world.run_command(cancel_verification, job_id)
+    quarantine.lift_quarantine(world.coordinator, "node0")
+    status = finish_job(world, job_id)
+    assert not status.is_awaiting_verification
+    with pytest.raises(SoapstoneError, match=r"steps 4 to 22 may be wrong.*cancelled by a user"):
+        check_finished(status)
+    with pytest.raises(InputError, match="needs an explicit --step, since steps 4 to 22 may be"):
+        world.run_command(commands.pin_step, job_id, "export", PinRequest())
+    world.run_command(commands.pin_step, job_id, "export", PinRequest(30))
+    world.run_command(commands.resume_job, job_id)
+    world.run_until(lambda: world.get_status(job_id).suspect_steps is None)
+    check_finished(world.get_status(job_id))
+
+
+def test_steps_that_cannot_be_recomputed_stay_suspect(world):
+    parent_id, job_id = start_child(world)
+    commands.delete_job(world.coordinator, parent_id).flush()
+    world.wait_for_status(job_id, min_step=25)
+    quarantine_node(world)
+    assert finish_job(world, job_id).suspect_steps == (11, 20)
+
+
+def test_a_users_verification_postpones_the_automatic_one(world):
+    job_id = start_job(world, wrong_steps=[14])
+    quarantine_node(world)
+    wait_for_recomputed_step(world, job_id, 3)
+    run_verification(world, job_id, 21, 21)
+    assert world.wait_for_status(job_id, "failed").wrong_step == 14
+
+
+def test_an_earlier_wrong_step_releases_the_step_that_was_taken_for_verified(world):
+    job_id = start_job(world, min_step=30, wrong_steps=[14, 24])
+    assert run_verification(world, job_id, 21).wrong_step == 24
+    assert run_verification(world, job_id).wrong_step == 14
+    names = {pin.name for pin in world.checker.records[job_id].pins}
+    assert names == {"kept-10", "kept-20", "verified-13"}
