@@ -18,10 +18,12 @@ from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
 from soapstone.kernels.rowwise.bias import add_bias, compute_bias_gradients
 from soapstone.kernels.rowwise.combine import combine_tree
 from soapstone.kernels.rowwise.dropout import apply_dropout
-from soapstone.kernels.rowwise.elementwise import add_matrices, copy_matrix
+from soapstone.kernels.rowwise.elementwise import add_matrices, copy_matrix, scale_matrix
 from soapstone.kernels.rowwise.embedding import accumulate_rows, gather_rows
-from soapstone.kernels.rowwise.norm import compute_norm_gradients, normalize_rows
+from soapstone.kernels.rowwise.head_norm import compute_head_norm_gradients, normalize_heads
+from soapstone.kernels.rowwise.norm import compute_norm_gradients, normalize_rows, sum_row_products
 from soapstone.kernels.rowwise.normal import fill_normal
+from soapstone.kernels.rowwise.rotary import rotate_heads
 from soapstone.kernels.threadpool import pool
 from soapstone.optimizer.adamw import convert_gradients
 
@@ -62,6 +64,12 @@ def list_cases(row_count: int, column_count: int) -> dict[str, tuple[int, Callab
     cases: dict[str, tuple[int, Callable[..., object]]] = {
         "copy": (8, lambda _, a, b, *m: copy_matrix(a, b)),
         "add": (12, lambda _, a, b, c, *m: add_matrices(c, a, b)),
+        "scale": (8, lambda _, a, b, *m: scale_matrix(b, a, 3.0)),
+        "norm sums": (4, lambda _, a, b, *m: sum_row_products(b[:, :1], a, tree)),
+        "norm sums backward": (
+            8,
+            lambda _, a, b, c, *m: sum_row_products(c[:, :2], a, tree, (b, vector)),
+        ),
         "combine 3": (16, lambda _, a, *m: combine_tree(a, m[:3], merge_counts, "sum")),
         "bias": (8, lambda _, a, b, *m: add_bias(b, a, vector)),
         "bias backward": (
@@ -79,6 +87,26 @@ def list_cases(row_count: int, column_count: int) -> dict[str, tuple[int, Callab
             lambda s, a, b, c, *m, n=count: compute_norm_gradients(
                 c, s.vector_sums[:n], a, b, vector, tree, 1e-5, blocks, LIMIT
             ),
+        )
+    for size in (64, 128, 256):
+        weight = vector[:size]
+        if column_count % size:
+            continue
+        cases[f"head_norm {size}"] = (
+            8,
+            lambda _, a, b, *m, w=weight: normalize_heads(b, a, w, 1e-5),
+        )
+        cases[f"head_norm {size} backward"] = (
+            12,
+            lambda s, a, b, c, *m, w=weight: compute_head_norm_gradients(
+                c, s.vector_sums[0, : len(w)], a, b, w, 1e-5, blocks, LIMIT
+            ),
+        )
+    for size in (64, 16):
+        table = np.ones((row_count, size), np.float32)
+        cases[f"rotary {size} of 64"] = (
+            8,
+            lambda _, a, b, *m, t=table: rotate_heads(b, a, indices, t, 64, inverse=False),
         )
     for name, count in (("silu", 2), ("gelu_tanh", 1), ("gelu", 1)):
         label = f"gated {name}" if count == 2 else name

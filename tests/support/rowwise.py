@@ -113,31 +113,35 @@ def _list_shards(case, token_degree, feature_degrees):
 def run_case(case, token_degree=1, feature_degrees=()):
     """Run every pass of every shard on views of whole arrays, and combine the partial values."""
     context = PassContext(case.batch, case.seed, case.training, case.block_limit)
-    shape = case.values[case.operator.output.gradient].shape
     sums = {p: np.zeros(case.values[p].shape, np.int64) for p in case.operator.parameters}
+    values = dict(case.values)
     partials = defaultdict(dict)
+
+    def create_array(tensor):
+        return np.full((case.batch.row_count, tensor.features.size), np.nan, np.float32)
 
     def view_tensor(array, region):
         return array[case.batch.get_rows(range(*region[:2])), slice(*region[2:])]
 
     def view_write(access):
-        arrays = partials[access.tensor]
-        array = arrays.setdefault(access.path, np.full(shape, np.nan, np.float32))
+        array = partials[access.tensor].setdefault(access.path, create_array(access.tensor))
         return view_tensor(array, access.region)
 
-    for shard in _list_shards(case, token_degree, feature_degrees):
-        for item in case.operator.list_passes(shard):
+    shards = _list_shards(case, token_degree, feature_degrees)
+    for passes in zip(*map(case.operator.list_passes, shards), strict=True):
+        for item in passes:
             item.run(
                 context,
-                *(view_tensor(case.values[read.tensor], read.region) for read in item.reads),
-                *(case.values[p][region.get_slices(p.region)] for p, region in item.weights),
+                *(view_tensor(values[read.tensor], read.region) for read in item.reads),
+                *(values[p][region.get_slices(p.region)] for p, region in item.weights),
                 *map(view_write, item.writes),
                 *(sums[p][region.get_slices(p.region)] for p, region in item.accumulators),
             )
-    result = Result(sums, context.overflow)
-    for tensor, arrays in partials.items():
-        paths = sorted(arrays)
-        result.arrays[tensor] = np.empty(shape, np.float32)
-        merge_counts = np.array([count_merges(path) for path in paths])
-        combine_tree(result.arrays[tensor], [arrays[path] for path in paths], merge_counts, "sum")
-    return result
+        for tensor, arrays in partials.items():
+            paths = sorted(arrays)
+            values[tensor] = create_array(tensor)
+            merge_counts = np.array([count_merges(path) for path in paths])
+            combine_tree(values[tensor], [arrays[path] for path in paths], merge_counts, "sum")
+        partials.clear()
+    results = (case.operator.output, *(tensor.gradient for tensor in case.operator.inputs))
+    return Result(sums | {tensor: values[tensor] for tensor in results}, context.overflow)

@@ -120,16 +120,16 @@ def build_dimension(name: str, size: int, feature_block: int) -> Dimension:
 
 
 def build_head_dimension(
-    name: str, group_count: int, group_heads: int, head_size: int
+    name: str, kv_head_count: int, group_heads: int, head_size: int
 ) -> Dimension:
     """Return a dimension that is halved by key-value group, then by head. A leaf is one head."""
-    _check_leaf_count(f"the number of {name}", group_count * group_heads)
+    _check_leaf_count(f"the number of {name}", kv_head_count * group_heads)
     group_size = group_heads * head_size
 
     def get_unit(count: int) -> int | None:
         return next((unit for unit in (group_size, head_size) if count > unit), None)
 
-    return Dimension(name, _build_tree(0, group_count * group_size, (), get_unit))
+    return Dimension(name, _build_tree(0, kv_head_count * group_size, (), get_unit))
 
 
 def build_uncut_dimension(name: str, size: int) -> Dimension:

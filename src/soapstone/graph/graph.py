@@ -26,12 +26,14 @@ class Graph:
         self.operators = tuple(operators)
         self.use_counts = Counter(p for operator in operators for p in operator.parameters)
         self.max_use_count = max(self.use_counts.values(), default=1)
+        self.term_counts: Counter[Parameter] = Counter()
         self.parameters = tuple(self.use_counts)
         self.parameter_count = sum(p.region.element_count for p in self.parameters)
         self._consumers: dict[Tensor, list[Operator]] = defaultdict(list)
         for operator in operators:
             if len(set(operator.parameters)) < len(operator.parameters):
                 raise ValueError(f"operator {operator.name} has one parameter twice")
+            self.term_counts.update(dict.fromkeys(operator.parameters, operator.term_count))
             for tensor in operator.inputs:
                 self._consumers[tensor.gradient].append(operator)
 

@@ -67,6 +67,8 @@ class Pass:
 
     `phase` is when the pass runs. Passes with `is_gradient` are left out of validation; all passes
     outside the forward phase have it.
+
+    `term_count` is this pass's part of `Operator.term_count`.
     """
 
     phase: Phase
@@ -79,6 +81,7 @@ class Pass:
     is_gradient: bool = False
     allows_in_place: bool = False
     is_identity: bool = False
+    term_count: int = 1
 
 
 def build_access(tensor: Tensor, tokens: range, features: Subtree | None = None) -> Access:
@@ -97,6 +100,9 @@ class Operator(ABC):
 
     The operator reads `rounded_values` only after rounding them to bfloat16. A tensor or parameter
     that all its readers round travels between nodes in 2 bytes an element.
+
+    Each token block adds `term_count` fixed-point terms to each element of an accumulator, over all
+    shards. If there are several, each may reach only that fraction of the block limit.
     """
 
     name: str
@@ -105,6 +111,7 @@ class Operator(ABC):
     parameters: tuple[Parameter, ...] = ()
     dimensions: tuple[Dimension, ...] = ()
     tile_tokens: int | None = None
+    term_count: int = 1
     rounded_values: tuple[Tensor | Parameter, ...] = ()
 
     @abstractmethod

@@ -15,7 +15,9 @@ from soapstone.kernels.rowwise import (
     combine,
     cross_entropy,
     dropout,
+    elementwise,
     embedding,
+    head_norm,
     norm,
     normal,
     rotary,
@@ -78,20 +80,22 @@ def _run_attention(*, bfloat16: bool) -> list[np.ndarray]:
     return [output, *gradients]
 
 
-def _run_rotary() -> list[np.ndarray]:
+def _run_rotary(head_size: int) -> list[np.ndarray]:
     table = rotary.build_rotation_table(abs(_create_matrix(1, 1, 12)[0]), 40)
     output = np.zeros((40, 48), np.float32)
-    rotary.rotate_heads(output, _create_matrix(2, 40, 48), np.arange(40), table, inverse=False)
+    rotary.rotate_heads(
+        output, _create_matrix(2, 40, 48), np.arange(40), table, head_size, inverse=False
+    )
     return [table, output]
 
 
-def _run_cross_entropy() -> list[np.ndarray]:
+def _run_cross_entropy(z_loss: float) -> list[np.ndarray]:
     logits, targets = _create_matrix(1, 40, 75) * 4, np.arange(40)
     maxima, sums = np.zeros((40, 1), np.float32), np.zeros((40, 2), np.float32)
     cross_entropy.compute_row_maxima(maxima, logits)
     cross_entropy.sum_exponentials(sums, logits, maxima, targets, *_TREE)
     loss = cross_entropy.sum_losses(maxima, sums, _BLOCKS)
-    cross_entropy.convert_logits_to_gradient(logits, maxima, sums, targets, 1.0)
+    cross_entropy.convert_logits_to_gradient(logits, maxima, sums, targets, 1.0, z_loss)
     return [np.array(loss), logits]
 
 
@@ -108,6 +112,21 @@ def _run_norm() -> list[np.ndarray]:
         )
         results += [output, source_gradient, *sums]
     return results
+
+
+def _run_query_key_norms() -> list[np.ndarray]:
+    source = _create_matrix(1, 40, 75)
+    weight = _create_matrix(2, 75, 1)
+    gradient, output, source_gradient = np.zeros((3, 40, 75), np.float32)
+    sums = np.zeros((25, 1), np.int64)
+    row_sums = np.zeros((40, 2), np.float32)
+    elementwise.scale_matrix(gradient, _create_matrix(3, 40, 75), 1.7)
+    norm.sum_row_products(row_sums, source, _TREE, (gradient, weight))
+    head_norm.normalize_heads(output, source, weight[:25], 1e-5, has_unit_offset=True)
+    head_norm.compute_head_norm_gradients(
+        source_gradient, sums, gradient, source, weight[:25], 1e-5, _BLOCKS, _LIMIT
+    )
+    return [row_sums, output, source_gradient, sums]
 
 
 def _run_activation() -> list[np.ndarray]:
@@ -154,9 +173,12 @@ _KNOWN_ANSWERS: dict[str, tuple[Callable[[], list[np.ndarray]], str]] = {
     "matmul in bfloat16": (lambda: _run_matmul(bfloat16=True), "017f9b708c20487b"),
     "attention": (lambda: _run_attention(bfloat16=False), "c52e8a5c447e78da"),
     "attention in bfloat16": (lambda: _run_attention(bfloat16=True), "1a7757545279cadb"),
-    "rotary": (_run_rotary, "855fdf787ac45f00"),
-    "cross-entropy": (_run_cross_entropy, "0b70b58d5c8d392d"),
+    "rotary": (lambda: _run_rotary(24), "855fdf787ac45f00"),
+    "partial rotary": (lambda: _run_rotary(48), "1157ca2c9bc3d497"),
+    "cross-entropy": (lambda: _run_cross_entropy(0.0), "0b70b58d5c8d392d"),
+    "z-loss": (lambda: _run_cross_entropy(0.01), "4c633d72f5486cea"),
     "norm": (_run_norm, "06a210d222a3a5be"),
+    "query and key norms": (_run_query_key_norms, "a9abe9bc29674366"),
     "activation": (_run_activation, "a1ea2c05ec63764d"),
     "initialization and dropout": (_run_random, "e9d4d71ab407d1fb"),
     "embedding, tree and integer sums": (_run_sums, "cbbd72399796b6f2"),

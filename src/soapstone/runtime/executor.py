@@ -334,7 +334,8 @@ class Executor:
                     stream.finish_launches()
                     lock.acquire()
                 locks.append(lock)
-                parameters.add_coverage(use, binding.coverage.get_coverage(compute.tokens))
+                coverage = binding.coverage.get_coverage(compute.tokens)
+                parameters.add_coverage(use, coverage, compute.work.term_count)
             self._start_launches(launches)
         finally:
             for lock in locks:

@@ -41,13 +41,13 @@ AddPiece = Callable[[GradientOffer, int, Payload], None]
 
 
 class OwnedAccumulator(NamedTuple):
-    """The sum for one owned chunk, whose parameter has `use_count` uses.
+    """The sum for one owned chunk, to which each token block adds `term_count` terms.
 
     If the sum is stored inside a resident accumulator, passes add to it under `lock`.
     """
 
     matrix: Accumulator
-    use_count: int
+    term_count: int
     lock: threading.Lock
 
 
@@ -94,7 +94,7 @@ class GradientCollector:
     def wait_for_chunk(self, step: int, chunk: int, step_coverage: Coverage) -> Accumulator:
         """Return the complete sum of `chunk`, which the caller must zero before the next step."""
         owned, key = self._owned[chunk], (step, chunk)
-        expected = Coverage().add(step_coverage, owned.matrix.size * owned.use_count)
+        expected = Coverage().add(step_coverage, owned.matrix.size * owned.term_count)
         self._monitor.wait_until(
             lambda: self._coverage.get(key, Coverage()).block_count >= expected.block_count
         )

@@ -65,7 +65,7 @@ class Parameters:
             weights[number] = arena.get_matrix(offsets.weights, region, np.float32)
             matrix = arena.get_matrix(offsets.accumulator, region, np.int64)
             lock = self.locks[offsets.accumulator_shard]
-            sums[number] = OwnedAccumulator(matrix, graph.use_counts[parameter], lock)
+            sums[number] = OwnedAccumulator(matrix, graph.term_counts[parameter], lock)
         send_buffers, receive_buffers = (
             [arena.get_array(offset, (layout.message_bytes,), np.uint8) for offset in offsets]
             for offsets in (layout.send_buffers, layout.receive_buffers)
@@ -137,9 +137,9 @@ class Parameters:
         offset = use.buffer.offset if use.buffer else self._layout.accumulators[use.shard]
         return self._arena.get_matrix(offset, use.shard.region, np.int64)
 
-    def add_coverage(self, use: ParameterUse, coverage: Coverage) -> None:
-        """Record that the token blocks `coverage` were added to the accumulator of `use`."""
-        self._coverage[use] = self._coverage[use].add(coverage)
+    def add_coverage(self, use: ParameterUse, coverage: Coverage, term_count: int) -> None:
+        """Record that each token block of `coverage` added `term_count` terms to `use`."""
+        self._coverage[use] = self._coverage[use].add(coverage, term_count)
 
     def expect_flushes(self, counts: Counter[ParameterUse]) -> None:
         """Set how often the step will call `flush_accumulator` for each resident use."""

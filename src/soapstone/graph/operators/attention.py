@@ -45,9 +45,11 @@ class Attention(Operator):
         self.rounded_values = (query, value, self.output.gradient) if bfloat16 else ()
         self._head_size, self._sliding_window, self._bfloat16 = head_size, sliding_window, bfloat16
         self._dropout, self._scale, self._mean_sample_tokens = dropout, scale, mean_sample_tokens
-        group_count = key.features.size // head_size
-        self._group_size = query.features.size // group_count
-        heads = build_head_dimension(f"{name}.heads", group_count, self._group_size // head_size, 1)
+        kv_head_count = key.features.size // head_size
+        self._group_size = query.features.size // kv_head_count
+        heads = build_head_dimension(
+            f"{name}.heads", kv_head_count, self._group_size // head_size, 1
+        )
         self._log_sums = Tensor(f"{name}.log_sum_exp", heads)
         self._deltas = Tensor(f"{name}.delta", heads)
         # The backward pass's work arrays, for each head's term in the key and value gradients.

@@ -18,17 +18,26 @@ class LinearCrossEntropy(Operator):
     """Project `source` to logits through `weight`, and add their cross-entropy to the loss.
 
     The one dimension is the vocabulary, which is `weight.rows`. The gradients of the summed loss
-    are computed in the forward phase, so only one tile of logits exists at a time.
+    are computed in the forward phase, so only one tile of logits exists at a time. They include
+    those of `z_loss` * log(sum of exp(logit)) ** 2 for each token, which the reported loss omits.
     """
 
     def __init__(
-        self, name: str, source: Tensor, weight: Parameter, *, token_block: int, bfloat16: bool
+        self,
+        name: str,
+        source: Tensor,
+        weight: Parameter,
+        *,
+        token_block: int,
+        bfloat16: bool,
+        z_loss: float = 0.0,
     ) -> None:
         self.name, self.inputs, self.output = name, (source,), None
         self.parameters, self.dimensions = (weight,), (weight.rows,)
         self.tile_tokens = -(-_MIN_TILE_TOKENS // token_block) * token_block
         self._projection = Linear(f"{name}.logits", source, weight, bfloat16)
         self.rounded_values = (source, weight) if bfloat16 else ()
+        self._z_loss = z_loss
         self._logits = self._projection.output
         self._maxima = Tensor(f"{name}.maximum", build_uncut_dimension("maximum", 1), "max")
         # Column 0 is the sum of exp(logit - maximum), and column 1 is the target's logit.
@@ -90,7 +99,9 @@ class LinearCrossEntropy(Operator):
             from soapstone.kernels.rowwise.cross_entropy import convert_logits_to_gradient
 
             targets = get_targets(context)
-            convert_logits_to_gradient(logits, maxima, sums, targets, context.gradient_scale)
+            convert_logits_to_gradient(
+                logits, maxima, sums, targets, context.gradient_scale, self._z_loss
+            )
 
         def run_fused(context: PassContext, logits: Matrix, maxima: Matrix, sums: Matrix) -> None:
             from soapstone.kernels.rowwise.cross_entropy import compute_softmax
@@ -104,6 +115,7 @@ class LinearCrossEntropy(Operator):
                 *tree,
                 convert=context.training,
                 scale=context.gradient_scale,
+                z_loss=self._z_loss,
             )
 
         def build_cost(flops_per_logit: float, bytes_per_logit: float) -> Cost:

@@ -2,9 +2,8 @@
 
 from soapstone.graph.batch import PassContext
 from soapstone.graph.operator import Matrix, Operator, Pass, Shard
-from soapstone.graph.operators.rowwise import build_rowwise_pass
+from soapstone.graph.operators.rowwise import list_diagonal_passes
 from soapstone.graph.tensor import Tensor
-from soapstone.spec.plan import Phase
 
 
 class Dropout(Operator):
@@ -40,19 +39,4 @@ class Dropout(Operator):
             key = derive_stream_key(context.seed, self.name)
             apply_dropout(output, values, self._probability, key, identities, features.start)
 
-        return [
-            build_rowwise_pass(
-                phase,
-                run,
-                tokens,
-                features,
-                reads=[read],
-                writes=[write],
-                flops_per_element=20.0,
-                allows_in_place=True,
-            )
-            for phase, read, write in (
-                (Phase.FORWARD, source, self.output),
-                (Phase.INPUT_GRADIENT, self.output.gradient, source.gradient),
-            )
-        ]
+        return list_diagonal_passes(run, shard, source, self.output, flops_per_element=20.0)

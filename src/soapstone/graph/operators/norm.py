@@ -1,19 +1,24 @@
 """Normalization of each token over its features."""
 
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import TYPE_CHECKING, Any
+
 import numpy as np
 
 from soapstone.graph.batch import MicroBatch, PassContext
-from soapstone.graph.operator import Accumulator, Matrix, Operator, Pass, Shard
+from soapstone.graph.dimension import build_uncut_dimension
+from soapstone.graph.operator import Cost, Matrix, Operator, Pass, Shard, build_access
 from soapstone.graph.operators.rowwise import build_rowwise_pass, check_operands
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.spec.plan import Phase
 
+if TYPE_CHECKING:
+    from soapstone.kernels.rowwise.norm import RowSums
+
 
 class _Norm(Operator):
-    """A norm with parameters (weight,), or with (weight, bias) if it also subtracts the mean.
-
-    Plans cut only its tokens.
-    """
+    """A norm with parameters (weight,), or with (weight, bias) if it also subtracts the mean."""
 
     output: Tensor
 
@@ -25,28 +30,41 @@ class _Norm(Operator):
         self.output = Tensor(name, source.features)
         self._epsilon = epsilon
         self._padding_index: int | None = None
+        self._has_unit_offset = False
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the norm, and one pass for all gradients that recomputes the row statistics."""
-        (source,), tokens, features = self.inputs, shard.tokens, self.output.features.root
+        (source,) = self.inputs
+        tokens = shard.tokens
+        (features,) = shard.features or (source.features.root,)
         tree = (features.boundaries, features.merge_counts)
+        sum_count = 1 if features.path else 0  # A part of the features also reads the row sums.
+
+        def get_row_sums(arrays: Sequence[Matrix]) -> "RowSums | None":
+            from soapstone.kernels.rowwise.norm import RowSums
+
+            return RowSums(arrays[0], source.features.size) if sum_count else None
 
         def run_forward(_: PassContext, values: Matrix, *arrays: Matrix) -> None:
             from soapstone.kernels.rowwise.norm import normalize_rows
 
-            normalize_rows(arrays[-1], values, arrays[:-1], tree, self._epsilon)
+            *parameters, output = arrays[sum_count:]
+            normalize_rows(
+                output,
+                values,
+                parameters,
+                tree,
+                self._epsilon,
+                get_row_sums(arrays),
+                has_unit_offset=self._has_unit_offset,
+            )
 
         def run_backward(
-            context: PassContext,
-            gradient: Matrix,
-            values: Matrix,
-            weight: Matrix,
-            source_gradient: Matrix,
-            *sums: Accumulator,
+            context: PassContext, gradient: Matrix, values: Matrix, *arrays: Any
         ) -> None:
             from soapstone.kernels.rowwise.norm import compute_norm_gradients
 
-            blocks = context.batch.get_block_boundaries(tokens)
+            weight, source_gradient, *sums = arrays[sum_count:]
             context.headroom_mask |= compute_norm_gradients(
                 source_gradient,
                 sums,
@@ -55,8 +73,10 @@ class _Norm(Operator):
                 weight,
                 tree,
                 self._epsilon,
-                blocks,
+                context.batch.get_block_boundaries(tokens),
                 context.block_limit,
+                get_row_sums(arrays),
+                has_unit_offset=self._has_unit_offset,
             )
             if self._padding_index is not None:
                 _clear_padding(context.batch, tokens, self._padding_index, values, source_gradient)
@@ -89,6 +109,9 @@ class _Norm(Operator):
 class RmsNorm(_Norm):
     """Compute `source / sqrt(mean(source ** 2) + epsilon) * weight` for each token.
 
+    With `has_unit_offset`, the factor is 1 + `weight`. With `allows_feature_cuts`, the dimensions
+    are (features,), and the shards of a token exchange their sums. Otherwise there are none.
+
     Set `padding_index` only in a model without biases, whose embedding gives that id no gradient.
     If its embedding is zero, so are all activations of the padding that starts a sample, and their
     gradient adds exactly zero to every parameter. But each norm multiplies it by 1 / sqrt(epsilon),
@@ -102,9 +125,57 @@ class RmsNorm(_Norm):
         weight: Parameter,
         epsilon: float,
         padding_index: int | None = None,
+        *,
+        has_unit_offset: bool = False,
+        allows_feature_cuts: bool = False,
     ) -> None:
+        if allows_feature_cuts and padding_index is not None:
+            raise ValueError(f"padding_index={padding_index} of {name} needs whole rows")
         super().__init__(name, source, (weight,), epsilon)
+        self.dimensions = (source.features,) if allows_feature_cuts else ()
         self._padding_index = padding_index
+        self._has_unit_offset = has_unit_offset
+        self._row_sums = (
+            Tensor(f"{name}.sums", build_uncut_dimension("norm_sums", 1)),
+            Tensor(f"{name}.gradient_sums", build_uncut_dimension("norm_gradient_sums", 2)),
+        )
+
+    def list_passes(self, shard: Shard) -> list[Pass]:
+        """For a part of the features, precede each pass by one that writes its partial row sums."""
+        passes = super().list_passes(shard)
+        if not any(features.path for features in shard.features):
+            return passes
+        (features,) = shard.features
+        tree = (features.boundaries, features.merge_counts)
+
+        def run_forward(_: PassContext, values: Matrix, sums: Matrix) -> None:
+            from soapstone.kernels.rowwise.norm import sum_row_products
+
+            sum_row_products(sums, values, tree)
+
+        def run_backward(
+            _: PassContext, gradient: Matrix, values: Matrix, weight: Matrix, sums: Matrix
+        ) -> None:
+            from soapstone.kernels.rowwise.norm import sum_row_products
+
+            operands = (gradient, weight)
+            sum_row_products(sums, values, tree, operands, has_unit_offset=self._has_unit_offset)
+
+        cut_passes = []
+        for work, tensor in zip(passes, self._row_sums, strict=True):
+            sums = build_access(tensor, shard.tokens)
+            element_count = sum(read.region.element_count for read in work.reads)
+            summation = Pass(
+                work.phase,
+                run_backward if work.is_gradient else run_forward,
+                Cost("rowwise", 2.0 * element_count, 4.0 * element_count),
+                reads=work.reads,
+                weights=work.weights if work.is_gradient else (),
+                writes=(sums._replace(path=features.path),),
+                is_gradient=work.is_gradient,
+            )
+            cut_passes += [summation, replace(work, reads=(*work.reads, sums))]
+        return cut_passes
 
 
 class LayerNorm(_Norm):

@@ -1,7 +1,7 @@
 """Rotary position embedding, as Transformers defines it."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import Literal
 
@@ -14,21 +14,38 @@ from soapstone.spec.plan import Phase
 
 
 @dataclass(frozen=True)
+class YarnSettings:
+    """The keys of a "yarn" table besides its factor and original length."""
+
+    beta_fast: float = 32.0
+    beta_slow: float = 1.0
+    truncate: bool = True
+    attention_factor: float | None = None
+    mscale: float = 1.0
+    mscale_all_dim: float = 0.0
+
+
+@dataclass(frozen=True)
 class RotarySettings:
     """The rotation frequencies, for positions below `max_position_count`.
 
     "linear" scaling divides every frequency by `factor`. "llama3" scaling divides those that make
     fewer than `low_frequency_factor` turns in `original_position_count` positions, keeps those
-    that make more than `high_frequency_factor` turns, and interpolates between the two.
+    that make more than `high_frequency_factor` turns, and interpolates between the two. "yarn"
+    scaling does so with the bounds of `yarn`, linearly in the pair's index, and scales the result.
+
+    With `feature_count`, only that many leading features of each head rotate.
     """
 
     theta: float
     max_position_count: int
-    scaling: Literal["default", "linear", "llama3"] = "default"
+    scaling: Literal["default", "linear", "llama3", "yarn"] = "default"
     factor: float = 1.0
     low_frequency_factor: float = 1.0
     high_frequency_factor: float = 4.0
     original_position_count: int = 8192
+    yarn: YarnSettings = field(default_factory=YarnSettings)
+    feature_count: int | None = None
 
 
 def compute_frequencies(settings: RotarySettings, head_size: int) -> Matrix:
@@ -43,10 +60,43 @@ def compute_frequencies(settings: RotarySettings, head_size: int) -> Matrix:
     factor = np.float32(settings.factor)
     if settings.scaling == "linear":
         return frequencies / factor
-    low, high = settings.low_frequency_factor, settings.high_frequency_factor
-    turns = settings.original_position_count / (2 * math.pi / frequencies)
-    weights = np.clip((turns - low) / (high - low), 0, 1)
+    if settings.scaling == "yarn":
+        weights = _compute_yarn_weights(settings, head_size)
+    else:
+        low, high = settings.low_frequency_factor, settings.high_frequency_factor
+        turns = settings.original_position_count / (2 * math.pi / frequencies)
+        weights = np.clip((turns - low) / (high - low), 0, 1)
     return ((1 - weights) * frequencies / factor + weights * frequencies).astype(np.float32)
+
+
+def _compute_yarn_weights(settings: RotarySettings, head_size: int) -> Matrix:
+    """Return the weight of each pair's unscaled frequency."""
+    from soapstone.kernels.elementary import compute_log
+
+    def find_pair_index(turn_count: float) -> float:
+        power = settings.original_position_count / (turn_count * 2 * math.pi)
+        return head_size * compute_log(power) / (2 * compute_log(float(settings.theta)))
+
+    low = find_pair_index(settings.yarn.beta_fast)
+    high = find_pair_index(settings.yarn.beta_slow)
+    if settings.yarn.truncate:
+        low = float(np.floor(low))
+        high = float(np.ceil(high))
+    low = max(low, 0)
+    high = min(high, head_size - 1)
+    ramp = (np.arange(head_size // 2, dtype=np.float32) - low) / (high - low or 0.001)
+    return 1 - np.clip(ramp, 0, 1)
+
+
+def compute_magnitude(settings: RotarySettings) -> float:
+    """Return the factor of all cosines and sines."""
+    from soapstone.kernels.elementary import compute_log
+
+    yarn = settings.yarn
+    if settings.scaling != "yarn":
+        return 1.0
+    growth = 0.1 * compute_log(max(1.0, float(settings.factor)))
+    return yarn.attention_factor or (yarn.mscale * growth + 1) / (yarn.mscale_all_dim * growth + 1)
 
 
 @lru_cache(maxsize=4)
@@ -54,8 +104,10 @@ def _get_table(settings: RotarySettings, head_size: int) -> Matrix:
     """Return the cosines and sines of every position, which all layers share."""
     from soapstone.kernels.rowwise.rotary import build_rotation_table
 
-    frequencies = compute_frequencies(settings, head_size)
-    return build_rotation_table(frequencies, settings.max_position_count)
+    frequencies = compute_frequencies(settings, settings.feature_count or head_size)
+    table = build_rotation_table(frequencies, settings.max_position_count)
+    table *= np.float32(compute_magnitude(settings))
+    return table
 
 
 class Rotary(Operator):
@@ -74,7 +126,7 @@ class Rotary(Operator):
         self._head_size, self._settings = head_size, settings
 
     def list_passes(self, shard: Shard) -> list[Pass]:
-        """Return the rotation, and the inverse rotation of the gradient."""
+        """Return the rotation, and the transposed rotation of the gradient."""
         (source,), (heads,), tokens = self.inputs, shard.features, shard.tokens
         element_count = len(tokens) * heads.size
 
@@ -86,7 +138,9 @@ class Rotary(Operator):
 
                 positions = context.batch.positions[context.batch.get_rows(tokens)]
                 table = _get_table(self._settings, self._head_size)
-                rotate_heads(rotated, values, positions, table, inverse=is_gradient)
+                rotate_heads(
+                    rotated, values, positions, table, self._head_size, inverse=is_gradient
+                )
 
             return Pass(
                 phase,

@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 
 from soapstone.graph.dimension import Subtree
-from soapstone.graph.operator import Cost, ParameterShard, Pass, build_access
+from soapstone.graph.operator import Cost, ParameterShard, Pass, Shard, build_access
 from soapstone.graph.tensor import Parameter, Region, Tensor
 from soapstone.spec.plan import Phase
 
@@ -36,6 +36,32 @@ def build_rowwise_pass(
         is_gradient=phase != Phase.FORWARD,
         allows_in_place=allows_in_place,
     )
+
+
+def list_diagonal_passes(
+    run: Callable[..., None],
+    shard: Shard,
+    source: Tensor,
+    output: Tensor,
+    flops_per_element: float = 1.0,
+) -> list[Pass]:
+    """Return the passes of an elementwise product with constants: `run` in both directions."""
+    return [
+        build_rowwise_pass(
+            phase,
+            run,
+            shard.tokens,
+            shard.features[0],
+            reads=[read],
+            writes=[write],
+            flops_per_element=flops_per_element,
+            allows_in_place=True,
+        )
+        for phase, read, write in (
+            (Phase.FORWARD, source, output),
+            (Phase.INPUT_GRADIENT, output.gradient, source.gradient),
+        )
+    ]
 
 
 def check_operands(source: Tensor, *operands: Tensor | Parameter) -> None:

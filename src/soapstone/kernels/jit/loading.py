@@ -38,6 +38,7 @@ def _import_kernels() -> _Loaders:
     loaders_by_module[pool.__name__] = [pool.load_pool]
     loaders_by_module[elementary.__name__] = [
         lambda: elementary.compute_power(2.0, 0.5),
+        lambda: elementary.compute_log(2.0),
         lambda: elementary.compute_cos(0.5),
     ]
     return loaders_by_module

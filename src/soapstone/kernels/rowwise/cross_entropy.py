@@ -58,12 +58,14 @@ def convert_logits_to_gradient(
     sums: Float32Matrix,
     targets: Int64Array,
     scale: float,
+    z_loss: float,
 ) -> None:
     """Replace `logits` by the gradient of the summed loss: the softmax, minus 1 at the target.
 
-    The gradient is multiplied by `scale`, which is a power of two.
+    It includes the gradient of `z_loss` * log(sum of exp(logit)) ** 2, and is multiplied by
+    `scale`, which is a power of two.
     """
-    _convert_row.run(len(logits), logits, maxima, sums, targets, scale)
+    _convert_row.run(len(logits), logits, maxima, sums, targets, scale, z_loss)
 
 
 def compute_softmax(
@@ -76,13 +78,14 @@ def compute_softmax(
     *,
     convert: bool,
     scale: float,
+    z_loss: float,
 ) -> None:
     """Run the passes above for the whole vocabulary, on each row while it is in the cache.
 
-    With `convert`, this includes `convert_logits_to_gradient` with `scale`.
+    With `convert`, this includes `convert_logits_to_gradient` with `scale` and `z_loss`.
     """
     tree = boundaries, merge_counts
-    _run_fused_row.run(len(logits), maxima, sums, logits, targets, *tree, convert, scale)
+    _run_fused_row.run(len(logits), maxima, sums, logits, targets, *tree, convert, scale, z_loss)
 
 
 @kernel
@@ -160,10 +163,14 @@ def _convert_row(
     sums: Float32Matrix,
     targets: Int64Array,
     scale: np.float32,
+    z_loss: np.float32,
 ) -> None:
     start, count = simd.get_row_address(logits, row), logits.shape[1]
     maximum = maxima[row, 0]
     factor = scale / sums[row, 0]
+    if z_loss:
+        log_sum = log(simd.broadcast(np.float32, sums[row, 0]))[0] + maximum
+        factor *= simd.fma(z_loss + z_loss, log_sum, np.float32(1.0))
     remainder = count % simd.LANE_COUNT
     stop = start + 4 * (count - remainder)
     for address in range(start, stop, 4 * simd.LANE_COUNT):
@@ -192,8 +199,9 @@ def _run_fused_row(
     merge_counts: Int64Array,
     convert: bool,
     scale: np.float32,
+    z_loss: np.float32,
 ) -> None:
     _find_maximum(row, scratch, maxima, logits)
     _sum_exponentials(row, scratch, sums, logits, maxima, targets, boundaries, merge_counts)
     if convert:
-        _convert_logits(row, scratch, logits, maxima, sums, targets, scale)
+        _convert_logits(row, scratch, logits, maxima, sums, targets, scale, z_loss)

@@ -53,3 +53,19 @@ def _add_rows(
 def add_matrices(output: Float32Matrix, left: Float32Matrix, right: Float32Matrix) -> None:
     """Write `left + right` to `output`, which may be either of them."""
     _add_rows.run(count_row_items(output, left, right), output, left, right)
+
+
+@kernel
+def _scale_rows(
+    item: int, scratch: int, output: Float32Matrix, source: Float32Matrix, factor: float
+) -> None:
+    width = output.shape[1]
+    for row in get_item_rows(item, output.shape):
+        for column in range(0, width, LANE_COUNT):
+            values = load_columns(simd.get_row_address(source, row), column, width)
+            store_columns(simd.get_row_address(output, row), column, width, values * factor)
+
+
+def scale_matrix(output: Float32Matrix, source: Float32Matrix, factor: float) -> None:
+    """Write `source` times the float32 nearest to `factor` to `output`, which may be `source`."""
+    _scale_rows.run(count_row_items(output, source), output, source, factor)

@@ -1,7 +1,11 @@
-"""RMSNorm and LayerNorm. LayerNorm is RMSNorm of the centered row, plus a bias."""
+"""RMSNorm and LayerNorm. LayerNorm is RMSNorm of the centered row, plus a bias.
+
+An RMSNorm may cover a subtree of the features. It then takes the `RowSums` of whole rows, which
+the results of `sum_row_products` for all subtrees add up to.
+"""
 
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -32,9 +36,25 @@ _STACK_BYTES = 1024
 _MAX_COLUMNS = (SCRATCH_BYTES_PER_THREAD - _STACK_BYTES) // 8 - LANE_COUNT
 
 
+class RowSums(NamedTuple):
+    """The sums of `sum_row_products` over whole rows, which have `column_count` columns."""
+
+    values: Float32Matrix
+    column_count: int
+
+
 @inline_function
-def _compute_mean(left: int, right: int, is_product: bool, tree: SumTree, scratch: int) -> Any:
-    """Return the mean of the row `left`, or of its products with the row `right`."""
+def load_weights(weight: Float32Array, column: int, has_unit_offset: bool) -> Any:
+    """Load 16 factors of a norm: its weights, plus 1 with `has_unit_offset`."""
+    factors = load_columns(simd.get_address(weight), column, len(weight))
+    if has_unit_offset:
+        factors += 1.0
+    return factors
+
+
+@inline_function
+def _sum_row(left: int, right: int, is_product: bool, tree: SumTree, scratch: int) -> Any:
+    """Return the sum of the row `left`, or of its products with the row `right`."""
     boundaries, merge_counts = tree
     stack_top, total = scratch, np.float32(0.0)
     for leaf in range(len(merge_counts)):
@@ -51,7 +71,24 @@ def _compute_mean(left: int, right: int, is_product: bool, tree: SumTree, scratc
             total = simd.load_scalar(np.float32, stack_top) + total
         simd.store(stack_top, total)
         stack_top += 4
-    return total / np.float32(boundaries[len(merge_counts)])
+    return total
+
+
+@inline_function
+def _multiply_gradient(row: int, weight: Float32Array, has_unit_offset: bool, scratch: int) -> int:
+    """Multiply the gradient at the address `row` by the factors; return the result's address."""
+    width = len(weight)
+    weighted = scratch + _STACK_BYTES + 4 * LANE_COUNT * ((width + LANE_COUNT - 1) // LANE_COUNT)
+    for column in range(0, width, LANE_COUNT):
+        values = load_columns(row, column, width) * load_weights(weight, column, has_unit_offset)
+        simd.store(weighted + 4 * column, values)
+    return weighted
+
+
+@inline_function
+def compute_scale(square_sum: Any, width: int, epsilon: np.float32) -> Any:
+    """Return 1 / sqrt(`square_sum` / `width` + `epsilon`)."""
+    return np.float32(1.0) / simd.sqrt(square_sum / np.float32(width) + epsilon)
 
 
 @inline_function
@@ -61,11 +98,34 @@ def _compute_statistics(
     """Return the address of the centered row, the mean and 1 / sqrt(variance + epsilon)."""
     centered, mean = row, np.float32(0.0)
     if is_centered:
-        centered, mean = scratch + _STACK_BYTES, _compute_mean(row, row, False, tree, scratch)
+        centered = scratch + _STACK_BYTES
+        mean = _sum_row(row, row, False, tree, scratch) / np.float32(width)
         for column in range(0, width, LANE_COUNT):
             simd.store(centered + 4 * column, load_columns(row, column, width) - mean)
-    variance = _compute_mean(centered, centered, True, tree, scratch)
-    return centered, mean, np.float32(1.0) / simd.sqrt(variance + epsilon)
+    square_sum = _sum_row(centered, centered, True, tree, scratch)
+    return centered, mean, compute_scale(square_sum, width, epsilon)
+
+
+@kernel
+def _sum_products(
+    item: int,
+    scratch: int,
+    row_sums: Float32Matrix,
+    source: Float32Matrix,
+    gradient: Float32Matrix,
+    weight: Float32Array,
+    has_unit_offset: bool,
+    boundaries: Int64Array,
+    merge_counts: Int64Array,
+) -> None:
+    tree = (boundaries, merge_counts)
+    for row in get_item_rows(item, source.shape):
+        address = simd.get_row_address(source, row)
+        row_sums[row, 0] = _sum_row(address, address, True, tree, scratch)
+        if row_sums.shape[1] == 2:
+            gradient_row = simd.get_row_address(gradient, row)
+            weighted = _multiply_gradient(gradient_row, weight, has_unit_offset, scratch)
+            row_sums[row, 1] = _sum_row(weighted, address, True, tree, scratch)
 
 
 @kernel
@@ -77,21 +137,28 @@ def _normalize_rows(
     weight: Float32Array,
     bias: Float32Array,
     is_centered: bool,
+    has_unit_offset: bool,
     boundaries: Int64Array,
     merge_counts: Int64Array,
     epsilon: np.float32,
+    row_sums: Float32Matrix,
+    summed_width: int,
 ) -> None:
     width, tree = source.shape[1], (boundaries, merge_counts)
     for row in get_item_rows(item, source.shape):
         address = simd.get_row_address(source, row)
-        centered, _, scale = _compute_statistics(
-            address, width, is_centered, tree, epsilon, scratch
-        )
+        if summed_width:
+            centered = address
+            scale = compute_scale(row_sums[row, 0], summed_width, epsilon)
+        else:
+            centered, _, scale = _compute_statistics(
+                address, width, is_centered, tree, epsilon, scratch
+            )
         for column in range(0, width, LANE_COUNT):
             # The sums only read and this loop only writes memory: prefetching overlaps the two.
             simd.prefetch(simd.get_row_address(source, row + 1) + 4 * column)
             values = load_columns(centered, column, width) * scale
-            values *= load_columns(simd.get_address(weight), column, width)
+            values *= load_weights(weight, column, has_unit_offset)
             if is_centered:
                 values += load_columns(simd.get_address(bias), column, width)
             store_columns(simd.get_row_address(output, row), column, width, values)
@@ -107,25 +174,33 @@ def _differentiate_rows(
     source: Float32Matrix,
     weight: Float32Array,
     is_centered: bool,
+    has_unit_offset: bool,
     boundaries: Int64Array,
     merge_counts: Int64Array,
     epsilon: np.float32,
+    row_sums: Float32Matrix,
+    summed_width: int,
 ) -> None:
     width, tree = source.shape[1], (boundaries, merge_counts)
-    weighted = scratch + _STACK_BYTES + 4 * LANE_COUNT * ((width + LANE_COUNT - 1) // LANE_COUNT)
     for row in get_item_rows(item, source.shape):
-        for column in range(0, width, LANE_COUNT):
-            values = load_columns(simd.get_row_address(gradient, row), column, width)
-            values *= load_columns(simd.get_address(weight), column, width)
-            simd.store(weighted + 4 * column, values)
-        centered, mean, scale = _compute_statistics(
-            simd.get_row_address(source, row), width, is_centered, tree, epsilon, scratch
-        )
+        gradient_row = simd.get_row_address(gradient, row)
+        weighted = _multiply_gradient(gradient_row, weight, has_unit_offset, scratch)
+        address = simd.get_row_address(source, row)
+        if summed_width:
+            centered = address
+            mean = np.float32(0.0)
+            scale = compute_scale(row_sums[row, 0], summed_width, epsilon)
+            product_mean = row_sums[row, 1] / np.float32(summed_width)
+        else:
+            centered, mean, scale = _compute_statistics(
+                address, width, is_centered, tree, epsilon, scratch
+            )
+            product_mean = _sum_row(weighted, centered, True, tree, scratch) / np.float32(width)
         statistics[row, 0], statistics[row, 1] = mean, scale
-        slope = _compute_mean(weighted, centered, True, tree, scratch) * scale * scale
+        slope = product_mean * scale * scale
         offset = np.float32(0.0)
         if is_centered:
-            offset = _compute_mean(weighted, weighted, False, tree, scratch)
+            offset = _sum_row(weighted, weighted, False, tree, scratch) / np.float32(width)
         for column in range(0, width, LANE_COUNT):
             simd.prefetch(simd.get_row_address(source, row + 1) + 4 * column)
             simd.prefetch(simd.get_row_address(gradient, row + 1) + 4 * column)
@@ -142,20 +217,59 @@ def _check_tree(tree: SumTree, width: int) -> None:
         )
 
 
+def sum_row_products(
+    row_sums: Float32Matrix,
+    source: Float32Matrix,
+    tree: SumTree,
+    gradient_operands: tuple[Float32Matrix, Float32Matrix] | None = None,
+    *,
+    has_unit_offset: bool = False,
+) -> None:
+    """Write each row's sum of squares to column 0 of `row_sums`.
+
+    With `gradient_operands` = (gradient, weight), column 1 gets the sum of their products with it.
+    """
+    row_count, width = source.shape
+    _check_tree(tree, width)
+    if row_sums.shape != (expected := (row_count, 2 if gradient_operands else 1)):
+        raise ValueError(f"expected row_sums of shape {expected}, got {row_sums.shape}")
+    gradient, weight = gradient_operands or (source, source[:1].T)
+    _sum_products.run(
+        count_row_items(source, gradient),
+        row_sums,
+        source,
+        gradient,
+        get_vector(weight, width),
+        has_unit_offset,
+        *tree,
+    )
+
+
 def normalize_rows(
     output: Float32Matrix,
     source: Float32Matrix,
     parameters: Sequence[Float32Matrix],
     tree: SumTree,
     epsilon: float,
+    row_sums: RowSums | None = None,
+    *,
+    has_unit_offset: bool = False,
 ) -> None:
     """Write RMSNorm for `parameters` = (weight,), or LayerNorm for (weight, bias)."""
     width = source.shape[1]
     _check_tree(tree, width)
     weight, bias = get_vector(parameters[0], width), get_vector(parameters[-1], width)
-    item_count = count_row_items(output, source)
     _normalize_rows.run(
-        item_count, output, source, weight, bias, len(parameters) == 2, *tree, epsilon
+        count_row_items(output, source),
+        output,
+        source,
+        weight,
+        bias,
+        len(parameters) == 2,
+        has_unit_offset,
+        *tree,
+        epsilon,
+        *(row_sums or RowSums(source, 0)),
     )
 
 
@@ -169,6 +283,9 @@ def compute_norm_gradients(
     epsilon: float,
     boundaries: Int64Array,
     limit: float,
+    row_sums: RowSums | None = None,
+    *,
+    has_unit_offset: bool = False,
 ) -> int:
     """Write `source_gradient` and add to `sums`; return the headroom mask.
 
@@ -187,8 +304,10 @@ def compute_norm_gradients(
         source,
         get_vector(weight, width),
         is_centered,
+        has_unit_offset,
         *tree,
         epsilon,
+        *(row_sums or RowSums(source, 0)),
     )
     mask = accumulate_column_sums(sums[0], gradient, boundaries, limit, (source, statistics))
     if is_centered:

@@ -26,14 +26,19 @@ def rotate_heads(
     source: Float32Matrix,
     positions: Int64Array,
     table: Float32Matrix,
+    head_size: int,
     *,
     inverse: bool,
 ) -> None:
-    """Rotate each head of each row by the angles of the row's position, or by their negatives."""
+    """Rotate each head of each row by the angles of the row's position, or by their negatives.
+
+    The features of a head beyond the width of `table` are copied.
+    """
     if positions.max(initial=0) >= len(table):
         raise ValueError(f"position {positions.max()} is outside a table of {len(table)} positions")
     item_count = count_row_items(target, source)
-    _rotate_rows.run(item_count, target, source, positions, table, -1.0 if inverse else 1.0)
+    sign = -1.0 if inverse else 1.0
+    _rotate_rows.run(item_count, target, source, positions, table, head_size, sign)
 
 
 @kernel
@@ -54,15 +59,16 @@ def _rotate_rows(
     source: Float32Matrix,
     positions: Int64Array,
     table: Float32Matrix,
+    head_size: int,
     sign: float,
 ) -> None:
     count = table.shape[1] // 2
     half_bytes = 4 * count
     for row in get_item_rows(item, source.shape):
         angles = simd.get_row_address(table, positions[row])
-        for head in range(source.shape[1] // table.shape[1]):
-            old = simd.get_row_address(source, row) + 2 * head * half_bytes
-            new = simd.get_row_address(target, row) + 2 * head * half_bytes
+        for head in range(source.shape[1] // head_size):
+            old = simd.get_row_address(source, row) + 4 * head * head_size
+            new = simd.get_row_address(target, row) + 4 * head * head_size
             for pair in range(0, count, simd.LANE_COUNT):
                 cosines = load_columns(angles, pair, count)
                 sines = load_columns(angles + half_bytes, pair, count) * sign
@@ -71,3 +77,5 @@ def _rotate_rows(
                 store_columns(new, pair, count, simd.fma(first, cosines, -second * sines))
                 rotated = simd.fma(second, cosines, first * sines)
                 store_columns(new + half_bytes, pair, count, rotated)
+            for column in range(2 * count, head_size, simd.LANE_COUNT):
+                store_columns(new, column, head_size, load_columns(old, column, head_size))

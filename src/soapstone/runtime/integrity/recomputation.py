@@ -56,7 +56,8 @@ class _Recomputation:
         batch = call.context.batch
         rows = batch.get_rows(call.compute.tokens)
         self._part = part
-        self._has_all_rows = len(part.shard.tokens) == rows.stop - rows.start
+        has_all_rows = len(part.shard.tokens) == rows.stop - rows.start
+        self._has_all_terms = has_all_rows and part.work.term_count == call.compute.work.term_count
         self._context = dataclasses.replace(call.context, batch=batch.cut_blocks(part.shard.tokens))
         self._originals = select_arrays(call.get_arrays(), call.compute.work, part.work, batch)
         self._copies = self._copy_arrays(self._originals, scratch.allocate_like)
@@ -105,7 +106,7 @@ class _Recomputation:
         work = self._part.work
         writes = zip(arrays.writes, work.writes, strict=True)
         results = [array for array, write in writes if self._part.is_result(write)]
-        if self._has_all_rows:
+        if self._has_all_terms:
             results += arrays.accumulators
         if not work.allows_in_place:
             reads = zip(arrays.reads, work.reads, strict=True)

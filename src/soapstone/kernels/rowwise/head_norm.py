@@ -1,0 +1,189 @@
+"""RMSNorm of each head by itself, with one weight for all heads.
+
+The weight's gradient is rounded to fixed point for each token block and head, so that it does not
+depend on which heads a shard or a work item has.
+"""
+
+from typing import Any
+
+import numpy as np
+
+from soapstone.kernels import simd
+from soapstone.kernels.checksums import add_checksum_terms, get_accumulator_checksum
+from soapstone.kernels.constants import LANE_COUNT
+from soapstone.kernels.headroom import compute_headroom_mask, update_peaks
+from soapstone.kernels.jit.compiler import (
+    Float32Array,
+    Float32Matrix,
+    Int64Array,
+    Int64Matrix,
+    inline_function,
+)
+from soapstone.kernels.rowwise.norm import compute_scale, load_weights
+from soapstone.kernels.rowwise.rows import (
+    count_row_items,
+    get_item_rows,
+    get_vector,
+    load_columns,
+    store_columns,
+)
+from soapstone.kernels.simd import system
+from soapstone.kernels.threadpool.pool import get_thread_count, kernel
+
+_MAX_ITEM_COLUMNS = 16384
+"""Bounds the scratch memory for a work item's column sums."""
+
+
+@inline_function
+def _compute_head_scale(head: int, size: int, epsilon: np.float32) -> Any:
+    """Return 1 / sqrt(mean square + `epsilon`) of the `size` values at the address `head`."""
+    squares = simd.broadcast(np.float32, 0.0)
+    for column in range(0, size, LANE_COUNT):
+        values = load_columns(head, column, size)
+        squares = simd.fma(values, values, squares)
+    return compute_scale(simd.sum_lanes(squares), size, epsilon)
+
+
+@kernel
+def _normalize_rows(
+    item: int,
+    scratch: int,
+    output: Float32Matrix,
+    source: Float32Matrix,
+    weight: Float32Array,
+    has_unit_offset: bool,
+    epsilon: np.float32,
+) -> None:
+    size = len(weight)
+    for row in get_item_rows(item, source.shape):
+        for offset in range(0, 4 * source.shape[1], 4 * size):
+            head = simd.get_row_address(source, row) + offset
+            scale = _compute_head_scale(head, size, epsilon)
+            for column in range(0, size, LANE_COUNT):
+                simd.prefetch(head + source.strides[0] + 4 * column)
+                values = load_columns(head, column, size) * scale
+                values *= load_weights(weight, column, has_unit_offset)
+                store_columns(simd.get_row_address(output, row) + offset, column, size, values)
+
+
+@kernel
+def _differentiate_block(
+    item: int,
+    scratch: int,
+    source_gradient: Float32Matrix,
+    sums: Int64Array,
+    checksum: Int64Array,
+    gradient: Float32Matrix,
+    source: Float32Matrix,
+    weight: Float32Array,
+    has_unit_offset: bool,
+    epsilon: np.float32,
+    boundaries: Int64Array,
+    limit: float,
+    item_heads: int,
+) -> int:
+    size = len(weight)
+    padded_size = LANE_COUNT * ((size + LANE_COUNT - 1) // LANE_COUNT)
+    block, strip = divmod(item, -(-source.shape[1] // (item_heads * size)))
+    first_head = strip * item_heads
+    head_count = min(item_heads, source.shape[1] // size - first_head)
+    totals = scratch + 8 * padded_size  # The integer sums come first.
+    for column in range(0, (2 + head_count) * padded_size, LANE_COUNT):
+        simd.store(scratch + 4 * column, simd.broadcast(np.float32, 0.0))
+    for row in range(boundaries[block], boundaries[block + 1]):
+        for index in range(head_count):
+            offset = 4 * size * (first_head + index)
+            head = simd.get_row_address(source, row) + offset
+            head_gradient = simd.get_row_address(gradient, row) + offset
+            result = simd.get_row_address(source_gradient, row) + offset
+            products = simd.broadcast(np.float32, 0.0)
+            for column in range(0, size, LANE_COUNT):
+                terms = load_columns(head_gradient, column, size)
+                terms *= load_weights(weight, column, has_unit_offset)
+                products = simd.fma(terms, load_columns(head, column, size), products)
+            scale = _compute_head_scale(head, size, epsilon)
+            slope = simd.sum_lanes(products) / np.float32(size) * scale * scale
+            for column in range(0, size, LANE_COUNT):
+                simd.prefetch(head + source.strides[0] + 4 * column)
+                simd.prefetch(head_gradient + gradient.strides[0] + 4 * column)
+                values = load_columns(head, column, size)
+                terms = load_columns(head_gradient, column, size)
+                address = totals + 4 * (index * padded_size + column)
+                simd.store(address, simd.fma(terms, values * scale, simd.load(np.float32, address)))
+                terms *= load_weights(weight, column, has_unit_offset)
+                store_columns(result, column, size, simd.fma(values, -slope, terms) * scale)
+    peaks = simd.broadcast(np.int32, 0)
+    lane_sums = simd.broadcast(np.int64, 0)
+    for index in range(head_count):
+        for column in range(0, size, LANE_COUNT):
+            total = simd.load(np.float32, totals + 4 * (index * padded_size + column))
+            address = scratch + 8 * column
+            lane_sums += simd.accumulate_fixed_point(address, total, limit, size - column)
+            peaks = update_peaks(peaks, total)
+    for column in range(size):
+        integer = simd.load_scalar(np.int64, scratch + 8 * column)
+        system.atomic_add(simd.get_address(sums) + 8 * column, integer)
+    add_checksum_terms(checksum, 0, lane_sums)
+    return compute_headroom_mask(peaks, limit)
+
+
+def _count_heads(source: Float32Matrix, head_size: int) -> int:
+    if source.shape[1] % head_size or head_size > _MAX_ITEM_COLUMNS:
+        raise ValueError(
+            f"head_size={head_size} does not divide {source.shape[1]} columns, "
+            f"or exceeds {_MAX_ITEM_COLUMNS}"
+        )
+    return source.shape[1] // head_size
+
+
+def normalize_heads(
+    output: Float32Matrix,
+    source: Float32Matrix,
+    weight: Float32Matrix,
+    epsilon: float,
+    *,
+    has_unit_offset: bool = False,
+) -> None:
+    """Write the norm of each `len(weight)` columns of `source` to `output`, which may be it."""
+    _count_heads(source, len(weight))
+    vector = get_vector(weight, len(weight))
+    item_count = count_row_items(output, source)
+    _normalize_rows.run(item_count, output, source, vector, has_unit_offset, epsilon)
+
+
+def compute_head_norm_gradients(
+    source_gradient: Float32Matrix,
+    sums: Int64Matrix,
+    gradient: Float32Matrix,
+    source: Float32Matrix,
+    weight: Float32Matrix,
+    epsilon: float,
+    boundaries: Int64Array,
+    limit: float,
+    *,
+    has_unit_offset: bool = False,
+) -> int:
+    """Write `source_gradient` and add to the weight's `sums`; return the headroom mask.
+
+    `limit` bounds the term of one token block and head. `source_gradient` may replace an operand.
+    """
+    head_size = len(weight)
+    head_count = _count_heads(source, head_size)
+    item_count = min(get_thread_count(), count_row_items(source_gradient, gradient, source))
+    block_count = len(boundaries) - 1
+    strip_count = -(-item_count // block_count)
+    item_heads = min(-(-head_count // strip_count), _MAX_ITEM_COLUMNS // head_size)
+    return _differentiate_block.run(
+        block_count * -(-head_count // item_heads),
+        source_gradient,
+        get_vector(sums, head_size),
+        get_accumulator_checksum(sums),
+        gradient,
+        source,
+        get_vector(weight, head_size),
+        has_unit_offset,
+        epsilon,
+        boundaries,
+        limit,
+        item_heads,
+    )
