@@ -7,6 +7,7 @@ import pytest
 
 from soapstone.graph.tensor import Parameter
 from soapstone.models import build
+from soapstone.models.families.llama import Llama
 from soapstone.planner.planning import plan_job
 from soapstone.reference import ReferenceTrainer
 from tests.graph.linear_gate import LinearGate
@@ -18,14 +19,16 @@ RANDOM_PLAN_COUNT = 10
 
 @pytest.fixture
 def job(tmp_path, monkeypatch):
-    """A Llama with a gate after each norm, as if `models/build.py` had two more lines."""
-    add_norm = build._GraphBuilder._add_norm
+    """A Llama with a gate after each norm, as if its module had two more lines."""
+    add_norm = Llama.add_norm
 
-    def add_gated_norm(builder, name, source):
+    def add_gated_norm(model, builder, name, source):
         weight = Parameter(f"{name}_gate.weight", source.features, None, 0.0, 0.02)
-        return builder._add(LinearGate(f"{name}_gate", add_norm(builder, name, source), weight))
+        return builder.add_operator(
+            LinearGate(f"{name}_gate", add_norm(model, builder, name, source), weight)
+        )
 
-    monkeypatch.setattr(build._GraphBuilder, "_add_norm", add_gated_norm)
+    monkeypatch.setattr(Llama, "add_norm", add_gated_norm)
     return build_tiny_job(
         tmp_path,
         config={"num_hidden_layers": 1},

@@ -3,7 +3,6 @@
 import random
 from collections import Counter
 
-import numpy as np
 import pytest
 
 from soapstone.graph.batch import get_block_limit
@@ -19,12 +18,10 @@ from soapstone.graph.operators.embedding import Embedding
 from soapstone.graph.operators.linear import Linear
 from soapstone.graph.operators.norm import LayerNorm, RmsNorm
 from soapstone.graph.tensor import Parameter, Tensor
-from soapstone.models import build
-from soapstone.optimizer.adamw import get_mean_loss
-from soapstone.optimizer.scale import StepScale
+from soapstone.models.families.llama import Llama
 from soapstone.planner.planning import plan_job
-from soapstone.reference import ReferenceTrainer
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
+from tests.support.finite_differences import check_gradients
 from tests.support.jobs import build_tiny_job
 
 GRAPH_COUNT = 30
@@ -81,33 +78,16 @@ def build_random_graph(seed):
 
 @pytest.fixture(params=range(GRAPH_COUNT))
 def job(request, tmp_path, monkeypatch):
-    monkeypatch.setattr(build._GraphBuilder, "build", lambda _: build_random_graph(request.param))
+    monkeypatch.setattr(
+        Llama, "list_operators", lambda *_: build_random_graph(request.param).operators
+    )
     return build_tiny_job(
         tmp_path, seed=request.param, sequence_length=16, global_batch_size=4, last_step=2
     )
 
 
 def test_each_gradient_equals_a_finite_difference_of_the_loss(job):
-    trainer = ReferenceTrainer(job, 1)
-    trainer.compute_gradients(1, StepScale())
-    gradients = [gradient.copy() for gradient in trainer.gradients]
-    weights = [state.weights.copy() for state in trainer.states]
-    generator = np.random.default_rng(0)
-
-    def compute_loss(offsets, sign):
-        for number, state in enumerate(trainer.states):
-            state.weights[:] = weights[number] + sign * offsets.get(number, 0.0)
-        totals = trainer.compute_gradients(1, StepScale())
-        return get_mean_loss(totals.loss_sum, totals.target_tokens)
-
-    for parameter, chunks in trainer.graph.chunks_by_parameter.items():
-        # Random factors expose an error that is orthogonal to the gradient.
-        parts = {chunk.number: gradients[chunk.number] for chunk in chunks}
-        factor = 0.01 / np.linalg.norm(np.concatenate(list(parts.values())))
-        offsets = {n: factor * g * generator.uniform(0, 2, len(g)) for n, g in parts.items()}
-        expected = (compute_loss(offsets, 1) - compute_loss(offsets, -1)) / 2
-        actual = sum(offsets[number] @ gradient for number, gradient in parts.items())
-        assert actual == pytest.approx(expected, rel=0.005, abs=3e-7), parameter.name
+    check_gradients(job)
 
 
 def test_a_random_plan_gives_the_reference_digests(job):

@@ -6,32 +6,34 @@ import re
 import pytest
 import transformers
 
-from soapstone.models.architecture import parse_architecture
 from soapstone.models.config import get_default_blocks, read_model
+from soapstone.models.registry import parse_architecture
 from soapstone.spec.errors import InputError
-from tests.support.jobs import TINY_CONFIGS
+from tests.support.jobs import FAMILY_CONFIGS
+
+YARN = {"rope_type": "yarn", "factor": 2.0}
 
 
-@pytest.mark.parametrize("family", TINY_CONFIGS)
+@pytest.mark.parametrize("family", FAMILY_CONFIGS)
 @pytest.mark.parametrize("use_diff", [True, False])
 def test_absent_keys_have_the_defaults_of_transformers(family, use_diff):
     saved = json.loads(transformers.AutoConfig.for_model(family).to_json_string(use_diff))
-    assert parse_architecture({"model_type": family}) == parse_architecture(saved)
+    assert vars(parse_architecture({"model_type": family})) == vars(parse_architecture(saved))
 
 
 def test_old_and_new_rope_spellings_agree():
     scaling = {"factor": 8.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0}
     older = {"rope_theta": 5e5, "rope_scaling": {"type": "llama3", **scaling}}
     newer = {"rope_parameters": {"rope_type": "llama3", "rope_theta": 5e5, **scaling}}
-    first, second = (parse_architecture(TINY_CONFIGS["llama"] | keys) for keys in (older, newer))
-    assert first == second
+    first, second = (parse_architecture(FAMILY_CONFIGS["llama"] | keys) for keys in (older, newer))
+    assert vars(first) == vars(second)
     assert (first.rotary.theta, first.rotary.original_position_count) == (5e5, 256)
 
 
 def test_accepts_metadata_and_neutral_values():
     extra = {"_name_or_path": "x", "torch_dtype": "bfloat16", "rope_interleaved": False, "x": None}
-    base = TINY_CONFIGS["llama"]
-    assert parse_architecture(base | extra) == parse_architecture(base)
+    base = FAMILY_CONFIGS["llama"]
+    assert vars(parse_architecture(base | extra)) == vars(parse_architecture(base))
 
 
 @pytest.mark.parametrize(
@@ -57,7 +59,9 @@ def test_accepts_metadata_and_neutral_values():
         ("llama", {"is_causal": False}, "is_causal = false"),
         ("llama", {"attn_logit_softcapping": 50}, "attn_logit_softcapping = 50"),
         ("llama", {"quantization_config": {"bits": 4}}, "quantization_config"),
-        ("llama", {"rope_scaling": {"rope_type": "yarn"}}, 'rope_scaling.rope_type = "yarn"'),
+        ("llama", {"rope_scaling": {"rope_type": "yarn"}}, "rope_scaling.factor (not set)"),
+        ("llama", {"rope_scaling": YARN | {"beta_fast": 0.5}}, "must be at least beta_slow"),
+        ("llama", {"rope_scaling": YARN, "rope_theta": 1}, "must exceed 1 with yarn"),
         ("llama", {"rope_scaling": {"type": "dynamic"}}, 'rope_scaling.type = "dynamic"'),
         ("llama", {"rope_scaling": {"type": "linear"}}, "rope_scaling.factor (not set)"),
         ("llama", {"rope_scaling": {"factor": 2}}, "rope_scaling.factor = 2"),
@@ -69,6 +73,21 @@ def test_accepts_metadata_and_neutral_values():
         ("qwen2", {"layer_types": ["full_attention"]}, "num_hidden_layers = 3"),
         ("qwen2", {"layer_types": ["linear_attention"] * 3}, "may hold only"),
         ("qwen2", {"layer_types": ["sliding_attention"] * 3}, "use_sliding_window"),
+        ("qwen3", {"mlp_bias": True}, "mlp_bias = true"),
+        ("smollm3", {"no_rope_layers": [1, 0]}, "num_hidden_layers = 4"),
+        ("smollm3", {"no_rope_layers": [3, 7, 11, 15]}, "may hold only 0 and 1"),
+        ("olmo2", {"vocab_size": 1}, "pad_token_id (not set, so 1) must be"),
+        ("olmo2", {"clip_qkv": 8}, "clip_qkv = 8"),
+        ("gpt_neox", {"rotary_pct": 0.3}, "rotary_pct = 0.3 must select a positive even number"),
+        ("gpt_neox", {"rotary_pct": 2}, "rotary_pct = 2 must select"),
+        ("gpt_neox", {"rope_theta": 5}, "rope_theta = 5 contradicts rotary_emb_base = 10000"),
+        ("gpt_neox", {"partial_rotary_factor": 1}, "contradicts rotary_pct = 0.25"),
+        ("gemma3_text", {"hidden_act": "silu"}, "contradicts hidden_activation"),
+        ("gemma3_text", {"attn_logit_softcapping": 50}, "attn_logit_softcapping = 50"),
+        ("gemma3_text", {"use_bidirectional_attention": True}, "only false is"),
+        ("gemma3_text", {"rope_parameters": YARN}, "rope_parameters.rope_type"),
+        ("gemma3_text", {"rope_parameters": {"sliding_attention": YARN}}, "cannot be scaled"),
+        ("gemma3_text", {"rope_scaling": YARN | {"truncate": False}}, "truncate = false"),
         ("gpt2", {"add_cross_attention": True}, "add_cross_attention = true"),
         ("gpt2", {"n_head": 3}, "n_head = 3 must divide"),
         ("gpt2", {"hidden_size": 80}, "hidden_size = 80 contradicts n_embd = 40"),
@@ -76,15 +95,15 @@ def test_accepts_metadata_and_neutral_values():
 )
 def test_refuses_by_file_key_and_value(tmp_path, family, keys, message):
     path = tmp_path / "config.json"
-    path.write_text(json.dumps(TINY_CONFIGS[family] | keys))
+    path.write_text(json.dumps(FAMILY_CONFIGS[family] | keys))
     with pytest.raises(InputError, match=f"{re.escape(str(path))}: .*{re.escape(message)}"):
         read_model(str(path))
 
 
 def test_reads_a_config_with_byte_order_mark_and_crlf(tmp_path):
-    text = json.dumps(TINY_CONFIGS["llama"], indent=2).replace("\n", "\r\n")
+    text = json.dumps(FAMILY_CONFIGS["llama"], indent=2).replace("\n", "\r\n")
     (tmp_path / "config.json").write_bytes(text.encode("utf-8-sig"))
-    assert read_model(str(tmp_path / "config.json")).config == TINY_CONFIGS["llama"]
+    assert read_model(str(tmp_path / "config.json")).config == FAMILY_CONFIGS["llama"]
 
 
 @pytest.mark.parametrize(
@@ -108,4 +127,4 @@ def test_default_blocks(hidden_size, sequence_length, expected):
 
 def test_refuses_a_sequence_beyond_the_learned_positions():
     with pytest.raises(InputError, match=r"sequence_length = 257 .* n_positions = 256"):
-        get_default_blocks(TINY_CONFIGS["gpt2"], 257)
+        get_default_blocks(FAMILY_CONFIGS["gpt2"], 257)

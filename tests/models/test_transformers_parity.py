@@ -19,6 +19,7 @@ LLAMA3_SCALING = {
     "high_freq_factor": 4.0,
     "original_max_position_embeddings": 64,
 }
+YARN = {"rope_type": "yarn", "factor": 4.0, "original_max_position_embeddings": 64}
 ALTERNATING_LAYERS = ["sliding_attention", "full_attention", "sliding_attention"]
 LONG = {"sequence_length": 200, "token_block": 64, "global_batch_size": 3}
 
@@ -96,9 +97,78 @@ VARIANTS = {
         {"use_sliding_window": True, "sliding_window": 70, "layer_types": ALTERNATING_LAYERS},
         LONG,
     ),
+    "llama-z-loss-documents": ("llama", {}, {"z_loss": 0.05, "packing": "document"}),
+    "llama-yarn-mscale": (
+        "llama",
+        {
+            "head_dim": 32,
+            "rope_scaling": YARN | {"mscale": 2.0, "mscale_all_dim": 0.5, "truncate": False},
+        },
+        {},
+    ),
+    "qwen2-yarn-implicit-factor": (
+        "qwen2",
+        {"rope_parameters": YARN | {"factor": None, "beta_fast": 4.0, "beta_slow": 0.1}},
+        {},
+    ),
+    "qwen3": ("qwen3", {}, {}),
+    "qwen3-yarn-biases-window": (
+        "qwen3",
+        {
+            "rope_scaling": YARN,
+            "attention_bias": True,
+            "use_sliding_window": True,
+            "sliding_window": 70,
+            "max_window_layers": 2,
+        },
+        LONG,
+    ),
+    "smollm3": ("smollm3", {}, {}),
+    "smollm3-layer-list-window": (
+        "smollm3",
+        {
+            "no_rope_layers": [0, 1, 0, 1],
+            "use_sliding_window": True,
+            "sliding_window": 5,
+            "mlp_bias": True,
+        },
+        {},
+    ),
+    "olmo2": ("olmo2", {}, {}),
+    "olmo2-tied-biases-z-loss": (
+        "olmo2",
+        {"attention_bias": True, "tie_word_embeddings": True},
+        {"z_loss": 1e-2},
+    ),
+    "gpt_neox": ("gpt_neox", {}, {}),
+    "gpt_neox-sequential-tied-yarn": (
+        "gpt_neox",
+        {
+            "use_parallel_residual": False,
+            "attention_bias": False,
+            "tie_word_embeddings": True,
+            "rotary_pct": 0.75,
+            "rotary_emb_base": 100,
+            "rope_scaling": YARN | {"attention_factor": 1.5},
+        },
+        {"packing": "document"},
+    ),
+    "gemma3_text": ("gemma3_text", {}, {}),
+    "gemma3_text-scaled-untied-biases": (
+        "gemma3_text",
+        {
+            "rope_scaling": {"rope_type": "linear", "factor": 8.0},
+            "rope_theta": 500.0,
+            "rope_local_base_freq": 50.0,
+            "tie_word_embeddings": False,
+            "attention_bias": True,
+        },
+        {},
+    ),
 }
-# At 1e-3, PyTorch's own float32 and float64 runs of the wide model already differ by 5e-6.
+# At 1e-3, PyTorch's own float32 and float64 runs of the variants with 3e-4 already differ by 5e-6.
 LEARNING_RATES = {"gpt2": 3e-3, "llama": 3e-3, "mistral": 3e-3, "qwen2": 3e-3, "llama-wide": 3e-4}
+LEARNING_RATES |= {"olmo2-tied-biases-z-loss": 3e-4, "gemma3_text-scaled-untied-biases": 3e-4}
 
 
 def create_pair(directory, family, config, **options):
@@ -136,7 +206,7 @@ def test_each_parameter_has_the_same_gradient(tmp_path, variant):
     job, model = create_pair(tmp_path, family, config | {"initializer_range": 0.15}, **options)
     trainer = ReferenceTrainer(job, thread_count=1)
     trainer.run_step(1)
-    peer.compute_peer_loss(model, peer.read_step_samples(job, 1)).backward()
+    peer.compute_peer_loss(model, peer.read_step_samples(job, 1), job.z_loss).backward()
 
     actual = peer.export_tensors(job, trainer.graph, trainer.gradients, tmp_path / "gradients")
     for name, parameter in model.named_parameters():

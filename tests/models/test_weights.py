@@ -14,10 +14,11 @@ from soapstone.models import weights as weights_module
 from soapstone.models.build import build_graph
 from soapstone.models.config import read_model
 from soapstone.models.export import write_model
+from soapstone.models.registry import parse_architecture
 from soapstone.models.weights import load_initial_weights
 from soapstone.spec.errors import DataChangedError, InputError
 from tests.support import transformers_peer as peer
-from tests.support.jobs import TINY_CONFIGS, build_tiny_job
+from tests.support.jobs import FAMILY_CONFIGS, build_tiny_job
 
 
 def load_chunks(job, step=1):
@@ -52,11 +53,11 @@ def assert_same_weights(actual, expected, dtype=torch.float32):
         assert torch.equal(actual.state_dict()[name], tensor.to(dtype)), name
 
 
-@pytest.mark.parametrize("family", TINY_CONFIGS)
+@pytest.mark.parametrize("family", FAMILY_CONFIGS)
 @pytest.mark.parametrize("dtype", [torch.float32, torch.bfloat16, torch.float16])
 def test_sharded_checkpoint_survives_import_and_export(tmp_path, monkeypatch, family, dtype):
     monkeypatch.setattr(weights_module, "BLOCK_BYTES", 2000)
-    model = peer.create_peer_model(tmp_path / "in", TINY_CONFIGS[family]).to(dtype)
+    model = peer.create_peer_model(tmp_path / "in", FAMILY_CONFIGS[family]).to(dtype)
     model.save_pretrained(tmp_path / "in", max_shard_size="40KB")
     job = import_job(tmp_path / "in", family)
     export_job(job, tmp_path / "out", max_shard_bytes=100_000)
@@ -76,15 +77,15 @@ def test_export_rounds_to_nearest_even(tmp_path, dtype):
     assert_same_weights(rounded, exact, rounded.dtype)
 
 
-@pytest.mark.parametrize("family", ["gpt2", "qwen2"])
+@pytest.mark.parametrize("family", ["gpt2", "qwen2", "gemma3_text"])
 def test_imports_a_base_model_without_prefix(tmp_path, family):
-    model = peer.create_peer_model(tmp_path / "in", TINY_CONFIGS[family])
+    model = peer.create_peer_model(tmp_path / "in", FAMILY_CONFIGS[family])
     model.base_model.save_pretrained(tmp_path / "in")
     export_job(import_job(tmp_path / "in", family), tmp_path / "out")
     assert_same_weights(load_model(tmp_path / "out"), model)
 
 
-@pytest.mark.parametrize("family", ["gpt2", "llama"])
+@pytest.mark.parametrize("family", ["gpt2", "llama", "gpt_neox"])
 def test_a_subset_of_chunks_gets_the_same_values(tmp_path, family):
     drawn = build_tiny_job(tmp_path, family)
     export_job(drawn, tmp_path / "model")
@@ -94,7 +95,7 @@ def test_a_subset_of_chunks_gets_the_same_values(tmp_path, family):
             np.testing.assert_array_equal(values, expected[number])
 
 
-@pytest.mark.parametrize("family", TINY_CONFIGS)
+@pytest.mark.parametrize("family", FAMILY_CONFIGS)
 def test_random_weights_are_distributed_as_in_transformers(tmp_path, family):
     job = build_tiny_job(tmp_path, family, config={"initializer_range": 0.1, "pad_token_id": 70})
     export_job(job, tmp_path / "model")
@@ -104,7 +105,7 @@ def test_random_weights_are_distributed_as_in_transformers(tmp_path, family):
     for name, tensor in actual.state_dict().items():
         assert tensor.mean().item() == pytest.approx(expected[name].mean().item(), abs=0.02), name
         assert tensor.std().item() == pytest.approx(expected[name].std().item(), rel=0.15), name
-    assert actual.get_input_embeddings().weight[70].any() == (family == "gpt2")
+    assert actual.get_input_embeddings().weight[70].any() == (family in ("gpt2", "gpt_neox"))
 
 
 NORM, EMBEDDING = "model.norm.weight", "model.embed_tokens.weight"
@@ -200,13 +201,65 @@ def test_export_replaces_only_the_previous_model(tmp_path):
 def test_export_states_rope_settings_for_transformers_4_too(tmp_path, table):
     """Transformers 4 ignores `rope_parameters`, and would assume `rope_theta` = 10000."""
     parameters = table | {"rope_theta": 500.0}
-    config = {k: v for k, v in TINY_CONFIGS["llama"].items() if not k.startswith("rope")}
+    config = {k: v for k, v in FAMILY_CONFIGS["llama"].items() if not k.startswith("rope")}
     job = build_tiny_job(tmp_path)
     model = msgspec.structs.replace(job.model, config=config | {"rope_parameters": parameters})
     export_job(msgspec.structs.replace(job, model=model), tmp_path / "model")
     exported = read_model(init_from=str(tmp_path / "model")).config
     assert (exported["rope_theta"], exported["rope_scaling"]) == (500.0, parameters)
     assert load_model(tmp_path / "model").config.rope_parameters == parameters
+
+
+LINEAR_TABLE = {"rope_type": "linear", "factor": 8.0, "rope_theta": 500.0}
+
+
+@pytest.mark.parametrize(
+    ("family", "table", "expected"),
+    [
+        (
+            "gemma3_text",
+            {"full_attention": LINEAR_TABLE, "sliding_attention": {"rope_theta": 50.0}},
+            {"rope_scaling": LINEAR_TABLE, "rope_theta": 500.0, "rope_local_base_freq": 50.0},
+        ),
+        ("olmo2", {"rope_theta": 500.0}, {"rope_scaling": None, "rope_theta": 500.0}),
+        ("olmo2", LINEAR_TABLE, {"rope_scaling": {"type": "linear", "factor": 8.0}}),
+        (
+            "gpt_neox",
+            {"rope_theta": 500.0, "partial_rotary_factor": 0.5},
+            {"rotary_pct": 0.5, "rotary_emb_base": 500.0},
+        ),
+        (
+            "qwen3",
+            {"rope_theta": 500.0},
+            {"rope_theta": 500.0, "rope_scaling": {"rope_type": "default", "rope_theta": 500.0}},
+        ),
+        (
+            "qwen3",
+            {"rope_type": "yarn", "factor": None},
+            {"rope_scaling": {"rope_type": "yarn", "factor": 1.0}},
+        ),
+    ],
+)
+def test_export_has_the_rope_keys_of_each_family_in_transformers_4(
+    tmp_path, family, table, expected
+):
+    job = build_tiny_job(tmp_path, family, config={"rope_parameters": table})
+    export_job(job, tmp_path / "model")
+    exported = read_model(init_from=str(tmp_path / "model")).config
+    assert {key: exported[key] for key in expected} == expected
+    assert vars(parse_architecture(exported)) == vars(parse_architecture(job.model.config))
+    load_model(tmp_path / "model")
+
+
+def test_imports_both_head_names_and_the_old_buffers_of_gpt_neox(tmp_path):
+    directory = tmp_path / "model"
+    job = build_tiny_job(tmp_path, "gpt_neox")
+    export_job(job, directory)
+    head = load_file(directory / "model.safetensors")["embed_out.weight"].clone()
+    names = ("bias", "masked_bias", "rotary_emb.inv_freq")
+    buffers = {f"gpt_neox.layers.0.attention.{name}": torch.ones(4) for name in names}
+    edit_tensors(directory, buffers | {"embed_out.weight": None, "lm_head.weight": head})
+    np.testing.assert_equal(load_chunks(import_job(directory, "gpt_neox")), load_chunks(job))
 
 
 def test_failed_export_changes_nothing(tmp_path):
@@ -220,7 +273,7 @@ def test_failed_export_changes_nothing(tmp_path):
     assert {path: path.is_file() and path.read_bytes() for path in tmp_path.rglob("*")} == before
 
 
-@pytest.mark.parametrize("family", TINY_CONFIGS)
+@pytest.mark.parametrize("family", FAMILY_CONFIGS)
 def test_export_has_a_tokenizer_that_init_from_inherits(tmp_path, family):
     job = build_tiny_job(tmp_path, family, config={"vocab_size": 256})
     job = msgspec.structs.replace(job, model=msgspec.structs.replace(job.model, tokenizer="bytes"))

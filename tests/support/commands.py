@@ -12,7 +12,7 @@ from pathlib import Path
 import psutil
 import tomlkit
 
-from tests.support.jobs import TINY_CONFIGS, generate_tokens
+from tests.support.jobs import FAMILY_CONFIGS, generate_tokens
 
 COMMAND = (sys.executable, "-m", "soapstone")
 TIMEOUT_SECONDS = 600
@@ -32,7 +32,7 @@ def write_job_file(directory, family="llama", *, config=None, token_count=8000, 
     """Write a tiny job with its config and tokens. A dict in `settings` updates that table."""
     directory = Path(directory)
     directory.mkdir(parents=True, exist_ok=True)
-    config = TINY_CONFIGS[family] | (config or {})
+    config = FAMILY_CONFIGS[family] | (config or {})
     (directory / "config.json").write_text(json.dumps(config))
     tokens = generate_tokens(token_count, config["vocab_size"], seed=1)
     tokens.astype("uint16").tofile(directory / "tokens.bin")

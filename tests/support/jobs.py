@@ -35,7 +35,38 @@ TINY_CONFIGS = {
     "mistral": {"model_type": "mistral", **_LLAMA_LIKE, "sliding_window": 11},
     "qwen2": {"model_type": "qwen2", **_LLAMA_LIKE, "tie_word_embeddings": True},
 }
-"""Odd layer, group and vocabulary counts. gpt2 has dropout; gpt2 and qwen2 are tied."""
+"""Odd layer, group and vocabulary counts. gpt2 has dropout; gpt2 and qwen2 are tied.
+
+The seeds of the fault campaigns select from this table, so other families go into the next one.
+"""
+
+FAMILY_CONFIGS = TINY_CONFIGS | {
+    "qwen3": {"model_type": "qwen3", **_LLAMA_LIKE, "head_dim": 20},
+    "smollm3": {
+        "model_type": "smollm3",
+        **_LLAMA_LIKE,
+        "num_hidden_layers": 4,
+        "pad_token_id": None,
+    },
+    "olmo2": {"model_type": "olmo2", **_LLAMA_LIKE},
+    "gpt_neox": {
+        "model_type": "gpt_neox",
+        "vocab_size": 101,
+        "hidden_size": 72,
+        "intermediate_size": 88,
+        "num_hidden_layers": 3,
+        "num_attention_heads": 3,
+    },
+    "gemma3_text": {
+        "model_type": "gemma3_text",
+        **_LLAMA_LIKE,
+        "head_dim": 20,
+        "query_pre_attn_scalar": 12,
+        "sliding_window": 11,
+        "sliding_window_pattern": 2,
+    },
+}
+"""A tiny config of every family, with each kind of layer that the family has."""
 
 
 def generate_tokens(token_count: int, vocabulary_size: int, seed: int = 0) -> np.ndarray:
@@ -64,9 +95,9 @@ def build_tiny_job(
 ) -> Job:
     """Write token files into `directory` and return a job on them.
 
-    `config` updates the keys of `TINY_CONFIGS[family]`, and `overrides` are fields of Job.
+    `config` updates the keys of `FAMILY_CONFIGS[family]`, and `overrides` are fields of Job.
     """
-    model_config = TINY_CONFIGS[family] | (config or {})
+    model_config = FAMILY_CONFIGS[family] | (config or {})
     vocabulary_size = model_config["vocab_size"]
     dtype = "uint16" if vocabulary_size <= 1 << 16 else "uint32"
 

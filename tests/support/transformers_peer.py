@@ -29,13 +29,20 @@ def create_peer_model(directory, config):
     return model
 
 
-def compute_peer_loss(model, samples):
-    """Return the mean loss over the targets of `samples`. Padding follows them and is ignored."""
+def compute_peer_loss(model, samples, z_loss=0.0):
+    """Return the mean loss over the targets of `samples`. Padding follows them and is ignored.
+
+    `z_loss` changes only its gradient.
+    """
     tokens = [torch.from_numpy(sample) for sample in samples]
     inputs = torch.nn.utils.rnn.pad_sequence([t[:-1] for t in tokens], batch_first=True)
     targets = torch.nn.utils.rnn.pad_sequence([t[1:] for t in tokens], True, padding_value=-100)
     logits = model(inputs, attention_mask=torch.ones_like(inputs)).logits
-    return torch.nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten())
+    loss = torch.nn.functional.cross_entropy(logits.flatten(0, 1), targets.flatten())
+    if z_loss:
+        penalty = z_loss * logits.logsumexp(-1)[targets >= 0].square().mean()
+        loss = loss + (penalty - penalty.detach())
+    return loss
 
 
 def read_step_samples(job, step):
@@ -55,7 +62,7 @@ def train_peer(model, job):
     optimizer = torch.optim.AdamW(groups, settings.learning_rate, settings.betas, settings.epsilon)
     for step in range(1, job.last_step + 1):
         optimizer.zero_grad()
-        loss = compute_peer_loss(model.train(), read_step_samples(job, step))
+        loss = compute_peer_loss(model.train(), read_step_samples(job, step), job.z_loss)
         loss.backward()
         norm = torch.nn.utils.clip_grad_norm_(parameters, settings.max_gradient_norm)
         optimizer.step()
@@ -65,7 +72,9 @@ def train_peer(model, job):
 def export_tensors(job, graph, arrays, directory):
     """Return the flat `arrays`, one for each chunk, as tensors under Transformers' names."""
     write_model(job, graph, lambda chunk: arrays[chunk.number], directory)
-    return load_file(directory / "model.safetensors")
+    tensors = load_file(directory / "model.safetensors")
+    # Transformers 5 renames the head of GPT-NeoX when it loads a checkpoint.
+    return {name.replace("embed_out.", "lm_head."): tensor for name, tensor in tensors.items()}
 
 
 def compute_relative_error(actual, expected):

@@ -17,7 +17,6 @@ from soapstone.data.fingerprints import Check, freeze_file
 from soapstone.data.roots import is_url, list_backups
 from soapstone.data.tokenizer_files import Files, read_json_text
 from soapstone.graph.graph import Chunk, Graph
-from soapstone.models.architecture import parse_architecture
 from soapstone.models.config import list_weight_urls
 from soapstone.models.export import write_small_files, write_tensors
 from soapstone.models.export_layout import (
@@ -28,6 +27,7 @@ from soapstone.models.export_layout import (
     is_backup,
 )
 from soapstone.models.publishing import complete_interrupted_export, stage_directory
+from soapstone.models.registry import parse_architecture
 from soapstone.models.weights import check_checkpoint
 from soapstone.protocol.skip_steps import list_skipped_steps
 from soapstone.spec.errors import InputError

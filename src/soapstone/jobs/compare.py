@@ -83,6 +83,7 @@ def _get_training_values(job: Job) -> dict[str, object]:
         "data.validation_paths": job.validation and _describe_dataset_files(job.validation),
         "training.global_batch_size": job.global_batch_size,
         "training.precision": job.precision,
+        "training.z_loss": job.z_loss,
         "training.token_block": job.token_block,
         "training.validate_every": job.validate_every,
         **{f"optimizer.{name}": value for name, value in optimizer.items()},

@@ -114,6 +114,7 @@ def _build_job(
         token_block=file.training.token_block or token_block,
         feature_block=file.training.feature_block or feature_block,
         precision=file.training.precision,
+        z_loss=file.training.z_loss,
         arithmetic_version=ARITHMETIC_VERSION,
         optimizer=file.optimizer,
         checkpoint=replace(file.checkpoint, backup_url=backup_url),

@@ -25,9 +25,10 @@ from soapstone.data.tokenizer_files import (
     read_tokenizer_files,
     resolve_tokenizer,
 )
-from soapstone.models.architecture import Architecture, parse_architecture
+from soapstone.models.architecture import Architecture
 from soapstone.models.attachments import read_generation_config
 from soapstone.models.export_layout import GENERATION_CONFIG_NAME, WEIGHTS_INDEX_NAME, WEIGHTS_NAME
+from soapstone.models.registry import parse_architecture
 from soapstone.models.weights import check_checkpoint
 from soapstone.spec.attachments import hash_block, split_files
 from soapstone.spec.errors import InputError, prefix_errors

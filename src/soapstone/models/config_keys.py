@@ -3,15 +3,17 @@
 import difflib
 import json
 import math
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import Any, NoReturn
 
+from soapstone.graph.operators.activation import ActivationFunction
 from soapstone.spec.errors import InputError
 
 INERT_KEYS = frozenset(
     """
     architectures attn_implementation bad_words_ids begin_suppress_tokens bos_token_id
-    chunk_size_feed_forward decoder_start_token_id diversity_penalty do_sample dtype early_stopping
+    cache_implementation chunk_size_feed_forward classifier_dropout
+    decoder_start_token_id diversity_penalty do_sample dtype early_stopping
     encoder_no_repeat_ngram_size eos_token_id exponential_decay_length_penalty finetuning_task
     forced_bos_token_id forced_eos_token_id gradient_checkpointing id2label is_decoder
     is_llama_config label2id length_penalty max_length max_position_embeddings max_sequence_length
@@ -39,28 +41,78 @@ NEUTRAL_VALUES: Mapping[str, Any] = {
     "pruned_heads": {},
     "rope_interleaved": False,
     "tie_encoder_decoder": False,
+    "use_bidirectional_attention": False,
     "use_mrope": False,
     "use_sliding_window": False,
 }
 """The only accepted value of each of these keys, in a family that does not implement the key."""
 
+_ACTIVATIONS: Mapping[str, ActivationFunction] = {
+    "silu": "silu",
+    "swish": "silu",
+    "gelu": "gelu",
+    "gelu_python": "gelu",
+    "gelu_new": "gelu_tanh",
+    "gelu_fast": "gelu_tanh",
+    "gelu_accurate": "gelu_tanh",
+    "gelu_pytorch_tanh": "gelu_tanh",
+    "gelu_python_tanh": "gelu_tanh",
+    "relu": "relu",
+}
+
 
 class ConfigKeys:
-    """The keys of one JSON object. `source` and `prefix` locate them in error messages."""
+    """The keys of one JSON object. `source` and `prefix` locate them in error messages.
+
+    An entry of `defaults` takes precedence over the `default` argument of each method.
+    """
 
     def __init__(self, values: Mapping[str, Any], source: str, prefix: str = "") -> None:
-        self.values, self.source, self._prefix = values, source, prefix
+        self.values = values
+        self.source = source
+        self.prefix = prefix
+        self.defaults: Mapping[str, Any] = {}
         self._used_keys: set[str] = set()
 
     def refuse(self, key: str, reason: str) -> NoReturn:
         """Raise an InputError that names the file, `key` and its value."""
         value = f"= {json.dumps(self.values[key])[:200]}" if key in self.values else "(not set)"
-        raise InputError(f"{self.source}: {self._prefix}{key} {value} {reason}")
+        if key in self.defaults and key not in self.values:
+            value = f"(not set, so {json.dumps(self.defaults[key])})"
+        raise InputError(f"{self.source}: {self.prefix}{key} {value} {reason}")
 
     def get_value(self, key: str, default: Any = None) -> Any:
         """Return the value of `key`, or `default` if it is absent. JSON null is None."""
         self._used_keys.add(key)
-        return self.values.get(key, default)
+        return self.values.get(key, self.defaults.get(key, default))
+
+    def ignore_keys(self, *keys: str) -> None:
+        """Accept any value of `keys`, which published configs have and Transformers ignores."""
+        self._used_keys.update(keys)
+
+    def require_equal(self, key: str, effective_key: str, value: Any) -> None:
+        """Refuse `key` unless it is absent, null, or repeats the `value` of `effective_key`."""
+        if self.values.get(key) not in (None, value):
+            self.refuse(key, f"contradicts {effective_key} = {json.dumps(value)}")
+        self._used_keys.add(key)
+
+    def get_table(self, key: str) -> "ConfigKeys":
+        """Return the keys of a nested object, which are none if it is absent or null."""
+        values = self.get_value(key) or {}
+        if not isinstance(values, dict):
+            self.refuse(key, "must be an object")
+        return ConfigKeys(values, self.source, f"{self.prefix}{key}.")
+
+    def get_layer_list(self, key: str, layer_count: int, choices: Sequence[Any]) -> list[Any]:
+        """Return one of `choices` for each layer, or an empty list for null."""
+        values = self.get_value(key)
+        if values is None:
+            return []
+        if not isinstance(values, list) or len(values) != layer_count:
+            self.refuse(key, f"must list num_hidden_layers = {layer_count} entries")
+        if any(value not in choices for value in values):
+            self.refuse(key, f"may hold only {' and '.join(map(str, choices))}")
+        return values
 
     def get_optional_count(self, key: str, default: int | None = None) -> int | None:
         """Return a positive integer, or None for null."""
@@ -72,6 +124,10 @@ class ConfigKeys:
         if type(value) is not int or not minimum <= value < 1 << 31:
             self.refuse(key, f"must be an integer from {minimum} to {(1 << 31) - 1}")
         return value
+
+    def get_optional_positive(self, key: str) -> float | None:
+        """Return a finite number above 0, or None if `key` is absent or null."""
+        return None if self.get_value(key) is None else self.get_positive(key)
 
     def get_positive(self, key: str, default: float | None = None) -> float:
         """Return a finite number above 0."""
@@ -100,6 +156,11 @@ class ConfigKeys:
         if not isinstance(value, str) or value not in choices:
             self.refuse(key, f"is not supported; use one of {', '.join(choices)}")
         return choices[value]
+
+    def get_activation(self, key: str, default: str) -> ActivationFunction:
+        """Return the function that one of Transformers' names selects."""
+        function: ActivationFunction = self.get_choice(key, _ACTIVATIONS, default)
+        return function
 
     def refuse_unused_keys(self) -> None:
         """Refuse any key that was not read, unless it is null, inert or has its neutral value."""

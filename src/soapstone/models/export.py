@@ -8,7 +8,6 @@ from typing import Any
 
 from soapstone.data.tokenizer_files import CONFIG_NAME, Files, write_files
 from soapstone.graph.graph import Graph
-from soapstone.models.architecture import parse_architecture
 from soapstone.models.attachments import collect_tokenizer, find_generation_config
 from soapstone.models.export_layout import (
     GENERATION_CONFIG_NAME,
@@ -17,6 +16,7 @@ from soapstone.models.export_layout import (
     check_model_target,
 )
 from soapstone.models.publishing import stage_directory
+from soapstone.models.registry import parse_architecture
 from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors
 from soapstone.models.tensor_writer import TensorWriter, WeightReader
 from soapstone.spec.errors import InputError
@@ -25,12 +25,6 @@ from soapstone.spec.job import Job
 MAX_SHARD_BYTES = 5 * 10**9
 
 _DTYPE_CODES = {"float32": "F32", "bfloat16": "BF16", "float16": "F16"}
-_CLASS_NAMES = {
-    "gpt2": "GPT2LMHeadModel",
-    "llama": "LlamaForCausalLM",
-    "mistral": "MistralForCausalLM",
-    "qwen2": "Qwen2ForCausalLM",
-}
 
 
 def write_model(
@@ -80,11 +74,9 @@ def write_tensors(
 def _build_config(config: dict[str, Any], dtype: str) -> dict[str, Any]:
     # Transformers takes a mistral config with any layer_types key, even null, for another family.
     kept = {key: value for key, value in config.items() if (key, value) != ("layer_types", None)}
-    if rope := config.get("rope_parameters"):  # Transformers 4 reads only the older keys.
-        kept["rope_scaling"] = rope
-        kept |= {"rope_theta": rope["rope_theta"]} if "rope_theta" in rope else {}
-    class_name = _CLASS_NAMES[config["model_type"]]
-    return kept | {"architectures": [class_name], "dtype": dtype, "torch_dtype": dtype}
+    model = parse_architecture(config)
+    metadata = {"architectures": [model.class_name], "dtype": dtype, "torch_dtype": dtype}
+    return kept | model.get_export_keys(config) | metadata
 
 
 def _write_json(path: Path, values: dict[str, Any]) -> None:

@@ -9,7 +9,7 @@ from soapstone.data.schedule import SampleId, SampleSchedule
 from soapstone.graph.batch import PassContext
 from soapstone.graph.operator import Matrix, Pass
 from soapstone.graph.tensor import Parameter
-from soapstone.models.architecture import parse_architecture
+from soapstone.models.registry import parse_architecture
 from soapstone.models.stored_tensors import list_stored_tensors
 from soapstone.optimizer.scale import StepScale
 from soapstone.spec.errors import GradientOverflowError

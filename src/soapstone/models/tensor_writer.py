@@ -54,15 +54,14 @@ class TensorWriter:
 
     def _iterate_tasks(self, tensor: StoredTensor) -> Iterator[_Task]:
         chunks = [chunk for parameter in tensor.parameters for chunk in self._chunks[parameter]]
-        if not tensor.is_transposed:
+        if not tensor.is_transposed and len(tensor.parameters) == 1:
             yield from (partial(self._convert_chunk, chunk) for chunk in chunks)
             return
-        transposed, column = np.empty(tensor.shape, self.dtype), 0
+        values = np.empty(tensor.shape, self.dtype)
+        stack = values.T if tensor.is_transposed else values.reshape(len(values), -1)
         for chunk in chunks:
-            columns = transposed[:, column : column + chunk.region.row_count]
-            yield partial(self._transpose_chunk, chunk, columns)
-            column += chunk.region.row_count
-        yield lambda: transposed
+            yield partial(self._copy_runs, chunk, tensor.list_runs(chunk), stack)
+        yield lambda: values
 
     def _convert_chunk(self, chunk: Chunk) -> NDArray[Any]:
         values = self._read_weights(chunk)
@@ -75,7 +74,10 @@ class TensorWriter:
                 f"{self.dtype} cannot hold; export as bfloat16 or float32"
             ) from None
 
-    def _transpose_chunk(self, chunk: Chunk, columns: NDArray[Any]) -> None:
+    def _copy_runs(self, chunk: Chunk, runs: list[tuple[int, slice]], stack: NDArray[Any]) -> None:
         band = self._convert_chunk(chunk).reshape(chunk.region.row_count, -1)
-        for start in range(0, len(band), _TRANSPOSE_ROWS):  # A few rows stay in the cache.
-            columns[:, start : start + _TRANSPOSE_ROWS] = band[start : start + _TRANSPOSE_ROWS].T
+        for first_row, rows in runs:
+            source = band[rows]
+            target = stack[first_row : first_row + len(source)]
+            for start in range(0, len(source), _TRANSPOSE_ROWS):  # A few rows stay in the cache.
+                target[start : start + _TRANSPOSE_ROWS] = source[start : start + _TRANSPOSE_ROWS]

@@ -9,13 +9,9 @@ from numpy.typing import NDArray
 from soapstone.data.files import BLOCK_BYTES, refuse_unreadable_files
 from soapstone.data.fingerprints import FrozenFile
 from soapstone.graph.graph import Graph
-from soapstone.models.architecture import Architecture, parse_architecture
-from soapstone.models.stored_tensors import (
-    HEAD_NAME,
-    StoredTensor,
-    get_base_prefix,
-    list_stored_tensors,
-)
+from soapstone.models.architecture import Architecture
+from soapstone.models.registry import parse_architecture
+from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors
 from soapstone.models.tensor_file import ELEMENT_BYTES, FileTensor, list_file_tensors
 from soapstone.optimizer.state import ChunkState
 from soapstone.spec.errors import InputError
@@ -24,8 +20,8 @@ from soapstone.spec.job import InputFile, Job
 Floats = NDArray[np.float32]
 
 _MAX_SCANNED_BYTES = 1 << 30
-# Constants that older versions of Transformers saved beside the parameters.
-_BUFFER_SUFFIXES = (".attn.bias", ".attn.masked_bias", ".rotary_emb.inv_freq")
+_HEAD_ALIAS = "lm_head.weight"
+"""The head's name in the state dict of Transformers 5, whatever a family's checkpoints call it."""
 
 
 def load_initial_state(job: Job, graph: Graph, states: Mapping[int, ChunkState]) -> None:
@@ -54,13 +50,12 @@ def _read_chunks(
 ) -> None:
     parameters = {parameter.name: parameter for parameter in graph.parameters}
     for stored, source in _match_tensors(model, files)[0]:
-        bands, first_row = [], 0
+        bands = []
         for parameter in (parameters[name] for name in stored.parameters):
-            for number, _, region in graph.chunks_by_parameter[parameter]:
-                if number in targets:
-                    band = targets[number].reshape(region.row_count, region.column_count)
-                    bands.append((first_row + region.row_start, band))
-            first_row += parameter.rows.size
+            for chunk in graph.chunks_by_parameter[parameter]:
+                if chunk.number in targets:
+                    matrix = targets[chunk.number].reshape(chunk.region.row_count, -1)
+                    bands += [(row, matrix[rows]) for row, rows in stored.list_runs(chunk)]
         if not stored.is_transposed:
             for row, band in bands:
                 band[:] = _read_finite_rows(source, row, row + len(band))
@@ -133,13 +128,16 @@ def _match_tensors(
 
     Raises InputError for a tensor that is missing, unexpected or of the wrong shape or dtype.
     """
-    prefix, expected = get_base_prefix(model), list_stored_tensors(model)
+    prefix = model.layout.base_prefix
+    head_name = f"{model.layout.head_module}.weight"
+    expected = list_stored_tensors(model)
     found: dict[str, FileTensor] = {}
     for file in files:
         for tensor in list_file_tensors(FrozenFile(file)):
-            if found.setdefault(tensor.name.removeprefix(prefix), tensor) is not tensor:
+            name = head_name if tensor.name == _HEAD_ALIAS else tensor.name.removeprefix(prefix)
+            if found.setdefault(name, tensor) is not tensor:
                 raise InputError(f"{file.url}: the checkpoint holds {tensor.name} twice")
-    tied_head = found.pop(HEAD_NAME, None) if model.is_tied else None
+    tied_head = found.pop(head_name, None) if model.is_tied else None
     if tied_head is not None:
         _check_tensor(expected[0], tied_head)
         found.setdefault(expected[0].name.removeprefix(prefix), tied_head)
@@ -151,7 +149,7 @@ def _match_tensors(
         _check_tensor(stored, source)
         matches.append((stored, source))
     for tensor in found.values():
-        if not f".{tensor.name}".endswith(_BUFFER_SUFFIXES):
+        if not f".{tensor.name}".endswith(model.layout.buffer_suffixes):
             raise InputError(f"{tensor.file.url}: the model config has no use for {tensor.name}")
     return matches, tied_head
 

@@ -26,6 +26,7 @@ GradientExponent = Annotated[
     int, msgspec.Meta(ge=0, le=MAX_EXPONENT, multiple_of=EXPONENT_INCREMENT)
 ]
 Beta = Annotated[float, msgspec.Meta(ge=0, lt=1)]
+LossWeight = Annotated[float, msgspec.Meta(ge=0, le=1)]
 
 
 class FileStamp(msgspec.Struct, frozen=True, array_like=True):
@@ -290,6 +291,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     feature_block: int
     arithmetic_version: int
     precision: Literal["fp32", "bf16"] = "fp32"
+    z_loss: LossWeight = 0.0
     optimizer: Optimizer = Optimizer()
     start_step: int = 0
     start_position: int = 0

@@ -29,7 +29,7 @@ def check_job_values(job: Job) -> None:
         raise InputError(f"name has {len(job.name)} characters; the limit is {MAX_NAME_LENGTH}")
     _check_fields("", job, JobFile, ("name", "seed"))
     training_keys = ("global_batch_size", "token_block", "feature_block", "validate_every")
-    _check_fields("", job, TrainingTable, (*training_keys, "skip_steps"))
+    _check_fields("", job, TrainingTable, (*training_keys, "skip_steps", "z_loss"))
     normalize_skip_steps(job.skip_steps)
     if job.validate_every is not None and job.validation is None:
         raise InputError(f"validate_every = {job.validate_every}: requires validation")

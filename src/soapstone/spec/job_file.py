@@ -8,7 +8,7 @@ import msgspec
 
 from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import Checkpoint, Optimizer, Resources
+from soapstone.spec.job import Checkpoint, LossWeight, Optimizer, Resources
 from soapstone.spec.settings import (
     Duration,
     NonNegativeInt,
@@ -49,6 +49,7 @@ class TrainingTable(msgspec.Struct, frozen=True):
 
     global_batch_size: Annotated[int, msgspec.Meta(ge=1, le=2**20)]
     precision: Literal["fp32", "bf16"] = "fp32"
+    z_loss: LossWeight = 0.0
     token_block: PositiveInt | None = None
     feature_block: Annotated[int, msgspec.Meta(ge=2, le=2**30, multiple_of=2)] | None = None
     validate_every: PositiveInt | None = None

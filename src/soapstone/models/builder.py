@@ -1,0 +1,243 @@
+"""Appends operators, with new parameters, to a graph. It knows no model family."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import NamedTuple, Protocol
+
+from soapstone.graph.dimension import (
+    Dimension,
+    build_dimension,
+    build_head_dimension,
+    build_uncut_dimension,
+)
+from soapstone.graph.operator import Operator
+from soapstone.graph.operators.activation import Activation, ActivationFunction
+from soapstone.graph.operators.add import Add
+from soapstone.graph.operators.attention import Attention
+from soapstone.graph.operators.bias import Bias
+from soapstone.graph.operators.cross_entropy import LinearCrossEntropy
+from soapstone.graph.operators.dropout import Dropout
+from soapstone.graph.operators.embedding import Embedding
+from soapstone.graph.operators.head_norm import HeadRmsNorm
+from soapstone.graph.operators.linear import Linear
+from soapstone.graph.operators.norm import LayerNorm, RmsNorm
+from soapstone.graph.operators.rotary import Rotary, RotarySettings
+from soapstone.graph.tensor import Parameter, Tensor
+
+
+class BuildOptions(NamedTuple):
+    """What a graph takes from its job. No parameter's name or shape depends on it."""
+
+    feature_block: int = 1 << 30
+    token_block: int = 1
+    sequence_length: int = 1
+    mean_sample_tokens: float = 1.0
+    bfloat16: bool = False
+    z_loss: float = 0.0
+
+
+class ModelSizes(Protocol):
+    """What a graph takes from any architecture."""
+
+    vocabulary_size: int
+    hidden_size: int
+    intermediate_size: int
+    head_count: int
+    kv_head_count: int
+    head_size: int
+    initial_deviation: float
+
+
+class GraphBuilder:
+    """Collects `operators` in execution order. Each `add_` method returns its last output.
+
+    A parameter is named `<operator>.weight` or `<operator>.bias`.
+    """
+
+    def __init__(self, sizes: ModelSizes, options: BuildOptions) -> None:
+        self._options = options
+        self._initial_deviation = sizes.initial_deviation
+        self.operators: list[Operator] = []
+        self.hidden = self.create_dimension("hidden", sizes.hidden_size)
+        self.intermediate = self.create_dimension("intermediate", sizes.intermediate_size)
+        self._vocabulary = self.create_dimension("vocabulary", sizes.vocabulary_size)
+        self._head_features = build_uncut_dimension("head_features", sizes.head_size)
+        self._kv_heads = build_head_dimension("groups", sizes.kv_head_count, 1, sizes.head_size)
+        self._heads = build_head_dimension(
+            "heads", sizes.kv_head_count, sizes.head_count // sizes.kv_head_count, sizes.head_size
+        )
+
+    def create_dimension(self, name: str, size: int) -> Dimension:
+        """Return a new dimension with the job's `feature_block`."""
+        return build_dimension(name, size, self._options.feature_block)
+
+    def create_matrix(
+        self, name: str, rows: Dimension, deviation: float | None = None
+    ) -> Parameter:
+        """Return the weight of the operator `name`, whose columns are the hidden dimension."""
+        deviation = self._initial_deviation if deviation is None else deviation
+        return Parameter(f"{name}.weight", rows, self.hidden, 0.0, deviation)
+
+    def add_operator(self, operator: Operator) -> Tensor:
+        """Append any operator that has an output."""
+        assert operator.output is not None
+        self.operators.append(operator)
+        return operator.output
+
+    def add_token_embedding(self, padding_index: int | None) -> Tensor:
+        """Append the look-up of token ids, which is the first operator."""
+        name = "embedding.tokens"
+        embedding = Embedding(
+            name,
+            self.create_matrix(name, self._vocabulary),
+            lookup="inputs",
+            token_block=self._options.token_block,
+            padding_index=padding_index,
+        )
+        return self.add_operator(embedding)
+
+    def add_position_embedding(self, name: str, position_count: int) -> Tensor:
+        """Append the look-up of learned positions."""
+        weight = self.create_matrix(name, self.create_dimension("positions", position_count))
+        return self.add_operator(
+            Embedding(name, weight, lookup="positions", token_block=self._options.token_block)
+        )
+
+    def add_loss(self, source: Tensor, is_tied: bool) -> None:
+        """Append the head and the loss, which are the last operator."""
+        (table,) = self.operators[0].parameters
+        loss = LinearCrossEntropy(
+            "head",
+            source,
+            table if is_tied else self.create_matrix("head", self._vocabulary),
+            token_block=self._options.token_block,
+            bfloat16=self._options.bfloat16,
+            z_loss=self._options.z_loss,
+        )
+        self.operators.append(loss)
+
+    def add_projection(self, name: str, source: Tensor, rows: Dimension, has_bias: bool) -> Tensor:
+        """Project `source` from the hidden dimension to `rows`."""
+        return self._add_linear(name, source, self.create_matrix(name, rows), has_bias)
+
+    def add_output_projection(
+        self, name: str, source: Tensor, has_bias: bool, deviation: float | None = None
+    ) -> Tensor:
+        """Project `source` to the hidden dimension."""
+        weight = self.create_matrix(name, source.features, deviation)
+        return self._add_linear(name, source, weight, has_bias)
+
+    def _add_linear(self, name: str, source: Tensor, weight: Parameter, has_bias: bool) -> Tensor:
+        product = self.add_operator(Linear(name, source, weight, self._options.bfloat16))
+        if not has_bias:
+            return product
+        return self.add_operator(Bias(f"{name}_bias", product, _create_bias(name, product)))
+
+    def add_ungated_mlp(
+        self,
+        name: str,
+        source: Tensor,
+        function: ActivationFunction,
+        deviation: float | None = None,
+    ) -> Tensor:
+        """Append two projections with biases around `function`. `deviation` is the second's."""
+        up = self.add_projection(f"{name}.up", source, self.intermediate, has_bias=True)
+        result = self.add_operator(Activation(f"{name}.activation", up, function))
+        return self.add_output_projection(
+            f"{name}.down", result, has_bias=True, deviation=deviation
+        )
+
+    def add_query_key_value(self, block_name: str, source: Tensor, has_bias: bool) -> list[Tensor]:
+        """Append the three projections of an attention block, and return each."""
+        dimensions = {"query": self._heads, "key": self._kv_heads, "value": self._kv_heads}
+        return [
+            self.add_projection(f"{block_name}.{part}", source, rows, has_bias)
+            for part, rows in dimensions.items()
+        ]
+
+    def add_attention_core(
+        self,
+        block_name: str,
+        query_key_value: Sequence[Tensor],
+        *,
+        scale: float,
+        dropout: float,
+        rotary: RotarySettings | None = None,
+        sliding_window: int | None = None,
+    ) -> Tensor:
+        """Append the rotations of the query and the key, if any, and the attention."""
+        query, key, value = query_key_value
+        attention = Attention(
+            f"{block_name}.core",
+            self._add_rotary(f"{block_name}.query_rotary", query, rotary),
+            self._add_rotary(f"{block_name}.key_rotary", key, rotary),
+            value,
+            head_size=self._head_features.size,
+            sliding_window=sliding_window,
+            dropout=dropout,
+            scale=scale,
+            mean_sample_tokens=self._options.mean_sample_tokens,
+            bfloat16=self._options.bfloat16,
+        )
+        return self.add_operator(attention)
+
+    def _add_rotary(self, name: str, source: Tensor, settings: RotarySettings | None) -> Tensor:
+        if settings is None:
+            return source
+        settings = replace(settings, max_position_count=self._options.sequence_length)
+        head_size = self._head_features.size
+        return self.add_operator(Rotary(name, source, head_size=head_size, settings=settings))
+
+    def add_rms_norm(
+        self,
+        name: str,
+        source: Tensor,
+        epsilon: float,
+        padding_index: int | None = None,
+        *,
+        has_unit_offset: bool = False,
+    ) -> Tensor:
+        """Append an `RmsNorm`. Plans may cut any dimension of `source` but the hidden one."""
+        norm = RmsNorm(
+            name,
+            source,
+            _create_norm_weight(name, source.features, has_unit_offset),
+            epsilon,
+            padding_index,
+            has_unit_offset=has_unit_offset,
+            allows_feature_cuts=source.features is not self.hidden,
+        )
+        return self.add_operator(norm)
+
+    def add_head_norm(
+        self, name: str, source: Tensor, epsilon: float, *, has_unit_offset: bool = False
+    ) -> Tensor:
+        """Append a `HeadRmsNorm`."""
+        weight = _create_norm_weight(name, self._head_features, has_unit_offset)
+        norm = HeadRmsNorm(name, source, weight, epsilon, has_unit_offset=has_unit_offset)
+        return self.add_operator(norm)
+
+    def add_layer_norm(self, name: str, source: Tensor, epsilon: float) -> Tensor:
+        """Append a `LayerNorm`."""
+        weight = _create_norm_weight(name, source.features, has_unit_offset=False)
+        bias = _create_bias(name, source)
+        return self.add_operator(LayerNorm(name, source, weight, bias, epsilon))
+
+    def add_dropout(self, name: str, source: Tensor, probability: float) -> Tensor:
+        """Append a `Dropout`, unless `probability` is 0."""
+        return self.add_operator(Dropout(name, source, probability)) if probability else source
+
+    def add_residual(
+        self, block_name: str, stream: Tensor, branch: Tensor, dropout: float = 0.0
+    ) -> Tensor:
+        """Add a block's result `branch`, after `dropout`, to the residual `stream`."""
+        branch = self.add_dropout(f"{block_name}.dropout", branch, dropout)
+        return self.add_operator(Add(f"{block_name}.residual", stream, branch))
+
+
+def _create_bias(name: str, source: Tensor) -> Parameter:
+    return Parameter(f"{name}.bias", source.features, None, 0.0, 0.0)
+
+
+def _create_norm_weight(name: str, features: Dimension, has_unit_offset: bool) -> Parameter:
+    return Parameter(f"{name}.weight", features, None, 0.0 if has_unit_offset else 1.0, 0.0)

@@ -1,0 +1,22 @@
+"""Mistral."""
+
+from typing import ClassVar
+
+from soapstone.models.config_keys import ConfigKeys
+from soapstone.models.llama_like import LlamaLike
+
+
+class Mistral(LlamaLike):
+    """Has one sliding window for all layers."""
+
+    class_name = "MistralForCausalLM"
+    defaults: ClassVar = {
+        "vocab_size": 32000,
+        "intermediate_size": 14336,
+        "max_position_embeddings": 131072,
+        "num_key_value_heads": 8,
+    }
+
+    def __init__(self, keys: ConfigKeys) -> None:
+        super().__init__(keys)
+        self.sliding_windows = [keys.get_optional_count("sliding_window", 4096)] * self.layer_count
