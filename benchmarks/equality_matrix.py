@@ -14,8 +14,9 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from tests.support.equality import Case, check_case, prepare_family
+from tests.support.jobs import FAMILY_CONFIGS
 
-FAMILIES = ("gpt2", "llama", "mistral", "qwen2")
+FAMILIES = tuple(FAMILY_CONFIGS)
 NODE_COUNTS = (2, 3, 5, 8)
 STRATEGIES = ("data", "fsdp", "pipeline", "tensor", "search")
 

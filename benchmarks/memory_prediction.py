@@ -17,6 +17,7 @@ from random import Random
 import psutil
 
 from tests.support.commands import BackgroundCommand, read_json, write_job_file
+from tests.support.jobs import FAMILY_CONFIGS
 
 STRATEGIES = ("search", "data", "fsdp", "pipeline", "tensor", "3d", "random", "random")
 LARGE_NODE_BYTES = 2**30
@@ -30,14 +31,15 @@ def draw_config(random: Random, family: str, length: int) -> dict:
     if family == "gpt2":
         sizes = {"n_embd": 64 * head_count, "n_layer": layer_count, "n_head": head_count}
         return {"vocab_size": vocabulary_size, "n_positions": length, **sizes}
+    kv_head_count = random.choice([2, head_count])
+    optional = {"num_key_value_heads": kv_head_count, "sliding_window": 300, "head_dim": 64}
     return {
         "vocab_size": vocabulary_size,
         "hidden_size": 64 * head_count,
         "intermediate_size": random.choice([128, 176, 256]) * head_count,
         "num_hidden_layers": layer_count,
         "num_attention_heads": head_count,
-        "num_key_value_heads": random.choice([2, head_count]),
-        **({"sliding_window": 300} if family == "mistral" else {}),
+        **{key: value for key, value in optional.items() if key in FAMILY_CONFIGS[family]},
     }
 
 
@@ -85,9 +87,10 @@ def measure_node_bytes(process_id: int) -> int:
     return sum(p.memory_full_info().pss for p in base) + sum(p.memory_info().rss for p in workers)
 
 
-def run_case(seed: int, directory: Path) -> dict:
+def run_case(seed: int, directory: Path, family: str | None) -> dict:
     """Train case number `seed`, and return its settings with the memory figures."""
-    case, output = draw_case(seed), directory / "output"
+    case = draw_case(seed) | ({"family": family} if family else {})
+    output = directory / "output"
     arguments = (
         *("train", write_case(directory, seed, case), "--output", output),
         *("--nodes", case["nodes"], "--cores-per-node", case["cores"]),
@@ -114,11 +117,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cases", type=int, default=24)
     parser.add_argument("--first-seed", type=int, default=100, help="tuning used seeds below 100")
+    parser.add_argument("--family", choices=FAMILY_CONFIGS, help="instead of a random one")
     arguments = parser.parse_args()
     records = []
     for seed in range(arguments.first_seed, arguments.first_seed + arguments.cases):
         with tempfile.TemporaryDirectory() as directory:
-            records.append(run_case(seed, Path(directory)))
+            records.append(run_case(seed, Path(directory), arguments.family))
         print(json.dumps(records[-1]), flush=True)
     excesses = [record["excess"] for record in records]
     large = [record["excess"] for record in records if record["reported"] >= LARGE_NODE_BYTES]

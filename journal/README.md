@@ -9,6 +9,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 |---|---|
 | [arithmetic](arithmetic.md) | Rowwise kernels, the gradient norm, random numbers and gradient packing that no plan changes |
 | [agreement-with-transformers](agreement-with-transformers.md) | The comparison with Transformers, and why the fixed-point scale is 2^30 |
+| [model-families](model-families.md) | The registry, norms that plans cut by heads, and exports for two versions of Transformers |
 | [gradient-scale](gradient-scale.md) | Scaling large gradients, confirming an overflow, leading padding and skipped steps |
 | [matmul](matmul.md) | Matrix products with a fixed order of sums, against the FMA roofline |
 | [attention](attention.md) | An order of sums that no cut of tokens or heads changes |

@@ -1,0 +1,94 @@
+# Model families
+
+## Problem
+
+The release refused every current family. Its four shared one dataclass of 25 fields, one parser and one builder
+with conditionals, and a second description of every tensor's shape for checkpoints. Five more families would
+have added about ten flags: two kinds of query and key norm, three positions of norms, a parallel residual and so on.
+
+## The registry
+
+| Option | Result |
+|---|---|
+| More flags in one builder | Not built. Each family's meaning would be spread over three files. |
+| Pass the module's name to each builder call | Not built. Each name would appear once, but exports would list tensors in execution order, and the release's Llama files have both norms of a layer first. |
+| A subclass for each family, with a table from operators to modules | Chosen. Shapes and transposition come from the operators, and a parameter without a module is an error. |
+
+For the four older families, the digests of 4 steps, the bytes of `model.safetensors` and `config.json`, and the
+strategy, schedule and owners of a `3d` plan for 22 nodes equal the release's.
+
+A mixture of experts overrides `add_mlp`, which gets the layer's index. `StoredTensor.list_runs` is the one mapping from
+a chunk's rows to a tensor's; per-expert tensors will need a row range there.
+
+## A weight that all heads share
+
+Qwen3 and Gemma normalize each head with one weight. A plan cuts attention by heads, so several shards contribute
+to the same gradient elements for the same tokens, which no earlier operator did.
+
+| Option | Cost |
+|---|---|
+| Cut the norm only by tokens | The query and the key are redistributed twice in each direction |
+| Sum each token's terms up the head tree | An exchange of `head_dim` floats a token, and a second pass |
+| Round each (token block, head) to fixed point | No traffic. Chosen. |
+
+Three invariants assumed one term for each block. `term_count` on operators and passes restores them:
+
+- The owner counts token blocks to know that a sum is complete. It would have finished after the first shard.
+- The block limit keeps the sum in int64. Each head gets its share of it. Counting heads as uses of the parameter
+  would have cost every other parameter 4 bits at 32 heads.
+- Recomputation compares accumulators after it cuts features. A part of the heads now verifies only the writes.
+
+OLMo 2 normalizes the whole projection. `RmsNorm` exchanges one float a token forward and two backward when its
+features are cut, and keeps its single pass when they are not. Norms over the hidden dimension still have no cut,
+because a new dimension would change what existing plan files mean.
+
+## Kernels
+
+One thread, 512 x 2,048 from memory, as a multiple of a copy's 16 to 24 GB/s (`benchmarks/rowwise.py`, a busy machine):
+
+| Kernel | Forward | Backward |
+|---|---|---|
+| Head norm, heads of 64 / 128 / 256 | 0.66 / 0.70 / 0.75 | 0.64 / 0.70 / 0.76 |
+| RMSNorm in the same run | 0.65 | 0.43 |
+| Row sums of a cut RMSNorm | 0.88 | 0.40 |
+| RoPE on a quarter of each head | 0.88 | |
+| Scale | 1.08 | |
+
+The head norm's backward pass adds to the weight's gradient while the head is in registers, where RMSNorm reads its
+operands again. Prefetching the next row ahead of the backward row sums gained nothing (0.38), and was removed.
+The new branches in RMSNorm, in three alternating runs: forward 0.62, 0.65, 0.85 before and 0.61, 0.61, 0.87 after;
+backward 0.38, 0.41, 0.51 and 0.37, 0.40, 0.46.
+
+## Agreement with Transformers
+
+A Gemma variant missed 1e-5 at a learning rate of 1e-3, although each gradient agreed. Relative L2 errors after 10 steps:
+
+| Variant | 3e-4 | 1e-3 | 3e-3 | PyTorch's float32 against its float64, at 3e-3 |
+|---|---|---|---|---|
+| `qwen3` | 7.8e-7 | 2.8e-6 | 1.2e-5 | 2.5e-5 |
+| `smollm3` | 4.3e-7 | 1.6e-6 | 7.5e-6 | 1.1e-5 |
+| `olmo2` | 3.2e-8 | 1.0e-7 | 8.4e-7 | 2.0e-6 |
+| `olmo2`, tied, biases, z-loss | 1.6e-6 | 7.7e-6 | 2.4e-5 | 2.1e-5 |
+| `gpt_neox` | 6.1e-7 | 2.1e-6 | 5.7e-6 | 3.2e-6 |
+| `gemma3_text` | 5.9e-7 | 2.3e-6 | 1.2e-5 | 6.7e-6 |
+| `gemma3_text`, scaled RoPE, untied, biases | 2.6e-6 | 1.2e-5 | 3.9e-5 | 1.7e-5 |
+
+In the last row, one element has 95% of the worst tensor's error, and the error is proportional to the learning rate.
+That fits a gradient near Adam's `epsilon`, where rounding decides the update. Gemma's norm weights also start at 0,
+which shrinks the denominator. The tests run the two variants with biases at 3e-4, and the others at 1e-3.
+
+## Configs
+
+- Keys that Transformers ignores, such as `rope_theta` in GPT-NeoX, are accepted if they repeat the effective key and
+  refused otherwise. Honouring them would break parity, and ignoring them would hide a mistake.
+- Gemma's `final_logit_softcapping` is refused. The published text configs that I found set it to null.
+- I expected a copy of `rope_parameters` to serve as `rope_scaling` in Transformers 4.57.1. Its OLMo 2 refuses any table
+  but `{type, factor}`, even the default one, so that family writes its own. YaRN cannot be stated there at all.
+  28 exports, from raw configs and from those that version 5 saved, then generated the peer's 30 tokens in both versions.
+
+## Leading padding
+
+OLMo 2 has no norm on the residual stream, so its output norms drop the gradient of leading padding
+([gradient-scale](gradient-scale.md)). They test their own input for zero. That would also drop those tokens' true gradient
+in a checkpoint with a nonzero padding row and an output projection of exactly zero, until its first update.
+Gemma has both kinds of norm, and drops it only in those of the stream.
