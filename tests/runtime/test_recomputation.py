@@ -1,13 +1,16 @@
 """Sampled recomputation finds a core that miscomputes, and accuses no other."""
 
+import itertools
 import os
 import random
 
+import numpy as np
 import pytest
 
 from soapstone.failpoints import set_failpoint
 from soapstone.planner.planning import plan_job
 from soapstone.runtime.integrity import recomputation, slices
+from soapstone.runtime.integrity.cores import diagnose_mismatch
 from soapstone.spec.errors import CorruptionError, MiscomputationError
 from tests.runtime.test_random_strategies import draw_case
 from tests.support.bit_flips import flip_random_bit
@@ -100,3 +103,24 @@ def test_single_flips_are_no_faulty_core(tmp_path, name, flip_count):
     set_failpoint(name, corrupt_result)
     with pytest.raises(CorruptionError, match="repetitions on each core agree"):
         run_engines(*build_case(tmp_path))
+
+
+@pytest.mark.skipif(len(os.sched_getaffinity(0)) < 2, reason="it takes a second core to disagree")
+def test_core_that_always_gives_the_same_wrong_result_is_named():
+    faulty_core = max(os.sched_getaffinity(0))
+    error = diagnose_mismatch(
+        "a sum", [], lambda: [np.array([os.sched_getaffinity(0) == {faulty_core}])]
+    )
+    assert isinstance(error, MiscomputationError)
+    assert f"core {faulty_core} " in str(error)
+
+
+def test_input_that_changes_during_a_diagnosis_is_no_faulty_core():
+    values = np.zeros(1)
+    call_numbers = itertools.count()
+
+    def compute_results():
+        values[0] = next(call_numbers) >= 50
+        return [values.copy()]
+
+    assert isinstance(diagnose_mismatch("a sum", [values], compute_results), CorruptionError)

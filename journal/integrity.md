@@ -1,0 +1,129 @@
+# Detecting flipped bits and miscomputing cores
+
+## The problem
+
+One flipped bit in a received tensor changed every later digest, and the job exited with 0. One in an owner's
+moments ended 0.16 from the reference. With a redo log it was worse: the stored hash was that of the corrupt
+state, so both copies failed their replay. Nothing looked for a core that miscomputes. All checks together
+may take 2% of a step's CPU time, for the 1.1B model at batch 64 x 512.
+
+All figures are from 1 to 4 cores of a Zen 5 virtual machine whose other cores were busy.
+
+## The roofline
+
+That step is 208 TFLOP: about 1,500 core seconds in float32 and 950 in bfloat16, so 2% is 19 to 30 s. One core
+streams 22 GB/s from DRAM, so reading 4 bytes of each parameter takes 0.2 s. Anything done once a step is
+therefore cheap, and anything done for each of 64 micro-batches is not.
+
+| Check, with 4 replicas | Bytes read for each parameter | At 22 GB/s, ns | Measured in bfloat16, ns |
+|---|---|---|---|
+| Frames, hashed at both ends | 33 with packed gradients, 60 without | 1.5 to 2.7 | 2.0 |
+| Weight copies: the owner's, and three others | 16 | 0.7 | 1.4 |
+| Three sent accumulators | 24 | 1.1 | 1.5 |
+| State and gradient, after they were stored | 16 | 0.7 | 0.8 |
+| The second update | 16 | 0.7 | 1.2 |
+| Not built: summing an accumulator around each pass | 1,024 | 47 | |
+
+[Performance](../docs/performance.md#integrity-checks) has the shares of whole steps.
+
+## Frames
+
+| One core, GB/s | In the cache | From DRAM |
+|---|---|---|
+| XXH3-64, streaming | 45 | 23 |
+| zlib's CRC-32 | 3.4 | 5.5 |
+
+Bodies and payloads use XXH3. The prefix has its own CRC: with one checksum for the whole frame, a flipped length
+makes the reader wait for bytes that never come. Chunk data between stores already had an end-to-end hash.
+
+## Memory: compare after the last reader
+
+A checksum before a use leaves a window. So each value gets its checksum in the registers of the kernel that
+writes it, and is compared after, or in, its last read.
+
+- **State.** AdamW sums what it reads and what it writes. That alone was not enough in three cases. The writer
+  hashes the state after AdamW, and the step commits before the next AdamW: it now compares after sending, before the
+  stores keep the segment. A validation loss commits before the next AdamW too. And an overflow from a flipped weight
+  never reaches AdamW. At first only the owner stopped there, and a test showed the other nodes running ahead to
+  report a non-finite step; a second barrier follows that comparison now.
+- **Loading.** The loaded state is hashed again after its first checksums. Drawn weights have no known digest, so
+  they are drawn twice.
+- **Copies of weights.** The owner sums the rounded values from its float32 memory, and relays pass that on. A hash
+  of the staging buffer would have missed a flip in it.
+- **Accumulators.** One sum over the cluster, added to the barrier's totals, would need no field in any message. But
+  it names no node, and two opposite flips of one bit position cancel anywhere. So each node keeps a balance for each
+  parameter. Kernels find their checksum through a context variable, so no operator can forget to pass it.
+
+Float checksums weight each word by an odd factor, so two flips never cancel. Two opposite flips in one
+parameter's accumulators, on one node and in one step, still can. Weighting those would need each element's
+position in its parameter inside every kernel.
+
+The lanes beyond a chunk's end hold +0, and we first left them in the sums. With `learning_rate * weight_decay`
+above 1 they become -0, which would have failed every step of a healthy job. They are masked.
+
+Timing whole runs could not resolve the fused checksums: the same product varied by 15% between runs.
+`benchmarks/fused_checksums.py` alternates single calls with a checkout of the parent of "Detect flipped bits and
+miscomputing cores in workers". Each ratio is the median of 150 pairs, or 50 with AVX2:
+
+| Kernel | Three runs | AVX2 |
+|---|---|---|
+| Weight gradient, float32 | 1.012, 1.002, 0.992 | 1.003 |
+| Weight gradient, bfloat16 | 1.023, 1.001, 1.010 | 1.007 |
+| Forward product, which sums nothing | 1.016, 0.988, 0.986 | 1.012 |
+| Conversion | 1.04, 1.05, 1.01 | 1.41 |
+| AdamW | 1.10, 1.15, 1.04 | 3.04 |
+
+The third row shows the method's error. Weight gradients are a third of a step, so the means amount to 0.1% of a
+step in float32 and 0.4% in bfloat16. AdamW's seven sums do not fit AVX2's registers, but it is 0.1% of a step
+there even so. We left it.
+
+## The redo chain
+
+The first design replays a chain in each store before deleting its older snapshot. That reads the whole log from
+both disks, runs AdamW and a hash twice more, needs Numba beside the store, and finds a wrong update up to 8 commits
+late. We did not build it.
+
+A chain replays to the hashed state if its snapshot, its gradients and its coefficients are those that AdamW
+used, and if AdamW computed correctly. The checksums give the first part. For the second, every update runs twice: first
+without stores, with each segment on another thread. The checksums of the results must agree. A wrong update is
+then never committed.
+
+| Core ns a parameter, three runs | 1 thread | 4 threads |
+|---|---|---|
+| The update | 0.65 to 0.81 | 1.32 to 1.45 |
+| The run without stores, by itself | 0.62 to 0.78 | 1.19 to 1.39 |
+| Both, alternating chunk by chunk | 1.20 to 1.37 | 3.58 to 4.09 |
+
+We expected the alternation to win, because the second run finds the chunk in the cache. But that is another
+core's cache, and the lines must be taken from it. The runs are two phases now.
+
+## Cores
+
+The first design repeats 1% of the passes for one token block. On one core, the 1.1B model runs about 1,200 passes in
+30 s with micro-batches of 512 tokens, and 150 with 4,096. That gives 12 or 1.5 comparisons, and 95% needs 59
+chances of 1 in 20. So the budget is time, and the samples are small.
+
+A slice is the same pass of a smaller shard: random subtrees of the dimensions that it does not sum over, and as
+few as 12 rows. Results do not depend on the plan, so the slice must reproduce its part of the output, and no operator
+or kernel had to change. Inputs that the pass may overwrite are copied first. A slice takes 1.3 ms on average, of which
+half is choosing and copying. Slices that cannot be made short, such as weight gradients over all rows, are
+rejected in proportion to their time.
+
+Recomputing every pass of 100 random strategies gave 32 false alarms. The attention's work arrays order their columns by
+the shard's number of groups. Private tensors that no pass reads are no longer compared. After that, 24,280
+slices of 105 other jobs, with up to 1,500 tokens a sample, gave none.
+
+A mismatch can also be one flipped bit in an activation. So the slice then runs 200 times on each core by itself.
+Only a core that deviates twice more, while the inputs keep their hash, is reported. With one such round, 1 of 13
+mismatches of a faulty core went unconfirmed, and so there are up to five.
+
+The budget began at 0.8%. With the checksums of four replicas in bfloat16 that came too near the limit, so it
+is 0.6%, with shorter slices. [Promises](../docs/promises.md#corruption) has the detection rates. When a whole
+pass counts as one result, most detections come from corrupted slices, which test the core as well as the first
+computation does. The slices cover under 1% of the values, so the first wrong result is nearly always committed
+unless the core is found in that same step.
+
+## What it costs small jobs
+
+The checks add Python calls for each chunk and message. For a model of 70,000 parameters on 1 to 3 engines in one
+process, the median CPU time of a step rose by 14 to 26%, depending on the strategy.
