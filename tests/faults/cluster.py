@@ -84,8 +84,12 @@ class Member:
         return self.process.children() if self.is_running else []
 
     def list_workers(self) -> list[psutil.Process]:
-        """Return a node's worker, if it has one."""
-        return self.list_processes()[2:]
+        """Return a node's worker, if it has one. Backups and replays run in other children."""
+        workers = []
+        for child in self.list_children():
+            with contextlib.suppress(psutil.NoSuchProcess):
+                workers += child.children()
+        return workers
 
 
 class Cluster:

@@ -30,10 +30,15 @@ LARGE_GRADIENT_PROBABILITY = 0.2
 ISOLATED_FAULTS_PER_EPISODE = 6
 MAX_PROGRESS_WAIT_COUNT = 2
 ETCD_PATTERN_BYTES = 16
+# etcd stores revisions and lengths before and after a key, and its log position after this name.
+ETCD_HEADER_BYTES = 19
+ETCD_TRAILER_BYTES = 8
+ETCD_INDEX_NAME = b"consistent_index"
 REPLACEMENT_PROBABILITY = 0.4
 
-ETCD_FLIP = "etcd database"
-CORRUPTION_KINDS = (*kinds.ARMED_KINDS, kinds.UNREADABLE_DISK, ETCD_FLIP)
+ETCD_ENTRY = "etcd key or value"
+ETCD_STRUCTURE = "etcd structure"
+CORRUPTION_KINDS = (*kinds.ARMED_KINDS, kinds.UNREADABLE_DISK, ETCD_ENTRY, ETCD_STRUCTURE)
 
 
 def run_corruption_campaign(launcher, directory, seed, fault_count):
@@ -105,6 +110,7 @@ class CorruptionCampaign(Campaign):
         self._injector = injector
         self._kinds = itertools.cycle(generator.sample(kinds.ARMED_KINDS, len(kinds.ARMED_KINDS)))
         self._corrupt_member = None
+        self._is_replacement_due = False
         self._etcd_entries = []
 
     def run_episode(self):
@@ -120,6 +126,7 @@ class CorruptionCampaign(Campaign):
                 shutil.rmtree(member.directory)
                 self._cluster.replace_etcd_member(member)
             self._corrupt_member = None
+            self._is_replacement_due = False
 
     def _inject_isolated(self, kind):
         """Give up after some steps, because not every plan reaches the failpoint of `kind`."""
@@ -149,8 +156,7 @@ class CorruptionCampaign(Campaign):
         return [*super()._list_draws(), *draws]
 
     def _inject_faults(self, draws):
-        member = self._corrupt_member
-        if self._random.random() < REPLACEMENT_PROBABILITY or (member and not member.is_running):
+        if self._random.random() < REPLACEMENT_PROBABILITY or self._is_replacement_due:
             self.replace_corrupt_member()
         ended_names = [other.name for other in self._cluster.members if not other.is_running]
         assert not ended_names, f"{ended_names} ended without being killed"
@@ -181,23 +187,29 @@ class CorruptionCampaign(Campaign):
 
     @contextlib.contextmanager
     def _corrupt_database(self, member, is_stopped):
-        pattern = self._draw_etcd_pattern()
-        offset = self._random.randrange(len(pattern))
+        kind, pattern, offset = self._draw_etcd_byte()
         mask = 1 << self._random.randrange(8)
         with contextlib.ExitStack() as stack:
             if is_stopped:
                 stack.enter_context(self._scenario.kill_members("kill etcd", [member]))
             if flip_database_byte(member.directory, pattern, offset, mask):
                 self._corrupt_member = member
-                self._record_corruption(ETCD_FLIP, f"{member.name}: {pattern}[{offset}] ^= {mask}")
+                self._is_replacement_due |= kind == ETCD_STRUCTURE  # It may crash at any time.
+                self._record_corruption(kind, f"{member.name}: {pattern}[{offset}] ^= {mask}")
             yield
 
-    def _draw_etcd_pattern(self):
-        """Return a current key or a part of its value. Each top-level prefix is equally likely."""
+    def _draw_etcd_byte(self):
+        """Return a kind, a pattern and an offset. Each top-level key prefix is equally likely."""
         entries_by_prefix = defaultdict(list)
         for key, value in self._etcd_entries:
             entries_by_prefix[key.split("/")[0]].append((key, value))
         generator = random.Random(self._random.random())  # The entries must not shift later draws.
         key, value = generator.choice(generator.choice(list(entries_by_prefix.values())))
+        if generator.random() < 0.5:
+            pattern = generator.choice((key.encode(), ETCD_INDEX_NAME))
+            header = range(0) if pattern == ETCD_INDEX_NAME else range(-ETCD_HEADER_BYTES, 0)
+            trailer = range(len(pattern), len(pattern) + ETCD_TRAILER_BYTES)
+            return ETCD_STRUCTURE, pattern, generator.choice((*header, *trailer))
         start = generator.randrange(len(value) - ETCD_PATTERN_BYTES + 1)
-        return generator.choice((key.encode(), *[value[start : start + ETCD_PATTERN_BYTES]] * 2))
+        pattern = generator.choice((key.encode(), value[start : start + ETCD_PATTERN_BYTES]))
+        return ETCD_ENTRY, pattern, generator.randrange(len(pattern))

@@ -46,7 +46,8 @@ def flip_database_byte(member_directory: Path, pattern: bytes, offset=0, mask=1)
 
     `pattern` is part of a key or value, such as a job's name. Old revisions and free pages contain
     it too, so every occurrence is changed, and their count is returned. The member may be running,
-    because it maps the file; it then holds the last 100 ms of changes in memory.
+    because it maps the file; it then holds the last 100 ms of changes in memory. `offset` may be
+    outside `pattern`, in etcd's own fields around it.
     """
     return flip_file_byte(member_directory / "member/snap/db", pattern, offset, mask)
 
@@ -54,10 +55,11 @@ def flip_database_byte(member_directory: Path, pattern: bytes, offset=0, mask=1)
 def flip_file_byte(path: Path, pattern: bytes, offset=0, mask=1) -> int:
     """XOR `mask` into byte `offset` of each `pattern` in the file `path`. Return their count."""
     with path.open("r+b", buffering=0) as file:
-        starts = [match.start() for match in re.finditer(re.escape(pattern), file.read())]
+        content = file.read()
+        starts = [match.start() for match in re.finditer(re.escape(pattern), content)]
         for start in starts:
             file.seek(start + offset)
-            file.write(bytes([pattern[offset] ^ mask]))
+            file.write(bytes([content[start + offset] ^ mask]))
     return len(starts)
 
 
