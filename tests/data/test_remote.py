@@ -19,7 +19,7 @@ from soapstone.models.build import build_graph
 from soapstone.models.config import read_model
 from soapstone.models.export import write_model
 from soapstone.models.weights import load_initial_weights
-from soapstone.node import backups
+from soapstone.node import backup_destination
 from soapstone.spec.errors import DataChangedError, DataUnavailableError, InputError
 from tests.support.jobs import build_tiny_job
 from tests.support.token_files import (
@@ -154,10 +154,10 @@ def test_only_a_whole_upload_replaces_an_object(tmp_path, s3_server):
 
     path, url = tmp_path / "file", f"{s3_server.url}/backup"
     path.write_bytes(b"first")
-    backups._upload_directory(tmp_path, url, lambda byte_count: None)
+    backup_destination._upload_directory(tmp_path, url, lambda byte_count: None)
     path.write_bytes(b"second")
     with pytest.raises(InterruptedError):
-        backups._upload_directory(tmp_path, url, cancel_upload)
+        backup_destination._upload_directory(tmp_path, url, cancel_upload)
     filesystem = fsspec.filesystem("s3")
     assert filesystem.cat_file(f"{url}/file") == b"first"
     assert not filesystem.list_multipart_uploads("corpus")

@@ -1,15 +1,18 @@
 """Backups that a node writes from stored chunks."""
 
+import os
 import threading
 from contextlib import closing, suppress
+from unittest.mock import Mock
 
 import fsspec
+import psutil
 import pytest
 from msgspec.structs import replace
 
 from soapstone.jobs.backup import MANIFEST_NAME
 from soapstone.models.build import build_graph
-from soapstone.node import backups
+from soapstone.node import backup_destination, backup_process, backups
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.messages import WriteBackup
@@ -19,6 +22,7 @@ from tests.support import stores
 from tests.support.jobs import build_tiny_job
 
 KEY = StateKey(3, 1)
+SYSTEM_CALL_NAMES = ("stat", "lstat", "mkdir", "scandir", "open")
 
 
 @pytest.fixture(autouse=True)
@@ -57,6 +61,25 @@ def run_backup(store, request, is_cancelled=None):
     backups.back_up_state(store.store, request, stores.SECRET, is_cancelled or threading.Event())
 
 
+def run_backup_in_process(store, request, is_cancelled=None):
+    """A child process would have a memory file system of its own."""
+
+    def record_progress(byte_count):
+        if is_cancelled is not None and is_cancelled.is_set():
+            raise StoreError("cancelled")
+
+    umask = os.umask(0o077)
+    try:
+        with store.store.disk.create_temporary_directory() as directory:
+            staging_directory = str(directory) if "://" in request.url else None
+            task = backup_process.BackupTask(
+                request, staging_directory, stores.SECRET, stores.TIMEOUT_SECONDS, ()
+            )
+            backup_process.run_task(task, record_progress)
+    finally:
+        os.umask(umask)
+
+
 def test_backup_to_a_path_restores_the_digest_and_is_written_once(store, backup_request, tmp_path):
     run_backup(store, backup_request)
     store.store.delete_job(stores.JOB_ID)
@@ -66,35 +89,89 @@ def test_backup_to_a_path_restores_the_digest_and_is_written_once(store, backup_
 
 def test_backup_to_a_url_leaves_no_staged_files(store, backup_request, tmp_path):
     url = f"memory://{tmp_path}/step-3"
-    run_backup(store, replace(backup_request, url=url))
+    run_backup_in_process(store, replace(backup_request, url=url))
     fsspec.filesystem("memory").get(url, str(tmp_path / "download"), recursive=True)
     assert compute_backup_digest(tmp_path / "download") == backup_request.digest
     assert not list((store.directory / "temporary").iterdir())
 
 
 @pytest.mark.parametrize(
-    ("protocol", "late_function"), [("", "run_backup_process"), ("memory://", "_upload_file")]
+    ("protocol", "module", "late_function"),
+    [
+        ("", backup_process, "_write_directory"),
+        ("memory://", backup_destination, "_upload_directory"),
+        ("memory://", backup_destination, "_upload_file"),
+    ],
 )
 def test_a_deposed_writer_does_not_damage_its_successors_backup(
-    store, backup_request, tmp_path, monkeypatch, protocol, late_function
+    store, backup_request, tmp_path, monkeypatch, protocol, module, late_function
 ):
     """The successor completes the backup just before the first writer calls `late_function`."""
     request = replace(backup_request, url=protocol + backup_request.url)
-    original, is_cancelled = getattr(backups, late_function), threading.Event()
+    original, is_cancelled = getattr(module, late_function), threading.Event()
 
     def run_successor_first(*arguments):
-        monkeypatch.setattr(backups, late_function, original)
-        run_backup(store, request)
+        monkeypatch.setattr(module, late_function, original)
+        run_backup_in_process(store, request)
         is_cancelled.set()
         original(*arguments)
 
-    monkeypatch.setattr(backups, "BUFFER_BYTES", 100)
-    monkeypatch.setattr(backups, late_function, run_successor_first)
+    monkeypatch.setattr(backup_destination, "BUFFER_BYTES", 100)
+    monkeypatch.setattr(module, late_function, run_successor_first)
     with suppress(StoreError):
-        run_backup(store, request, is_cancelled)
+        run_backup_in_process(store, request, is_cancelled)
     filesystem, path = fsspec.url_to_fs(request.url)
     filesystem.get(path, str(tmp_path / "download"), recursive=True)
     assert compute_backup_digest(tmp_path / "download") == request.digest
+
+
+def find_writer():
+    children = psutil.Process().children()
+    return next(child for child in children if backup_process.__name__ in child.cmdline())
+
+
+def test_the_agent_makes_no_system_call_on_the_destination(
+    store, backup_request, tmp_path, monkeypatch
+):
+    calls = [Mock(wraps=getattr(os, name)) for name in SYSTEM_CALL_NAMES]
+    for name, call in zip(SYSTEM_CALL_NAMES, calls, strict=True):
+        monkeypatch.setattr(os, name, call)
+    run_backup(store, backup_request)
+    assert str(tmp_path / "backups") not in str([call.call_args_list for call in calls])
+
+
+@pytest.mark.parametrize("protocol", ["", "memory://"])
+def test_a_writer_that_hangs_is_killed_and_its_staged_files_are_removed(
+    store, backup_request, tmp_path, protocol
+):
+    request = replace(backup_request, url=protocol + backup_request.url)
+    is_cancelled = threading.Event()
+
+    def freeze_writer():
+        if any(tmp_path.rglob("*.safetensors")):
+            find_writer().suspend()
+            is_cancelled.set()
+
+    with pytest.raises(StoreError, match="cancelled"):
+        backups.back_up_state(store.store, request, stores.SECRET, is_cancelled, freeze_writer)
+    assert not list(tmp_path.rglob("*.safetensors"))
+
+
+def test_a_restarted_node_removes_what_it_had_staged(store, backup_request, tmp_path):
+    def crash_node():
+        if any(tmp_path.rglob("*.safetensors")):
+            find_writer().kill()
+            raise SystemExit
+
+    with pytest.raises(SystemExit):
+        backups.back_up_state(
+            store.store, backup_request, stores.SECRET, threading.Event(), crash_node
+        )
+    assert list(tmp_path.rglob("*.safetensors"))
+    (record_path,) = backups.list_destination_records(store.store.disk)
+    backups.clean_destination(record_path, stores.TIMEOUT_SECONDS)
+    assert not list((tmp_path / "backups").iterdir())
+    assert not record_path.exists()
 
 
 def test_failed_backup_leaves_the_previous_one_in_its_directory(store, backup_request, tmp_path):

@@ -2,12 +2,14 @@
 
 import queue
 import threading
+from types import SimpleNamespace
 
 import pytest
 
 from soapstone.node import backup_service
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.messages import WriteBackup
+from soapstone.storage.disk import Disk
 from tests.support.stores import SECRET, TIMEOUT_SECONDS, build_location
 
 
@@ -26,7 +28,9 @@ def build_request(job_id, backup_url, user, timeout_seconds):
 
 
 @pytest.mark.parametrize(("backup_url", "user"), [("/shared", "ada"), ("/healthy", "bob")])
-def test_hung_backups_time_out_and_delay_no_other_destination(monkeypatch, backup_url, user):
+def test_hung_backups_time_out_and_delay_no_other_destination(
+    monkeypatch, tmp_path, backup_url, user
+):
     is_released = threading.Event()
     hung_writers = queue.Queue()
 
@@ -36,7 +40,9 @@ def test_hung_backups_time_out_and_delay_no_other_destination(monkeypatch, backu
             is_released.wait()
 
     monkeypatch.setattr(backup_service, "back_up_state", hang_or_return)
-    service = backup_service.BackupService(None, SECRET)
+    service = backup_service.BackupService(
+        SimpleNamespace(disk=Disk(tmp_path, TIMEOUT_SECONDS)), SECRET
+    )
     replies = queue.Queue()
     slot_count = backup_service.MAX_BACKUPS_PER_DESTINATION
     try:

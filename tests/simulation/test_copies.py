@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands, status
+from soapstone.controller import commands, quarantine, status
 from soapstone.controller.archive import archiver
 from soapstone.controller.replication.backup_schedule import MAX_WAITING_STEP_COUNT
 from soapstone.controller.replication.draining import find_drain_blocker
@@ -166,6 +166,32 @@ def test_a_backup_url_that_is_set_on_a_finished_job_gets_its_stored_steps(world)
     update_checkpoint(world, job_id, backup_url="/backups", backup_every=5)
     world.run_until(lambda: list_backup_steps(world, "/backups") == [10, 20, 30])
     assert world.get_status(job_id).missing_backup_steps == (5, 15, 25)
+
+
+def test_a_step_is_backed_up_although_every_disk_is_full(world):
+    job_id = start_job(world)
+    finish_job(world, job_id)
+    world.queue.run_for(2)
+    for agent in world.agents.values():
+        agent.store.disk.is_failing = True
+    world.queue.run_for(2)
+    update_checkpoint(world, job_id, backup_url="/backups")
+    world.run_until(lambda: list_backup_steps(world, "/backups") == [30])
+
+
+def test_a_pending_backup_without_any_node_has_an_error(world):
+    job_id = start_job(world, checkpoint=Checkpoint(backup_url="/hung"))
+    world.wait_for_status(job_id, "finished")
+    for agent in world.agents.values():
+        agent.kill()
+    world.run_until(lambda: "no reachable" in (world.get_status(job_id).backup_error or ""))
+
+
+def test_a_quarantined_node_writes_no_backup(world):
+    quarantine.quarantine_node(world.coordinator, "node0", "core 3 is wrong")
+    world.agents["node0"].read_chunks = lambda source: pytest.fail("node0 has read a step")
+    finish_job(world, start_job(world, checkpoint=Checkpoint(backup_url="/a", backup_every=10)))
+    world.run_until(lambda: list_backup_steps(world, "/a") == [10, 20, 30])
 
 
 def test_a_job_is_not_deleted_before_its_last_backup(world):

@@ -46,7 +46,7 @@ def stage_directory(directory: Path, check_target: Callable[[Path], None]) -> It
                 check_target(directory)
         else:
             check_target(directory)
-        _remove_abandoned_stagings(directory)
+        remove_abandoned_stagings(directory)
         staging = _create_staging(directory)
     try:
         with _open_lock(staging) as lock:
@@ -135,8 +135,11 @@ def _create_staging(directory: Path) -> Path:
     return Path(tempfile.mkdtemp(prefix=_STAGING_PREFIX, dir=directory.parent))
 
 
-def _remove_abandoned_stagings(directory: Path) -> None:
-    """A writer locks its staging directory before it creates the content."""
+def remove_abandoned_stagings(directory: Path) -> None:
+    """Remove the staging directories in and beside `directory` whose writers have ended.
+
+    A writer locks its staging directory before it creates the content.
+    """
     for parent in (directory, directory.parent):
         with suppress(OSError):
             for staging in list(parent.glob(f"{_STAGING_PREFIX}*")):

@@ -1,11 +1,11 @@
-"""Writes a backup's directory in a child process, because replaying a redo log imports Numba.
+"""The process that writes a backup: a replay imports Numba, and the destination may hang.
 
 The child ends at its next progress report once the agent has closed the socket or died.
 """
 
 import os
-from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -17,41 +17,36 @@ from soapstone.graph.graph import Chunk
 from soapstone.jobs.backup import Manifest, write_backup
 from soapstone.models.attachments import collect_tokenizer
 from soapstone.models.build import build_graph
+from soapstone.node.backup_destination import ProgressCallback, publish_backup
 from soapstone.protocol.encoding import decompress_value
 from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.errors import SoapstoneError
 from soapstone.spec.job import Job
 from soapstone.storage.client import StateReader
-from soapstone.storage.errors import StoreError
-from soapstone.transport.child_process import connect_to_child, connect_to_parent
+from soapstone.transport.child_process import connect_to_parent
 from soapstone.transport.connection import Connection
 
 
 class BackupTask(msgspec.Struct, frozen=True):
-    """Write the state of `request` to the local `directory`."""
+    """Write the state of `request` to its path, or through `staging_directory` to its URL."""
 
     request: WriteBackup
-    directory: str
+    staging_directory: str | None
     secret: str
     timeout_seconds: float
     data_roots: tuple[str, ...]
 
 
-def run_backup_process(task: BackupTask, record_progress: Callable[[int], None]) -> None:
-    """Run `task` to its end. `record_progress` gets byte counts, and cancels by raising."""
-    with connect_to_child(__name__) as connection:
-        connection.send(task)
-        # The child reports byte counts, each of which needs a reply, then an error or None.
-        while isinstance(report := connection.receive(int | str | None), int):
-            record_progress(report)
-            connection.send(True)
-    if report is not None:
-        raise StoreError(report)
+def run_task(task: BackupTask, record_progress: ProgressCallback) -> None:
+    """Return once the backup of `task` is complete."""
+    staging_directory = Path(task.staging_directory) if task.staging_directory else None
+    publish_backup(
+        task.request, staging_directory, partial(_write_directory, task), record_progress
+    )
 
 
-def _write_directory(task: BackupTask, record_progress: Callable[[int], None]) -> None:
-    restrict_process(task.data_roots)
-    os.umask(0o077)
+def _write_directory(task: BackupTask, directory: Path, record_progress: ProgressCallback) -> None:
+    os.umask(0o077)  # Not earlier, since other users may share the directories above the job's.
     request = task.request
     job, step = decompress_value(request.job, Job), request.source.key.step
     graph = build_graph(job)
@@ -67,7 +62,7 @@ def _write_directory(task: BackupTask, record_progress: Callable[[int], None]) -
     with StateReader(request.source, task.secret, task.timeout_seconds) as reader:
         manifest = Manifest(step, request.digest, job, request.gradient_exponent, user=request.user)
         files = collect_tokenizer(job, request.blocks.get, may_convert=False)
-        write_backup(manifest, graph, read_part, Path(task.directory), tokenizer_files=files)
+        write_backup(manifest, graph, read_part, directory, tokenizer_files=files)
 
 
 def _serve_agent(connection: Connection) -> None:
@@ -77,7 +72,9 @@ def _serve_agent(connection: Connection) -> None:
 
     failure = None
     try:
-        _write_directory(connection.receive(BackupTask), record_progress)
+        task = connection.receive(BackupTask)
+        restrict_process(task.data_roots)
+        run_task(task, record_progress)
     except Exception as error:
         failure = str(error) if isinstance(error, SoapstoneError) else repr(error)
     with suppress(OSError):

@@ -6,14 +6,18 @@ import time
 from concurrent.futures import Future, wait
 from weakref import WeakValueDictionary
 
-from soapstone.node.backups import back_up_state
+from soapstone.node.backups import (
+    POLL_SECONDS,
+    back_up_state,
+    clean_destination,
+    list_destination_records,
+)
 from soapstone.protocol.messages import WriteBackup
 from soapstone.storage.errors import StoreError
 from soapstone.storage.service import Reply, run_transfer, start_daemon
 from soapstone.storage.store import ChunkStore
 
 MAX_BACKUPS_PER_DESTINATION = 4
-POLL_SECONDS = 1.0
 
 
 class _Destination:
@@ -32,6 +36,18 @@ class BackupService:
         self._secret = secret
         self._destinations = WeakValueDictionary[tuple[str, str], _Destination]()
         self._attempts = WeakValueDictionary[str, _Attempt]()
+        self._start_cleanup()
+
+    def _start_cleanup(self) -> None:
+        """Remove, on another thread, what earlier runs of this node have left at destinations."""
+        disk = self._store.disk
+        record_paths = list_destination_records(disk)
+
+        def clean_destinations() -> None:
+            for record_path in record_paths:
+                clean_destination(record_path, disk.timeout_seconds)
+
+        start_daemon("backup-cleanup", clean_destinations)
 
     def start_backup(self, request: WriteBackup, reply: Reply) -> None:
         """Start `request` in place of its job's earlier backup. Another thread calls `reply`."""
@@ -51,7 +67,7 @@ class BackupService:
 
 
 class _Attempt:
-    """One request. The thread that touches its destination may never return."""
+    """One request. Its thread waits for a child that a frozen file system may keep from ending."""
 
     def __init__(self, request: WriteBackup, destination: _Destination) -> None:
         self.is_cancelled = threading.Event()

@@ -1,28 +1,28 @@
-"""Periodic backups: a node writes the format of `export --full-state` to a path or URL."""
+"""The agent's side of a backup, which never touches the destination.
 
-import posixpath
-import stat
+A thread in a frozen file system would keep even a killed agent alive, with its directory's lock.
+"""
+
+import secrets
+import subprocess
+import sys
 import threading
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from multiprocessing.connection import wait
 from pathlib import Path
-from typing import Any
 
-import msgspec
-
-from soapstone.atomic_files import create_directory
-from soapstone.data.files import exists, read_file
-from soapstone.data.roots import check_access, get_process_roots, is_url
-from soapstone.jobs.backup import MANIFEST_NAME, PART_DIRECTORIES, Manifest
-from soapstone.models.publishing import remove_stagings
-from soapstone.node.backup_process import BackupTask, run_backup_process
+from soapstone.atomic_files import create_directory, write_atomically
+from soapstone.data.roots import get_process_roots, is_url
+from soapstone.node import backup_cleanup, backup_process
 from soapstone.protocol.messages import WriteBackup
-from soapstone.spec.errors import refuse_unwritable
-from soapstone.storage.disk import BUFFER_BYTES
+from soapstone.storage.disk import Disk
 from soapstone.storage.errors import StoreError
 from soapstone.storage.store import ChunkStore
+from soapstone.transport.child_process import connect_to_child
 
-PRIVATE_DIRECTORY_MODE = 0o700
+POLL_SECONDS = 1.0
+_DESTINATIONS_DIRECTORY_NAME = "backup_destinations"
 
 
 def back_up_state(
@@ -33,86 +33,61 @@ def back_up_state(
     on_progress: Callable[[], None] = lambda: None,
 ) -> None:
     """Return once `request.url` holds a complete backup. A URL's is staged on the node's disk."""
-
-    def record_progress(byte_count: int) -> None:
-        if is_cancelled.is_set():
-            raise StoreError(f"the backup to {request.url} was cancelled")
-        _check_destination(request.url)
-        store.disk.transferred_bytes += byte_count
-        on_progress()
-
-    def write_directory(directory: str) -> None:
-        task = BackupTask(
-            request, directory, secret, store.disk.timeout_seconds, get_process_roots()
+    disk = store.disk
+    with ExitStack() as stack:
+        staging_directory = None
+        if is_url(request.url):
+            staging_directory = str(stack.enter_context(disk.create_temporary_directory()) / "step")
+        else:
+            stack.enter_context(_record_destination(disk, Path(request.url)))
+        child = stack.enter_context(connect_to_child(backup_process.__name__))
+        child.send(
+            backup_process.BackupTask(
+                request, staging_directory, secret, disk.timeout_seconds, get_process_roots()
+            )
         )
-        run_backup_process(task, record_progress)
-
-    _check_destination(request.url)
-    if not is_url(request.url):
-        record_progress(0)  # A cancelled writer must not remove its successor's files.
-        remove_stagings(Path(request.url).parent)
-    if _is_complete(request):
-        return
-    if not is_url(request.url):
-        _create_private_directory(Path(request.url).parent)
-        write_directory(request.url)
-        return
-    with store.disk.create_temporary_directory() as staging_directory:
-        write_directory(str(staging_directory))
-        if not _is_complete(request):  # Another node may have taken over in the meantime.
-            _upload_directory(staging_directory, request.url, record_progress)
+        # The child reports byte counts, each of which needs a reply, then an error or None.
+        while True:
+            has_report = wait([child.socket], POLL_SECONDS)
+            if is_cancelled.is_set():
+                raise StoreError(f"the backup to {request.url} was cancelled")
+            if not has_report:
+                continue
+            if (report := child.receive(int | str | None)) is None:
+                return
+            if isinstance(report, str):
+                raise StoreError(report)
+            disk.transferred_bytes += report
+            on_progress()
+            child.send(True)
 
 
-def _check_destination(url: str) -> None:
-    """Files are renamed into place, so only a directory's link could redirect a write."""
-    for relative_path in PART_DIRECTORIES.values():
-        check_access(f"{url}/{relative_path}")
+def list_destination_records(disk: Disk) -> list[Path]:
+    """Return the files that name the paths at which backups of this node have not succeeded."""
+    with suppress(OSError):
+        return list((disk.directory / _DESTINATIONS_DIRECTORY_NAME).iterdir())
+    return []
 
 
-def _create_private_directory(path: Path) -> None:
-    """Create the directory of one job's backups, or close an existing one to other accounts."""
-    with refuse_unwritable("directory", path):
-        create_directory(path, PRIVATE_DIRECTORY_MODE)
-    if not path.is_symlink() and path.stat().st_mode & stat.S_IRWXO:
-        with suppress(OSError):  # Some network file systems have no modes.
-            path.chmod(PRIVATE_DIRECTORY_MODE)
+def clean_destination(record_path: Path, timeout_seconds: float) -> None:
+    """Remove the abandoned staging files at the path in `record_path`, and then that file."""
+    with suppress(OSError, subprocess.SubprocessError):
+        command = [sys.executable, "-P", "-m", backup_cleanup.__name__]
+        subprocess.run(command, input=record_path.read_bytes(), timeout=timeout_seconds, check=True)
+        record_path.unlink()
 
 
-def _is_complete(request: WriteBackup) -> bool:
-    """Return whether the backup exists. Raise StoreError if another job's has its URL."""
-    manifest_url = f"{request.url}/{MANIFEST_NAME}"
-    with suppress(msgspec.DecodeError):
-        if exists(manifest_url):
-            digest = msgspec.json.decode(read_file(manifest_url), type=Manifest).digest
-            if digest != request.digest:
-                raise StoreError(
-                    f"it holds another job's backup, with digest {digest}, expected "
-                    f"{request.digest}; move that, or set another checkpoint.backup_url"
-                )
-            return True
-    return False
-
-
-def _upload_directory(directory: Path, url: str, record_progress: Callable[[int], None]) -> None:
-    """Upload the manifest last, because it marks the backup as complete."""
-    from fsspec.core import url_to_fs
-
-    # A transaction covers all writes of its instance, so the instance is not shared.
-    filesystem, root = url_to_fs(url, use_listings_cache=False, skip_instance_cache=True)
-    if filesystem.exists(f"{root}/{MANIFEST_NAME}"):
-        filesystem.rm_file(f"{root}/{MANIFEST_NAME}")
-    paths = [path for path in directory.rglob("*") if path.is_file()]
-    for path in sorted(paths, key=lambda path: path.name == MANIFEST_NAME):
-        target = f"{root}/{path.relative_to(directory)}"
-        filesystem.makedirs(posixpath.dirname(target), exist_ok=True)
-        _upload_file(path, filesystem, target, record_progress)
-
-
-def _upload_file(
-    path: Path, filesystem: Any, target: str, record_progress: Callable[[int], None]
-) -> None:
-    """Without a transaction, fsspec also commits a file that an exception has cut short."""
-    with filesystem.transaction, path.open("rb") as source, filesystem.open(target, "wb") as file:
-        while data := source.read(BUFFER_BYTES):
-            file.write(data)
-            record_progress(len(data))
+@contextmanager
+def _record_destination(disk: Disk, destination: Path) -> Iterator[None]:
+    """Clean `destination` after a failure, or after a crash at the next start-up."""
+    record_path = disk.directory / _DESTINATIONS_DIRECTORY_NAME / secrets.token_hex(8)
+    with suppress(OSError):  # A node with a full disk still writes backups.
+        create_directory(record_path.parent)
+        write_atomically(record_path, bytes(destination))
+    try:
+        yield
+    except Exception:
+        clean_destination(record_path, disk.timeout_seconds)
+        raise
+    with suppress(OSError):
+        record_path.unlink()

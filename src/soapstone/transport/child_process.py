@@ -4,20 +4,28 @@ import socket
 import subprocess
 import sys
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from soapstone.transport.connection import Connection
+
+EXIT_TIMEOUT_SECONDS = 2.0
 
 
 @contextmanager
 def connect_to_child(module_name: str) -> Iterator[Connection]:
-    """Run the module `module_name`. The exit closes the connection, and waits for the child."""
+    """Run the module `module_name`. The exit closes the connection, and ends the child."""
     parent_socket, child_socket = socket.socketpair()
     with child_socket:
         command = [sys.executable, "-P", "-m", module_name]
         process = subprocess.Popen(command, stdin=child_socket.fileno())
-    with process, parent_socket:
-        yield Connection(parent_socket)
+    with process:
+        try:
+            with parent_socket:
+                yield Connection(parent_socket)
+        finally:
+            with suppress(subprocess.TimeoutExpired):
+                process.wait(EXIT_TIMEOUT_SECONDS)
+            process.kill()
 
 
 def connect_to_parent() -> Connection:

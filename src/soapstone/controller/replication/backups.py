@@ -1,6 +1,7 @@
 """Has nodes write the backups that commits have pinned, one at a time for each job."""
 
 from soapstone.controller.job.context import JobContext
+from soapstone.controller.membership import Member
 from soapstone.controller.replication.repair import Transfer
 from soapstone.controller.replication.retention import list_backup_pins
 from soapstone.controller.replication.survey import Survey
@@ -65,14 +66,14 @@ class Backups:
 
     def _start_backup(self, job: Job, url: str, pin: Pin, survey: Survey) -> None:
         context, checkpoint = self._context, pin.stored.checkpoint
-        record, members = context.writer.confirmed, context.membership.list_writable()
-        if record is None or pin not in record.pins or not members:
+        record = context.writer.confirmed
+        if record is None or pin not in record.pins:
             return
         self._attempted_backup_url = url
         if not survey.is_available(checkpoint):
             self._note_failure(survey.describe_missing(pin.stored))
             return
-        members.sort(key=lambda member: member.heartbeat.worker is not None)
+        members = self._list_writers()
         target = members[self._failure_count % len(members)].node.name
         timeout_seconds = context.timeouts.stall_seconds * self._get_backoff_factor()
         message = WriteBackup(
@@ -91,6 +92,15 @@ class Backups:
         transfer = Transfer(context, target, 2 * timeout_seconds)  # The node reports first.
         self._active = (message.copy_id, transfer, pin)
         context.environment.send([target], message)
+
+    def _list_writers(self) -> list[Member]:
+        """Return the nodes to try, idle ones first. A backup to a path needs no local disk."""
+        membership = self._context.membership
+        connected = list(membership.members.values())
+        trusted = [m for m in connected if m.node.name not in membership.quarantines]
+        healthy = [m for m in trusted if membership.get_problem(m.node.name) is None]
+        members = healthy or trusted or connected
+        return sorted(members, key=lambda m: (m.heartbeat.worker is not None, m.node.name))
 
     def _get_backoff_factor(self) -> float:
         """The timeout doubles too, so that a destination that is only slow finally succeeds."""
