@@ -64,7 +64,7 @@ def check_store(directory, record):
         inventory = store.apply_fence(Fence(job_id=record.job_id, generation=0))
         assert inventory.store_generation == record.generation
         assert inventory.confirmed == record.latest.checkpoint
-        assert all(map(store.verify_chunk, store.list_chunks()))
+        assert all(map(store.reader.verify_chunk, store.list_chunks()))
     for stored in record.list_checkpoints():
         holdings = [item for item in inventory.holdings if item.key == stored.checkpoint.key]
         numbers = sorted(number for item in holdings for number in iterate_chunks(item.chunks))

@@ -78,7 +78,7 @@ def test_one_unreadable_file_does_not_fail_the_disk(open_store, states, monkeypa
     assert served.store.disk.get_error() is None
     copy_chunks(served.store, build_copy([source], KEY, states, 1), SECRET, threading.Event())
     monitor.check_reads()
-    assert served.store.count_unreadable() == 0
+    assert served.store.reader.count_unreadable() == 0
     assert_readable([served], KEY, states)
 
 
@@ -131,7 +131,7 @@ def test_chains_that_fail_replay_are_no_copies_even_after_a_restart(open_store, 
     for served in stores:
         assert [loss.holding.key.step for loss in served.losses] == [2, 3]
         assert all(loss.has_failed_replay for loss in served.losses)
-        assert all(map(served.store.verify_chunk, served.store.list_chunks()))
+        assert all(map(served.store.reader.verify_chunk, served.store.list_chunks()))
         assert served.get_holdings() == expected
         assert open_store(served.name).get_holdings() == expected
 

@@ -53,7 +53,7 @@ def copy_state(target, sources, key, generation=1, chunks=ALL_CHUNKS):
 
 def scrub_store(store):
     for chunk in store.store.list_chunks():
-        store.store.verify_chunk(chunk)
+        store.store.reader.verify_chunk(chunk)
 
 
 def flip_index_bit(path):
@@ -150,7 +150,7 @@ def test_a_chain_continues_in_a_later_generation_until_its_snapshot(open_store, 
     store.store.apply_retain(build_retain(3, key))
     assert [path.name[:3] for path in store.list_files()] == ["1-1", "2-1", "3-3", "4-3"]
     flip_index_bit(store.list_files()[2])
-    store.store.restore_indexes(JOB_ID)
+    store.store.reader.restore_indexes(JOB_ID)
     store, target = open_store("a"), open_store("b", 3)
     training.assert_readable([store], key)
     copy_state(target, [store], key, generation=3)

@@ -29,9 +29,9 @@ def copy_chunks(
     def has_valid_copy(number: int) -> bool:
         chain = store.find_chain(job_id, key, number)
         store.disk.transferred_bytes += sum(chunk.entry.byte_count for chunk in chain)
-        return bool(chain) and all(map(store.verify_chunk, chain))
+        return bool(chain) and all(map(store.reader.verify_chunk, chain))
 
-    store.restore_indexes(job_id)
+    store.reader.restore_indexes(job_id)
     with StateReader(
         request.source, secret, store.disk.timeout_seconds, request.checks_replay
     ) as reader:

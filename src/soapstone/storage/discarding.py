@@ -5,10 +5,11 @@ import shutil
 import threading
 
 from soapstone.protocol.messages import ChunksDiscarded, DiscardChunks
+from soapstone.storage.catalog import StoredChunk
 from soapstone.storage.errors import StoreError
 from soapstone.storage.ledger import SegmentId
 from soapstone.storage.segment import ChunkEntry, SegmentIndex
-from soapstone.storage.store import ChunkStore, StoredChunk
+from soapstone.storage.store import ChunkStore
 
 logger = logging.getLogger(__name__)
 
@@ -45,5 +46,7 @@ def _rewrite_segment(
         entries = []
         for entry in remainder.entries:
             entries.append(ChunkEntry(entry.number, writer.offset, entry.links))
-            store.read_chunk(StoredChunk(remainder.job_id, segment_id, entry), writer.append_data)
+            store.reader.read_chunk(
+                StoredChunk(remainder.job_id, segment_id, entry), writer.append_data
+            )
         writer.finish(remainder.job_id, remainder.key, entries, remainder.base_generation)

@@ -4,10 +4,11 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from soapstone.atomic_files import write_atomically
+from soapstone.storage.catalog import StoredChunk
 from soapstone.storage.disk import BLOCK_BYTES, Disk, allocate_buffer
 from soapstone.storage.errors import ReadError, StoreError
 from soapstone.storage.segment import read_file_range
-from soapstone.storage.store import JOBS_DIRECTORY_NAME, ChunkStore, StoredChunk
+from soapstone.storage.store import JOBS_DIRECTORY_NAME, ChunkStore
 
 MAX_SKIPPED_CHECK_COUNT = 15
 
@@ -32,15 +33,15 @@ class ReadMonitor:
             store.disk.read_error = _probe_disk(store.disk)
         if is_sample_lost or store.disk.read_error:
             for chunk in store.list_chunks():
-                if not (store.is_unreadable(chunk) or self._is_readable(chunk)):
-                    store.verify_chunk(chunk)
+                if not (store.reader.is_unreadable(chunk) or self._is_readable(chunk)):
+                    store.reader.verify_chunk(chunk)
         if store.disk.read_error is None:
-            store.retry_unreadable()
-        self._unreadable_count = store.count_unreadable()
+            store.reader.retry_unreadable()
+        self._unreadable_count = store.reader.count_unreadable()
 
     def _is_retry_due(self) -> bool:
         """Back off while nothing changes, because a bad sector takes seconds to fail."""
-        unreadable_count = self._store.count_unreadable()
+        unreadable_count = self._store.reader.count_unreadable()
         if unreadable_count != self._unreadable_count or not unreadable_count:
             self._backoff_count = 0
             return unreadable_count > 0

@@ -10,10 +10,11 @@ from contextlib import suppress
 import numpy as np
 
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
+from soapstone.storage.catalog import StoredChunk
 from soapstone.storage.chain import Link
 from soapstone.storage.messages import CheckChains
 from soapstone.storage.replay import replay_links
-from soapstone.storage.store import ChunkStore, StoredChunk
+from soapstone.storage.store import ChunkStore
 from soapstone.transport.child_process import connect_to_child, connect_to_parent
 from soapstone.transport.connection import Connection
 
@@ -31,7 +32,7 @@ def check_chains(store: ChunkStore, request: CheckChains, on_checked: Callable[[
                 pairs = zip(stored, digests, strict=True)
                 wrong = [chunk for (chunk, expected), actual in pairs if actual != expected]
                 if wrong and digests == _replay_in_child(store, child, chain):
-                    store.reject_chunk(wrong[0])
+                    store.reader.reject_chunk(wrong[0])
             with suppress(OSError):
                 on_checked()
 
@@ -43,7 +44,7 @@ def _replay_in_child(
     links = [link for chunk in chain for link in chunk.entry.links]
     child.send((chain[-1].entry.number, chain[-1].segment_id.key.step, links))
     for chunk in chain:
-        store.read_chunk(chunk, lambda piece: child.send_buffers([piece]))
+        store.reader.read_chunk(chunk, lambda piece: child.send_buffers([piece]))
     digests: list[str] = child.receive(list[str])
     return digests
 

@@ -18,11 +18,12 @@ from soapstone.protocol.credentials import (
     derive_credential,
 )
 from soapstone.storage import messages
+from soapstone.storage.catalog import StoredChunk
 from soapstone.storage.chain import Link, PieceStream, compute_checksum
 from soapstone.storage.errors import StoreError
 from soapstone.storage.replay_check import check_chains
 from soapstone.storage.segment import PIECE_BYTES, ChunkEntry
-from soapstone.storage.store import ChunkStore, StoredChunk
+from soapstone.storage.store import ChunkStore
 from soapstone.transport.connection import Connection
 from soapstone.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS
 
@@ -166,7 +167,7 @@ class StoreServer:
 
         try:
             for chunk in chain:
-                self._store.read_chunk(chunk, send_piece, is_for_user)
+                self._store.reader.read_chunk(chunk, send_piece, is_for_user)
         except StoreError as error:
             while remaining_bytes:
                 send_piece(memoryview(bytes(PIECE_BYTES)))

@@ -181,12 +181,12 @@ class StoreService:
         while True:
             for job_id in self.store.list_job_ids():
                 with suppress(DiskError):
-                    self.store.restore_indexes(job_id)
+                    self.store.reader.restore_indexes(job_id)
             for chunk in self.store.list_chunks():
                 if self.store.contains_chunk(chunk):
                     if self._is_closed.wait(chunk.entry.byte_count / SCRUB_BYTES_PER_SECOND):
                         return
-                    self.store.verify_chunk(chunk)
+                    self.store.reader.verify_chunk(chunk)
             self.store.disk.release_buffers()  # Else the rare peak of concurrent use would stay.
             if self._is_closed.wait(self._scrub_interval_seconds):
                 return

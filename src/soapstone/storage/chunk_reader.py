@@ -1,0 +1,161 @@
+"""Reads the chunks of a store, and keeps its inventory true to what the reads find."""
+
+import logging
+from collections.abc import Callable, Iterator
+from contextlib import closing, suppress
+
+from soapstone.protocol.messages import ChunksLost, Holding
+from soapstone.protocol.ranges import build_ranges
+from soapstone.storage import segment
+from soapstone.storage.catalog import Catalog, StoredChunk
+from soapstone.storage.chain import PieceStream, verify_links
+from soapstone.storage.disk import Disk
+from soapstone.storage.errors import CorruptDataError, DiskError, ReadError, ReplayError, StoreError
+from soapstone.storage.job_files import JobFiles
+from soapstone.storage.ledger import SegmentId
+
+logger = logging.getLogger(__name__)
+
+# An inventory that was built before a chunk was found may reach the controller after one report.
+_FOUND_REPORT_COUNT = 2
+
+
+class ChunkReader:
+    """Reads the chunks of `catalog`. `on_loss` is called, on any thread, for each lost state."""
+
+    def __init__(self, catalog: Catalog, disk: Disk, on_loss: Callable[[ChunksLost], None]) -> None:
+        self._catalog = catalog
+        self._disk = disk
+        self._on_loss = on_loss
+        self._unreadable_chunks: set[StoredChunk] = set()
+        self._unopened_segments = [
+            (j, s) for j in catalog.jobs.values() for s in j.unopened_segments
+        ]
+
+    def read_chunk(
+        self, chunk: StoredChunk, use_piece: Callable[[memoryview], None], is_for_user: bool = False
+    ) -> None:
+        """Pass the bytes of `chunk` to `use_piece`, then raise StoreError if they are invalid."""
+        _, segment_id, entry = chunk
+        path = self._catalog.get_path(chunk)
+
+        def pass_pieces(pieces: Iterator[memoryview]) -> Iterator[memoryview]:
+            for piece in pieces:
+                use_piece(piece)
+                yield piece
+
+        try:
+            with (
+                self._disk.borrow_read_buffer(is_for_user) as buffer,
+                closing(
+                    segment.read_file_range(
+                        self._disk, path, entry.offset, entry.byte_count, buffer
+                    )
+                ) as pieces,
+            ):
+                stream = PieceStream(pass_pieces(pieces))
+                is_valid = verify_links(entry.number, segment_id.key.step, entry.links, stream)
+            if not is_valid:
+                raise CorruptDataError(f"chunk {entry.number} in {path} does not match its hash")
+        except CorruptDataError as error:
+            self._record_verification(chunk, error)
+            raise
+        self._record_verification(chunk, None)
+
+    def verify_chunk(self, chunk: StoredChunk) -> bool:
+        """Read `chunk` from the disk, and return whether it matches its hash."""
+        try:
+            self.read_chunk(chunk, lambda piece: None)
+        except StoreError:
+            return False
+        return True
+
+    def reject_chunk(self, chunk: StoredChunk) -> None:
+        """Remove `chunk`, which matches its checksums and fails replay, from its index."""
+        step = chunk.segment_id.key.step
+        self._record_verification(chunk, ReplayError(f"the redo log of step {step} fails replay"))
+        with self._catalog.lock:
+            if not self._catalog.contains_chunk(chunk):
+                return
+            index = self._catalog.jobs[chunk.job_id].build_index(chunk.segment_id)
+        with suppress(DiskError):
+            segment.restore_index(self._disk, self._catalog.get_path(chunk), index)
+
+    def is_unreadable(self, chunk: StoredChunk) -> bool:
+        """Return whether the last read of `chunk` met a read error."""
+        return chunk in self._unreadable_chunks
+
+    def count_unreadable(self) -> int:
+        """Return the number of chunks and indexes whose last read met a read error."""
+        return len(self._unreadable_chunks) + len(self._unopened_segments)
+
+    def retry_unreadable(self) -> None:
+        """Read the unreadable indexes and chunks again, newest first. Calls must not overlap."""
+        self._unopened_segments = [
+            item for item in self._unopened_segments if not self._try_reopen_segment(*item)
+        ]
+        with self._catalog.lock:
+            self._unreadable_chunks = set(
+                filter(self._catalog.contains_chunk, self._unreadable_chunks)
+            )
+            chunks = sorted(self._unreadable_chunks, key=lambda chunk: chunk.segment_id)
+        for chunk in reversed(chunks):
+            if self._catalog.find_chain(chunk.job_id, chunk.segment_id.key, chunk.entry.number):
+                with self._catalog.lock:  # A copy has replaced it.
+                    self._unreadable_chunks.discard(chunk)
+            else:
+                self.verify_chunk(chunk)
+
+    def restore_indexes(self, job_id: str) -> None:
+        """Rewrite damaged indexes from memory, so that a restart finds every listed chunk."""
+        with self._catalog.lock:
+            if (job := self._catalog.jobs.get(job_id)) is None:
+                return
+            indexes = {s: job.build_index(s) for s, entries in job.entries.items() if entries}
+        for segment_id, index in indexes.items():
+            segment.restore_index(self._disk, job.get_path(segment_id), index)
+
+    def _record_verification(self, chunk: StoredChunk, error: CorruptDataError | None) -> None:
+        """List `chunk` if there is no `error`, and otherwise report the states that it loses."""
+        job_id, segment_id, entry = chunk
+        with self._catalog.lock:
+            job = self._catalog.jobs.get(job_id)
+            if job is None or entry.number not in job.entries.get(segment_id, ()):
+                return
+            if error is None and self._catalog.is_valid(chunk):
+                return
+            self._unreadable_chunks.discard(chunk)
+            lost_keys = job.ledger.set_validity(segment_id, entry.number, error is None)
+            match error:
+                case None:
+                    self._catalog.pending_reports[job_id] = _FOUND_REPORT_COUNT
+                case ReadError():
+                    self._unreadable_chunks.add(chunk)
+                case ReplayError():
+                    del job.entries[segment_id][entry.number]
+        if lost_keys:
+            logger.warning("lost chunk %d of job %s: %s", entry.number, job_id, error)
+        for key in lost_keys:
+            holding = Holding(key, build_ranges([entry.number]))
+            self._on_loss(
+                ChunksLost(
+                    job_id=job_id, holding=holding, has_failed_replay=isinstance(error, ReplayError)
+                )
+            )
+
+    def _try_reopen_segment(self, job: JobFiles, segment_id: SegmentId) -> bool:
+        """List the chunks of a segment whose index was unreadable. Return False to try again."""
+        try:
+            with self._disk.track_call():
+                index = job.read_index(segment_id)
+        except StoreError:
+            return (
+                segment_id not in job.entries
+                or self._catalog.jobs.get(job.directory.name) is not job
+            )
+        with self._catalog.lock:
+            if segment_id in job.entries:
+                job.remove_segment(segment_id)
+                job.add_segment(segment_id, index)
+                self._catalog.pending_reports[index.job_id] = _FOUND_REPORT_COUNT
+        return True
