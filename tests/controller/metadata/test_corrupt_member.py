@@ -7,10 +7,11 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from soapstone.controller.metadata.checksummed_store import select_key
 from soapstone.controller.metadata.etcd_scrub import scrub_pages
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.metadata.migration import upgrade_store
-from soapstone.controller.metadata.store import Transaction
+from soapstone.controller.metadata.store import RolledBackError, Transaction
 from soapstone.local.etcd import list_lagging_members
 from soapstone.operations.etcd_checks import check_etcd
 from tests.support.commands import wait_until
@@ -66,6 +67,38 @@ def test_a_corrupt_member_is_outvoted_and_named(tmp_path, index, pattern):
         cluster.processes[1].kill()
         commit_steps(store, 6, 8)
         check_steps(store, 8)
+
+
+@pytest.mark.parametrize("index", [0, 1], ids=["writer", "witness"])
+def test_one_members_inflated_revision_causes_no_rollback(tmp_path, index):
+    """A starting member takes its revision from the last key of its database."""
+    with run_cluster(tmp_path) as cluster:
+        store = EtcdStore(cluster.options)
+        call_until_available(store.apply, Transaction(puts={KEY: b"record-0"}))
+        check_steps(store, 0)
+        with cluster.stop_members(index):
+            pattern = store.mark.revision.to_bytes(8) + b"_"
+            assert flip_database_byte(tmp_path / cluster.names[index], pattern, offset=5) > 0
+        store = EtcdStore(cluster.options)
+        commit_steps(store, 1, 3)
+        check_steps(store, 3)
+        assert store.members[index].read_ranges([select_key(KEY)]).revision > 2**16
+        cluster.processes[index].kill()
+        commit_steps(store, 4, 5)
+        check_steps(store, 5)
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+def test_a_revision_below_the_mark_on_all_members_is_a_rollback(etcd_options, is_read):
+    store = EtcdStore(etcd_options)
+    transaction = Transaction({KEY: None}, {KEY: b"record-0"})
+    assert store.read_value(KEY) is None
+    revision = store.mark.revision
+    store.apply(transaction)
+    assert store.mark.revision == revision + 1
+    store.mark.raise_revision(revision + 100)
+    with pytest.raises(RolledBackError):
+        store.read_value(KEY) if is_read else store.apply(transaction)
 
 
 def test_version_1_is_migrated_from_the_majority(tmp_path):

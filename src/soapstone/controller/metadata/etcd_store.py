@@ -2,11 +2,13 @@
 
 Each member evaluates a transaction's conditions on its own database. After one corrupt byte it
 therefore skips writes, and goes on to serve old values whose checksums are valid. So a second
-member confirms every read. See journal/metadata-integrity.md.
+member confirms every read. A member's revision can be corrupt too, so the store reports only
+revisions that an intact member has reached. See journal/metadata-integrity.md.
 """
 
 import logging
 import math
+import statistics
 import time
 from collections import Counter
 from collections.abc import Callable, Sequence
@@ -38,6 +40,7 @@ T = TypeVar("T")
 
 SPLIT_PAGE_SIZE = 64
 WITNESS_RETRY_SECONDS = 30.0
+MAX_UNCONFIRMED_REVISION_COUNT = 16
 
 
 class EtcdStore(ChecksummedStore):
@@ -140,14 +143,20 @@ class EtcdStore(ChecksummedStore):
             with suppress(MemberError):
                 other = witness.read_ranges(ranges)
                 if _is_confirmed(member, ranges, result, other):
-                    return other.entries, max(result.revision, other.revision)
+                    return other.entries, self._confirm_revision(result.revision, other.revision)
                 disagreeing[witness] = other
             self._failed_at[witness] = time.monotonic()
         for suspect, evidence in find_checksum_failures({member: result} | disagreeing):
             self.exclude_member(suspect, evidence)
         if names := [w.endpoint for w in disagreeing if w.endpoint not in self.corrupt_members]:
             raise MemberError(f"its key {ranges[0].start!r} differs from that of {names[0]}")
-        return result.entries, result.revision
+        return result.entries, self._confirm_revision(result.revision)
+
+    def _confirm_revision(self, revision: int, witness_revision: int = 0) -> int:
+        """Return a revision above the mark, or one below it, only if both members have one."""
+        if len(self.members) == 1:
+            return revision
+        return statistics.median_low((revision, witness_revision, self.mark.revision))
 
     def _is_dispensable(self, witness: EtcdMember) -> bool:
         """Once the corrupt member is known, no read waits for a witness that has just failed."""
@@ -159,7 +168,12 @@ class EtcdStore(ChecksummedStore):
         min_revision = self.mark.revision
         is_applied, revision = member.apply_transaction(transaction)
         if is_applied and revision >= min_revision:
-            return Outcome(True), revision
+            # Concurrent writes and a corrupt revision look alike, until a read tells them apart.
+            confirmed_revision = min(revision, min_revision + bool(transaction.puts))
+            if revision > self.mark.revision + MAX_UNCONFIRMED_REVISION_COUNT:
+                with suppress(MetadataUnavailableError):
+                    _, confirmed_revision = self.read_stored([select_key("version")])
+            return Outcome(True), confirmed_revision
         keys = transaction.conditions or ["version"]
         entries, confirmed_revision = self.read_stored([select_key(key) for key in keys])
         found = dict(entries)
