@@ -48,8 +48,8 @@ def run_corruption_campaign(launcher, directory, seed, fault_count):
     seed fixes the order of the kinds, but not the times of the flips or their bits.
     """
     generator = random.Random(seed)
-    job = _build_job(directory, seed, generator)
     plan_kind = PLAN_KINDS[seed % len(PLAN_KINDS)]
+    job = _build_job(directory, seed, plan_kind, generator)
     planning = {"strategy": plan_kind}
     if plan_kind == "relays":
         exchange = generator.choice(("host", "rack", "ring"))
@@ -74,7 +74,7 @@ def run_corruption_campaign(launcher, directory, seed, fault_count):
         assert not quarantines, quarantines
 
 
-def _build_job(directory, seed, generator):
+def _build_job(directory, seed, plan_kind, generator):
     has_large_gradients = generator.random() < LARGE_GRADIENT_PROBABILITY
     return build_tiny_job(
         directory,
@@ -82,6 +82,7 @@ def _build_job(directory, seed, generator):
         config=LARGE_CONFIG if has_large_gradients else None,
         packing=generator.choice(("concatenate", "document")),
         last_step=JOB_STEP_COUNT,
+        global_batch_size=2 if plan_kind == "random" else 8,  # Random plans send far more messages.
         precision=("fp32", "bf16")[seed % 2],
         validation_token_count=300,
         validate_every=7,
