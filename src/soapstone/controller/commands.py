@@ -126,7 +126,9 @@ def update_job(
     if specification.job.checkpoint != machine.job.checkpoint:
         check_checkpoint_keys(f"job {machine.record.job_id}", specification.job.checkpoint)
     reschedule_backups(machine.writer, machine.job, specification.job)
-    machine.writer.update(pins=retention.apply_keep_latest(specification.job, machine.record.pins))
+    is_available = machine.replicas.survey.is_available
+    pins = retention.apply_keep_latest(specification.job, machine.record, is_available)
+    machine.writer.update(pins=pins)
     limit_waiting_steps(machine.writer)
     specification_id = machine.writer.add_blob(compress_value(specification))
     machine.writer.update(

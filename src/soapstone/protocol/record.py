@@ -210,7 +210,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         """Return the ids of all blobs that the record refers to."""
         if self.is_deleted:
             return set()
-        blob_ids = {self.specification_id, *(item.placement_id for item in self.list_checkpoints())}
+        stored = filter(None, (self.latest, *(pin.stored for pin in self.pins)))
+        blob_ids = {self.specification_id, *(item.placement_id for item in stored)}
         previous_plan_id = self.recomputation.previous_plan_id if self.recomputation else None
         return blob_ids.union(filter(None, (self.plan_id, previous_plan_id, self.participation_id)))
 

@@ -171,11 +171,14 @@ class Repair:
     def _record_placement(self, stored: StoredCheckpoint) -> None:
         writer = self._context.writer
         placement = self._survey.get_placement(stored.checkpoint)
-        updated = replace(stored, placement_id=writer.add_blob(compress_value(placement)))
+        placement_id = writer.add_blob(compress_value(placement))
+
+        def update_placement(other: StoredCheckpoint) -> StoredCheckpoint:
+            is_same_state = other.checkpoint.key == stored.checkpoint.key
+            return replace(other, placement_id=placement_id) if is_same_state else other
+
         record = writer.desired
         writer.update(
-            latest=updated if record.latest == stored else record.latest,
-            pins=tuple(
-                replace(pin, stored=updated) if pin.stored == stored else pin for pin in record.pins
-            ),
+            latest=record.latest and update_placement(record.latest),
+            pins=tuple(replace(pin, stored=update_placement(pin.stored)) for pin in record.pins),
         )

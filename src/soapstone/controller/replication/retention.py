@@ -1,10 +1,11 @@
 """Which committed steps stay stored. All functions are pure."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from soapstone.controller.environment import PlanOutline
 from soapstone.controller.membership import Member
 from soapstone.controller.replication.placement import COPY_COUNT
+from soapstone.protocol.checkpoint import Checkpoint
 from soapstone.protocol.record import JobRecord, Pin, StoredCheckpoint
 from soapstone.spec.checkpoint_steps import (
     DEFAULT_KEPT_COUNT,
@@ -60,10 +61,18 @@ def keep_checkpoint(
     return _limit_kept((*pins, Pin(f"{KEPT_PREFIX}{stored.step}", stored)), count)
 
 
-def apply_keep_latest(job: Job, pins: tuple[Pin, ...]) -> tuple[Pin, ...]:
-    """Return `pins` without the oldest kept checkpoints beyond the job's `keep_latest`."""
-    keep_latest = job.checkpoint.keep_latest
-    return pins if keep_latest is None else _limit_kept(pins, keep_latest)
+def apply_keep_latest(
+    job: Job, record: JobRecord, is_available: Callable[[Checkpoint], bool]
+) -> tuple[Pin, ...]:
+    """Return the record's pins without the oldest kept checkpoints beyond `keep_latest`.
+
+    The newest checkpoint that `is_available` stays, because `rebuild` starts from it.
+    """
+    if job.checkpoint.keep_latest is None:
+        return record.pins
+    pins = _limit_kept(record.pins, job.checkpoint.keep_latest)
+    newest = next((s for s in record.list_checkpoints() if is_available(s.checkpoint)), None)
+    return tuple(p for p in record.pins if p in pins or p.stored == newest != record.latest)
 
 
 def _limit_kept(pins: tuple[Pin, ...], count: int) -> tuple[Pin, ...]:

@@ -151,5 +151,11 @@ def _merge_pins(writer: RecordWriter, stored: JobRecord, is_descendant: bool) ->
     for step in sorted(step for step in rows if step > record.step)[-MAX_ADOPTED_ROWS:]:
         writer.append_row(rows[step])
     released = record.list_lasting_pins() if is_descendant else []
-    pins |= {pin.name: pin for pin in record.pins if pin not in released}
+    for pin in (pin for pin in record.pins if pin not in released):
+        other = pins.get(pin.name, pin)
+        if other.stored.step != pin.stored.step:
+            name = f"{pin.name}-{other.stored.step}"
+            pins |= {pin.name: pin, name: replace(other, name=name)}
+        else:  # A later generation has rebuilt the step, because the earlier copies were lost.
+            pins[pin.name] = max(pin, other, key=lambda item: item.stored.checkpoint.key)
     return tuple(sorted(pins.values(), key=lambda pin: pin.stored.step))

@@ -1,0 +1,178 @@
+"""Every reason for deleting chunks, under random faults that outlast the repair delay."""
+
+import contextlib
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.controller import commands, quarantine
+from soapstone.controller.archive import archiver
+from soapstone.controller.recomputation_commands import rebuild_job, verify_job
+from soapstone.protocol import api
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Checkpoint, Resources
+from tests.simulation import schedules
+from tests.simulation.test_archive import ArchiveSchedule
+from tests.simulation.test_recomputation import (
+    replace_nodes,
+    wait_for_recomputed_step,
+    wait_for_result,
+)
+from tests.simulation.test_restore import restore_metadata
+from tests.simulation.test_scenarios import finish_job, list_stored_steps, start_job
+from tests.simulation.training import build_job
+from tests.simulation.world import World, build_node
+
+
+def lower_keep_latest(machine):
+    job = replace(machine.job, checkpoint=replace(machine.job.checkpoint, keep_latest=1))
+    commands.update_job(machine, api.Specification(job))
+
+
+@pytest.fixture
+def world():
+    return World(seed=1, node_count=2)
+
+
+@pytest.fixture
+def job_id(world):
+    job_id = start_job(world, checkpoint=Checkpoint(keep_every=10))
+    finish_job(world, job_id)
+    world.queue.run_for(2)
+    return job_id
+
+
+def count_copies(world, job_id):
+    checkpoints = world.checker.records[job_id].list_checkpoints()
+    return {s.step: world.checker.count_copies(job_id, s.checkpoint.key) for s in checkpoints}
+
+
+def restore_and_diverge(world, job_id, entries):
+    """Restore `entries`, and add a pin before any store can tell what they lack."""
+    names = [name for name, agent in world.agents.items() if agent.is_alive]
+    for name in names:
+        world.agents[name].kill()
+    restore_metadata(world, entries)
+    world.run_command(commands.pin_step, job_id, "other", api.PinRequest(30))
+    for name in names:
+        world.restart_node(name)
+    world.queue.run_for(20)
+
+
+def test_a_restore_does_not_prefer_a_lost_kept_step_to_its_rebuilt_copies(world, job_id):
+    entries = dict(world.store.entries)
+    replace_nodes(world, job_id)
+    world.run_command(rebuild_job, job_id)
+    wait_for_result(world, job_id)
+    world.queue.run_for(2)
+    del world.agents["node0"], world.agents["node1"]
+    restore_and_diverge(world, job_id, entries)
+    assert list_stored_steps(world, job_id) == [10, 20, 30]
+
+
+def test_a_restore_keeps_both_steps_of_a_pin_that_has_moved(world, job_id):
+    world.run_command(commands.pin_step, job_id, "best", api.PinRequest(10))
+    world.run_command(commands.pin_step, job_id, "export", api.PinRequest(20, 5.0))
+    world.run_command(commands.unpin_step, job_id, "kept-20")
+    world.queue.run_for(1)
+    entries = dict(world.store.entries)
+    world.run_command(commands.pin_step, job_id, "best", api.PinRequest(20))
+    world.queue.run_for(10)
+    restore_and_diverge(world, job_id, entries)
+    assert count_copies(world, job_id) == {10: 2, 20: 2, 30: 2}
+
+
+def test_lowering_keep_latest_leaves_the_only_complete_step(world, job_id):
+    for name, agent in list(world.agents.items()):
+        segments = agent.store.disk.segments
+        segments[job_id] = {s: values for s, values in segments[job_id].items() if s.key.step == 10}
+        world.restart_node(name)
+    world.queue.run_for(5)
+    world.run_command(lower_keep_latest, job_id)
+    world.queue.run_for(5)
+    assert list_stored_steps(world, job_id) == [10]
+
+
+def test_a_repair_of_a_step_that_was_just_rebuilt_keeps_every_pins_placement(world, job_id):
+    replace_nodes(world, job_id)
+    world.run_command(rebuild_job, job_id)
+    wait_for_recomputed_step(world, job_id, 10)
+    world.slow_seconds = 100
+    world.agents["node2"].kill()
+    world.add_node(build_node("node4"))
+    world.queue.run_for(20)
+    world.slow_seconds = 0
+    assert wait_for_result(world, job_id).recomputation.error is None
+    assert count_copies(world, job_id)[30] == 2
+
+
+class DeletionSchedule(ArchiveSchedule):
+    """At the end, the disks must hold two copies of each listed step, and no other step."""
+
+    def inject_long_outage(self):
+        for _ in range(self.random.randint(1, 2)):
+            agent = self._choose_agent()
+            agent.kill()
+            self.queue.schedule(self.random.uniform(3.0, 15.0), self._revive_node, agent.name)
+
+    inject_second_long_outage = inject_long_outage
+    inject_third_long_outage = inject_long_outage
+
+    def inject_rebuild(self):
+        for job_id in self._job_ids:
+            self._send_command(rebuild_job, job_id=job_id)
+
+    def inject_verification(self):
+        self._send_command(verify_job, api.VerifyRequest(self.random.choice([None, 4])))
+
+    def inject_lower_keep_latest(self):
+        self._send_command(lower_keep_latest)
+
+    def inject_quarantine(self):
+        name = self._choose_agent().name
+        if self.world.controllers and self.world.controllers[-1].is_responsive:
+            coordinator = self.world.coordinator
+            quarantine.quarantine_node(coordinator, name, "simulated")
+            self.queue.schedule(8.0, self._lift_quarantine, coordinator, name)
+
+    def _lift_quarantine(self, coordinator, name):
+        with contextlib.suppress(InputError):
+            quarantine.lift_quarantine(coordinator, name)
+
+    def _submit_jobs(self):
+        for last_step in (7, 40):
+            checkpoint = Checkpoint(keep_every=3, keep_latest=3, backup_url="url", backup_every=50)
+            job = build_job(last_step, checkpoint=checkpoint, resources=Resources(1, 3))
+            self._job_ids.append(self.world.submit_job(job, str(last_step)))
+            self.world.wait_for_status(self._job_ids[-1], min_step=7)
+
+    def _check_replication(self):
+        super()._check_replication()
+        self.world.run_until(lambda: not self.list_surplus(), 700, "surplus chunks stayed")
+
+    def list_surplus(self):
+        surplus = []
+        for job_id, record in self.world.checker.records.items():
+            needed = {stored.checkpoint.key for stored in record.list_checkpoints()}
+            if any(not pin.name.startswith("kept-") for pin in record.pins):
+                continue  # Such a step may have a chain.
+            if not self.world.checker.count_copies(job_id, record.latest.checkpoint.key):
+                continue  # Nothing is deleted while the committed step is missing.
+            counts = Counter(
+                (key, chunk)
+                for disk in (agent.store.disk for agent in self.world.agents.values())
+                for key in {segment_id.key for segment_id in disk.segments[job_id]}
+                for chunk in disk.list_valid_chunks(job_id, key)
+            )
+            surplus += [
+                (job_id, *item) for item, n in counts.items() if n > 2 * (item[0] in needed)
+            ]
+        return surplus
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_deletions_under_random_faults_lose_nothing_and_leave_nothing(monkeypatch, seed):
+    monkeypatch.setattr(schedules, "FAULT_SECONDS", 80.0)
+    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", seed % 3)
+    DeletionSchedule(seed, 1 + 3 * (seed // 2 % 2)).run()
