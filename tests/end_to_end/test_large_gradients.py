@@ -75,3 +75,21 @@ def test_a_failed_train_continues_with_its_step_skipped(tmp_path):
     assert read_steps(output)[1]["loss"] is None
     check_equals_reference(output, run_reference(path, *skip))
     assert "must keep 2" in get_refusal(*train)
+
+
+def test_a_submission_can_be_repeated_after_an_update_of_skip_steps(tmp_path):
+    path = write_padded_job(tmp_path, NON_FINITE_CONFIG)
+    output = tmp_path / "output"
+    submit = ("submit", path, "--wait", "--output", output, "--idempotency-key", "key")
+    skip = ("--set", "training.skip_steps=[2]")
+    with start_local(tmp_path / "cluster") as session:
+        job_id = session.run(*submit, status=1).strip()
+        submitted_job = (output / "job.json").read_bytes()
+        session.run("update", job_id, *skip)
+        session.run("logs", job_id, "--follow", "--output", output)
+        session.run(*submit)
+        assert read_json(output / "job.json")["skip_steps"] == [2]
+        # A command that was following the job during the update leaves the earlier job.json.
+        (output / "job.json").write_bytes(submitted_job)
+        session.run("logs", job_id, "--output", output)
+    assert read_results(output) == read_results(run_reference(path, *skip))

@@ -17,7 +17,6 @@ from soapstone.jobs.compare import format_changes, list_changes
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.api import JobStatus, Planning, Specification
 from soapstone.protocol.record import Origin
-from soapstone.protocol.skip_steps import check_skip_steps
 from soapstone.spec.errors import InputError, prefix_errors, warn_user
 from soapstone.spec.job import Job
 
@@ -66,6 +65,8 @@ def run_submit(
             client = create_client(address, ca_file)
             arguments = {"JOB": job_path, "--plan": plan_path}
             directory = stack.enter_context(_open_output(output, job, arguments))
+            if directory is not None and idempotency_key is None:
+                _record_job(directory, job)
             job_id = client.submit_job(
                 job,
                 idempotency_key=idempotency_key,
@@ -77,8 +78,14 @@ def run_submit(
             if source is not None:
                 print(describe_resume(job, source.job), file=sys.stderr)
         print(job_id, flush=True)
-        if idempotency_key and client.get_specification(job_id).planning != planning:
-            warn_user(f"job {job_id} exists, and keeps its planning options; `update` changes them")
+        if idempotency_key is not None:  # The job may exist, and have been updated.
+            stored = client.get_specification(job_id)
+            if stored.planning != planning:
+                warn_user(
+                    f"job {job_id} exists, and keeps its planning options; `update` changes them"
+                )
+            if directory is not None:
+                _record_job(directory, stored.job)
         if wait:
             _mirror_job(client, job_id, job, directory, sys.stderr, follow=True, list_steps=False)
 
@@ -97,6 +104,8 @@ def run_logs(
     with open_job(reference, address, ca_file) as (client, job_id):
         job = client.get_job(job_id)
         with _open_output(output, job, {}) as directory:
+            if directory is not None:
+                _record_job(directory, job)
             _mirror_job(client, job_id, job, directory, sys.stdout, follow, True, as_json)
 
 
@@ -192,11 +201,17 @@ def _open_output(
         if directory.has_steps() and (previous is None or list_changes(previous, job)):
             changes = f": {format_changes(list_changes(previous, job))}" if previous else ""
             raise InputError(f"--output {output} holds the steps of another job{changes}")
-        if previous is not None and directory.has_steps():
-            with prefix_errors(f"--output {output} holds the steps of another job"):
-                check_skip_steps(previous, job, job.start_step + directory.count_steps())
-        write_json(directory.job_path, job)
         yield directory
+
+
+def _record_job(directory: OutputDirectory, job: Job) -> None:
+    """Write `job.json`. Refuse a `directory` whose logged steps differ in `skip_steps`."""
+    from soapstone.outputs.step_log import check_logged_skip_steps
+
+    if directory.has_steps():
+        with prefix_errors(f"--output {directory.path} holds the steps of another job"):
+            check_logged_skip_steps(directory, job)
+    write_json(directory.job_path, job)
 
 
 def _mirror_job(

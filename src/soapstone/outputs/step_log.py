@@ -1,13 +1,14 @@
 """`steps.jsonl` and the TensorBoard events: one entry per committed step, without repeats."""
 
 from collections.abc import Iterator, Sequence
-from typing import Self
+from typing import IO, Self
 
 import msgspec
 
 from soapstone.data.schedule import SampleSchedule
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.protocol.skip_steps import check_skip_steps
 from soapstone.spec.job import Job
 
 _GROUP_SAMPLES = 1 << 12
@@ -56,6 +57,34 @@ def build_step_lines(job: Job, rows: Sequence[HistoryRow]) -> Iterator[StepLine]
             )
 
 
+def check_logged_skip_steps(directory: OutputDirectory, job: Job) -> None:
+    """Raise InputError unless `job` skips exactly the steps that `steps.jsonl` has as skipped.
+
+    `job.json` cannot decide that, because an update may have changed `skip_steps` since.
+    """
+    skipped_steps = []
+    last_step = job.start_step
+    with directory.steps_path.open("rb") as file:
+        for line in _iterate_intact_lines(file, job.start_step):
+            last_step = line.step
+            # A step without samples has no loss, whether or not it is listed.
+            if line.loss is None and (line.samples or line.step in job.skip_steps):
+                skipped_steps.append(line.step)
+    check_skip_steps(msgspec.structs.replace(job, skip_steps=tuple(skipped_steps)), job, last_step)
+
+
+def _iterate_intact_lines(file: IO[bytes], start_step: int) -> Iterator[StepLine]:
+    """Yield the consecutive steps after `start_step`, up to the first damaged line."""
+    for step, text in enumerate(file, start_step + 1):
+        try:
+            line = msgspec.json.decode(text, type=StepLine)
+        except ValueError:
+            return
+        if line.step != step or not text.endswith(b"\n"):
+            return
+        yield line
+
+
 class StepLog:
     """A context manager that appends steps after `last_step`, the last one already in the file.
 
@@ -96,15 +125,9 @@ class StepLog:
         """Record each intact line, and return their total size in bytes."""
         self._lines.seek(0)
         byte_count = 0
-        for text in self._lines:
-            try:
-                line = msgspec.json.decode(text, type=StepLine)
-            except ValueError:
-                break
-            if line.step != self.last_step + 1 or not text.endswith(b"\n"):
-                break
+        for line in _iterate_intact_lines(self._lines, self._job.start_step):
             self._record_line(line)
-            byte_count += len(text)
+            byte_count = self._lines.tell()
         return byte_count
 
     def _record_line(self, line: StepLine) -> None:
