@@ -7,12 +7,14 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.failpoints import set_failpoint
+from soapstone.jobs.resolve import resolve_job
 from soapstone.kernels.threadpool.pool import submit_launch
 from soapstone.optimizer.schedule import get_learning_rate
 from soapstone.planner.planning import plan_job
 from soapstone.reference import ReferenceTrainer
-from soapstone.spec.errors import GradientOverflowError
+from soapstone.spec.errors import GradientOverflowError, InputError
 from soapstone.spec.job import Optimizer
+from tests.support.commands import write_job_file
 from tests.support.engines import build_cluster, run_engines, run_reference
 from tests.support.jobs import build_tiny_job
 from tests.support.large_gradients import (
@@ -97,3 +99,9 @@ def test_every_plan_skips_as_the_reference_does(tmp_path, strategy):
     results = run_engines(job, plan_job(job, build_cluster(4), strategy))
     assert results == run_reference(job)
     assert results[-1][0].validation_loss is not None
+
+
+def test_a_skipped_first_step_commits_no_infinite_initial_weights(tmp_path):
+    path = write_job_file(tmp_path, config={"initializer_range": 1e39})
+    with pytest.raises(InputError, match="initializer_range"):
+        run_reference(resolve_job(path, ["steps=1", "training.skip_steps=[1]"]))

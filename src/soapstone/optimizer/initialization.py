@@ -6,6 +6,7 @@ from numpy.typing import NDArray
 from soapstone.graph.graph import Chunk
 from soapstone.kernels.random import derive_stream_key
 from soapstone.kernels.rowwise.normal import fill_normal
+from soapstone.spec.errors import InputError
 
 
 def initialize_weights(weights: NDArray[np.float32], chunk: Chunk, seed: int) -> None:
@@ -21,3 +22,8 @@ def initialize_weights(weights: NDArray[np.float32], chunk: Chunk, seed: int) ->
         parameter.initial_mean,
         parameter.initial_deviation,
     )
+    if not np.isfinite(weights).all():  # A skipped first step would commit them.
+        raise InputError(
+            f"the initial weights of {parameter.name} are not finite in float32; lower the model "
+            "config's initializer_range"
+        )
