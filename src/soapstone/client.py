@@ -380,7 +380,10 @@ class Client:
         return len(blocks) == len(missing_ids)
 
     def _call(self, method: str, path: str, response_type: type[T], request: object = None) -> T:
-        body = None if request is None else msgspec.json.encode(request)
+        try:
+            body = None if request is None else msgspec.json.encode(request)
+        except ValueError as error:  # An integer of thousands of digits, or a surrogate in a path.
+            raise InputError(f"cannot encode the request {method} {path}: {error}") from None
         status, response = self._send_to_active(method, path, body)
         while status == 202:  # A check or a backup is in progress, which is not a timeout.
             status, response = self._send_to_active(method, path, body)

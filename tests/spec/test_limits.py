@@ -8,6 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.cli.options import build_planning
+from soapstone.client import Client
 from soapstone.data import parallel
 from soapstone.jobs.resolve import resolve_job
 from soapstone.models.build import build_graph
@@ -171,3 +172,11 @@ def test_read_only_shared_memory_is_named(monkeypatch):
     monkeypatch.setattr("multiprocessing.synchronize.SemLock.__init__", refuse_semaphore)
     with pytest.raises(SoapstoneError, match="writable /dev/shm"):
         list(parallel.map_in_processes(abs, [1], 2))
+
+
+@pytest.mark.parametrize("change", [{"seed": 10**5000}, {"name": "caf\udce9"}])
+def test_the_client_refuses_a_job_that_json_cannot_encode(tmp_path, monkeypatch, change):
+    monkeypatch.setattr(Client, "_send_to_active", lambda *_: pytest.fail("the job was sent"))
+    job = replace(resolve_job(write_job_file(tmp_path)), **change)
+    with pytest.raises(InputError, match="cannot encode"):
+        Client("http://127.0.0.1:1", "token").submit_job(job)
