@@ -116,6 +116,9 @@ class EmulatedAgent:
                 self._reply(
                     message, messages.Inventory, store_generation=generation, holdings=holdings
                 )
+            case messages.PrepareCommit():
+                key = message.checkpoint.key
+                self._reply(message, messages.CommitPrepared, key=key, is_durable=True)
             case messages.Retain():
                 for key in list(filter(message.is_obsolete, held)):
                     del held[key]

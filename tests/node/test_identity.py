@@ -70,7 +70,7 @@ def test_empty_metadata_takes_the_cluster_id_of_its_first_node():
 def test_hosts_are_machines_in_any_order_of_joins(tmp_path, monkeypatch, processes, expected_count):
     """Each process has a host name and a boot id, and may be in a container."""
     path = tmp_path / "boot_id"
-    monkeypatch.setattr(host, "_BOOT_ID_PATH", path)
+    monkeypatch.setattr("soapstone.protocol.boot_id._BOOT_ID_PATH", path)
     monkeypatch.setattr(host, "_UTS_NAMESPACE_PATH", tmp_path)
     joins = []
     for index, (host_name, boot_id, is_container) in enumerate(processes):

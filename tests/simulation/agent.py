@@ -61,6 +61,10 @@ class Agent(Process):
                 if is_same_job and worker.generation < message.generation:
                     self.kill_worker()
                 self.send(self.store.fence(message))
+            case messages.PrepareCommit():
+                self.send(self.store.prepare_commit(message))
+            case messages.StoreRegistry():
+                self.store.disk.registry = message.registry
             case messages.Retain():
                 self.store.retain(message)
             case messages.StoreManifest():
@@ -155,6 +159,7 @@ class Agent(Process):
                 store_address=(self.name, 1),
                 job_ids=tuple(self.store.disk.records),
                 draining=self.draining,
+                registry=self.store.disk.registry,
             )
             self.send(join)
 

@@ -8,6 +8,7 @@ from soapstone.controller.membership import Membership
 from soapstone.controller.metadata.archive import ArchiveStore
 from soapstone.controller.metadata.layout import DeposedError, Metadata
 from soapstone.controller.metadata.store import MetadataUnavailableError, Outcome
+from soapstone.controller.restore.registry_mirror import RegistryMirror
 from soapstone.protocol import messages
 from soapstone.spec.cluster import Cluster
 from tests.simulation import training
@@ -78,10 +79,13 @@ class SimulatedController(Process):
         self._ended_sessions = set()
         self._is_advance_due = False
         known = [agent.node for agent in world.agents.values()] if term.number > 1 else []
+        if world.stores_registry:
+            known = self.metadata.read_nodes()
         membership = Membership(self, world.timeouts, known)
         self.coordinator = Coordinator(
             self.name, self, world.timeouts, membership, Cluster(()), self.metadata.load_registry()
         )
+        self._mirror = RegistryMirror(self.coordinator, "token") if world.stores_registry else None
         self.listing = JobListing(self.coordinator)
         store = self._archive_store = ArchiveStore(self.metadata, term)
         add_stored_jobs(
@@ -115,6 +119,8 @@ class SimulatedController(Process):
             self.handle_close(self._sessions.get(name, session))
             self._sessions[name] = session
             self.coordinator.handle_join(message)
+            if self._mirror is not None:
+                self._mirror.handle_join(message)
         if not isinstance(message, messages.Heartbeat):
             self.advance_soon()
 
@@ -209,8 +215,16 @@ class SimulatedController(Process):
 
     def _advance(self):
         self._is_advance_due = False
+        if self._mirror is not None:
+            self._store_registry()
         self.coordinator.advance()
         self._world.checker.check_allocation(self.coordinator)
+
+    def _store_registry(self):
+        self.metadata.write_nodes(self.term, list(self.coordinator.membership.known.values()))
+        self.metadata.write_registry(self.term, self.coordinator.queue.registry)
+        self._mirror.publish_registry(self.coordinator.queue.registry)
+        self._mirror.advance()
 
     def _run_timer(self):
         self.advance_soon()

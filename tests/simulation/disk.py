@@ -35,6 +35,7 @@ class Disk:
         self.disk_id = disk_id
         self.records = {}
         self.manifests = {}
+        self.registry = None
         self.segments = defaultdict(dict)
         self.logged = {}
         self.is_failing = False
@@ -91,6 +92,18 @@ class Store:
             if previous and previous.record.specification_id == request.record.specification_id:
                 specification = specification or previous.specification
             self.disk.manifests[request.job_id] = Manifest(request.record, specification)
+
+    def prepare_commit(self, request):
+        ledger = self._ledgers.get(request.job_id)
+        record = ledger and not self.disk.is_failing and ledger.decide_prepare(request)
+        if record:
+            ledger.record = self.disk.records[request.job_id] = record
+        return messages.CommitPrepared(
+            job_id=request.job_id,
+            generation=request.generation,
+            key=request.checkpoint.key,
+            is_durable=bool(record),
+        )
 
     def retain(self, retain):
         ledger = self._ledgers.get(retain.job_id)

@@ -8,6 +8,8 @@ from msgspec.structs import replace
 from soapstone.controller import commands
 from soapstone.controller.archive import archiver
 from soapstone.controller.job.writer import RecordWriter
+from soapstone.controller.queue.reservations import set_drained
+from soapstone.controller.restore.evidence import RollbackCause
 from soapstone.protocol import api
 from soapstone.spec.job import Checkpoint
 from tests.simulation.test_scenarios import hold_job, list_stored_steps, start_job
@@ -27,7 +29,8 @@ def restore_metadata(world, entries, is_detected=False):
     world.checker.records.clear()
     world.checker.check_transaction(entries)
     world.take_over()
-    world.coordinator.restoration.is_awaiting_nodes = is_detected
+    if is_detected:
+        world.coordinator.restoration.await_nodes(RollbackCause.ROLLBACK)
 
 
 def list_pins(world, job_id):
@@ -135,7 +138,7 @@ def test_the_kept_steps_of_nodes_that_were_given_up_survive_their_return():
         world.restart_node(other, old_disks[name])
     world.checker.check_status = lambda status: None  # The operator has accepted the older step.
     restore_metadata(world, backup, is_detected=True)
-    world.coordinator.queue.update_registry(drained_nodes=("node0", "node1"))
+    set_drained(world.coordinator, ("node0", "node1"), True)
     world.wait_for_status(job_id)
     world.run_command(commands.resume_job, job_id)
     world.wait_for_status(job_id, min_step=30)

@@ -38,9 +38,19 @@ class World:
     """`step_errors` makes workers fail at a step. `slow_seconds` lengthens every step, and
     `plan_seconds` every search. Workers report the `work` of their node. Those of the nodes in
     `node_errors` fail when they load, and each adds `miscompute(name, step)` to its values.
+    With `stores_registry`, controllers write the registry to the metadata store and the nodes.
     """
 
-    def __init__(self, seed, node_count=4, nodes_per_host=1, rack_count=1, snapshot_interval=1):
+    def __init__(
+        self,
+        seed,
+        node_count=4,
+        nodes_per_host=1,
+        rack_count=1,
+        snapshot_interval=1,
+        stores_registry=False,
+    ):
+        self.stores_registry = stores_registry
         self.snapshot_interval = snapshot_interval
         self.queue = EventQueue(seed)
         self.network = Network(self.queue)

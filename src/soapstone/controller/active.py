@@ -30,13 +30,13 @@ from soapstone.controller.metadata.attachments import AttachmentStore
 from soapstone.controller.metadata.compaction import compact_next_job
 from soapstone.controller.metadata.history import BLOCK_STEPS, pack_block
 from soapstone.controller.metadata.layout import DeposedError, Metadata, Term
-from soapstone.controller.metadata.rollback import clear_rollback, has_rollback
+from soapstone.controller.metadata.rollback import clear_rollback, read_rollback, write_rollback
 from soapstone.controller.metadata.store import MAX_OPERATIONS, MetadataUnavailableError
 from soapstone.controller.metadata.threads import CallKind, MetadataThreads, classify_write
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.estimates import Estimates
 from soapstone.controller.planning.planners import Planners
-from soapstone.controller.restore.account_mirror import AccountMirror
+from soapstone.controller.restore.registry_mirror import RegistryMirror
 from soapstone.controller.root_checker import RootChecker
 from soapstone.controller.shared_calls import CoalescedRead, ResumableCalls
 from soapstone.controller.status import is_served
@@ -117,7 +117,9 @@ class ActiveController:
             registry,
             options.data_roots,
         )
-        self._account_mirror = AccountMirror(self.coordinator, options.token)
+        if options.is_embedded:
+            self.coordinator.restoration.max_node_count = options.expected_node_count
+        self._registry_mirror = RegistryMirror(self.coordinator, options.token)
         self.listing = JobListing(self.coordinator)
         self.listing_cache = ListingCache(self.coordinator, self.listing)
         self.estimates = Estimates(self.coordinator, planners)
@@ -127,7 +129,8 @@ class ActiveController:
         """Take over the stored `jobs` and the archive. Call this in a thread, before `run`."""
         store = self._archive_store = ArchiveStore(self.metadata, self._term)
         add_stored_jobs(self.coordinator, jobs, store.totals, store.execute_request)
-        self.coordinator.restoration.is_awaiting_nodes = has_rollback(self.metadata.store)
+        if (cause := read_rollback(self.metadata.store)) is not None:
+            self.coordinator.restoration.await_nodes(cause)
         self.coordinator.membership.start_timers()
 
     async def run(self) -> None:
@@ -143,8 +146,7 @@ class ActiveController:
         self._start_task(self._pack_history_forever())
         self._start_task(self._pulse_forever())
         self._start_task(self.estimates.size_deferred_jobs_forever())
-        if self.coordinator.restoration.is_awaiting_nodes:
-            self._start_task(self._finish_restoration())
+        self._start_task(self._store_rollbacks_forever())
         try:
             raise await asyncio.shield(self._ended)
         finally:
@@ -167,7 +169,7 @@ class ActiveController:
             self._end_session(name)
             self._channels[name] = channel
             self.coordinator.handle_join(join)
-            self._account_mirror.handle_join(join)
+            self._registry_mirror.handle_join(join)
         logger.info("node %s joined", name)
         self._has_event.set()
         try:
@@ -281,6 +283,7 @@ class ActiveController:
         while True:
             self._has_event.clear()
             started_at = time.monotonic()
+            self._registry_mirror.advance()
             self.coordinator.advance()
             self._wake_waiters()
             busy_seconds = time.monotonic() - started_at
@@ -395,15 +398,29 @@ class ActiveController:
                 queue.update_registry()
             if (registry := queue.registry).sequence > self._registry_sequence:
                 await self._repeat_call(self.metadata.write_registry, self._term, registry)
-                self._account_mirror.publish_registry(registry)
+                self._registry_mirror.publish_registry(registry)
                 self._registry_sequence, written_at = registry.sequence, time.monotonic()
+
+    async def _store_rollbacks_forever(self) -> None:
+        """Let the next controller continue a wait for nodes that this one has not finished."""
+        evidence = self.coordinator.restoration.evidence
+        stored_cause = None
+        while True:
+            await self._has_advanced.wait()
+            if evidence.cause is not stored_cause:
+                stored_cause = evidence.cause
+                await self._repeat_call(write_rollback, self.metadata.store, stored_cause)
+                await self._finish_restoration()
 
     async def _finish_restoration(self) -> None:
         """Spare the next controller the wait for nodes, once what they have reported is durable."""
         coordinator = self.coordinator
-        await self.wait_until(lambda: coordinator.restoration.is_complete)
-        for machine in list(coordinator.jobs.values()):
-            await self.wait_until(partial(is_served, machine))
+        await self.wait_until(
+            lambda: (
+                coordinator.restoration.is_complete
+                and all(map(is_served, coordinator.jobs.values()))
+            )
+        )
         await self.confirm_registry()
         await self._repeat_call(clear_rollback, self.metadata.store)
 

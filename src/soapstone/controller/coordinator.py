@@ -85,7 +85,13 @@ class Coordinator:
             writer.update(specification_id=writer.add_blob(specification))
         drop_lost_blobs(writer)
         context = JobContext(
-            record.job_id, self.environment, self.timeouts, self.membership, writer, self._copy_ids
+            record.job_id,
+            self.environment,
+            self.timeouts,
+            self.membership,
+            writer,
+            self._copy_ids,
+            self.restoration.evidence,
         )
         later = []
         while (

@@ -35,7 +35,8 @@ class ControllerOptions:
     `etcd`, `certificate_file` and `key_file`. A controller that has just started plans no job
     until `expected_node_count` nodes have joined, or nodes have stopped joining. Jobs' files must
     lie under `data_roots`; without any, only operators may submit jobs. With `awaits_client`, no
-    worker starts before a client has submitted or resumed a job.
+    worker starts before a client has submitted or resumed a job. If `is_embedded`, no node
+    exists beside the expected ones.
     """
 
     directory: Path
@@ -49,6 +50,7 @@ class ControllerOptions:
     key_file: Path | None = None
     expected_node_count: int = 0
     awaits_client: bool = False
+    is_embedded: bool = False
     data_roots: tuple[str, ...] = ()
     rack_uplink_gbit_s: float | None = None
     round_trip_ms: float = 0.1

@@ -160,6 +160,7 @@ class EmbeddedCluster:
                 etcd=etcd,
                 data_roots=self._data_roots,
                 awaits_client=self._awaits_client,
+                is_embedded=True,
                 expected_node_count=len(nodes),
                 timeouts=Timeouts().scale_detection(self._timeout_factor),
             )

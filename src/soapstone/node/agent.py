@@ -117,7 +117,7 @@ class _Agent:
                 disk_id=store.identity.disk_id,
                 store_address=store_address,
                 job_ids=store.list_job_ids(),
-                accounts=self._service.manifests.accounts,
+                registry=self._service.manifests.registry,
                 cluster_id=self._cluster_file.identity.cluster_id,
                 has_other_secret=self._cluster_file.has_other_secret,
                 boot_id=host.boot_id,

@@ -5,9 +5,9 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+from soapstone.protocol.boot_id import read_boot_id
 from soapstone.protocol.identity import hash_bytes
 
-_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 _UTS_NAMESPACE_PATH = Path("/proc/self/ns/uts")
 _INITIAL_UTS_NAMESPACE_INODE = 0xEFFFFFFE  # Linux's PROC_UTS_INIT_INO
 
@@ -27,9 +27,7 @@ def identify_host() -> Host:
     Virtual machines that were restored from one snapshot share a boot id too, so the host name
     counts wherever it is the machine's.
     """
-    try:
-        boot_id = _BOOT_ID_PATH.read_text().strip()
-    except OSError:
+    if (boot_id := read_boot_id()) is None:
         return Host(socket.gethostname())
     is_container = False
     with suppress(OSError):  # Linux may be built without namespaces.

@@ -22,6 +22,8 @@ Step N on a worker, for N up to `Job.last_step`::
     wait for StepCommitted(N - 1)         not for the first step of the generation
     apply_update(N), then store N in the background; validation, if N is a validation step
                  <- StepStored(N)         after both holders' fsync, and after validation
+    PrepareCommit    ->                   to two hosts' stores, once all workers have reported
+                 <- CommitPrepared        after both answers, the controller commits
     StepCommitted(N) ->                   to the worker
     Retain           ->                   to the store
 
@@ -72,7 +74,7 @@ class Join(Message, frozen=True, kw_only=True):
 
     The directory belongs to the cluster `cluster_id`, and `has_other_secret` if it last joined with
     another secret. A node whose host is not named by the operator sends its kernel's `boot_id`.
-    `accounts` is the content of the last `StoreAccounts`.
+    `registry` is the content of the last `StoreRegistry`.
     """
 
     versions: Versions
@@ -86,7 +88,7 @@ class Join(Message, frozen=True, kw_only=True):
     has_other_secret: bool = False
     boot_id: str | None = None
     is_container: bool = False
-    accounts: bytes | None = None
+    registry: bytes | None = None
 
 
 class Welcome(Message, frozen=True, kw_only=True):
@@ -206,6 +208,7 @@ class Inventory(JobMessage, frozen=True, kw_only=True):
     is stale, a lower one (or 0) if the disk failed. `confirmed` is the checkpoint with the
     highest key of all `Retain` messages. `holdings` may have several entries for a key.
     The store's `manifest` is included unless the fence's lineage has its `manifest_version`.
+    `prepared` is the checkpoint of the last `PrepareCommit`, unless a `Retain` has settled it.
     """
 
     store_generation: int
@@ -213,6 +216,7 @@ class Inventory(JobMessage, frozen=True, kw_only=True):
     holdings: tuple[Holding, ...] = ()
     manifest_version: int | None = None
     manifest: Manifest | None = None
+    prepared: Checkpoint | None = None
 
 
 class ReadInventories(Message, frozen=True, kw_only=True):
@@ -237,10 +241,26 @@ class StoreManifest(JobMessage, frozen=True, kw_only=True):
     specification: bytes | None
 
 
-class StoreAccounts(Message, frozen=True, kw_only=True):
-    """Keep the controller's signed copy of the `accounts` for the next `Join`."""
+class StoreRegistry(Message, frozen=True, kw_only=True):
+    """Keep the controller's signed copy of the `registry` for the next `Join`."""
 
-    accounts: bytes
+    registry: bytes
+
+
+class PrepareCommit(JobMessage, frozen=True, kw_only=True):
+    """Fsync that `checkpoint` is complete and is about to be committed, and answer.
+
+    It has no `skip_steps`, because a store's record has room for those of one checkpoint.
+    """
+
+    checkpoint: Checkpoint
+
+
+class CommitPrepared(JobMessage, frozen=True, kw_only=True):
+    """Answers the `PrepareCommit` of the state `key`."""
+
+    key: StateKey
+    is_durable: bool
 
 
 class Retain(JobMessage, frozen=True, kw_only=True):
@@ -500,10 +520,11 @@ ToAgent = (
     | Ping
     | MeasureLinks
     | Fence
+    | PrepareCommit
     | Retain
     | ReadInventories
     | StoreManifest
-    | StoreAccounts
+    | StoreRegistry
     | CopyChunks
     | WriteBackup
     | DiscardChunks
@@ -518,6 +539,7 @@ ToController = (
     | LinksMeasured
     | Inventory
     | Inventories
+    | CommitPrepared
     | CopyFinished
     | ChunksLost
     | ChunksFound

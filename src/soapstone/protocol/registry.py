@@ -87,7 +87,8 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     `cluster_id` is that of the first node that joined, and is stored in every node's directory.
     `account_versions` has the version of the last change of each name, also of removed accounts.
     `account_ids` has the version that created each account, unless metadata version 1 stored it.
-    `deleted_jobs` has the last deletions, oldest first.
+    `deleted_jobs` has the last deletions, oldest first. `setting_versions` is like
+    `account_versions`, for the keys "drain/NODE", "quarantine/NODE" and "reservation/NAME".
     """
 
     sequence: int = 0
@@ -101,6 +102,7 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     account_ids: dict[str, int] = {}
     account_versions: dict[str, int] = {}
     deleted_jobs: tuple[Deletion, ...] = ()
+    setting_versions: dict[str, int] = {}
 
     def get_owner(self, user: str) -> str:
         """Return the `JobRecord.owner` of the jobs of the account that is now named `user`."""

@@ -10,9 +10,10 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from soapstone.protocol.checkpoint import Checkpoint, StateKey
-from soapstone.protocol.messages import Fence, Holding, Inventory, Retain
+from soapstone.protocol.messages import Fence, Holding, Inventory, PrepareCommit, Retain
 from soapstone.protocol.ranges import build_ranges, iterate_chunks
 
 
@@ -21,6 +22,7 @@ class StoreRecord(msgspec.Struct, frozen=True):
 
     generation: int = 0
     confirmed: Checkpoint | None = None
+    prepared: Checkpoint | None = None
 
 
 class SegmentId(NamedTuple):
@@ -59,7 +61,13 @@ class Ledger:
         """Return the record to fsync before answering `fence`, or None if `fence` is stale."""
         if fence.generation < self.record.generation:
             return None
-        return StoreRecord(fence.generation, self.record.confirmed)
+        return replace(self.record, generation=fence.generation)
+
+    def decide_prepare(self, request: PrepareCommit) -> StoreRecord | None:
+        """Return the record to fsync before acknowledging `request`, or None to refuse it."""
+        if not self.accepts_generation(request.generation):
+            return None
+        return replace(self.record, prepared=request.checkpoint)
 
     def decide_retain(self, retain: Retain) -> StoreRecord | None:
         """Return the record to fsync before deleting for `retain`, or None to ignore `retain`."""
@@ -67,7 +75,10 @@ class Ledger:
         is_stale = confirmed is not None and retain.confirmed.key < confirmed.key
         if is_stale or not self.accepts_generation(retain.generation):
             return None
-        return StoreRecord(retain.generation, retain.confirmed)
+        prepared = self.record.prepared
+        if prepared and (prepared.key == retain.confirmed.key or retain.is_obsolete(prepared.key)):
+            prepared = None
+        return StoreRecord(retain.generation, retain.confirmed, prepared)
 
     def add_segment(
         self,
@@ -180,6 +191,7 @@ class Ledger:
             store_generation=self.record.generation,
             confirmed=self.record.confirmed,
             holdings=self.list_holdings(),
+            prepared=self.record.prepared,
         )
 
     def _get_previous_key(self, key: StateKey) -> StateKey:

@@ -1,7 +1,7 @@
 """What a node keeps for the controllers, in case their metadata is rolled back or lost.
 
 ===============================  ==================================================
-`accounts`                       the content of the last `StoreAccounts`
+`registry`                       the content of the last `StoreRegistry`
 `jobs/ID/manifest`               the job's record, as of its last `StoreManifest`
 `jobs/ID/BLOB_ID.specification`  the specification that this record refers to
 ===============================  ==================================================
@@ -19,7 +19,7 @@ from msgspec.structs import replace
 from soapstone.atomic_files import write_atomically
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.lineage import Lineage, get_version
-from soapstone.protocol.messages import Inventory, StoreAccounts, StoreManifest
+from soapstone.protocol.messages import Inventory, StoreManifest, StoreRegistry
 from soapstone.protocol.record import JobRecord, Manifest
 from soapstone.storage.envelope import pack_envelope, unpack_envelope
 from soapstone.storage.errors import CorruptDataError, StoreError
@@ -31,18 +31,18 @@ logger = logging.getLogger(__name__)
 class ManifestFiles:
     """The files in the directory of `store`. Calls must not overlap each other or `apply_fence`.
 
-    Any thread may read `accounts`.
+    Any thread may read `registry`.
     """
 
     def __init__(self, store: ChunkStore) -> None:
         self._store = store
         self._directory = store.disk.directory
-        self.accounts = self._read_file(self._directory / "accounts")
+        self.registry = self._read_file(self._directory / "registry")
 
-    def store_accounts(self, request: StoreAccounts) -> None:
-        """Replace the copy of the accounts."""
-        self.accounts = request.accounts
-        self._write_file(self._directory / "accounts", request.accounts)
+    def store_registry(self, request: StoreRegistry) -> None:
+        """Replace the copy of the registry."""
+        self.registry = request.registry
+        self._write_file(self._directory / "registry", request.registry)
 
     def store_manifest(self, request: StoreManifest) -> None:
         """Replace the job's manifest, unless the store is fenced at another generation."""

@@ -15,10 +15,11 @@ from soapstone.protocol.messages import (
     DiscardChunks,
     Fence,
     Inventories,
+    PrepareCommit,
     ReadInventories,
     Retain,
-    StoreAccounts,
     StoreManifest,
+    StoreRegistry,
     ToController,
     WriteBackup,
 )
@@ -37,7 +38,7 @@ HEALTH_INTERVAL_SECONDS = 1.0
 MAX_CONCURRENT_COPIES = 4
 SCRUB_BYTES_PER_SECOND = 32 << 20
 
-OrderedRequest = Fence | Retain | DeleteJob | StoreManifest | StoreAccounts
+OrderedRequest = Fence | PrepareCommit | Retain | DeleteJob | StoreManifest | StoreRegistry
 Reply = Callable[[ToController], None]
 CopyFunction = Callable[[ChunkStore, CopyChunks, str, threading.Event], int]
 """Takes the store, the request, the cluster secret and an event that cancels it. Returns the bytes
@@ -161,10 +162,12 @@ class StoreService:
                 if isinstance(request, Fence):
                     inventory = self.store.apply_fence(request)
                     reply(self.manifests.attach_manifest(inventory, request.lineage))
+                elif isinstance(request, PrepareCommit):
+                    reply(self.store.apply_prepare(request))
                 elif isinstance(request, StoreManifest):
                     self.manifests.store_manifest(request)
-                elif isinstance(request, StoreAccounts):
-                    self.manifests.store_accounts(request)
+                elif isinstance(request, StoreRegistry):
+                    self.manifests.store_registry(request)
                 elif isinstance(request, DeleteJob):
                     self.store.delete_job(request.job_id)
                 elif request is self._latest_retains[request.job_id]:  # Else it is superseded.

@@ -13,7 +13,15 @@ from msgspec.structs import replace
 
 from soapstone.atomic_files import create_directory
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.protocol.messages import ChunksLost, Fence, Holding, Inventory, Retain
+from soapstone.protocol.messages import (
+    ChunksLost,
+    CommitPrepared,
+    Fence,
+    Holding,
+    Inventory,
+    PrepareCommit,
+    Retain,
+)
 from soapstone.storage import segment
 from soapstone.storage.catalog import Catalog, StoredChunk
 from soapstone.storage.chunk_reader import ChunkReader
@@ -35,7 +43,7 @@ _JOB_ID = re.compile(r"[a-z0-9-]+")
 class ChunkStore(Catalog):
     """Locks and opens `directory`. `on_loss` is called, on any thread, for each lost state.
 
-    `apply_fence`, `apply_retain` and `delete_job` must not overlap each other. All other methods
+    The `apply_` methods and `delete_job` must not overlap each other. All other methods
     may be called from any thread. No lock is held during a system call.
     """
 
@@ -78,6 +86,21 @@ class ChunkStore(Catalog):
     def read_inventory(self, job_id: str) -> Inventory:
         """Return what is stored for `job_id`, without a change."""
         return self._build_inventory(self.jobs.get(job_id), Fence(job_id=job_id, generation=0))
+
+    def apply_prepare(self, request: PrepareCommit) -> CommitPrepared:
+        """Fsync the checkpoint of `request` unless it is stale or the disk fails, and answer."""
+        job = self.jobs.get(request.job_id)
+        is_durable = False
+        if job is not None and (record := job.ledger.decide_prepare(request)):
+            with suppress(DiskError):
+                self._write_record(job, record)
+                is_durable = True
+        return CommitPrepared(
+            job_id=request.job_id,
+            generation=request.generation,
+            key=request.checkpoint.key,
+            is_durable=is_durable,
+        )
 
     def apply_retain(self, retain: Retain) -> None:
         """Fsync the confirmed checkpoint of `retain`, then delete the obsolete segments."""

@@ -31,6 +31,10 @@ async def wait_for_restoration(active: ActiveController, request: web.Request, p
             "the metadata may have been restored from a backup, and is not served until these "
             f"nodes have joined, or `drain` has given them up: {abbreviate_list(names)}"
         )
+    if restoration.is_awaiting_nodes and not active.coordinator.membership.known:
+        raise MetadataUnavailableError(
+            "the metadata was lost, and is not served until a node has joined"
+        )
     await active.wait_until(lambda: restoration.is_complete)
 
 

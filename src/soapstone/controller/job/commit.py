@@ -19,7 +19,9 @@ if TYPE_CHECKING:
     from soapstone.controller.job.machine import JobMachine
 
 
-def handle_stored_step(machine: "JobMachine", run: Run, step: StoredStep) -> Restart | None:
+def handle_stored_step(
+    machine: "JobMachine", run: Run, step: StoredStep, checkpoint: Checkpoint
+) -> Restart | None:
     """Commit `step` of `run`. Return the restart that is due at this step boundary, if any."""
     planning = machine.specification.planning
     machine.policy.avoidance.exclude_defective_nodes(run.outline.nodes)
@@ -29,7 +31,9 @@ def handle_stored_step(machine: "JobMachine", run: Run, step: StoredStep) -> Res
     if machine.record.is_recomputing:
         step_count = machine.recomputer.current.last_step - step.metrics.step
         return machine.recomputer.handle_step(run, step) or _find_move(machine, run, step_count)
-    commit_step(machine.context, machine.job, machine.job_hash, run, step)
+    stored = StoredCheckpoint(checkpoint, machine.writer.add_blob(run.encoded_placement))
+    is_due = checkpoint_steps.is_checkpoint_step(machine.job, stored.step)
+    commit_step(machine.context, machine.job, stored, is_due and _has_disk(machine.context, run))
     _record_workers(machine, run, step)
     key = StateKey(step.metrics.step, run.generation)
     machine.replicas.survey.add_step(key, run.holdings, run.placement)
@@ -95,14 +99,13 @@ def build_checkpoint(
     return StoredCheckpoint(checkpoint, context.writer.add_blob(run.encoded_placement))
 
 
-def commit_step(context: JobContext, job: Job, job_hash: str, run: Run, step: StoredStep) -> None:
-    """Make `step` the record's latest, with its history row, and keep it if it is due."""
+def commit_step(context: JobContext, job: Job, latest: StoredCheckpoint, has_disk: bool) -> None:
+    """Store `latest` in the record, with its history row, and keep it if it is due."""
     writer = context.writer
-    latest = build_checkpoint(context, job, job_hash, run, step)
     pins = writer.desired.pins
-    has_disk = checkpoint_steps.is_checkpoint_step(job, latest.step) and _has_disk(context, run)
     if latest.step % checkpoint_steps.get_kept_interval(job) == 0 and latest.step < job.last_step:
         pins = retention.keep_checkpoint(job, pins, latest, has_disk)
-    writer.update(latest=latest, pins=pins, used_seconds=writer.desired.used_seconds + step.seconds)
+    used_seconds = writer.desired.used_seconds + latest.checkpoint.row.step_seconds
+    writer.update(latest=latest, pins=pins, used_seconds=used_seconds)
     writer.append_row(latest.checkpoint.row)
     schedule_backup(writer, job, has_disk)

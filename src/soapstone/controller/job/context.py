@@ -7,6 +7,7 @@ from itertools import count
 from soapstone.controller.environment import Environment
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.membership import Membership
+from soapstone.controller.restore.evidence import RollbackEvidence
 from soapstone.controller.timeouts import Timeouts
 
 
@@ -20,3 +21,4 @@ class JobContext:
     membership: Membership
     writer: RecordWriter
     copy_ids: Iterator[int] = field(default_factory=count)
+    rollback: RollbackEvidence = field(default_factory=RollbackEvidence)

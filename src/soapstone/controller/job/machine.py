@@ -5,18 +5,23 @@ from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from typing import assert_never
 
-from soapstone.controller.job.commit import handle_stored_step
+from soapstone.controller.job.commit import build_checkpoint, handle_stored_step
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.faults import FaultPolicy
 from soapstone.controller.job.participation import Participation
 from soapstone.controller.job.phases import JobPhase, Restart, get_initial_phase
 from soapstone.controller.job.plans import PlanSelector
+from soapstone.controller.job.preparation import PendingCommit
 from soapstone.controller.job.queue_view import QueueView
 from soapstone.controller.job.recomputation import Recomputer
-from soapstone.controller.job.reconciliation import reconcile_inventory, reconcile_loss
+from soapstone.controller.job.reconciliation import (
+    adopt_prepared_step,
+    reconcile_inventory,
+    reconcile_loss,
+)
 from soapstone.controller.job.recovery import BlockedReason, Source
-from soapstone.controller.job.run import Run, StoredStep
+from soapstone.controller.job.run import Run
 from soapstone.controller.job.specification import SpecificationCache
 from soapstone.controller.job.startup import Startup
 from soapstone.controller.job.supervision import can_reach_commit, detect_fault, find_preemption
@@ -75,7 +80,7 @@ class JobMachine:
         self.startup = Startup(self, get_job)
         self._controller = controller
         self._retry_at = 0.0
-        self._stored_step: StoredStep | None = None
+        self._pending_commit: PendingCommit | None = None
         self._logged_error: str | None = None
         record_suspect_steps(self)
         if self.phase is not JobPhase.ENDED:
@@ -129,6 +134,9 @@ class JobMachine:
         match message:
             case messages.Inventory():
                 self.apply_restart(reconcile_inventory(self, name, message))
+            case messages.CommitPrepared() if self._pending_commit is not None:
+                self._pending_commit.handle_answer(name, message)
+                self._handle_stored_step()
             case messages.CopyFinished():
                 self.replicas.handle_report(name, message)
                 self.backups.handle_copy_finished(message)
@@ -166,7 +174,7 @@ class JobMachine:
             restart = self.recomputer.interrupt(state, reason)
             self.restart(restart.state, restart.reason, floor)
             return
-        self._stored_step = None
+        self._pending_commit = None
         if self.run is not None:
             self.run.stop(is_restarting=state == "starting")
             self.run = None
@@ -302,6 +310,8 @@ class JobMachine:
         now = self.context.environment.get_time()
         self.writer.update(pins=self.pin_timers.remove_expired_pins(self.record.pins, now))
         is_overdue = not self.context.membership.is_awaiting_return()
+        self.replicas.fence_stores()
+        self.apply_restart(adopt_prepared_step(self))
         self.replicas.advance(may_repair=self.run.is_running if self.run else is_overdue)
         if self.replicas.is_verified and (find_backup_pin(self.record.pins) or self.backups.error):
             self.backups.advance(self.job, self.replicas.survey)
@@ -323,19 +333,22 @@ class JobMachine:
         if run.is_running:
             self.phase = JobPhase.RUNNING
         if step is not None:
-            self._stored_step = step
+            stored = build_checkpoint(self.context, self.job, self.job_hash, run, step)
+            self._pending_commit = PendingCommit(self.context, run, step, stored.checkpoint)
             self._handle_stored_step()
 
     def _handle_stored_step(self) -> None:
-        """A recomputed step waits until the committed digest has been read."""
+        """A step waits until it is prepared, or if it is recomputed, for the committed digest."""
         run = self.run
         if run is None:
             return
         if self.record.is_recomputing and not self.recomputer.digests.prepare_step(run.step + 1):
             return
-        if (step := self._stored_step) is not None:
-            self._stored_step = None
-            self.apply_restart(handle_stored_step(self, run, step))
+        if any(name in run.outline.nodes for name in self.context.membership.quarantines):
+            return  # The node's suspect steps end with the last commit.
+        if (pending := self._pending_commit) is not None and pending.is_prepared:
+            self._pending_commit = None
+            self.apply_restart(handle_stored_step(self, run, pending.step, pending.checkpoint))
 
     def _supervise_run(self) -> None:
         run = self.run

@@ -2,12 +2,22 @@
 
 from typing import TYPE_CHECKING
 
+from msgspec.structs import replace
+
+from soapstone.controller.job.commit import commit_step
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.phases import JobPhase, Restart, get_initial_phase
 from soapstone.controller.replication.backup_schedule import schedule_backup
-from soapstone.controller.restore.manifests import describes_job, is_unknown, protect_steps
+from soapstone.controller.restore.manifests import (
+    describes_job,
+    is_unknown,
+    locate_checkpoint,
+    protect_steps,
+)
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
+from soapstone.protocol.ranges import build_ranges
+from soapstone.protocol.skip_steps import list_skipped_steps
 
 if TYPE_CHECKING:
     from soapstone.controller.job.machine import JobMachine
@@ -18,7 +28,7 @@ def reconcile_inventory(
 ) -> Restart | None:
     """Count the copies in the `inventory` of node `name`, and catch up if the record is behind."""
     replicas = machine.replicas
-    confirmed = inventory.confirmed
+    confirmed = inventory.confirmed or inventory.prepared
     if not replicas.survey.handle_inventory(name, inventory):
         return None
     if confirmed is not None and confirmed.job_hash != machine.job_hash:
@@ -37,6 +47,7 @@ def adopt_inventory(
     """Add to the record what only the store of node `name` knows, if anything."""
     replicas = machine.replicas
     manifest = inventory.manifest
+    previous_step = machine.record.step
     if (
         manifest
         and is_unknown(manifest, machine.record)
@@ -52,6 +63,8 @@ def adopt_inventory(
         if inventory.manifest_version is None:
             protect_steps(machine.writer, step + 1, machine.record.step)
     record = machine.record
+    if record.step > previous_step:
+        machine.context.rollback.reporting_nodes.add(name)
     floor = inventory.store_generation
     if record.wrong_step is not None:
         return Restart(record.state, record.reason, floor)
@@ -60,6 +73,28 @@ def adopt_inventory(
     if get_initial_phase(record) is JobPhase.PREPARING:
         return Restart("starting", f"catching up with the store of node {name}", floor)
     return Restart(record.state, record.reason, floor)
+
+
+def adopt_prepared_step(machine: "JobMachine") -> Restart | None:
+    """After a rollback, commit the step whose commit clients may have seen, and no store has."""
+    replicas = machine.replicas
+    record = machine.record
+    if machine.context.rollback.cause is None or replicas.is_verified:
+        return None
+    if not (machine.is_active and replicas.survey.is_complete) or record.is_recomputing:
+        return None
+    for key, checkpoint in sorted(replicas.survey.prepared.items(), reverse=True):
+        skipped_steps = list_skipped_steps(machine.job, key.step)
+        is_current = checkpoint.row.metrics.is_skipped == (key.step in skipped_steps)
+        if key.step == record.step + 1 and is_current and replicas.survey.is_available(checkpoint):
+            checkpoint = replace(checkpoint, skip_steps=build_ranges(skipped_steps))
+            stored = locate_checkpoint(machine.writer, checkpoint)
+            commit_step(machine.context, machine.job, stored, has_disk=True)
+            replicas.is_adopting = True
+            if key.step == record.last_step:
+                return Restart("finished", None)
+            return Restart("starting", "catching up with the stores")
+    return None
 
 
 def reconcile_loss(machine: "JobMachine", name: str, holding: messages.Holding) -> None:

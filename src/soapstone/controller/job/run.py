@@ -238,8 +238,6 @@ class Run:
             return None
         if self._fault is not None and self._fault.kind in ("corruption", "miscomputation"):
             return None
-        if any(node in self._holders for node in self._context.membership.quarantines):
-            return None  # Its suspect steps end with the last commit.
         if set(report.holders) != set(self._holders[name]):
             reason = f"{name} stored on {report.holders}, expected {self._holders[name]}"
             self.report_fault(Fault("store", reason, (name,)))

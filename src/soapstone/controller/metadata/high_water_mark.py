@@ -2,27 +2,35 @@
 
 import os
 import threading
+import time
 from contextlib import suppress
 from pathlib import Path
+
+from soapstone.controller.restore.evidence import RollbackCause
+from soapstone.protocol.boot_id import read_boot_id
+
+MAX_WRITE_NANOSECONDS = 10**9
 
 
 class HighWaterMark:
     """Reveals restored metadata. The file `path` counts only for the controller named `owner`.
 
     `revision` is 0 while nothing is known. The file is overwritten before a revision is acted on,
-    but is not fsynced: a power loss may lower it, which never causes a false report.
+    but is not fsynced: a power loss may lower it, which never causes a false report. `suspicion` is
+    set if the file itself may have been rolled back.
     """
 
     def __init__(self, path: Path | None = None, owner: str = "") -> None:
         self.revision = 0
         self.is_rolled_back = False
+        self.suspicion: RollbackCause | None = RollbackCause.NEW_DIRECTORY
         self._owner = owner
+        self._boot_id = str(read_boot_id())
         self._lock = threading.Lock()
         self._descriptor = None if path is None else os.open(path, os.O_RDWR | os.O_CREAT, 0o600)
         if path is not None:
-            revision, _, stored_owner = path.read_bytes().partition(b"\n")[0].partition(b" ")
-            if revision.isdigit() and stored_owner == owner.encode():
-                self.revision = int(revision)
+            with suppress(ValueError):
+                self._load_file(path)
 
     def raise_revision(self, revision: int) -> None:
         """Record `revision` if it is the highest so far."""
@@ -31,8 +39,9 @@ class HighWaterMark:
                 return
             self.revision = revision
             if self._descriptor is not None:
+                line = f"{revision} {time.time_ns()} {self._boot_id} {self._owner}\n"
                 with suppress(OSError):  # A failing disk must not stop a controller on etcd.
-                    os.pwrite(self._descriptor, f"{revision} {self._owner}\n".encode(), 0)
+                    os.pwrite(self._descriptor, line.encode(), 0)
 
     def reset_revision(self) -> None:
         """Accept the restored metadata's revision from the next call on."""
@@ -46,3 +55,15 @@ class HighWaterMark:
             if self._descriptor is not None:
                 os.close(self._descriptor)
             self._descriptor = None
+
+    def _load_file(self, path: Path) -> None:
+        """Restoring the file renews its change time. Restoring its whole disk needs a reboot."""
+        line = path.read_bytes().partition(b"\n")[0].decode()
+        revision, written_ns, boot_id, owner = line.split(" ", 3)
+        if owner != self._owner:
+            return
+        self.revision = int(revision)
+        if boot_id != self._boot_id:
+            self.suspicion = RollbackCause.REBOOT
+        elif path.stat().st_ctime_ns - int(written_ns) < MAX_WRITE_NANOSECONDS:
+            self.suspicion = None

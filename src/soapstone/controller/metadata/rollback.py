@@ -5,15 +5,23 @@ import logging
 from soapstone.controller.metadata.checksummed_store import ChecksummedStore
 from soapstone.controller.metadata.migration import upgrade_store
 from soapstone.controller.metadata.store import MetadataStore, Transaction
+from soapstone.controller.restore.evidence import RollbackCause
 
 logger = logging.getLogger(__name__)
 
 RESTORED_KEY = "restored"
 
 
-def has_rollback(store: MetadataStore) -> bool:
-    """Return whether the metadata may be old, and has not been compared with the nodes since."""
-    return store.read_value(RESTORED_KEY) is not None
+def read_rollback(store: MetadataStore) -> RollbackCause | None:
+    """Return why the metadata may be old, unless it has been compared with the nodes since."""
+    value = store.read_value(RESTORED_KEY)
+    return None if value is None else RollbackCause[value.decode()]
+
+
+def write_rollback(store: MetadataStore, cause: RollbackCause) -> None:
+    """Record `cause`, unless one with a longer wait is recorded."""
+    strongest = max(cause, read_rollback(store) or cause, key=list(RollbackCause).index)
+    store.apply(Transaction(puts={RESTORED_KEY: strongest.name.encode()}))
 
 
 def clear_rollback(store: MetadataStore) -> None:
@@ -26,7 +34,7 @@ class RollbackDetector:
 
     def __init__(self, store: ChecksummedStore) -> None:
         self._store = store
-        self._knows_revision = store.mark.revision > 0
+        self._suspicion = store.mark.suspicion
         self._is_report_due = False
 
     def prepare_store(self) -> None:
@@ -36,15 +44,15 @@ class RollbackDetector:
             self._store.mark.reset_revision()
         upgrade_store(self._store)
         if self._is_report_due:
-            self._report_rollback("the metadata was restored or rolled back")
+            self._report_rollback(RollbackCause.ROLLBACK)
 
     def prepare_cold_start(self) -> None:
         """Before a takeover from a controller that was never seen alive, assume the worst."""
-        if not self._knows_revision:
-            self._report_rollback("this controller's directory is new or a copy")
+        if self._suspicion is not None:
+            self._report_rollback(self._suspicion)
 
-    def _report_rollback(self, reason: str) -> None:
-        logger.warning("%s; the nodes must report before jobs are served", reason)
-        self._store.apply(Transaction(puts={RESTORED_KEY: reason.encode()}))
-        self._knows_revision = True
+    def _report_rollback(self, cause: RollbackCause) -> None:
+        logger.warning("%s; the nodes must report before jobs are served", cause.value)
+        write_rollback(self._store, cause)
+        self._suspicion = None
         self._is_report_due = False

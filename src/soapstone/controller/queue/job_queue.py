@@ -12,6 +12,7 @@ from soapstone.controller.queue import admission
 from soapstone.controller.queue.allocation import Demand
 from soapstone.controller.queue.scheduler import Grant, Scheduler
 from soapstone.protocol.registry import Registry
+from soapstone.protocol.registry_versions import add_setting_versions
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.job import Resources
 
@@ -59,7 +60,12 @@ class JobQueue:
         """Change fields of the registry, and bring its usage figures up to date."""
         scheduler, sequence = self.scheduler, self.registry.sequence + 1
         changes = {"usages": scheduler.usages, "charged_at": scheduler.charged_at} | changes
-        self.registry = replace(self.registry, sequence=sequence, **changes)
+        registry = replace(self.registry, sequence=sequence, **changes)
+        if "setting_versions" not in changes:
+            unix_time = self._environment.get_unix_time()
+            versions = add_setting_versions(self.registry, registry, unix_time)
+            registry = replace(registry, setting_versions=versions)
+        self.registry = registry
         self._membership.apply_registry(self.registry)
 
     def has_unrecorded_usage(self) -> bool:

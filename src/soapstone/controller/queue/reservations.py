@@ -43,8 +43,10 @@ def remove_reservation(coordinator: Coordinator, name: str) -> None:
 def set_drained(coordinator: Coordinator, names: Iterable[str], is_drained: bool) -> None:
     """Take the nodes `names` out of service, or return them to it."""
     selected, drained = set(names), set(coordinator.queue.registry.drained_nodes)
-    if unknown := selected - drained - coordinator.membership.known.keys():
+    if unknown := selected - drained - coordinator.restoration.get_node_hosts().keys():
         raise InputError(f"there is no node named {min(unknown)!r}")
+    if is_drained:
+        coordinator.restoration.abandoned_nodes |= selected
     drained = drained | selected if is_drained else drained - selected
     coordinator.queue.update_registry(drained_nodes=tuple(sorted(drained)))
 

@@ -67,11 +67,15 @@ class Replicas:
         self._retain: Retain | None = None
         self._informed: set[str] = set()
 
+    def fence_stores(self) -> None:
+        """Ask the stores that have not answered in this generation."""
+        if self.is_generation_confirmed:
+            self.survey.advance()
+
     def advance(self, may_repair: bool) -> None:
-        """Fence the stores, tell them what to keep, and if `may_repair`, restore lost copies."""
+        """Tell the fenced stores what to keep, and if `may_repair`, restore lost copies."""
         if not self.is_generation_confirmed:
             return
-        self.survey.advance()
         has_started = self._context.membership.has_started()
         if self.survey.is_complete and (has_started or self._is_new):
             self.is_verified, self.is_adopting = True, False

@@ -26,6 +26,7 @@ class Survey:
     `fenced` are the nodes whose stores have fsynced the generation. `version` rises whenever
     an inventory or a loss changes what is known. A copy of each state in `failed_replays` has
     failed replay, and `has_confirmed_step` is true if any store has been told of a commit.
+    `prepared` are the checkpoints whose commit a store expected, and has not heard of.
     """
 
     def __init__(self, context: JobContext, generation: int) -> None:
@@ -34,6 +35,7 @@ class Survey:
         self.version = 0
         self.failed_replays: set[StateKey] = set()
         self.has_confirmed_step = False
+        self.prepared: dict[StateKey, Checkpoint] = {}
         self._context = context
         self._fence_sent_at: dict[str, float] = {}
         self._awaited: set[str] = set()
@@ -81,6 +83,8 @@ class Survey:
             self._context.membership.exclude(name, UNFENCED_REASON)
         self._remove_holdings(name)
         self.has_confirmed_step |= inventory.confirmed is not None
+        if inventory.prepared is not None:
+            self.prepared[inventory.prepared.key] = inventory.prepared
         for holding in inventory.holdings:
             self.add_holding(name, holding)
         return True

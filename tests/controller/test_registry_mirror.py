@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from soapstone.controller import commands
 from soapstone.controller.queue import accounts
-from soapstone.controller.restore.account_mirror import AccountMirror
+from soapstone.controller.restore.registry_mirror import RegistryMirror
 from soapstone.protocol.identity import hash_token
 from soapstone.protocol.registry import Account, Limits, Registry
 from tests.simulation.test_restore import finish_job, restore_metadata
@@ -24,15 +24,15 @@ class MirroredCluster:
         self.copy = None
         self.coordinator = world.coordinator
         self.coordinator.queue.registry = registry
-        self.coordinator.environment.send = lambda _, sent: setattr(self, "copy", sent.accounts)
-        self._mirror = AccountMirror(self.coordinator, TOKEN)
+        self.coordinator.environment.send = lambda _, sent: setattr(self, "copy", sent.registry)
+        self._mirror = RegistryMirror(self.coordinator, TOKEN)
 
     def run_command(self, command, *arguments):
         command(self.coordinator, *arguments)
         self._mirror.publish_registry(self.coordinator.queue.registry)
 
     def join_node(self, copy):
-        join = replace(self.coordinator.membership.members["node0"].join, accounts=copy)
+        join = replace(self.coordinator.membership.members["node0"].join, registry=copy)
         self.run_command(lambda _: self._mirror.handle_join(join))
 
     def find_users(self, *tokens):
@@ -89,12 +89,12 @@ def test_a_forgotten_deletion_is_repeated_for_that_job_only(is_resubmitted):
     world.queue.run_for(1)
     original = MirroredCluster(world.coordinator.queue.registry, start_seconds=1)
     original.join_node(None)
-    join = replace(world.coordinator.membership.members["node0"].join, accounts=original.copy)
+    join = replace(world.coordinator.membership.members["node0"].join, registry=original.copy)
     restore_metadata(world, backup)
     if is_resubmitted:
         world.checker.check_status = lambda status: None  # The id is now another job's.
         start_job(world)
-    AccountMirror(world.coordinator, TOKEN).handle_join(join)
+    RegistryMirror(world.coordinator, TOKEN).handle_join(join)
     world.queue.run_for(2)
     assert world.checker.records[job_id].is_deleted != is_resubmitted
 

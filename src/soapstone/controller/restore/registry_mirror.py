@@ -1,0 +1,81 @@
+"""Keeps a copy of the registry on every node, so that no rollback undoes an operator's command."""
+
+import hashlib
+import hmac
+
+import msgspec
+from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
+
+from soapstone.controller.coordinator import Coordinator
+from soapstone.protocol.messages import Join, StoreRegistry
+from soapstone.protocol.registry import Registry
+from soapstone.protocol.registry_versions import merge_registries
+
+_SIGNATURE_BYTES = hashlib.sha256().digest_size
+
+
+class RegistryCopy(msgspec.Struct, frozen=True):
+    """The `registry` without its usage figures, and the host of every node that has joined."""
+
+    registry: Registry
+    node_hosts: dict[str, str]
+
+
+class RegistryMirror:
+    """The copy is signed with the `operator_token`, which nodes lack, so no node can add a user."""
+
+    def __init__(self, coordinator: Coordinator, operator_token: str) -> None:
+        self._coordinator = coordinator
+        self._key = operator_token.encode()
+        self._durable_registry = coordinator.queue.registry
+        self._node_hosts = coordinator.restoration.get_node_hosts()
+        self._adopted_sequence = 0
+        self._membership_version: int | None = None
+        self._signed = self._sign_copy(self._durable_registry)
+
+    def advance(self) -> None:
+        """Tell all nodes of new ones, before these get a job."""
+        membership = self._coordinator.membership
+        if membership.version != self._membership_version and membership.have_joins_settled():
+            self._membership_version = membership.version
+            self._node_hosts = self._coordinator.restoration.get_node_hosts()
+            self.publish_registry(self._durable_registry)
+
+    def publish_registry(self, registry: Registry) -> None:
+        """Send `registry`, which is durable, to all nodes if their copy has changed."""
+        self._durable_registry = registry
+        if registry.sequence < self._adopted_sequence:
+            return  # A node has the only durable copy of a change.
+        if (signed := self._sign_copy(registry)) != self._signed:
+            self._signed = signed
+            names = list(self._coordinator.membership.members)
+            self._coordinator.environment.send(names, StoreRegistry(registry=signed))
+
+    def handle_join(self, join: Join) -> None:
+        """Adopt the changes that only the node of `join` knows, or else bring it up to date."""
+        if join.registry == self._signed:
+            return
+        content = (join.registry or b"")[:-_SIGNATURE_BYTES]
+        if hmac.compare_digest(self._append_signature(content), join.registry or b""):
+            self._merge_copy(decode(content, type=RegistryCopy))
+        if self._sign_copy(self._coordinator.queue.registry) == self._signed:
+            message = StoreRegistry(registry=self._signed)
+            self._coordinator.environment.send([join.node.name], message)
+
+    def _merge_copy(self, copy: RegistryCopy) -> None:
+        coordinator = self._coordinator
+        if changes := merge_registries(coordinator.queue.registry, copy.registry):
+            coordinator.queue.update_registry(**changes)
+        coordinator.restoration.add_deletions(copy.registry.deleted_jobs)
+        self._adopted_sequence = coordinator.queue.registry.sequence
+        coordinator.restoration.reported_hosts |= copy.node_hosts
+        self._node_hosts = copy.node_hosts | self._node_hosts
+
+    def _sign_copy(self, registry: Registry) -> bytes:
+        settings = replace(registry, sequence=0, usages={}, charged_at=None)
+        copy = RegistryCopy(settings, self._node_hosts)
+        return self._append_signature(encode(copy, order="deterministic"))
+
+    def _append_signature(self, content: bytes) -> bytes:
+        return content + hmac.digest(self._key, b"registry " + content, "sha256")
