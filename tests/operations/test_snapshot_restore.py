@@ -1,15 +1,19 @@
 """The restore of an etcd snapshot as docs/operations.md describes it, on the units of `init`."""
 
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from soapstone.client import Client, ClusterUnavailableError
+from soapstone.models.attachments import collect_tokenizer
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
 from tests.controller.metadata.test_etcd_store import get_exception_text
+from tests.controller.test_attachments import build_job_with_tokenizer
 from tests.operations.test_site import servers  # noqa: F401
 from tests.support.commands import run_command, wait_until
 from tests.support.jobs import build_tiny_job
@@ -58,7 +62,9 @@ def test_a_restored_snapshot_loses_no_job_kept_step_or_revocation(servers, tmp_p
     later_step = operator.get_status(old_id).step + 15
     wait_until(lambda: operator.get_status(old_id).step > later_step)
     ada.cancel_job(old_id)
-    new_id = ada.submit_job(build_tiny_job(tmp_path / "new", last_step=12, checkpoint=checkpoint))
+    new_job = build_job_with_tokenizer(tmp_path / "new", b"vocabulary")
+    new_id = ada.submit_job(replace(new_job, last_step=12, checkpoint=checkpoint))
+    shutil.rmtree(tmp_path / "new/tokenizer")
     wait_until(lambda: operator.get_status(new_id).state == "finished")
     servers.wait_for_problems(set())
     expected = describe_jobs(operator)
@@ -82,6 +88,11 @@ def test_a_restored_snapshot_loses_no_job_kept_step_or_revocation(servers, tmp_p
         with pytest.raises(InputError, match="the token is missing or wrong"):
             client.list_jobs()
     assert describe_jobs(operator) == expected
+    tokenizer = collect_tokenizer(new_job, ada.read_attachment_block)
+    assert tokenizer == {"tokenizer.model": b"vocabulary"}
+    assert f"attachments/jobs/{new_id}" in servers.run_etcdctl(
+        "get", "--prefix", "--keys-only", "/"
+    )
     servers.wait_for_problems(set())
     export = ("export", new_id, "--step", 5, "--output", tmp_path / "model")
     run_command(*export, environment=environment | {"SOAPSTONE_TOKEN": ada_token})

@@ -65,6 +65,18 @@ class Agent(Process):
                 self.send(self.store.prepare_commit(message))
             case messages.StoreRegistry():
                 self.store.disk.registry = message.registry
+            case messages.ReadDigest(job_id=job_id, holding=holding):
+                chunks = iterate_chunks(holding.chunks)
+                values = {chunk: self.store.read(job_id, holding.key, chunk) for chunk in chunks}
+                digest = training.compute_digest(values, holding.key.step)
+                self.send(
+                    messages.DigestRead(
+                        job_id=job_id,
+                        generation=message.generation,
+                        holding=holding,
+                        partial_digest=digest,
+                    )
+                )
             case messages.Retain():
                 self.store.retain(message)
             case messages.StoreManifest():

@@ -37,6 +37,10 @@ def list_pins(world, job_id):
     return [pin.name for pin in world.checker.records[job_id].pins]
 
 
+def list_digests(world, job_id):
+    return [item.checkpoint.row.digest for item in world.checker.records[job_id].list_checkpoints()]
+
+
 def finish_job(world, job_id):
     world.wait_for_status(job_id, "finished", seconds=200)
     world.queue.run_for(5)
@@ -182,19 +186,25 @@ def test_a_job_continues_after_the_loss_of_its_record_or_blobs(world, prefix):
 
 
 @pytest.mark.parametrize("is_forgotten", [False, True])
-def test_kept_steps_that_no_manifest_describes_are_reported_and_not_deleted(world, is_forgotten):
+def test_kept_steps_that_no_manifest_describes_are_listed_again(world, is_forgotten):
     job_id = start_job(world, checkpoint=Checkpoint(keep_every=10))
     job = world.coordinator.jobs[job_id].job
     backup = {} if is_forgotten else dict(world.store.entries)
+    step = world.wait_for_status(job_id, min_step=13).step
+    world.run_command(commands.pin_step, job_id, "best", api.PinRequest(step))
     finish_job(world, job_id)
+    expected = list_digests(world, job_id)
     for agent in world.agents.values():
         agent.store.disk.manifests.clear()
     restore_metadata(world, backup)
     world.queue.run_for(30)
     assert world.coordinator.restoration.unknown_job_ids == ({job_id} if is_forgotten else set())
     finish_job(world, world.submit_job(job))
-    assert world.checker.records[job_id].protected_steps[1] == 30
-    assert list_stored_steps(world, job_id) == [10, 20, 30]
+    assert world.checker.records[job_id].protected_steps is None
+    assert sorted(list_pins(world, job_id)) == ["kept-10", "kept-20", f"restored-{step}"]
+    assert list_digests(world, job_id) == expected
+    for stored in world.checker.records[job_id].list_checkpoints():
+        assert world.checker.count_copies(job_id, stored.checkpoint.key) >= 2
 
 
 def test_a_backup_from_long_before_the_upgrade_loses_no_kept_step(world, monkeypatch):

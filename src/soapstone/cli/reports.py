@@ -12,6 +12,7 @@ from soapstone.cli import options
 from soapstone.cli.connection import create_client, open_job
 from soapstone.client import Client
 from soapstone.protocol.api import MAX_ENDED_JOBS, JobStatus, NodeStatus
+from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.speed import Speed
 from soapstone.protocol.storage_notes import (
     describe_lost_steps,
@@ -50,6 +51,12 @@ def run_status(
         _print_jobs(statuses)
 
 
+def _format_loss(row: HistoryRow) -> str:
+    if row.metrics.loss is None:
+        return "skipped" if row.node_count else "unknown"
+    return f"{row.metrics.loss:.4f}"
+
+
 def run_checkpoints(
     reference: options.JobReference,
     as_json: options.AsJson = False,
@@ -77,7 +84,7 @@ def run_checkpoints(
     rows = [
         (
             str(checkpoint.row.metrics.step),
-            "skipped" if (loss := checkpoint.row.metrics.loss) is None else f"{loss:.4f}",
+            _format_loss(checkpoint.row),
             time.strftime("%Y-%m-%d %H:%M:%S", time.localtime(checkpoint.row.committed_at)),
             checkpoint.row.digest,
             ", ".join(checkpoint.pins),

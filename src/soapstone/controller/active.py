@@ -36,6 +36,7 @@ from soapstone.controller.metadata.threads import CallKind, MetadataThreads, cla
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.estimates import Estimates
 from soapstone.controller.planning.planners import Planners
+from soapstone.controller.restore.block_mirror import BlockMirror
 from soapstone.controller.restore.registry_mirror import RegistryMirror
 from soapstone.controller.root_checker import RootChecker
 from soapstone.controller.shared_calls import CoalescedRead, ResumableCalls
@@ -120,6 +121,7 @@ class ActiveController:
         if options.is_embedded:
             self.coordinator.restoration.max_node_count = options.expected_node_count
         self._registry_mirror = RegistryMirror(self.coordinator, options.token)
+        self.block_mirror = BlockMirror(self.coordinator, self.attachments, self._threads)
         self.listing = JobListing(self.coordinator)
         self.listing_cache = ListingCache(self.coordinator, self.listing)
         self.estimates = Estimates(self.coordinator, planners)
@@ -141,6 +143,7 @@ class ActiveController:
         self._start_task(self._store_nodes_forever())
         self._start_task(self._store_registry_forever())
         self._start_task(self._compact_forever())
+        self._start_task(self.block_mirror.synchronize_forever())
         self._start_task(self._delete_unused_blocks_forever())
         self._start_task(self._compact_archive_forever())
         self._start_task(self._pack_history_forever())
@@ -260,6 +263,8 @@ class ActiveController:
                 return
             with self._guard_coordinator():
                 self.coordinator.handle_message(name, message)
+            if isinstance(message, messages.BlockRead):
+                self.block_mirror.handle_answer(name, message)
             if isinstance(message, messages.WorkerFailed):
                 self._log_failure(name, message)
             if not isinstance(message, messages.Heartbeat | messages.StepStored):
@@ -295,8 +300,21 @@ class ActiveController:
                     await self._has_event.wait()
 
     async def _settle_write(self, kind: CallKind, write: RecordWrite) -> None:
+        job_id = write.record.job_id
+        if block_ids := self._list_new_block_ids(write):
+            await self._repeat_call(self.attachments.retain_blocks, job_id, block_ids)
         await self._threads.repeat_call(kind, self.metadata.write_record, self._term, write)
+        if write.record.is_deleted:
+            await self._repeat_call(self.attachments.release_blocks, job_id)
         self._handle_written(write)
+
+    def _list_new_block_ids(self, write: RecordWrite) -> list[str]:
+        """Return the job's blocks if `write` submits, updates or restores its specification."""
+        machine = self.coordinator.jobs.get(write.record.job_id)
+        if machine is not None and write.record.specification_id in write.blobs:
+            with machine.isolate_errors():
+                return list_block_ids(machine.job)
+        return []
 
     async def _write_batches_forever(self) -> None:
         queue = self._batched_writes
@@ -427,15 +445,20 @@ class ActiveController:
     async def _send_with_blocks(
         self, channels: list[Channel], message: messages.WriteBackup, block_ids: list[str]
     ) -> None:
-        max_bytes = MAX_MESSAGE_BYTES // 2
-        blocks = await self._repeat_call(self.attachments.read_blocks, block_ids, max_bytes)
+        read_block = self.block_mirror.read_block
+        blocks = {key: block for key in set(block_ids) if (block := await read_block(key))}
+        if sum(map(len, blocks.values())) > MAX_MESSAGE_BYTES // 2:
+            blocks = {}
         self._outbox.add_message(channels, replace(message, blocks=blocks))
 
     async def _delete_unused_blocks_forever(self) -> None:
         while True:
             await asyncio.sleep(BLOCK_DELETION_SECONDS)
+            if self.coordinator.restoration.is_awaiting_nodes:
+                continue
             with suppress(MetadataUnavailableError):  # A repetition would shorten the interval.
-                await asyncio.to_thread(self.attachments.delete_unused_blocks)
+                block_ids = await asyncio.to_thread(self.attachments.delete_unused_blocks)
+                self.block_mirror.delete_copies(block_ids)
 
     async def _compact_forever(self) -> None:
         while True:

@@ -195,7 +195,10 @@ class Coordinator:
             self.archive.audit.handle_inventories(name, message)
         elif isinstance(message, messages.Inventory) and message.generation == PROBE_GENERATION:
             self.restoration.handle_inventory(name, message)
-        elif not isinstance(message, messages.Join) and message.job_id in self.jobs:
+        elif (
+            not isinstance(message, messages.Join | messages.BlockRead)
+            and message.job_id in self.jobs
+        ):
             job = self.jobs[message.job_id]
             with job.isolate_errors():
                 job.handle_message(name, message)

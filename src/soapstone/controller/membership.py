@@ -41,6 +41,7 @@ class Member:
     links_due_at: float | None = None
     is_drained: bool = False
     has_pooled_links: bool = False
+    block_ids: set[str] = field(default_factory=set)
 
     @property
     def is_draining(self) -> bool:
@@ -127,7 +128,9 @@ class Membership:
         if now - self._last_join_at >= self._timeouts.settle_seconds:
             self._first_join_at = now
         self._last_join_at = now
-        self.members[join.node.name] = Member(join, now, now, set(join.job_ids))
+        self.members[join.node.name] = Member(
+            join, now, now, set(join.job_ids), block_ids=set(join.block_ids)
+        )
         self.members[join.node.name].is_drained = join.node.name in self.drained
         self.known[join.node.name] = join.node
         for node in unify_hosts(join, (member.join for member in self.members.values())):

@@ -118,6 +118,7 @@ class _Agent:
                 store_address=store_address,
                 job_ids=store.list_job_ids(),
                 registry=self._service.manifests.registry,
+                block_ids=tuple(self._service.manifests.block_ids),
                 cluster_id=self._cluster_file.identity.cluster_id,
                 has_other_secret=self._cluster_file.has_other_secret,
                 boot_id=host.boot_id,

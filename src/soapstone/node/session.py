@@ -50,7 +50,7 @@ class Session:
         """Raise OSError when the connection fails, and SoapstoneError at a permanent refusal."""
         join = self.join
         if self.cluster_file.refusal is not None:
-            join = replace(join, job_ids=(), registry=None, cluster_id=None)
+            join = replace(join, job_ids=(), block_ids=(), registry=None, cluster_id=None)
         self.channel.send(join)
         welcome = await self._receive_message(JOIN_TIMEOUT_SECONDS)
         if not isinstance(welcome, messages.Welcome):
@@ -107,6 +107,8 @@ class Session:
                 | messages.StoreManifest()
                 | messages.StoreRegistry()
             ):
+                self.service.submit_request(message, self.send_from_thread)
+            case messages.StoreBlock() | messages.ReadBlock() | messages.ReadDigest():
                 self.service.submit_request(message, self.send_from_thread)
             case messages.Fence():
                 self.supervisor.stop_job_worker(message.job_id, message.generation - 1)

@@ -54,7 +54,9 @@ def judge_metadata(health: MetadataHealth) -> list[Finding]:
     lost_title = "corrupt values were lost; jobs and accounts are restored from the nodes"
     awaited_title = "restored metadata is not served until these nodes join or are drained"
     unknown_title = "jobs that only the nodes know; submit them with their idempotency keys"
-    protected_title = "pins were lost, so stored steps stay unlisted until their job is deleted"
+    protected_title = (
+        "pins were lost, so stored steps stay unlisted until their holders have joined"
+    )
     protected = [f"{key} (steps {a} to {b})" for key, (a, b) in health.protected_steps.items()]
     findings = [
         *_report_corrupt_members("metadata", health.corrupt_members),

@@ -74,7 +74,7 @@ class Join(Message, frozen=True, kw_only=True):
 
     The directory belongs to the cluster `cluster_id`, and `has_other_secret` if it last joined with
     another secret. A node whose host is not named by the operator sends its kernel's `boot_id`.
-    `registry` is the content of the last `StoreRegistry`.
+    `registry` is the content of the last `StoreRegistry`, and `block_ids` lists the stored blocks.
     """
 
     versions: Versions
@@ -89,6 +89,7 @@ class Join(Message, frozen=True, kw_only=True):
     boot_id: str | None = None
     is_container: bool = False
     registry: bytes | None = None
+    block_ids: tuple[str, ...] = ()
 
 
 class Welcome(Message, frozen=True, kw_only=True):
@@ -245,6 +246,39 @@ class StoreRegistry(Message, frozen=True, kw_only=True):
     """Keep the controller's signed copy of the `registry` for the next `Join`."""
 
     registry: bytes
+
+
+class StoreBlock(Message, frozen=True, kw_only=True):
+    """Keep a block of an attachment, or delete it if `compressed` is None. There is no answer."""
+
+    block_id: str
+    compressed: bytes | None
+
+
+class ReadBlock(Message, frozen=True, kw_only=True):
+    """Answer with `BlockRead`."""
+
+    block_id: str
+
+
+class BlockRead(Message, frozen=True, kw_only=True):
+    """The unverified content of a `StoreBlock`, or None if it cannot be read."""
+
+    block_id: str
+    compressed: bytes | None
+
+
+class ReadDigest(JobMessage, frozen=True, kw_only=True):
+    """Answer with `DigestRead`, unless a chunk of `holding` has been lost."""
+
+    holding: Holding
+
+
+class DigestRead(JobMessage, frozen=True, kw_only=True):
+    """The sum of the digests that the store's indexes have for the chunks of `holding`."""
+
+    holding: Holding
+    partial_digest: str
 
 
 class PrepareCommit(JobMessage, frozen=True, kw_only=True):
@@ -521,6 +555,9 @@ ToAgent = (
     | MeasureLinks
     | Fence
     | PrepareCommit
+    | StoreBlock
+    | ReadBlock
+    | ReadDigest
     | Retain
     | ReadInventories
     | StoreManifest
@@ -540,6 +577,8 @@ ToController = (
     | Inventory
     | Inventories
     | CommitPrepared
+    | BlockRead
+    | DigestRead
     | CopyFinished
     | ChunksLost
     | ChunksFound

@@ -2,6 +2,7 @@
 
 ===============================  ==================================================
 `registry`                       the content of the last `StoreRegistry`
+`blocks/BLOCK_ID`                a compressed block of an attachment
 `jobs/ID/manifest`               the job's record, as of its last `StoreManifest`
 `jobs/ID/BLOB_ID.specification`  the specification that this record refers to
 ===============================  ==================================================
@@ -16,10 +17,17 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from soapstone.atomic_files import write_atomically
+from soapstone.atomic_files import create_directory, write_atomically
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.lineage import Lineage, get_version
-from soapstone.protocol.messages import Inventory, StoreManifest, StoreRegistry
+from soapstone.protocol.messages import (
+    BlockRead,
+    Inventory,
+    ReadBlock,
+    StoreBlock,
+    StoreManifest,
+    StoreRegistry,
+)
 from soapstone.protocol.record import JobRecord, Manifest
 from soapstone.storage.envelope import pack_envelope, unpack_envelope
 from soapstone.storage.errors import CorruptDataError, StoreError
@@ -31,13 +39,34 @@ logger = logging.getLogger(__name__)
 class ManifestFiles:
     """The files in the directory of `store`. Calls must not overlap each other or `apply_fence`.
 
-    Any thread may read `registry`.
+    Any thread may read `registry` and `block_ids`.
     """
 
     def __init__(self, store: ChunkStore) -> None:
         self._store = store
         self._directory = store.disk.directory
         self.registry = self._read_file(self._directory / "registry")
+        self._blocks_directory = self._directory / "blocks"
+        self.block_ids: frozenset[str] = frozenset()
+        with suppress(OSError):
+            self.block_ids = frozenset(p.name for p in self._blocks_directory.glob("[0-9a-f]" * 32))
+
+    def store_block(self, request: StoreBlock) -> None:
+        """Write or delete a block."""
+        path = self._blocks_directory / request.block_id
+        self.block_ids -= {request.block_id}
+        with self._store.disk.track_call(), suppress(OSError):
+            if request.compressed is None:
+                path.unlink()
+                return
+            create_directory(self._blocks_directory)
+            if self._write_file(path, request.compressed):
+                self.block_ids |= {request.block_id}
+
+    def read_block(self, request: ReadBlock) -> BlockRead:
+        """Return the answer to `request`."""
+        compressed = self._read_file(self._blocks_directory / request.block_id)
+        return BlockRead(block_id=request.block_id, compressed=compressed)
 
     def store_registry(self, request: StoreRegistry) -> None:
         """Replace the copy of the registry."""

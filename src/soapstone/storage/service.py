@@ -8,22 +8,27 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
+from soapstone.optimizer.state import sum_digests
 from soapstone.protocol.messages import (
     CopyChunks,
     CopyFinished,
     DeleteJob,
+    DigestRead,
     DiscardChunks,
     Fence,
     Inventories,
     PrepareCommit,
+    ReadBlock,
+    ReadDigest,
     ReadInventories,
     Retain,
+    StoreBlock,
     StoreManifest,
     StoreRegistry,
     ToController,
     WriteBackup,
 )
-from soapstone.protocol.ranges import build_ranges
+from soapstone.protocol.ranges import build_ranges, iterate_chunks
 from soapstone.spec.errors import SoapstoneError
 from soapstone.storage.discarding import discard_chunks
 from soapstone.storage.errors import CopySpaceError, DiskError
@@ -38,7 +43,17 @@ HEALTH_INTERVAL_SECONDS = 1.0
 MAX_CONCURRENT_COPIES = 4
 SCRUB_BYTES_PER_SECOND = 32 << 20
 
-OrderedRequest = Fence | PrepareCommit | Retain | DeleteJob | StoreManifest | StoreRegistry
+OrderedRequest = (
+    Fence
+    | PrepareCommit
+    | Retain
+    | DeleteJob
+    | StoreManifest
+    | StoreRegistry
+    | StoreBlock
+    | ReadBlock
+    | ReadDigest
+)
 Reply = Callable[[ToController], None]
 CopyFunction = Callable[[ChunkStore, CopyChunks, str, threading.Event], int]
 """Takes the store, the request, the cluster secret and an event that cancels it. Returns the bytes
@@ -168,12 +183,34 @@ class StoreService:
                     self.manifests.store_manifest(request)
                 elif isinstance(request, StoreRegistry):
                     self.manifests.store_registry(request)
+                elif isinstance(request, StoreBlock):
+                    self.manifests.store_block(request)
+                elif isinstance(request, ReadBlock):
+                    reply(self.manifests.read_block(request))
+                elif isinstance(request, ReadDigest):
+                    self._read_digest(request, reply)
                 elif isinstance(request, DeleteJob):
                     self.store.delete_job(request.job_id)
                 elif request is self._latest_retains[request.job_id]:  # Else it is superseded.
                     self.store.apply_retain(request)
             except Exception:
                 logger.exception("the store failed to apply %r", request)
+
+    def _read_digest(self, request: ReadDigest, reply: Reply) -> None:
+        job_id = request.job_id
+        holding = request.holding
+        numbers = iterate_chunks(holding.chunks)
+        chains = [self.store.find_chain(job_id, holding.key, number) for number in numbers]
+        if all(chains):
+            digest = sum_digests(chain[-1].entry.links[-1].digest for chain in chains)
+            reply(
+                DigestRead(
+                    job_id=job_id,
+                    generation=request.generation,
+                    holding=holding,
+                    partial_digest=digest,
+                )
+            )
 
     def _repeat_check(self, check: Callable[[], None]) -> None:
         while not self._is_closed.wait(HEALTH_INTERVAL_SECONDS):

@@ -25,11 +25,11 @@ async def write_block(active: ActiveController, request: web.Request) -> None:
             f"the body is not a zlib stream of at most {BLOCK_BYTES} bytes with hash {block_id!r}"
         )
     await check_metadata_space(active)
-    await asyncio.to_thread(active.attachments.write_block, block_id, compressed)
+    await active.block_mirror.write_block(block_id, compressed)
 
 
 async def read_block(active: ActiveController, request: web.Request) -> bytes | None:
-    return await asyncio.to_thread(active.attachments.read_block, request.match_info["block_id"])
+    return await active.block_mirror.read_block(request.match_info["block_id"])
 
 
 ATTACHMENT_ROUTES: tuple[tuple[str, str, Handler], ...] = (

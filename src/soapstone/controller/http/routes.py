@@ -23,9 +23,7 @@ from soapstone.protocol.encoding import decompress_broadcast
 from soapstone.protocol.file_lists import decode_specification, decode_submission
 from soapstone.protocol.identity import derive_job_id
 from soapstone.protocol.record import JobRecord
-from soapstone.spec.attachments import list_block_ids
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import Job
 from soapstone.spec.plan import Plan
 
 T = TypeVar("T")
@@ -101,15 +99,9 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
     active.coordinator.membership.may_start_workers = True
     if submission.origin is not None and submission.origin.job_id in active.coordinator.jobs:
         await active.confirm_changes(active.coordinator.jobs[submission.origin.job_id].writer)
-    await _retain_attachments(active, job_id, machine.job)
     await active.confirm_changes(machine.writer)
     await active.wait_until(lambda: status.is_served(machine))
     return await confirm_and_report(active, machine)
-
-
-async def _retain_attachments(active: ActiveController, job_id: str, job: Job) -> None:
-    if block_ids := list_block_ids(job):
-        await asyncio.to_thread(active.attachments.retain_blocks, job_id, block_ids)
 
 
 async def get_specification(active: ActiveController, request: web.Request) -> web.Response:
@@ -125,7 +117,6 @@ async def update_job(active: ActiveController, request: web.Request) -> web.Resp
         job_id = machine.record.job_id
         owner = active.coordinator.queue.registry.get_charged_user(machine.record.owner)
         sizing = await admit_job(active, specification, await authenticate_user(active, request))
-        await _retain_attachments(active, job_id, specification.job)
         machine = commands.find_job(active.coordinator, job_id)
         _check_precondition(request, machine.record)
         commands.check_limits(active.coordinator, job_id, specification.job, owner, sizing)
@@ -206,7 +197,6 @@ async def delete_job(active: ActiveController, request: web.Request) -> None:
         await asyncio.sleep(BACKUP_POLL_SECONDS)
         raise InProgressError(f"{error}; repeat the request") from None
     await active.confirm_changes(writer)
-    await asyncio.to_thread(active.attachments.release_blocks, job_id)
 
 
 async def pin_step(active: ActiveController, request: web.Request) -> api.PinnedState:

@@ -137,6 +137,8 @@ class JobMachine:
             case messages.CommitPrepared() if self._pending_commit is not None:
                 self._pending_commit.handle_answer(name, message)
                 self._handle_stored_step()
+            case messages.DigestRead():
+                self.replicas.unlisted_steps.handle_digest(message)
             case messages.CopyFinished():
                 self.replicas.handle_report(name, message)
                 self.backups.handle_copy_finished(message)
@@ -313,6 +315,8 @@ class JobMachine:
         self.replicas.fence_stores()
         self.apply_restart(adopt_prepared_step(self))
         self.replicas.advance(may_repair=self.run.is_running if self.run else is_overdue)
+        if self.replicas.is_verified and self.record.protected_steps is not None:
+            self.replicas.unlisted_steps.advance(self.job)
         if self.replicas.is_verified and (find_backup_pin(self.record.pins) or self.backups.error):
             self.backups.advance(self.job, self.replicas.survey)
 

@@ -36,7 +36,7 @@ class AttachmentStore:
         """Return those of `block_ids` that are not stored."""
         with self._lock:
             self._recent_ids.update(block_ids)
-        return sorted(set(block_ids) - self._list_blocks())
+        return sorted(set(block_ids) - self.list_blocks())
 
     def write_block(self, block_id: str, compressed: bytes) -> None:
         """Store a block whose hash the caller has verified."""
@@ -49,11 +49,6 @@ class AttachmentStore:
         """Return a compressed block, or None."""
         return self._metadata.store.read_value(_BLOCKS + block_id)
 
-    def read_blocks(self, block_ids: Sequence[str], max_bytes: int) -> dict[str, bytes]:
-        """Return the stored ones of `block_ids`, or none if they exceed `max_bytes` in all."""
-        blocks = {key: block for key in set(block_ids) if (block := self.read_block(key))}
-        return blocks if sum(map(len, blocks.values())) <= max_bytes else {}
-
     def retain_blocks(self, job_id: str, block_ids: Sequence[str]) -> None:
         """Keep `block_ids` until `release_blocks` is called for `job_id`."""
         if value := bytes.fromhex("".join(block_ids)):
@@ -65,23 +60,26 @@ class AttachmentStore:
         """End the use of blocks by the deleted job `job_id`."""
         self._metadata.apply_in_term(self._term, {}, (f"{_JOBS}{job_id}/",))
 
-    def delete_unused_blocks(self) -> None:
-        """Delete the blocks that no job uses, and that no client has named since the last call."""
+    def delete_unused_blocks(self) -> set[str]:
+        """Delete and return the blocks that no job uses, and that were not named recently."""
         with self._lock:
             recent_ids = self._recent_ids
             self._recent_ids = set()
-        unused_ids = self._list_blocks() - recent_ids
+        unused_ids = self.list_blocks() - recent_ids
         for _, value in self._metadata.scan_prefix(_JOBS, PAGE_SIZE):
             unused_ids.difference_update(value.hex(" ", _ID_BYTES).split())
             if not unused_ids:
-                return
+                break
         for block_id in unused_ids:
             with self._lock:
                 if block_id not in self._recent_ids:
                     keys = (_BLOCKS + block_id, _INDEX + block_id)
                     self._metadata.apply_in_term(self._term, {}, keys)
+        with self._lock:
+            return unused_ids - self._recent_ids
 
-    def _list_blocks(self) -> set[str]:
+    def list_blocks(self) -> set[str]:
+        """Return the ids of all stored blocks."""
         return {
             key.removeprefix(_INDEX) for key, _ in self._metadata.scan_prefix(_INDEX, PAGE_SIZE)
         }

@@ -12,6 +12,7 @@ from soapstone.controller.restore.manifests import (
     locate_checkpoint,
     merge_manifest,
 )
+from soapstone.controller.restore.unlisted_steps import UnlistedSteps
 from soapstone.protocol.checkpoint import Checkpoint
 from soapstone.protocol.messages import (
     ChunksDiscarded,
@@ -63,6 +64,7 @@ class Replicas:
         self.survey = Survey(self._context, self._context.writer.desired.generation)
         self.repair = Repair(self._context, self.survey, self._count_reserved_bytes)
         self.trimming = Trimming(self._context, self.survey)
+        self.unlisted_steps = UnlistedSteps(self._context, self.survey)
         self.manifests = ManifestPublisher(self._context)
         self._retain: Retain | None = None
         self._informed: set[str] = set()

@@ -113,6 +113,10 @@ class Survey:
         lost = subtract_ranges(self._holdings[holding.key].get(name, ()), holding.chunks)
         self.remove_holding(name, Holding(holding.key, lost))
 
+    def list_keys(self) -> list[StateKey]:
+        """Return the states of which any chunk is stored, in order."""
+        return sorted(key for key, holdings in self._holdings.items() if any(holdings.values()))
+
     def list_holdings(self, step: int) -> dict[StateKey, dict[str, ChunkRanges]]:
         """Return the chunks on each node of every stored state of `step`."""
         return {
