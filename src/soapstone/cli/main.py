@@ -76,6 +76,7 @@ COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
 for panel, functions in COMMANDS.items():
     for name, function in functions.items():
         app.command(name, rich_help_panel=panel)(refuse_urls(function))
+app.command("etcd-member", hidden=True)(operations.run_etcd_member)
 app.add_typer(operators.user_app, name="user", rich_help_panel="Running a cluster")
 app.add_typer(operators.reservation_app, name="reservation", rich_help_panel="Running a cluster")
 

@@ -1,5 +1,6 @@
 """Commands that set up a real cluster and check it: `init` and `doctor`."""
 
+import os
 from pathlib import Path
 from typing import Annotated
 
@@ -64,6 +65,31 @@ def run_init(
         print(f"copy {output}/controller-{address}/* to {config_directory} on {address}")
     print(f"copy {output}/node/* to {config_directory} on every node")
     print(f"enable the units there, then run: . {output}/operator.sh && soapstone doctor")
+
+
+def run_etcd_member(
+    executable: Path,
+    etcd: Annotated[str, typer.Option(metavar="URLS", help="Every member of etcd.")],
+    peer_port: Annotated[int, typer.Option(help="The port between the members.")],
+    url: Annotated[str, typer.Option(envvar="ETCD_LISTEN_CLIENT_URLS", help="This member.")],
+    directory: Annotated[Path, typer.Option(envvar="ETCD_DATA_DIR", help="This member's data.")],
+    ca_file: Annotated[Path, _build_etcd_file_option("ETCD_TRUSTED_CA_FILE", "The authority.")],
+    certificate_file: Annotated[Path, _build_etcd_file_option("ETCD_CERT_FILE", "A certificate.")],
+    key_file: Annotated[Path, _build_etcd_file_option("ETCD_KEY_FILE", "Its private key.")],
+) -> None:
+    """Become the etcd at EXECUTABLE once that is safe. The units of `init` run this command."""
+    from soapstone.local.etcd_gate import wait_for_start
+    from soapstone.local.roles import configure_logging
+
+    configure_logging()
+    etcd_options = EtcdOptions(
+        endpoints=tuple(etcd.split(",")),
+        ca_file=ca_file,
+        certificate_file=certificate_file,
+        key_file=key_file,
+    )
+    wait_for_start(etcd_options, url, peer_port, directory)
+    os.execv(executable, [str(executable)])
 
 
 def run_doctor(

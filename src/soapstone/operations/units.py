@@ -58,7 +58,11 @@ def build_etcd_files(site: Site, address: str) -> dict[str, str]:
         "# A member that has lost its disk must not vote under its old identity.\n"
         f"ExecStartPre=test -d {site.state_directory}/etcd/member\n"
     )
-    return _build_service(site, "etcd", [str(site.etcd_executable)], variables, guard)
+    command = [
+        f"{site.executable} etcd-member {site.etcd_executable}",
+        f"--etcd {site.list_urls(site.etcd_port)} --peer-port {site.etcd_peer_port}",
+    ]
+    return _build_service(site, "etcd", command, variables, guard)
 
 
 def build_controller_files(site: Site, address: str) -> dict[str, str]:
