@@ -141,7 +141,8 @@ def test_an_incompatible_node_is_refused_and_a_silent_one_is_disconnected(tmp_pa
         )
         reply = await channel.receive()
         with pytest.raises(ConnectionError):
-            await channel.receive()
+            while True:
+                assert isinstance(await channel.receive(), messages.StoreRegistry)
         channel.close()
         return reply
 
