@@ -14,6 +14,7 @@ from soapstone.controller.archive.requests import ArchiveRequest, RestoredJobs
 from soapstone.controller.archive.takeover import add_stored_jobs
 from soapstone.controller.backup_reader import BackupReader
 from soapstone.controller.coordinator import Coordinator
+from soapstone.controller.entry_reader import EntryReader
 from soapstone.controller.environment import (
     HistoryRequest,
     PlanFailure,
@@ -130,6 +131,7 @@ class ActiveController:
     def add_jobs(self, jobs: list[tuple[JobRecord, dict[str, bytes]]]) -> None:
         """Take over the stored `jobs` and the archive. Call this in a thread, before `run`."""
         store = self._archive_store = ArchiveStore(self.metadata, self._term)
+        self.entry_reader = EntryReader(self.coordinator.archive, store)
         add_stored_jobs(self.coordinator, jobs, store.totals, store.execute_request)
         if (cause := read_rollback(self.metadata.store)) is not None:
             self.coordinator.restoration.await_nodes(cause)

@@ -8,6 +8,7 @@ import resource
 import signal
 import socket
 import ssl
+import sys
 import threading
 import uuid
 from collections.abc import Iterator
@@ -31,12 +32,19 @@ from soapstone.spec.errors import InputError
 from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.channel import serve_channels
 
+# At Python's 700, a decision's temporary objects survive long enough to cause full collections.
+GC_ALLOCATION_THRESHOLD = 20_000
+# A metadata call takes the GIL dozens of times, and by default waits up to 5 ms for each.
+GIL_SWITCH_SECONDS = 0.0005
+
 
 def run_controller(options: ControllerOptions) -> None:
     """Run a controller until SIGTERM or SIGINT."""
     _, max_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_files, max_files))
     gc.freeze()  # A full collection blocks the event loop, and would traverse every module.
+    gc.set_threshold(GC_ALLOCATION_THRESHOLD)
+    sys.setswitchinterval(GIL_SWITCH_SECONDS)
     asyncio.run(_serve_until_signal(options))
 
 

@@ -102,6 +102,11 @@ class Archiver:
         self._send_next_read()
         return False
 
+    def is_unread(self, job_id: str) -> bool:
+        """Return whether `job_id` may have an entry that the index has not reached yet."""
+        is_known = self.index.is_complete or job_id in self.index.entries
+        return not is_known and bool(_JOB_ID.fullmatch(job_id)) and self._may_be_archived(job_id)
+
     def handle_changed_copies(self, job_id: str) -> None:
         """Schedule a survey of `job_id`, of which a node has lost or found chunks."""
         if self._may_be_archived(job_id):

@@ -46,6 +46,7 @@ async def find_listed_job(active: ActiveController, job_id: str) -> ListedJob:
             raise UnknownJobError(f"there is no job with the id {job_id!r}")
         return None if job is None else [job]
 
+    await active.entry_reader.read_entry(job_id)
     return (await select_served_jobs(active, select_job))[0]
 
 

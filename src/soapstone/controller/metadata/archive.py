@@ -89,6 +89,16 @@ class ArchiveStore:
             self._transactions.popleft()
         return self._result
 
+    def read_entries(self, job_ids: list[str]) -> list[ArchiveEntry]:
+        """Return the entries of those of `job_ids` that are archived. Any thread may call this."""
+        keys = list(map(_get_entry_key, self._read_records(job_ids)))
+        values = self._store.read_prefixes(keys) if keys else []
+        return [decompress_value(value, ArchiveEntry) for _, value in values]
+
+    def _read_records(self, job_ids: list[str]) -> list[JobRecord]:
+        values = self._store.read_prefixes([get_archived_key(job_id) for job_id in job_ids])
+        return [decompress_value(value, JobRecord) for _, value in values]
+
     def _read_index(self, after: str) -> IndexPage:
         page = self._store.read_range(INDEX_PREFIX, _get_index_key(after), INDEX_PAGE_SIZE)
         entries = [decompress_value(value, ArchiveEntry) for _, value in page]
@@ -104,11 +114,10 @@ class ArchiveStore:
         return totals
 
     def _plan_restore(self, job_ids: list[str]) -> RestoredJobs:
-        values = self._store.read_prefixes([get_archived_key(job_id) for job_id in job_ids])
-        records = [decompress_value(value, JobRecord) for _, value in values]
+        records = self._read_records(job_ids)
         if not records:
             return RestoredJobs([], self.totals)
-        keys = [_get_index_key(format_sort_key(r.submitted_at, r.job_id)) for r in records]
+        keys = list(map(_get_entry_key, records))
         entries = dict(self._store.read_prefixes(keys))
         jobs = list(zip(records, read_blobs(self._store, records), strict=True))
         if len(entries) < len(keys):  # A corrupt entry reads as absent, but is in the totals.
@@ -148,6 +157,10 @@ class ArchiveStore:
 
 def _get_index_key(sort_key: str) -> str:
     return f"{INDEX_PREFIX}{sort_key}/"
+
+
+def _get_entry_key(record: JobRecord) -> str:
+    return _get_index_key(format_sort_key(record.submitted_at, record.job_id))
 
 
 def _build_inward_move(record: JobRecord, entry: ArchiveEntry) -> _Move:
