@@ -19,8 +19,9 @@ from soapstone.client import Client
 from soapstone.jobs.resolve import resolve_job
 from soapstone.protocol.registry import Reservation
 from soapstone.spec.job import Job, Resources
-from tests.support.commands import wait_until, write_job_file
-from tests.support.jobs import compute_reference_digests, generate_tokens
+from tests.support.commands import wait_until
+from tests.support.ended_jobs import write_corpus
+from tests.support.jobs import compute_reference_digests
 
 PAGE_PATHS = ("jobs?only_ended=true&limit=101", "summary", "queue", "nodes")
 PAGE_REFRESH_SECONDS = 3.0
@@ -99,12 +100,7 @@ def measure_failover(cluster: AgedCluster, job_id: str) -> None:
 
 def measure_submissions(cluster: AgedCluster, clients: list[Client], file_count: int) -> None:
     """Let all `clients` submit a corpus of `file_count` files at once, while one polls a status."""
-    directory = cluster.directory / f"data/corpus{file_count}"
-    job_path = write_job_file(directory, data={"paths": ["shards/*.bin"]})
-    (directory / "shards").mkdir()
-    tokens = generate_tokens(64 + file_count, cluster.job.data.vocabulary_size, seed=1)
-    for index in range(file_count):
-        tokens[index : index + 64].astype("uint16").tofile(directory / f"shards/{index:06}.bin")
+    job_path = write_corpus(cluster.directory / f"data/corpus{file_count}", file_count)
     job = replace(resolve_job(job_path, ()), resources=Resources(len(NODE_NAMES)))
     latencies = []
     with ThreadPoolExecutor(len(clients)) as executor:
@@ -169,13 +165,12 @@ def main() -> None:
         if options.node_loss:
             measure_repair(cluster)
         rows = cluster.client.get_history(job_id)
-        cluster.client.cancel_job(job_id)
         logs = [path.read_text() for path in directory.glob("controller*.log")]
         assert not any("Traceback" in log for log in logs)
         print(f"terms: {sum(log.count('is active in term') for log in logs)}")
-        checked_job = replace(build_small_job(cluster), last_step=len(rows))
-        assert [row.digest for row in rows] == compute_reference_digests(checked_job)
-        print(f"the small job's {len(rows):,} steps equal the reference's")
+    checked_job = replace(build_small_job(cluster), last_step=len(rows))
+    assert [row.digest for row in rows] == compute_reference_digests(checked_job)
+    print(f"the small job's {len(rows):,} steps equal the reference's")
 
 
 if __name__ == "__main__":

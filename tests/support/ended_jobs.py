@@ -16,10 +16,13 @@ from soapstone.protocol.identity import derive_job_id, hash_bytes
 from soapstone.protocol.messages import Fence, Retain
 from soapstone.protocol.record import JobRecord, Sizing, StoredCheckpoint
 from soapstone.spec.fingerprint import compute_job_fingerprint
-from soapstone.storage.writer import StateWriter
+from soapstone.storage.chain import Link
+from soapstone.storage.segment import ChunkEntry
 from tests.support import stores
+from tests.support.commands import write_job_file
 from tests.support.etcd import call_until_available
 from tests.support.history import generate_row
+from tests.support.jobs import TINY_CONFIGS, generate_tokens
 
 ELEMENT_COUNT = 16
 
@@ -47,8 +50,8 @@ def write_finished_jobs(store, node_directories, job, job_count, users=("operato
         served = [stack.enter_context(closing(stores.ServedStore(d))) for d in node_directories]
         for index, job_id in enumerate(job_ids):
             holders = [served[(index + offset) % len(served)] for offset in (0, 1) if served]
-            if holders:
-                _write_state(holders, job_id, checkpoint, states)
+            for holder in holders:
+                _write_state(holder.store, job_id, checkpoint, b"".join(states[0]))
             names = tuple(sorted(holder.name for holder in holders))
             placement = compress_value((Shard(((0, 1),), names),))
             record = JobRecord(
@@ -74,11 +77,20 @@ def write_finished_jobs(store, node_directories, job, job_count, users=("operato
     return job_ids
 
 
-def _write_state(holders, job_id, checkpoint, states):
-    for holder in holders:
-        holder.store.apply_fence(Fence(job_id=job_id, generation=1))
-    addresses = {holder.name: holder.address for holder in holders}
-    with closing(StateWriter(job_id, states, addresses, stores.SECRET, 120, None)) as writer:
-        writer.write_state(checkpoint.key, {}, ())
-    for holder in holders:
-        holder.store.apply_retain(Retain(job_id=job_id, generation=1, confirmed=checkpoint))
+def write_corpus(directory, file_count):
+    """Write a tiny job with `file_count` token files, and return the path of its job file."""
+    job_path = write_job_file(directory, data={"paths": ["shards/*.bin"]})
+    (directory / "shards").mkdir()
+    tokens = generate_tokens(64 + file_count, TINY_CONFIGS["llama"]["vocab_size"], seed=1)
+    for index in range(file_count):
+        tokens[index : index + 64].astype("uint16").tofile(directory / f"shards/{index:06}.bin")
+    return job_path
+
+
+def _write_state(store, job_id, checkpoint, data):
+    store.apply_fence(Fence(job_id=job_id, generation=1))
+    with store.write_segment(job_id, 1, checkpoint.key) as writer:
+        writer.append_data(data)
+        entry = ChunkEntry(0, 0, (Link(len(data), checkpoint.row.digest),))
+        writer.finish(job_id, checkpoint.key, [entry])
+    store.apply_retain(Retain(job_id=job_id, generation=1, confirmed=checkpoint))
