@@ -28,7 +28,8 @@ def test_wrong_result_names_the_kernel(monkeypatch):
 @pytest.mark.skipif(platform.machine() != "x86_64", reason="AVX2 needs an x86-64 CPU")
 def test_avx2_kernels_give_the_known_answers():
     output = run_python(
-        "from soapstone.kernels import loading, self_test\n"
+        "from soapstone.kernels import self_test\n"
+        "from soapstone.kernels.jit import loading\n"
         "from soapstone.kernels.simd import tile\n"
         "loading.load_kernels()\n"
         "self_test.verify_kernels()\n"
