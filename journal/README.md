@@ -63,6 +63,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [token-files](token-files.md) | Reading token files in place: fingerprints, documents and sample order |
 | [token-file-checks](token-file-checks.md) | Edits that keep the modification time, and globs that match more than tokens |
 | [sample-schedule](sample-schedule.md) | A sample order that survives new seeds and files, and weighted interleaving |
+| [named-sources](named-sources.md) | Sources and phases in the job file: their files, resumes and plans |
 | [memory](memory.md) | Why the memory prediction was exceeded, RSS over long runs, and the reference's memory |
 | [precision](precision.md) | The validation loss in bfloat16 against float32 |
 | [command-timings](command-timings.md) | The slowest commands on large inputs, and files as users save them |

@@ -32,6 +32,7 @@ from soapstone.spec.errors import DataChangedError, InputError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Phase
+from soapstone.spec.step_sizes import apply_planned_size
 from soapstone.spec.units import format_bytes
 
 MICRO_BATCH_TOKENS = 4096
@@ -209,7 +210,8 @@ def estimate_memory_bytes(job: Job, graph: Graph, max_rows: int, thread_count: i
 def choose_max_rows(job: Job, graph: Graph, thread_count: int, memory_bytes: int | None) -> int:
     """Return the tokens of a micro-batch: up to MICRO_BATCH_TOKENS, as `memory_bytes` allows."""
     longest = max(job.data.max_sample_tokens, (job.validation or job.data).max_sample_tokens)
-    max_rows = max(longest, min(MICRO_BATCH_TOKENS, longest * job.global_batch_size))
+    batch_size = apply_planned_size(job).global_batch_size
+    max_rows = max(longest, min(MICRO_BATCH_TOKENS, longest * batch_size))
     while memory_bytes is not None:
         needed_bytes = estimate_memory_bytes(job, graph, max_rows, thread_count)
         if needed_bytes <= memory_bytes:
@@ -286,9 +288,9 @@ class ReferenceTrainer:
             if adamw.update_chunk(self.states[number], self.gradients[number], update, chunk):
                 raise build_update_error(self._job, metrics, chunk.parameter)
 
-    def compute_validation_totals(self, step: int, scale: StepScale) -> StepTotals:
-        """Return the totals of all validation samples."""
-        batches = self._schedule.iterate_validation_batches()
+    def compute_validation_totals(self, step: int, scale: StepScale, part_index: int) -> StepTotals:
+        """Return the totals of one part of `Job.validation`."""
+        batches = self._schedule.iterate_validation_batches(part_index)
         return self._run_batches(step, scale, batches, training=False)
 
     def compute_digest(self, step: int) -> str:

@@ -20,6 +20,7 @@ MACHINE_INDEPENDENT_KEYS = (
     "step",
     "loss",
     "validation_loss",
+    "validation_losses",
     "gradient_norm",
     "learning_rate",
     "target_tokens",

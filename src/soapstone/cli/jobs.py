@@ -42,6 +42,7 @@ def run_submit(
     from soapstone.jobs.backup import Backup
     from soapstone.jobs.resolve import resolve_job
     from soapstone.jobs.resume_report import describe_resume
+    from soapstone.jobs.source_usage import describe_source_usage
 
     if output is not None and not wait:
         raise InputError(f"--output {output} requires --wait; `logs --output` writes files later")
@@ -77,6 +78,7 @@ def run_submit(
             )
             if source is not None:
                 print(describe_resume(job, source.job), file=sys.stderr)
+        print(describe_source_usage(job), end="", file=sys.stderr)
         print(job_id, flush=True)
         if idempotency_key is not None:  # The job may exist, and have been updated.
             stored = client.get_specification(job_id)

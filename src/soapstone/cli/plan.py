@@ -56,6 +56,7 @@ def run_plan(
 
     from soapstone.controller.dashboard.picture import draw_plan
     from soapstone.jobs.resolve import resolve_job
+    from soapstone.jobs.source_usage import describe_source_usage, list_source_usage
     from soapstone.local.machine import divide_machine
     from soapstone.outputs.protection import check_text_outputs
     from soapstone.planner.memory.fit import select_allowed_nodes
@@ -105,7 +106,9 @@ def run_plan(
         options.write_output("--picture", picture, draw_plan(simulated.plan))
     explanation = explain_plan(simulated)
     if as_json:
-        options.print_json({**asdict(explanation), "predicted": simulated.plan.predicted})
+        extras = {"predicted": simulated.plan.predicted, "sources": list_source_usage(job)}
+        options.print_json(asdict(explanation) | extras)
     else:
         width = None if sys.stdout.isatty() else REDIRECTED_WIDTH
         Console(width=width).print(render_explanation(explanation))
+        print(describe_source_usage(job), end="")

@@ -153,8 +153,8 @@ def _print_jobs(statuses: Iterable[JobStatus]) -> None:
 
 def _format_job(status: JobStatus) -> Sequence[str]:
     eta = ""
-    if status.state == "running" and status.latest is not None:
-        eta = format_seconds(round((status.last_step - status.step) * status.latest.step_seconds))
+    if status.remaining_seconds is not None:
+        eta = format_seconds(round(status.remaining_seconds))
     return (
         status.job_id,
         status.name,

@@ -18,6 +18,7 @@ from soapstone.jobs.backup import Backup, read_backup
 from soapstone.jobs.compare import format_changes, list_changes
 from soapstone.jobs.resolve import resolve_job
 from soapstone.jobs.resume_report import describe_remaining_steps, describe_resume
+from soapstone.jobs.source_usage import describe_source_usage
 from soapstone.local.launcher import EmbeddedCluster
 from soapstone.local.machine import MachineShares
 from soapstone.outputs.directory import OutputDirectory
@@ -94,6 +95,7 @@ class Training:
             self._check_output(job)
             self._check_fit(job)
             stack.enter_context(self.directory)
+            print(describe_source_usage(job), end="", flush=True)
             if origin is None:
                 return job
             print(describe_resume(job, origin.job), flush=True)

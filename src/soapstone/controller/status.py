@@ -11,6 +11,7 @@ from soapstone.controller.replication.retention import find_backup_pin
 from soapstone.protocol import api
 from soapstone.protocol.record import FINAL_STATES, JobRecord
 from soapstone.protocol.registry import Quarantine
+from soapstone.spec.step_sizes import compute_remaining_ratio
 
 if TYPE_CHECKING:
     from soapstone.controller.coordinator import Coordinator
@@ -40,8 +41,12 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     backup_pin = find_backup_pin(record.pins)
     previous = record.recomputation.previous if record.recomputation else None
     priority = 0
+    remaining_seconds = None
     with machine.isolate_errors():
         priority = machine.job.resources.priority
+        if row is not None and (previous or record).state == "running":
+            mean_seconds = row.step_seconds * compute_remaining_ratio(machine.job, record.step)
+            remaining_seconds = (record.last_step - record.step) * mean_seconds
     return api.JobStatus(
         job_id=record.job_id,
         name=record.name,
@@ -61,6 +66,7 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         tokens_per_second=row.metrics.target_tokens / row.step_seconds
         if row and has_rate
         else None,
+        remaining_seconds=remaining_seconds,
         plan_id=record.plan_id,
         nodes=run.outline.nodes if run else (),
         pending_backup_step=backup_pin.stored.step if backup_pin else None,

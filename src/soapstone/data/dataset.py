@@ -1,12 +1,15 @@
 """Freeze a job's token files at submission: list, validate and fingerprint them."""
 
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
+from contextlib import AbstractContextManager, nullcontext
 from functools import partial
-from typing import Literal
+from itertools import islice
+from statistics import fmean
+from typing import NamedTuple
 
-import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from soapstone.data.block_checksums import choose_block_bytes
 from soapstone.data.documents import DocumentSummary, summarize_documents
@@ -22,8 +25,8 @@ from soapstone.data.formats import TOKEN_DTYPES, freeze_token_file
 from soapstone.data.parallel import map_files
 from soapstone.data.selection import format_urls
 from soapstone.data.token_source import TokenSource
-from soapstone.spec.errors import InputError, warn_user
-from soapstone.spec.job import Dataset, TokenFile
+from soapstone.spec.errors import InputError, prefix_errors, warn_user
+from soapstone.spec.job import Dataset, DatasetPart, Packing, TokenFile
 
 FULL_SCAN_BYTES = 1 << 28
 """A corpus up to this size has every byte fingerprinted, and every id checked, at submission."""
@@ -38,11 +41,25 @@ _USUAL_SEGMENT_COUNT = 1 << 13
 _MAX_SEGMENT_COUNT = 1 << 16
 
 
+class SourceFiles(NamedTuple):
+    """The files of one source, and how to read them. `data.paths` has an empty `name`."""
+
+    name: str
+    urls: Sequence[str]
+    dtype: str | None
+    packing: Packing
+    eos_token_id: int | None
+
+    def name_errors(self) -> AbstractContextManager[None]:
+        """Return a context that starts the message of any InputError with the source's name."""
+        return prefix_errors(f"source {self.name!r}") if self.name else nullcontext()
+
+
 def freeze_dataset(
     urls: Sequence[str],
     dtype: str | None,
     sequence_length: int,
-    packing: Literal["concatenate", "document"],
+    packing: Packing,
     eos_token_id: int | None,
     vocabulary_size: int,
     full_hash: bool = False,
@@ -53,12 +70,27 @@ def freeze_dataset(
     With `full_hash`, every byte is hashed whatever the size of the corpus. With `checks_content`,
     files that are known not to hold tokens are refused.
     """
-    if dtype is not None and dtype not in TOKEN_DTYPES:
-        raise InputError(f"data.dtype = {dtype!r} is not one of {', '.join(TOKEN_DTYPES)}")
-    if eos_token_id is not None and not 0 <= eos_token_id < vocabulary_size:
-        raise InputError(
-            f"data.eos_token_id = {eos_token_id} is outside vocab_size = {vocabulary_size}"
-        )
+    sources = [SourceFiles("", urls, dtype, packing, eos_token_id)]
+    dataset = freeze_sources(sources, sequence_length, vocabulary_size, full_hash, checks_content)
+    return dataset.apply_layout(dataset.parts[0])
+
+
+def freeze_sources(
+    sources: Sequence[SourceFiles],
+    sequence_length: int,
+    vocabulary_size: int,
+    full_hash: bool = False,
+    checks_content: bool = True,
+) -> Dataset:
+    """Return the dataset with one part for each of `sources`, as `freeze_dataset` checks them.
+
+    The size of all sources together decides how much is read, and how much the job stores.
+    """
+    for source in sources:
+        with source.name_errors():
+            _check_settings(source, vocabulary_size)
+    urls = [url for source in sources for url in source.urls]
+    file_sources = [source._replace(urls=[url]) for source in sources for url in source.urls]
     start_time_ns = time.time_ns()
     with refuse_unreadable_files():
         total_bytes = sum(status.size_bytes for status in map_files(read_status, urls, urls, 0))
@@ -66,41 +98,95 @@ def freeze_dataset(
         check = Check.FULL if is_small else choose_check(total_bytes, full_hash)
         freeze_part = partial(freeze_file, check=check, block_bytes=choose_block_bytes(total_bytes))
         describe = partial(
-            freeze_token_file, dtype=dtype, freeze_file=freeze_part, checks_content=checks_content
+            freeze_token_file, freeze_file=freeze_part, checks_content=checks_content
         )
-        freeze = partial(_freeze_checked_file, describe, vocabulary_size, check)
-        files = map_files(freeze, urls, urls, total_bytes if check is Check.VERSION_OR_HASH else 0)
-        token_count = sum(file.token_count for file in files)
-        dataset = Dataset(
-            files=tuple(files),
-            sequence_length=sequence_length,
-            packing=packing,
-            eos_token_id=eos_token_id,
-            vocabulary_size=vocabulary_size,
-            sample_count=max(token_count - 1, 0) // sequence_length,
-            max_sample_tokens=sequence_length,
-            mean_sample_tokens=float(sequence_length),
-            checked_at_ns=get_check_time((file.file for file in files), start_time_ns),
-        )
-        if packing == "document":
-            dataset = _divide_documents(dataset, token_count)
-    if not dataset.sample_count:
+
+        def freeze_source_file(source: SourceFiles) -> TokenFile:
+            with source.name_errors():
+                token_file = describe(source.urls[0], source.dtype)
+                _check_tokens(token_file, vocabulary_size, check)
+            return token_file
+
+        read_bytes = total_bytes if check is Check.VERSION_OR_HASH else 0
+        files = map_files(freeze_source_file, file_sources, urls, read_bytes)
+        checked_at_ns = get_check_time((file.file for file in files), start_time_ns)
+        pairs = zip(file_sources, files, strict=True)
+        packed_files = [pair for pair in pairs if pair[0].packing == "document"]
+        summaries = iter(_summarize_files(packed_files, sequence_length, vocabulary_size))
+    parts: list[DatasetPart] = []
+    for source in sources:
+        start = parts[-1].stop_file if parts else 0
+        own_files = files[start : start + len(source.urls)]
+        own_summaries = list(islice(summaries, len(own_files) * (source.packing == "document")))
+        for index, summary in enumerate(own_summaries, start):
+            files[index] = replace(files[index], segments=summary.segments)
+        with source.name_errors():
+            parts.append(_build_part(source, start, own_files, own_summaries, sequence_length))
+    sample_counts = [part.sample_count for part in parts]
+    max_sample_tokens = max(part.max_sample_tokens for part in parts)
+    mean_sample_tokens = fmean([part.mean_sample_tokens for part in parts], sample_counts)
+    return Dataset(
+        files=tuple(files),
+        sequence_length=sequence_length,
+        packing="document" if packed_files else "concatenate",
+        eos_token_id=None,
+        vocabulary_size=vocabulary_size,
+        sample_count=sum(sample_counts),
+        max_sample_tokens=max_sample_tokens,
+        mean_sample_tokens=min(mean_sample_tokens, float(max_sample_tokens)),
+        checked_at_ns=checked_at_ns,
+        parts=tuple(parts),
+    )
+
+
+def _check_settings(source: SourceFiles, vocabulary_size: int) -> None:
+    if source.dtype is not None and source.dtype not in TOKEN_DTYPES:
+        raise InputError(f"data.dtype = {source.dtype!r} is not one of {', '.join(TOKEN_DTYPES)}")
+    if source.eos_token_id is not None and not 0 <= source.eos_token_id < vocabulary_size:
         raise InputError(
-            f"the {token_count} tokens of {format_urls(urls)} give no sample with "
-            f"sequence_length = {sequence_length} and packing = {packing!r}"
+            f"data.eos_token_id = {source.eos_token_id} is outside vocab_size = {vocabulary_size}"
         )
+
+
+def _build_part(
+    source: SourceFiles,
+    start_file: int,
+    files: list[TokenFile],
+    summaries: list[DocumentSummary],
+    sequence_length: int,
+) -> DatasetPart:
+    """Count the samples of `files`, which with document packing have `summaries`."""
+    token_count = sum(file.token_count for file in files)
+    sample_count = max(token_count - 1, 0) // sequence_length
+    input_count = sample_count * sequence_length
+    if source.packing == "document":
+        sample_count = sum(s.sample_count for summary in summaries for s in summary.segments)
+        input_count = sum(summary.input_count for summary in summaries)
+    if not sample_count:
+        raise InputError(
+            f"the {token_count} tokens of {format_urls(source.urls)} give no sample with "
+            f"sequence_length = {sequence_length} and packing = {source.packing!r}"
+        )
+    dtype = source.dtype
     if dtype and (others := [f"{f.file.url} ({f.dtype})" for f in files if f.dtype != dtype]):
         warn_user(
             f'data.dtype = "{dtype}": a header or index overrides it in {format_urls(others)}'
         )
-    return dataset
+    return DatasetPart(
+        name=source.name,
+        start_file=start_file,
+        stop_file=start_file + len(files),
+        packing=source.packing,
+        eos_token_id=source.eos_token_id,
+        sample_count=sample_count,
+        max_sample_tokens=max((s.max_sample_tokens for s in summaries), default=sequence_length),
+        mean_sample_tokens=input_count / sample_count,
+    )
 
 
-def _freeze_checked_file(
-    describe_file: Callable[[str], TokenFile], vocabulary_size: int, check: Check, url: str
-) -> TokenFile:
-    """Freeze one file, and check all its ids (`Check.FULL`) or the first ones."""
-    token_file = describe_file(url)
+def _check_tokens(token_file: TokenFile, vocabulary_size: int, check: Check) -> None:
+    """Check all ids of `token_file` (`Check.FULL`), or the first ones."""
+    url = token_file.file.url
     _check_dtype(token_file, vocabulary_size)
     if is_http_url(url) and (size_bytes := token_file.file.size_bytes):
         read_range(url, size_bytes - 1, size_bytes)  # It fails if the server ignores ranges.
@@ -111,7 +197,6 @@ def _freeze_checked_file(
     else:
         stop = min(token_file.header_bytes + _PROBE_BYTES, token_file.file.size_bytes)
         source.decode_tokens(read_range(url, token_file.header_bytes, stop), 0)
-    return token_file
 
 
 def _check_dtype(token_file: TokenFile, vocabulary_size: int) -> None:
@@ -123,51 +208,39 @@ def _check_dtype(token_file: TokenFile, vocabulary_size: int) -> None:
         )
 
 
-def _divide_documents(dataset: Dataset, token_count: int) -> Dataset:
-    """Return `dataset` with the samples of document packing."""
-    unindexed = [file.file for file in dataset.files if file.index is None]
-    if unindexed and dataset.eos_token_id is None:
-        raise InputError(
-            f'{unindexed[0].url} has no document index, so data.packing = "document" needs '
-            "data.eos_token_id"
-        )
+def _summarize_files(
+    items: list[tuple[SourceFiles, TokenFile]], sequence_length: int, vocabulary_size: int
+) -> list[DocumentSummary]:
+    """Return the samples that document packing gives the file of each of `items`."""
+    for source, file in items:
+        if file.index is None and source.eos_token_id is None:
+            with source.name_errors():
+                raise InputError(
+                    f'{file.file.url} has no document index, so data.packing = "document" needs '
+                    "data.eos_token_id"
+                )
+    files = [file for _, file in items]
+    unindexed = [file.file for file in files if file.index is None]
     if (scan_bytes := sum(file.size_bytes for file in unindexed)) > MAX_EOS_SCAN_BYTES:
         raise InputError(
             f'data.packing = "document" finds documents by eos_token_id in at most '
             f"{MAX_EOS_SCAN_BYTES} bytes, but {scan_bytes} bytes have no index, as "
             f"{unindexed[0].url}; use Megatron or datatrove files"
         )
-    segment_tokens = _choose_segment_tokens(token_count)
+    segment_tokens = _choose_segment_tokens(sum(file.token_count for file in files))
+
+    def summarize_file(item: tuple[SourceFiles, TokenFile]) -> DocumentSummary:
+        tokens = TokenSource(item[1], vocabulary_size)
+        return summarize_documents(tokens, sequence_length, item[0].eos_token_id, segment_tokens)
+
     # After freeing a block of this size, glibc keeps smaller ones instead of unmapping them.
     # Otherwise page faults take three quarters of the scan.
     np.empty(2 * BLOCK_BYTES, np.uint8)
-    summaries = map_files(
-        partial(_summarize_file, msgspec.structs.replace(dataset, files=()), segment_tokens),
-        dataset.files,
-        [file.file.url for file in dataset.files],
-        sum((file.index or file.file).size_bytes for file in dataset.files),
-    )
-    sample_count = sum(s.sample_count for summary in summaries for s in summary.segments)
-    return msgspec.structs.replace(
-        dataset,
-        files=tuple(
-            msgspec.structs.replace(file, segments=summary.segments)
-            for file, summary in zip(dataset.files, summaries, strict=True)
-        ),
-        sample_count=sample_count,
-        max_sample_tokens=max((summary.max_sample_tokens for summary in summaries), default=0),
-        mean_sample_tokens=sum(s.input_count for s in summaries) / max(sample_count, 1),
-    )
+    read_bytes = sum((file.index or file.file).size_bytes for file in files)
+    return map_files(summarize_file, items, [file.file.url for file in files], read_bytes)
 
 
 def _choose_segment_tokens(token_count: int) -> int:
     """A reader reads a segment's boundaries to find one sample, and holds a list of segments."""
     usual_tokens = min(token_count // _USUAL_SEGMENT_COUNT, _LARGE_SEGMENT_TOKENS)
     return max(_MIN_SEGMENT_TOKENS, usual_tokens, token_count // _MAX_SEGMENT_COUNT)
-
-
-def _summarize_file(dataset: Dataset, segment_tokens: int, file: TokenFile) -> DocumentSummary:
-    source = TokenSource(file, dataset.vocabulary_size)
-    return summarize_documents(
-        source, dataset.sequence_length, dataset.eos_token_id, segment_tokens
-    )

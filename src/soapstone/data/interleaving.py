@@ -60,6 +60,24 @@ class Interleaving:
         return list(map(add, self._start_counts[index], counts))
 
 
+class NestedInterleaving:
+    """`outer` divides positions among groups, and each of `inner` among the sources of one.
+
+    None stands for a group of one source.
+    """
+
+    def __init__(self, outer: Interleaving, inner: Sequence[Interleaving | None]) -> None:
+        self._outer = outer
+        self._inner = inner
+
+    def get_counts(self, position: int) -> list[int]:
+        """Return how many of the positions before `position` each source has."""
+        counts = []
+        for inner, count in zip(self._inner, self._outer.get_counts(position), strict=True):
+            counts += inner.get_counts(count) if inner else [count]
+        return counts
+
+
 def build_weighted_interleaving(
     phase_weights: Sequence[Sequence[float]], phase_lengths: Sequence[int]
 ) -> Interleaving:

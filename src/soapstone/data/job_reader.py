@@ -2,9 +2,14 @@
 
 from collections.abc import Iterable
 
-from soapstone.data.reader import SampleReader
+from soapstone.data.reader import SampleReader, SegmentCache
 from soapstone.data.schedule import SampleId
-from soapstone.data.sources import get_mixture, get_source_dataset
+from soapstone.data.sources import (
+    build_initial_mixture,
+    get_layouts,
+    get_mixture,
+    get_source_dataset,
+)
 from soapstone.data.token_source import Tokens
 from soapstone.spec.job import Job
 
@@ -13,11 +18,15 @@ class JobReader:
     """Reads the training or the validation samples of `job`. It raises as `SampleReader` does."""
 
     def __init__(self, job: Job, training: bool) -> None:
-        if training:
-            datasets = [get_source_dataset(job.data, item) for item in get_mixture(job).sources]
-        else:
-            datasets = [job.validation] if job.validation else []
-        self._readers = list(map(SampleReader, datasets))
+        self._readers: list[SampleReader] = []
+        if (data := job.data if training else job.validation) is None:
+            return
+        mixture = get_mixture(job) if training else build_initial_mixture(data, job.seed)
+        layouts = get_layouts(data)
+        cache = SegmentCache()
+        for source in mixture.sources:
+            dataset = get_source_dataset(layouts.get(source.name, data), source)
+            self._readers.append(SampleReader(dataset, cache))
 
     def get_input_counts(self, sample_ids: Iterable[SampleId]) -> list[int]:
         """Return the number of inputs of each sample, which is also its number of targets."""

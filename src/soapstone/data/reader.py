@@ -2,7 +2,7 @@
 
 from bisect import bisect_right
 from collections import OrderedDict
-from collections.abc import Iterable
+from collections.abc import Callable, Hashable, Iterable
 from itertools import accumulate
 from threading import Lock
 
@@ -26,11 +26,31 @@ def estimate_reader_bytes(dataset: Dataset) -> int:
     cache_bytes = min(MAX_CACHE_BYTES, dataset.sample_count * _CACHED_DOCUMENT_BYTES)
     files = dataset.list_input_files()
     return (
-        len(dataset.files) * _FILE_BYTES
+        (len(dataset.files) + 2 * len(dataset.parts)) * _FILE_BYTES
         + sum(len(file.blocks.checksums) for file in files if file.blocks)
         + segment_count * _SEGMENT_BYTES
         + (cache_bytes if segment_count else 0)
     )
+
+
+class SegmentCache:
+    """The tables of recently used segments. The readers of all sources of a job share one."""
+
+    def __init__(self) -> None:
+        self._tables: OrderedDict[Hashable, Offsets] = OrderedDict()
+        self._byte_count = 0
+        self._lock = Lock()
+
+    def get_table(self, key: Hashable, read_table: Callable[[], Offsets]) -> Offsets:
+        """Return the table of `key`, which `read_table` supplies if it is not cached."""
+        with self._lock:
+            if key not in self._tables:
+                self._tables[key] = read_table()
+                self._byte_count += self._tables[key].nbytes
+            self._tables.move_to_end(key)
+            while self._byte_count > MAX_CACHE_BYTES and len(self._tables) > 1:
+                self._byte_count -= self._tables.popitem(last=False)[1].nbytes
+            return self._tables[key]
 
 
 class SampleReader:
@@ -40,7 +60,7 @@ class SampleReader:
     InputError for an id outside the vocabulary. They may be called from several threads.
     """
 
-    def __init__(self, dataset: Dataset) -> None:
+    def __init__(self, dataset: Dataset, cache: SegmentCache | None = None) -> None:
         self._dataset = dataset
         self._sources = [
             TokenSource(file, dataset.vocabulary_size, dataset.checked_at_ns)
@@ -55,9 +75,7 @@ class SampleReader:
                 start = segment.stop
         sample_counts = (segment.sample_count for _, _, segment in self._segments)
         self._segment_starts = list(accumulate(sample_counts, initial=0))
-        self._cache: OrderedDict[int, Offsets] = OrderedDict()
-        self._cache_bytes = 0
-        self._cache_lock = Lock()
+        self._cache = cache or SegmentCache()
 
     def get_input_counts(self, indices: Iterable[int]) -> list[int]:
         """Return the number of inputs of each sample, which is also its number of targets."""
@@ -104,14 +122,7 @@ class SampleReader:
         return self._segments[number][0], start, stop
 
     def _get_segment_table(self, number: int) -> Offsets:
-        with self._cache_lock:
-            if number not in self._cache:
-                self._cache[number] = self._read_segment_table(number)
-                self._cache_bytes += self._cache[number].nbytes
-            self._cache.move_to_end(number)
-            while self._cache_bytes > MAX_CACHE_BYTES and len(self._cache) > 1:
-                self._cache_bytes -= self._cache.popitem(last=False)[1].nbytes
-            return self._cache[number]
+        return self._cache.get_table((id(self), number), lambda: self._read_segment_table(number))
 
     def _read_segment_table(self, number: int) -> Offsets:
         """Return two rows: the first token and the first sample of each document of a segment."""

@@ -12,10 +12,19 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.data.order import Permutation, Positions, apply_permutations
-from soapstone.data.sources import build_interleaving, count_epoch_positions, get_mixture
+from soapstone.data.sources import (
+    build_interleaving,
+    count_epoch_positions,
+    get_mixture,
+    split_groups,
+)
 from soapstone.spec.job import DroppedSamples, EpochOrder, Job, SampleRanges, SampleSource, Shuffle
+from soapstone.spec.step_sizes import apply_planned_size
 
 _SOURCE_SHIFT = 40
+
+SampleLabel = tuple[int, int] | tuple[int, int, str]
+"""The epoch and index that logs give a sample, and the name of its source if that has one."""
 
 
 class SampleId(NamedTuple):
@@ -31,6 +40,11 @@ class SampleId(NamedTuple):
         return self.source_index << _SOURCE_SHIFT ^ self.epoch
 
 
+def get_validation_sample(epoch_key: int, index: int) -> SampleId:
+    """Return the validation sample that has `epoch_key` and `index`."""
+    return SampleId(epoch_key >> _SOURCE_SHIFT, 0, index)
+
+
 class _EpochSlice:
     """Consecutive positions of one epoch of a source. `stages` turn `values` into indices."""
 
@@ -42,7 +56,7 @@ class _EpochSlice:
         self._removed_samples = source.removed_samples
         self._repeats: list[tuple[NDArray[np.bool_], SampleRanges]] = []
         self.values: Positions = np.arange(start, stop)
-        suffix = f"/{order.epoch}/{source.name}" if source.name else f"/{order.epoch}"
+        suffix = f"/{order.epoch}/{source.order_name}" if source.order_name else f"/{order.epoch}"
         self.stages = [
             Permutation(f"{edit.seed}@{edit.start}{suffix}", edit.start, edit.stop)
             if isinstance(edit, Shuffle)
@@ -81,6 +95,12 @@ class SampleSchedule:
         self._job = job
         self._mixture = get_mixture(job)
         self._interleaving = build_interleaving(self._mixture)
+        self._planned_batch_size = apply_planned_size(job).global_batch_size
+        self._label_offsets = [
+            (group.epoch - source.order.epoch, source.first_index, name)
+            for name, group in split_groups(self._mixture).items()
+            for source in group.sources
+        ]
 
     def get_step(self, step: int) -> list[SampleId]:
         """Return the samples of `step`. Removed files can leave it fewer, or none."""
@@ -102,21 +122,29 @@ class SampleSchedule:
             [sample for item in items for sample in item.iterate_samples()] for items in step_slices
         ]
 
-    def list_labels(self, samples: Iterable[SampleId]) -> list[tuple[int, int]]:
-        """Return the job's epoch and index of each sample, which no later resume changes."""
-        job_epoch = self._mixture.epoch
-        sources = self._mixture.sources
-        return [
-            (job_epoch + epoch - sources[n].order.epoch, sources[n].first_index + index)
-            for n, epoch, index in samples
-        ]
+    def list_labels(self, samples: Iterable[SampleId]) -> list[SampleLabel]:
+        """Return the label of each sample, which no later resume changes."""
+        labels: list[SampleLabel] = []
+        for source_index, epoch, index in samples:
+            epoch_offset, first_index, name = self._label_offsets[source_index]
+            label = (epoch_offset + epoch, first_index + index)
+            labels.append((*label, name) if name else label)
+        return labels
 
-    def iterate_validation_batches(self) -> Iterator[list[SampleId]]:
-        """Yield all validation samples, in batches of at most `global_batch_size`."""
-        batch_size = self._job.global_batch_size
-        indices = range(self._job.validation.sample_count if self._job.validation else 0)
-        for start in indices[::batch_size]:
-            yield [SampleId(0, 0, index) for index in indices[start : start + batch_size]]
+    def iterate_validation_batches(self, part_index: int) -> Iterator[list[SampleId]]:
+        """Yield the samples of one part of `Job.validation`, in batches of the planned size.
+
+        If it has more than `validation_samples`, those are evenly spaced, to cover all its files.
+        """
+        assert self._job.validation is not None
+        part = self._job.validation.list_parts()[part_index]
+        batch_size = self._planned_batch_size
+        ranks = range(self._job.count_validation_samples(part))
+        for start in ranks[::batch_size]:
+            yield [
+                SampleId(part_index, 0, rank * part.sample_count // len(ranks))
+                for rank in ranks[start : start + batch_size]
+            ]
 
     def _iterate_slices(self, step: int) -> Iterator[_EpochSlice]:
         positions = self._job.get_positions(step)

@@ -3,7 +3,7 @@
 import os
 import re
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Sequence
+from collections.abc import Hashable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -57,15 +57,59 @@ def select_files(training_patterns: Sequence[str], validation_patterns: Sequence
 
     A job that names a file twice in the same way, or for both uses, gets what it names.
     """
+    return select_table_files({"data": (training_patterns, validation_patterns)})["data"]
+
+
+def select_table_files(
+    patterns: Mapping[str, tuple[Sequence[str], Sequence[str]]],
+) -> dict[str, Selection]:
+    """Like `select_files`, for the training and validation `patterns` of each table, by its key.
+
+    No table's glob selects another table's validation file for training.
+    """
     warnings: list[str] = []
-    with prefix_errors("data.paths"), refuse_unreadable_files():
-        training = _match_patterns(training_patterns, warnings)
-    with prefix_errors("data.validation_paths"), refuse_unreadable_files():
-        validation = _match_patterns(validation_patterns, warnings)
-    training, validation = _separate_validation(training, validation, warnings)
+    matches = {}
+    for key, (training_patterns, validation_patterns) in patterns.items():
+        with prefix_errors(f"{key}.paths"), refuse_unreadable_files():
+            training = _match_patterns(training_patterns, warnings)
+        with prefix_errors(f"{key}.validation_paths"), refuse_unreadable_files():
+            validation = _match_patterns(validation_patterns, warnings)
+        if training:
+            training, validation = _separate_validation(key, training, validation, warnings)
+        matches[key] = training, validation
+    selections = _separate_tables(matches, warnings)
     for warning in warnings:
         warn_user(warning)
-    return Selection([match.url for match in training], [match.url for match in validation])
+    return selections
+
+
+def _separate_tables(
+    matches: Mapping[str, tuple[list[_Match], list[_Match]]], warnings: list[str]
+) -> dict[str, Selection]:
+    validation_keys = {m.identity: key for key, (_, items) in matches.items() for m in items}
+    training_keys: dict[Hashable, str] = {}
+    selections = {}
+    for key, (training, validation) in matches.items():
+        urls = []
+        overlaps = defaultdict(list)
+        for match in training:
+            if (other := validation_keys.get(match.identity, key)) != key:
+                use = "validation only" if match.is_glob else "both"
+                overlaps[f"{other}.validation_paths", use].append(match.url)
+                if match.is_glob:
+                    continue
+            if (other := training_keys.setdefault(match.identity, key)) != key:
+                overlaps[f"{other}.paths", "both"].append(match.url)
+            urls.append(match.url)
+        warnings += [_describe_overlap(key, *pair, shared) for pair, shared in overlaps.items()]
+        if training and not urls:
+            raise InputError(f"{warnings[-1]}; no training file is left")
+        selections[key] = Selection(urls, [match.url for match in validation])
+    return selections
+
+
+def _describe_overlap(key: str, other_key: str, use: str, urls: list[str]) -> str:
+    return f"{key}.paths and {other_key} both match {format_urls(urls)}, which is used for {use}"
 
 
 def find_stored_files(
@@ -200,7 +244,7 @@ def _count_links(match: _Match) -> int:
 
 
 def _separate_validation(
-    training: list[_Match], validation: list[_Match], warnings: list[str]
+    key: str, training: list[_Match], validation: list[_Match], warnings: list[str]
 ) -> tuple[list[_Match], list[_Match]]:
     """Give a file that both lists have to the more specific pattern, and else to validation."""
     validation_matches = {match.identity: match for match in validation}
@@ -216,8 +260,7 @@ def _separate_validation(
         else:
             owners["validation only"][match.identity] = match.url
     warnings += [
-        f"data.paths and data.validation_paths both match {format_urls([*urls.values()])}, which "
-        f"is used for {owner}"
+        _describe_overlap(key, f"{key}.validation_paths", owner, [*urls.values()])
         for owner, urls in owners.items()
     ]
     training = [match for match in training if match.identity not in owners["validation only"]]

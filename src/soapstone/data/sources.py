@@ -1,11 +1,15 @@
 """The sources of a job's samples: their files, the lengths of their epochs and their weights."""
 
-from collections.abc import Sequence
-from itertools import accumulate, pairwise
+from collections.abc import Mapping, Sequence
+from itertools import accumulate, groupby, pairwise
 
 from msgspec.structs import replace
 
-from soapstone.data.interleaving import Interleaving, build_weighted_interleaving
+from soapstone.data.interleaving import (
+    Interleaving,
+    NestedInterleaving,
+    build_weighted_interleaving,
+)
 from soapstone.spec.job import (
     Dataset,
     DroppedSamples,
@@ -19,11 +23,47 @@ from soapstone.spec.job import (
 
 
 def get_mixture(job: Job) -> Mixture:
-    """Return the mixture of `job`, which by default has one source with all files."""
-    if job.mixture is not None:
-        return job.mixture
-    files = tuple(range(len(job.data.files)))
-    return Mixture((SampleSource(files, job.data.sample_count, EpochOrder(job.seed)),))
+    """Return the mixture of `job`, which by default is the initial one of its data."""
+    return job.mixture or build_initial_mixture(job.data, job.seed)
+
+
+def build_initial_mixture(data: Dataset, seed: int) -> Mixture:
+    """Return the mixture with one source for each part of `data`, at the start of epoch 0."""
+    return Mixture(
+        tuple(
+            SampleSource(tuple(p.file_indices), p.sample_count, EpochOrder(seed), name=p.name)
+            for p in data.list_parts()
+        )
+    )
+
+
+def split_groups(mixture: Mixture) -> dict[str, Mixture]:
+    """Return the sources of each name as a mixture without phases, in that group's epoch."""
+    return {
+        name: Mixture(
+            tuple(sources),
+            epoch=mixture.named_epochs.get(name, 0) if name else mixture.epoch,
+            interrupted_epoch=None if name else mixture.interrupted_epoch,
+        )
+        for name, sources in groupby(mixture.sources, key=lambda source: source.name)
+    }
+
+
+def join_groups(groups: Mapping[str, Mixture], token_count: int) -> Mixture:
+    """Return the mixture, without phases, that `split_groups` divides into `groups`."""
+    unnamed = groups.get("")
+    return Mixture(
+        tuple(replace(item, name=name) for name, group in groups.items() for item in group.sources),
+        epoch=unnamed.epoch if unnamed else 0,
+        token_count=token_count,
+        interrupted_epoch=unnamed.interrupted_epoch if unnamed else None,
+        named_epochs={name: group.epoch for name, group in groups.items() if name and group.epoch},
+    )
+
+
+def get_layouts(data: Dataset) -> dict[str, Dataset]:
+    """Return `data` in the layout of each of its parts, by name."""
+    return {part.name: data.apply_layout(part) for part in data.list_parts()}
 
 
 def build_source(
@@ -107,12 +147,18 @@ def find_epoch(mixture: Mixture, position: int) -> int:
     return mixture.epoch - min(remaining_count - position, 0) // sample_count
 
 
-def build_interleaving(mixture: Mixture) -> Interleaving:
+def build_interleaving(mixture: Mixture) -> Interleaving | NestedInterleaving:
     """Return the assignment of positions to the sources of `mixture`."""
-    if not mixture.phases:
+    if not mixture.has_weights:
         return Interleaving(list_epoch_periods(mixture))
-    lengths = [
-        (following.start_step - phase.start_step) * phase.global_batch_size
-        for phase, following in pairwise(mixture.phases)
+    # A phase that changes only the batch size does not change the order.
+    phases = [next(group) for _, group in groupby(mixture.phases, key=lambda p: p.weights)]
+    starts = [mixture.count_positions(phase.start_step) for phase in phases]
+    outer = build_weighted_interleaving(
+        [phase.weights for phase in phases], [stop - start for start, stop in pairwise(starts)]
+    )
+    inner = [
+        Interleaving(list_epoch_periods(group)) if len(group.sources) > 1 else None
+        for group in split_groups(mixture).values()
     ]
-    return build_weighted_interleaving([phase.weights for phase in mixture.phases], lengths)
+    return NestedInterleaving(outer, inner)

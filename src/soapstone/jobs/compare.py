@@ -6,9 +6,11 @@ from typing import NamedTuple
 
 import msgspec
 import xxhash
+from msgspec.structs import replace
 
 from soapstone.data.sources import find_epoch, get_mixture
-from soapstone.spec.job import Dataset, InputFile, Job
+from soapstone.jobs.phases import list_phase_settings
+from soapstone.spec.job import Dataset, DatasetPart, InputFile, Job
 
 
 class Change(NamedTuple):
@@ -25,8 +27,7 @@ def list_changes(old: Job, new: Job) -> list[Change]:
         *_compare_values(_get_training_values(old), _get_training_values(new)),
         *_list_start_changes(old, new),
         *list_model_changes(old, new),
-        *_compare_values(_get_file_values(old.data), _get_file_values(new.data)),
-        *list_layout_changes(old, new),
+        *_compare_values(_get_source_values(old), _get_source_values(new)),
     ]
     # With equal keys, only the jobs that they continue can give them different orders.
     return changes or _compare_values(_get_order_values(old), _get_order_values(new))
@@ -37,9 +38,9 @@ def list_model_changes(old: Job, new: Job) -> list[Change]:
     return _compare_values(_get_model_values(old), _get_model_values(new))
 
 
-def list_layout_changes(old: Job, new: Job) -> list[Change]:
+def list_layout_changes(old: Dataset, new: Dataset) -> list[Change]:
     """Return the differences in how token files are divided into samples."""
-    return _compare_values(_get_layout_values(old.data), _get_layout_values(new.data))
+    return _compare_values(_get_layout_values(old), _get_layout_values(new))
 
 
 def format_changes(changes: Iterable[Change]) -> str:
@@ -80,12 +81,12 @@ def _get_training_values(job: Job) -> dict[str, object]:
         "steps": job.last_step,
         "epochs": job.stop_position and find_epoch(get_mixture(job), job.stop_position) + 1,
         "model.init_from": _describe_files(job.model.weights),
-        "data.validation_paths": job.validation and _describe_dataset_files(job.validation),
         "training.global_batch_size": job.global_batch_size,
         "training.precision": job.precision,
         "training.z_loss": job.z_loss,
         "training.token_block": job.token_block,
         "training.validate_every": job.validate_every,
+        "training.validation_samples": job.validation_samples,
         **{f"optimizer.{name}": value for name, value in optimizer.items()},
         "--step": job.start_step,
         "arithmetic version": job.arithmetic_version,
@@ -104,23 +105,40 @@ def _get_order_values(job: Job) -> dict[str, object]:
     return {"--resume-from": f"position {job.start_position} of sample order {order_hash}"}
 
 
-def _get_file_values(data: Dataset) -> dict[str, object]:
+def _get_source_values(job: Job) -> dict[str, object]:
+    """Return the keys of `[data]`, `[[data.sources]]` and `[[phases]]`."""
+    # The mixture refers to files by index, so the order of the sources counts.
+    values: dict[str, object] = {"data.sources": [part.name for part in job.data.parts]}
+    for paths_key, data in (("validation_paths", job.validation), ("paths", job.data)):
+        if data is not None:
+            for part in data.list_parts():
+                values |= _get_part_values(data, part, paths_key)
+    phases = list_phase_settings(job)
+    if phases:
+        values |= {f"data.sources.{n}.weight": weight for n, weight in phases[0].weights.items()}
+    for index, phase in enumerate(phases[1:]):
+        values[f"phases[{index}].start_step"] = phase.start_step
+        values[f"phases[{index}].global_batch_size"] = phase.global_batch_size
+        values |= {f"phases[{index}].weights.{n}": weight for n, weight in phase.weights.items()}
+    return values
+
+
+def _get_part_values(data: Dataset, part: DatasetPart, paths_key: str) -> dict[str, object]:
+    table = part.table_key
+    data = replace(data.apply_layout(part), files=data.files[part.start_file : part.stop_file])
     return {
-        "data.paths": _describe_dataset_files(data),
-        "data.dtype": ", ".join(sorted({file.dtype for file in data.files})),
+        f"{table}.{paths_key}": _describe_files(data.list_input_files()),
+        f"{table}.dtype": ", ".join(sorted({file.dtype for file in data.files})),
+        **_get_layout_values(data, table),
     }
 
 
-def _get_layout_values(data: Dataset) -> dict[str, object]:
+def _get_layout_values(data: Dataset, table: str = "data") -> dict[str, object]:
     return {
         "data.sequence_length": data.sequence_length,
-        "data.packing": data.packing,
-        "data.eos_token_id": data.eos_token_id if data.packing == "document" else None,
+        f"{table}.packing": data.packing,
+        f"{table}.eos_token_id": data.eos_token_id if data.packing == "document" else None,
     }
-
-
-def _describe_dataset_files(data: Dataset) -> str | None:
-    return _describe_files(data.list_input_files())
 
 
 def _describe_files(files: Iterable[InputFile]) -> str | None:

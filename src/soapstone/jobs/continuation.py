@@ -1,6 +1,7 @@
 """The sample order of a job that continues another, possibly with another seed or other files."""
 
 from bisect import bisect_right
+from collections.abc import Sequence
 from itertools import islice
 
 from msgspec.structs import replace
@@ -12,14 +13,21 @@ from soapstone.data.sources import (
     count_kept_samples,
     find_epoch,
     get_epoch_stop,
+    get_layouts,
     get_mixture,
+    join_groups,
     list_token_files,
+    split_groups,
 )
 from soapstone.jobs.compare import list_layout_changes
 from soapstone.jobs.file_identity import match_files
 from soapstone.jobs.length import TokenCounter
+from soapstone.jobs.phases import apply_phases
+from soapstone.jobs.renaming import rename_groups
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import (
+    Dataset,
+    DatasetPart,
     DroppedSamples,
     EpochOrder,
     Job,
@@ -29,45 +37,108 @@ from soapstone.spec.job import (
     Shuffle,
     TokenFile,
 )
+from soapstone.spec.job_file import PhaseSettings
 
 
-def continue_order(job: Job, origin: Job, step: int) -> Job:
-    """Return `job` with the order that continues after `step` of `origin`.
+def continue_order(job: Job, origin: Job, step: int, phases: Sequence[PhaseSettings]) -> Job:
+    """Return `job` with `phases`, and with the order that continues after `step` of `origin`.
 
     Over both jobs, each sample that touches no removed file is trained once in each epoch.
     """
     position = origin.get_positions(step).stop
-    mixture = advance_mixture(origin, position)
+    advanced = advance_mixture(origin, position)
     job = replace(job, start_step=step)
-    if list_layout_changes(origin, job):
-        return replace(job, mixture=_start_new_epoch(job, origin, mixture))
-    sources = _apply_file_changes(job, origin, mixture.sources)
+    groups = rename_groups(split_groups(advanced), origin.data, job.data)
+    old_layouts = get_layouts(origin.data)
+    parts = {part.name: part for part in job.data.list_parts()}
+    for name, group in groups.items():
+        if name in parts:
+            groups[name] = _continue_group(job, origin, group, parts[name], old_layouts.get(name))
+        else:
+            groups[name] = _remove_group(job, origin, group)
+    for name, group in split_groups(get_mixture(job)).items():
+        groups.setdefault(name, group)
+    mixture = join_groups(groups, advanced.token_count)
+    if mixture == advanced and job.seed == origin.seed and _has_same_layouts(origin, job):
+        # The origin's own mixture gives the order of a job that was never interrupted.
+        kept = origin.mixture
+        if kept is not None and not kept.has_weights:
+            kept = replace(kept, phases=())
+        continued = apply_phases(replace(job, mixture=kept, start_position=position), phases)
+        if not job.data.parts or advance_mixture(continued, position) == advanced:
+            return continued
+    return apply_phases(replace(job, mixture=mixture), phases)
+
+
+def _has_same_layouts(origin: Job, job: Job) -> bool:
+    old = get_layouts(origin.data)
+    new = get_layouts(job.data)
+    return old.keys() == new.keys() and not any(list_layout_changes(old[n], new[n]) for n in old)
+
+
+def _continue_group(
+    job: Job, origin: Job, group: Mixture, part: DatasetPart, old_layout: Dataset | None
+) -> Mixture:
+    """Return `group` on the files of `part`. A removed or renamed one has no `old_layout`."""
+    layout = job.data.apply_layout(part)
+    old_files = [f for source in group.sources for f in list_token_files(origin.data, source.files)]
+    if old_layout is None:
+        packing = "document" if any(file.segments for file in old_files) else "concatenate"
+        old_layout = replace(layout, sequence_length=origin.data.sequence_length, packing=packing)
+    if not old_files or list_layout_changes(old_layout, layout):
+        group = _end_epoch(group)
+        # The first new layout is read as a new job reads it. A return to an earlier layout must
+        # not replay that layout's order.
+        order = EpochOrder(job.seed, 0 if origin.mixture is None else group.epoch)
+        return replace(group, sources=(build_source(layout, part.file_indices, order),))
+    sources = _apply_file_changes(layout, part, job.seed, old_files, group.sources)
     if job.seed != origin.seed:
         sources = tuple(_apply_seed(source, job.seed) for source in sources)
-    elif sources == mixture.sources and not get_mixture(origin).phases:
-        return replace(job, mixture=origin.mixture, start_position=position)
     if not any(map(count_kept_samples, sources)):
         raise InputError(
-            "data.paths: every sample of the job that --resume-from names touches a removed "
-            "file, and the added files give no sample"
+            f"{part.table_key}.paths: every sample of the job that --resume-from names touches a "
+            "removed file, and the added files give no sample"
         )
-    return replace(job, mixture=replace(mixture, sources=sources))
+    return replace(group, sources=sources)
+
+
+def _remove_group(job: Job, origin: Job, group: Mixture) -> Mixture:
+    """Return `group` with all files removed. It keeps its position, in case it is added again."""
+    if job.data.sequence_length != origin.data.sequence_length:
+        return replace(_end_epoch(group), sources=(SampleSource((), 0, EpochOrder(job.seed)),))
+    sources = []
+    for source in group.sources:
+        files = tuple(map(_describe_removed, list_token_files(origin.data, source.files)))
+        samples = (0, source.sample_count) if source.sample_count else ()
+        removed = replace(source, files=files, removed_samples=samples)
+        sources.append(removed if job.seed == origin.seed else _apply_seed(removed, job.seed))
+    return replace(group, sources=tuple(sources))
 
 
 def advance_mixture(job: Job, position: int) -> Mixture:
     """Return the mixture, without phases, whose position 0 is `position` of `job`."""
     mixture = get_mixture(job)
-    interleaving = build_interleaving(mixture)
-    epoch = mixture.epoch if mixture.phases else find_epoch(mixture, position)
+    counts = iter(build_interleaving(mixture).get_counts(position))
+    groups = {
+        name: _advance_group(group, list(islice(counts, len(group.sources))), job.seed)
+        for name, group in split_groups(mixture).items()
+    }
+    return join_groups(groups, round(TokenCounter(job).count_tokens(position)))
+
+
+def _advance_group(group: Mixture, counts: list[int], seed: int) -> Mixture:
+    """Return `group` after each of its sources has had its number of positions in `counts`."""
+    if not any(counts):
+        return group
+    epoch = find_epoch(group, sum(counts))
     sources = []
-    for source, count in zip(mixture.sources, interleaving.get_counts(position), strict=True):
-        order = _advance_order(source, count, job.seed)
-        if epoch > mixture.epoch and order.epoch < source.order.epoch + epoch - mixture.epoch:
-            # The source has had no position yet in the job's epoch.
-            order = EpochOrder(job.seed, source.order.epoch + epoch - mixture.epoch)
+    for source, count in zip(group.sources, counts, strict=True):
+        order = _advance_order(source, count, seed)
+        if epoch > group.epoch and order.epoch < source.order.epoch + epoch - group.epoch:
+            # The source has had no position yet in the group's epoch.
+            order = EpochOrder(seed, source.order.epoch + epoch - group.epoch)
         sources.append(replace(source, order=order))
-    token_count = round(TokenCounter(job).count_tokens(position))
-    return replace(mixture, sources=tuple(sources), phases=(), epoch=epoch, token_count=token_count)
+    return replace(group, sources=tuple(sources), epoch=epoch)
 
 
 def _advance_order(source: SampleSource, count: int, seed: int) -> EpochOrder:
@@ -84,34 +155,36 @@ def _advance_order(source: SampleSource, count: int, seed: int) -> EpochOrder:
     return replace(order, position=stop)
 
 
-def _start_new_epoch(job: Job, origin: Job, mixture: Mixture) -> Mixture:
+def _end_epoch(mixture: Mixture) -> Mixture:
+    """Return `mixture` in the next epoch, unless it is at the start of one."""
     if any(source.order.position for source in mixture.sources):
         if get_epoch_stop(mixture, mixture.epoch):
             mixture = replace(mixture, interrupted_epoch=mixture.epoch)
         mixture = replace(mixture, epoch=mixture.epoch + 1)
-    # The first new layout is read as a new job reads it. A return to an earlier layout must not
-    # replay that layout's order.
-    order = EpochOrder(job.seed, 0 if origin.mixture is None else mixture.epoch)
-    return replace(mixture, sources=(build_source(job.data, range(len(job.data.files)), order),))
+    return mixture
 
 
 def _apply_file_changes(
-    job: Job, origin: Job, sources: tuple[SampleSource, ...]
+    data: Dataset,
+    part: DatasetPart,
+    seed: int,
+    old_files: list[TokenFile],
+    sources: tuple[SampleSource, ...],
 ) -> tuple[SampleSource, ...]:
-    """Refer `sources` to the files of `job`, and make a further source of its other files."""
-    old_files = [file for source in sources for file in list_token_files(origin.data, source.files)]
-    matches = match_files(old_files, job.data.files)
+    """Refer `sources` to the files of `part`, and make a further source of its other files."""
+    offsets = match_files(old_files, data.files[part.start_file : part.stop_file])
+    matches = {old_index: part.start_file + offset for old_index, offset in offsets.items()}
     files = (matches[n] if n in matches else _describe_removed(f) for n, f in enumerate(old_files))
     kept_sources = []
     for source in sources:
-        built = build_source(job.data, list(islice(files, len(source.files))), source.order)
+        built = build_source(data, list(islice(files, len(source.files))), source.order)
         kept = replace(source, files=built.files, removed_samples=built.removed_samples)
-        kept_sources.append(_append_restored_samples(kept, job.seed))
-    added_files = sorted(set(range(len(job.data.files))) - set(matches.values()))
+        kept_sources.append(_append_restored_samples(kept, seed))
+    added_files = sorted(set(part.file_indices) - set(matches.values()))
     if not added_files:
         return tuple(kept_sources)
     added = replace(
-        build_source(job.data, added_files, EpochOrder(job.seed)),
+        build_source(data, added_files, EpochOrder(seed)),
         first_index=sum(source.sample_count for source in sources),
     )
     if any(map(count_kept_samples, kept_sources)):

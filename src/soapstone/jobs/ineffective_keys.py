@@ -8,6 +8,7 @@ from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT, get_kept_interval
 from soapstone.spec.errors import warn_user
 from soapstone.spec.job import Job
 from soapstone.spec.settings import format_setting
+from soapstone.spec.step_sizes import apply_planned_size
 
 _MIN_EPSILON_RATIO = 100
 """With an `epsilon` of this many rounding errors, rounding changes an update by about 1%."""
@@ -18,7 +19,7 @@ _Finding = tuple[str, object, str]
 
 def warn_of_ineffective_keys(job: Job) -> None:
     """Issue an InputWarning for each key of `job` that cannot take its full effect."""
-    for check in (_check_schedule, _check_epsilon, _check_intervals, _check_data):
+    for check in (_check_schedule, _check_epsilon, _check_intervals, _check_data, _check_phases):
         for key, value, effect in check(job):
             warn_user(f"{format_setting(key, value)}: {effect}")
 
@@ -57,6 +58,7 @@ def _describe_decay(job: Job, decay_steps: int) -> str | None:
 
 def _check_epsilon(job: Job) -> Iterator[_Finding]:
     """Compare `epsilon` with the standard deviation of the mean gradient's rounding error."""
+    job = apply_planned_size(job)
     sample_tokens = job.data.mean_sample_tokens
     token_count = job.global_batch_size * sample_tokens
     block_count = job.global_batch_size * math.ceil(sample_tokens / job.token_block)
@@ -100,12 +102,24 @@ def _check_intervals(job: Job) -> Iterator[_Finding]:
 
 
 def _check_data(job: Job) -> Iterator[_Finding]:
-    data = job.data
-    if data.eos_token_id is None:
+    """`eos_token_id` is the default of all sources, so one source that uses it is enough."""
+    parts = [
+        (part, data.files[part.start_file : part.stop_file])
+        for data in (job.data, job.validation)
+        if data is not None
+        for part in data.list_parts()
+        if part.eos_token_id is not None
+    ]
+    packed_files = [file for part, files in parts if part.packing == "document" for file in files]
+    if not parts or not all(file.index for file in packed_files):
         return
-    files = data.files + (job.validation.files if job.validation else ())
-    if data.packing != "document":
-        effect = 'samples cross document boundaries, because packing = "concatenate"'
-        yield "data.eos_token_id", data.eos_token_id, effect
-    elif all(file.index for file in files):
-        yield "data.eos_token_id", data.eos_token_id, "the files' indexes define the documents"
+    effect = 'samples cross document boundaries, because packing = "concatenate"'
+    if packed_files:
+        effect = "the files' indexes define the documents"
+    yield "data.eos_token_id", parts[0][0].eos_token_id, effect
+
+
+def _check_phases(job: Job) -> Iterator[_Finding]:
+    phases = job.mixture.phases if job.mixture else ()
+    if steps := [phase.start_step for phase in phases if phase.start_step > job.last_step]:
+        yield "phases.start_step", steps[0], f"the job ends at step {job.last_step}"

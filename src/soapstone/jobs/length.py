@@ -12,7 +12,9 @@ from soapstone.data.sources import (
     count_epoch_positions,
     count_kept_samples,
     get_epoch_stop,
+    get_layouts,
     get_mixture,
+    split_groups,
 )
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Dataset, Job, SampleSource
@@ -31,7 +33,12 @@ class TokenCounter:
     def __init__(self, job: Job) -> None:
         self._mixture = get_mixture(job)
         self._interleaving = build_interleaving(self._mixture)
-        self._epoch_tokens = _list_epoch_tokens(job.data, self._mixture.sources)
+        layouts = get_layouts(job.data)
+        self._epoch_tokens = [
+            token_count
+            for name, group in split_groups(self._mixture).items()
+            for token_count in _list_epoch_tokens(layouts.get(name, job.data), group.sources)
+        ]
 
     def count_tokens(self, position: int) -> Fraction:
         """Return the tokens before `position`, including those of the jobs that it continues."""
@@ -49,7 +56,7 @@ def _list_epoch_tokens(data: Dataset, sources: tuple[SampleSource, ...]) -> list
         for source in sources
     ]
     input_count = round(data.mean_sample_tokens * data.sample_count)
-    return [Fraction(input_count * count, sum(token_counts)) for count in token_counts]
+    return [Fraction(input_count * count, sum(token_counts) or 1) for count in token_counts]
 
 
 def _count_epochs(source: SampleSource, position_count: int) -> Fraction:
@@ -88,6 +95,12 @@ def apply_length(job: Job, file: JobFile) -> Job:
 
 
 def _find_last_step(job: Job, stop_position: int) -> int:
+    if job.mixture is not None and job.mixture.phases:
+        steps = range(_MAX_POSITION)
+        unlimited = replace(job, stop_position=None)
+        return bisect_left(
+            steps, stop_position, job.start_step, key=lambda n: unlimited.get_positions(n).stop
+        )
     return job.start_step - (job.start_position - stop_position) // job.global_batch_size
 
 

@@ -7,9 +7,11 @@ from soapstone.data.sources import (
     count_epoch_positions,
     count_kept_samples,
     get_epoch_stop,
+    get_layouts,
     list_token_files,
+    split_groups,
 )
-from soapstone.jobs.compare import format_changes, list_layout_changes
+from soapstone.jobs.compare import Change, format_changes, list_layout_changes
 from soapstone.jobs.continuation import advance_mixture
 from soapstone.spec.job import Job, Mixture
 
@@ -25,14 +27,21 @@ def describe_resume(job: Job, origin: Job) -> str:
 def describe_remaining_steps(job: Job, step: int) -> str:
     """Return the number of steps after `step`, with the next data position and learning rate."""
     mixture = advance_mixture(job, job.get_positions(step).stop)
-    sources = list(filter(count_kept_samples, mixture.sources))
-    consumed_count = sum(source.order.position for source in sources)
+    groups = split_groups(mixture)
+    positions = [_describe_position(part.name, groups[part.name]) for part in job.data.list_parts()]
     return (
         f"resuming after step {step}: {job.last_step - step} steps remaining, to step "
-        f"{job.last_step}; data position {consumed_count} of "
-        f"{sum(map(count_epoch_positions, sources))} samples in epoch {mixture.epoch}; "
+        f"{job.last_step}; data position {format_urls(positions)}; "
         f"learning rate {_format_learning_rate(job, step + 1)}"
     )
+
+
+def _describe_position(name: str, group: Mixture) -> str:
+    sources = list(filter(count_kept_samples, group.sources))
+    consumed_count = sum(source.order.position for source in sources)
+    position_count = sum(map(count_epoch_positions, sources))
+    suffix = f" of {name}" if name else ""
+    return f"{consumed_count} of {position_count} samples in epoch {group.epoch}{suffix}"
 
 
 def _format_learning_rate(job: Job, step: int) -> str:
@@ -44,10 +53,30 @@ def _format_learning_rate(job: Job, step: int) -> str:
 
 def _describe_changes(job: Job, origin: Job) -> Iterator[str]:
     old = advance_mixture(origin, origin.get_positions(job.start_step).stop)
-    new = advance_mixture(job, job.start_position)
-    if changes := list_layout_changes(origin, job):
+    old_groups = split_groups(old)
+    new_groups = split_groups(advance_mixture(job, job.start_position))
+    old_layouts = get_layouts(origin.data)
+    new_layouts = get_layouts(job.data)
+    for name, group in new_groups.items():
+        subject = f"source {name}" if name else "data.paths"
+        if name in old_layouts and name in new_layouts:
+            changes = list_layout_changes(old_layouts[name], new_layouts[name])
+            lines = _describe_group_changes(job, origin, changes, old_groups[name], group)
+            yield from (f"{subject}: {line}" if name else line for line in lines)
+        elif name in old_layouts:
+            yield f"{subject}: removed"
+        elif name in new_layouts:
+            is_renamed = any(source.original_name is not None for source in group.sources)
+            action = "added again" if name in old_groups else "renamed" if is_renamed else "added"
+            yield f"{subject}: {action}, at position {_describe_position('', group)}"
+
+
+def _describe_group_changes(
+    job: Job, origin: Job, changes: list[Change], old: Mixture, new: Mixture
+) -> Iterator[str]:
+    if changes:
         text = f"{format_changes(changes)}: a new epoch starts, epoch {new.epoch}"
-        if new.interrupted_epoch == old.epoch:
+        if new.epoch > old.epoch and get_epoch_stop(old, old.epoch):
             text += f"; epoch {old.epoch} ends {get_epoch_stop(old, old.epoch)} samples early"
         yield text
         return

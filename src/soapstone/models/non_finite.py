@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from soapstone.data.job_reader import JobReader
-from soapstone.data.schedule import SampleId, SampleSchedule
+from soapstone.data.schedule import SampleSchedule, get_validation_sample
 from soapstone.graph.batch import PassContext
 from soapstone.graph.operator import Matrix, Pass
 from soapstone.graph.tensor import Parameter
@@ -77,10 +77,11 @@ class PassInspector:
                 for sample in schedule.get_step(self._step)
                 if (sample.epoch_key, sample.index) == (context.batch.epochs[row], index)
             )
-            ((epoch, logged_index),) = schedule.list_labels([sample])
-            name = f"sample {logged_index} of epoch {epoch}"
+            (label,) = schedule.list_labels([sample])
+            name = f"sample {label[1]} of epoch {label[0]}"
+            name += "".join(f" of source {source_name!r}" for source_name in label[2:])
         else:
-            sample = SampleId(0, 0, index)
+            sample = get_validation_sample(int(context.batch.epochs[row]), index)
             name = f"validation sample {index}"
         url, offset = JobReader(self._job, context.training).locate_sample(sample)
         return f"{name} (from token {offset} of {url})"

@@ -13,7 +13,7 @@ from soapstone.kernels.constants import MAX_HEADROOM_BITS
 from soapstone.optimizer import adamw
 from soapstone.optimizer.scale import MARGIN_BITS, StepScale, find_lowest_exponent
 from soapstone.optimizer.schedule import get_learning_rate
-from soapstone.spec.job import EXPONENT_INCREMENT, MAX_EXPONENT, Job
+from soapstone.spec.job import EXPONENT_INCREMENT, MAX_EXPONENT, Dataset, Job
 from soapstone.spec.metrics import StepMetrics
 
 logger = logging.getLogger(__name__)
@@ -76,8 +76,8 @@ class StepBackend(Protocol):
     def apply_update(self, metrics: StepMetrics) -> None:
         """Advance the state to `metrics.step`: with the last gradient, or unchanged if skipped."""
 
-    def compute_validation_totals(self, step: int, scale: StepScale) -> StepTotals:
-        """Return the totals of all validation samples for the weights of `step`."""
+    def compute_validation_totals(self, step: int, scale: StepScale, part_index: int) -> StepTotals:
+        """Return the totals of one part of `Job.validation` for the weights of `step`."""
 
 
 def run_step(job: Job, backend: StepBackend, step: int, exponent: int) -> StepMetrics:
@@ -96,9 +96,9 @@ def run_step(job: Job, backend: StepBackend, step: int, exponent: int) -> StepMe
         next_exponent = find_lowest_exponent(exponent, totals.headroom, MARGIN_BITS)
     metrics = replace(metrics, gradient_exponent=exponent, next_gradient_exponent=next_exponent)
     backend.apply_update(metrics)
-    if not job.is_validation_step(step):
+    if job.validation is None or not job.is_validation_step(step):
         return metrics
-    return replace(metrics, validation_loss=_compute_validation_loss(backend, metrics))
+    return _add_validation_losses(job.validation, backend, metrics)
 
 
 def _compute_scaled_gradients(
@@ -142,12 +142,24 @@ def _compute_without_overflow(
         logger.warning("the overflow of step %d is not confirmed; repeating the step", step)
 
 
-def _compute_validation_loss(backend: StepBackend, metrics: StepMetrics) -> float | None:
-    """Return the validation loss. If it is not finite, raise, or for a skipped step return None."""
-    totals = backend.compute_validation_totals(metrics.step, StepScale())
-    if totals.has_overflow:
-        scale = StepScale(is_inspected=not metrics.is_skipped)
-        totals = backend.compute_validation_totals(metrics.step, scale)
-    if totals.has_overflow:
-        return None
-    return adamw.get_mean_loss(totals.loss_sum, totals.target_tokens)
+def _add_validation_losses(
+    validation: Dataset, backend: StepBackend, metrics: StepMetrics
+) -> StepMetrics:
+    """If a loss is not finite, raise, or for a skipped step return `metrics` without any."""
+    loss_sums = []
+    token_counts = []
+    for part_index in range(len(validation.list_parts())):
+        totals = backend.compute_validation_totals(metrics.step, StepScale(), part_index)
+        if totals.has_overflow:
+            scale = StepScale(is_inspected=not metrics.is_skipped)
+            totals = backend.compute_validation_totals(metrics.step, scale, part_index)
+        if totals.has_overflow:
+            return metrics
+        loss_sums.append(totals.loss_sum)
+        token_counts.append(totals.target_tokens)
+    losses = tuple(map(adamw.get_mean_loss, loss_sums, token_counts))
+    return replace(
+        metrics,
+        validation_loss=adamw.get_mean_loss(sum(loss_sums), sum(token_counts)),
+        validation_losses=losses if validation.parts else (),
+    )

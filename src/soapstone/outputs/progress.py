@@ -10,14 +10,16 @@ import msgspec
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
 
-from soapstone.outputs.step_log import build_step_lines
+from soapstone.outputs.step_log import build_step_lines, name_validation_losses
 from soapstone.outputs.summary import RunTotals
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.job import Job
+from soapstone.spec.step_sizes import estimate_tokens
 from soapstone.spec.units import format_seconds
 
 RECENT_STEP_COUNT = 20
 PLAIN_REPORT_SECONDS = 30.0
+MAX_SHOWN_SOURCES = 8
 
 
 class ProgressDisplay:
@@ -92,12 +94,16 @@ class ProgressDisplay:
             text += f"  gradient scale 2^-{metrics.gradient_exponent}"
         if metrics.validation_loss is not None:
             text += f"  validation loss {metrics.validation_loss:.4f}"
+        if 0 < len(losses := name_validation_losses(self._job, metrics)) <= MAX_SHOWN_SOURCES:
+            text += f" ({', '.join(f'{name} {loss:.4f}' for name, loss in losses.items())})"
         totals = RunTotals(self._recent_rows)
         text += f"  {totals.compute_goodput():,.0f} tokens/s"
-        step_seconds = sum(totals.step_seconds) / len(self._recent_rows)
-        return (
-            f"{text}  ETA {format_seconds(round((self._job.last_step - position) * step_seconds))}"
-        )
+        job = self._job
+        recent_tokens = estimate_tokens(job, metrics.step - len(self._recent_rows), metrics.step)
+        remaining_tokens = estimate_tokens(job, int(position), job.last_step)
+        remaining_tokens -= position % 1 * estimate_tokens(job, int(position), int(position) + 1)
+        seconds = sum(totals.step_seconds) * remaining_tokens / recent_tokens
+        return f"{text}  ETA {format_seconds(round(seconds))}"
 
 
 class JsonDisplay(ProgressDisplay):

@@ -10,6 +10,7 @@ from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.skip_steps import check_skip_steps
 from soapstone.spec.job import Job
+from soapstone.spec.metrics import StepMetrics
 
 _GROUP_SAMPLES = 1 << 12
 """The sample order is computed for this many samples at once, since each call has a fixed cost."""
@@ -30,27 +31,38 @@ class StepLine(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     step: int
     loss: float | None
     validation_loss: float | None = None
+    validation_losses: dict[str, float] = {}
     gradient_norm: float | None
     gradient_exponent: int = 0
     next_gradient_exponent: int = 0
     learning_rate: float
     target_tokens: int
-    samples: list[tuple[int, int]]
+    samples: list[tuple[int | str, ...]]
     digest: str
     node_count: int
     committed_at: float
 
 
+def name_validation_losses(job: Job, metrics: StepMetrics) -> dict[str, float]:
+    """Return the validation loss of each source, by name."""
+    parts = job.validation.parts if job.validation else ()
+    losses = zip(parts, metrics.validation_losses, strict=False)
+    return {part.name: loss for part, loss in losses if part.name}
+
+
 def build_step_lines(job: Job, rows: Sequence[HistoryRow]) -> Iterator[StepLine]:
     """Yield the lines of the committed `rows`, whose steps may have gaps."""
     schedule = SampleSchedule(job)
-    group_size = max(1, _GROUP_SAMPLES // job.global_batch_size)
+    batch_sizes = [phase.global_batch_size for phase in job.mixture.phases] if job.mixture else []
+    group_size = max(1, _GROUP_SAMPLES // max(batch_sizes, default=job.global_batch_size))
     for group in (rows[start : start + group_size] for start in range(0, len(rows), group_size)):
         step_samples = schedule.get_steps(row.metrics.step for row in group)
         for row, samples in zip(group, step_samples, strict=True):
+            metrics = msgspec.structs.asdict(row.metrics)
+            metrics["validation_losses"] = name_validation_losses(job, row.metrics)
             yield StepLine(
-                **msgspec.structs.asdict(row.metrics),
-                samples=schedule.list_labels(samples),
+                **metrics,
+                samples=list(schedule.list_labels(samples)),
                 digest=row.digest,
                 node_count=row.node_count,
                 committed_at=row.committed_at,
@@ -135,5 +147,7 @@ class StepLog:
         for name in SCALAR_NAMES:
             if (value := getattr(line, name)) is not None:
                 event.summary.value.add(tag=name, simple_value=value)
+        for name, loss in line.validation_losses.items():
+            event.summary.value.add(tag=f"validation_losses/{name}", simple_value=loss)
         self._events.write(event.SerializeToString())
         self.last_step = line.step

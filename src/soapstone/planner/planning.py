@@ -27,12 +27,14 @@ from soapstone.planner.search.finalists import (
 from soapstone.planner.search.random_strategy import draw_strategy
 from soapstone.planner.search.tiers import search_strategy
 from soapstone.planner.simulator.step import Simulation, simulate_step
+from soapstone.planner.workload import get_step_tokens
 from soapstone.program.checker import check_schedule, check_strategy
 from soapstone.program.ownership import encode_runs
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 from soapstone.spec.plan import Plan, Prediction, Strategy, StrategyName
+from soapstone.spec.step_sizes import estimate_tokens
 
 _MAX_RANDOM_DRAWS = 20
 
@@ -194,10 +196,13 @@ def _build_plan(
 ) -> Plan:
     job = problem.job
     step_count = float(job.last_step - job.start_step)
+    run_count = step_count // job.validate_every + 1 if job.validate_every else 1
+    if job.mixture and job.mixture.phases:  # Count in steps of the planned size.
+        step_count = estimate_tokens(job, job.start_step, job.last_step) / get_step_tokens(job)
     if job.validation:
         # Validation is a forward pass, a third of a step's work, on each of its samples.
-        run_count = step_count // job.validate_every + 1 if job.validate_every else 1
-        step_count += run_count * job.validation.sample_count / job.global_batch_size / 3
+        sample_count = sum(map(job.count_validation_samples, job.validation.list_parts()))
+        step_count += run_count * sample_count / job.global_batch_size / 3
     return Plan(
         nodes=tuple(node.name for node in problem.hardware.nodes),
         node_count=sum(bool(program.actions) for program in assembly.node_programs),

@@ -9,13 +9,16 @@ from soapstone.planner.cost.operator_costs import OperatorCosts
 from soapstone.planner.cost.structure import GraphStructure
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.job import Job
+from soapstone.spec.step_sizes import apply_planned_size
 
 
 class Problem:
     """What to plan for. The job's `snapshot_every` overrides `snapshot_interval`."""
 
     def __init__(self, job: Job, cluster: Cluster, snapshot_interval: int | None = None) -> None:
-        self.job, self.graph = job, build_graph(job)
+        job = apply_planned_size(job)
+        self.job = job
+        self.graph = build_graph(job)
         self.hardware = Hardware(cluster, job.precision == "bf16")
         self.chunk_sizes = [chunk.region.element_count for chunk in self.graph.chunks]
         self.snapshot_interval = (

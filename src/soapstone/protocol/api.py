@@ -71,7 +71,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
 
     `missing_backup_count` steps were due and have no backup; `missing_backup_steps` has the newest
     1,000 of them. `kept_copy_counts` has each kept or pinned step with fewer than two copies.
-    `is_held` is true while a user has paused the job.
+    `is_held` is true while a user has paused the job. A running job needs `remaining_seconds`
+    more, at the token rate of `latest`.
 
     `recomputation` is the current or last `rebuild` or `verify`, and `wrong_step` the first step
     that one has proved wrong. `quarantines` are those of the nodes that have computed for the job.
@@ -114,6 +115,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     quarantines: dict[str, Quarantine] = {}
     suspect_steps: tuple[int, int] | None = None
     is_awaiting_verification: bool = False
+    remaining_seconds: float | None = None
 
     @property
     def is_final(self) -> bool:

@@ -228,11 +228,11 @@ class Engine:
         self._reach_failpoint("engine.after_update", metrics.step)
         self._hooks.after_update(metrics)
 
-    def compute_validation_totals(self, step: int, scale: StepScale) -> StepTotals:
-        """Return the totals of all validation samples for the weights of `step`."""
+    def compute_validation_totals(self, step: int, scale: StepScale, part_index: int) -> StepTotals:
+        """Return the totals of one part of `Job.validation` for the weights of `step`."""
         results = PassResults()
         target_tokens = 0
-        for sample_ids in self._sample_schedule.iterate_validation_batches():
+        for sample_ids in self._sample_schedule.iterate_validation_batches(part_index):
             batch = self._loaders[False].load_batch(sample_ids, *self._assignment.micro_batches)
             results.add_results(self._run_batch(step, scale, batch, training=False))
             target_tokens += batch.target_tokens

@@ -9,6 +9,7 @@ def iterate_input_files(job: Job) -> Iterator[tuple[str, InputFile]]:
     """Yield each file that nodes read for `job`, after the key or option that names it."""
     for key, dataset in (("data.paths", job.data), ("data.validation_paths", job.validation)):
         if dataset is not None:
+            key = "data.sources" if dataset.parts else key
             yield from ((key, file) for file in dataset.list_input_files())
     yield from (("model.init_from", file) for file in job.model.weights)
     if (state := job.initial_state) is not None:

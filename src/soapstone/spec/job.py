@@ -1,5 +1,6 @@
 """A resolved job: every default filled in and every input file frozen."""
 
+from itertools import groupby
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -27,6 +28,8 @@ GradientExponent = Annotated[
 ]
 Beta = Annotated[float, msgspec.Meta(ge=0, lt=1)]
 LossWeight = Annotated[float, msgspec.Meta(ge=0, le=1)]
+BatchSize = Annotated[int, msgspec.Meta(ge=1, le=2**20)]
+Packing = Literal["concatenate", "document"]
 
 
 class FileStamp(msgspec.Struct, frozen=True, array_like=True):
@@ -85,21 +88,60 @@ class TokenFile(msgspec.Struct, frozen=True):
     segments: tuple[Segment, ...] = ()
 
 
+class DatasetPart(msgspec.Struct, frozen=True):
+    """The files from `start_file` to `stop_file` of a dataset, which the source `name` has."""
+
+    name: str
+    start_file: NonNegativeInt
+    stop_file: NonNegativeInt
+    packing: Packing
+    eos_token_id: int | None
+    sample_count: int
+    max_sample_tokens: int
+    mean_sample_tokens: float
+
+    @property
+    def file_indices(self) -> range:
+        """The indices into `Dataset.files`."""
+        return range(self.start_file, self.stop_file)
+
+    @property
+    def table_key(self) -> str:
+        """The table of the job file that names the files."""
+        return f"data.sources.{self.name}" if self.name else "data"
+
+
+_LAYOUT_FIELDS = DatasetPart.__struct_fields__[3:]
+
+
 class Dataset(msgspec.Struct, frozen=True):
     """Token files and their division into samples of at most `max_sample_tokens` inputs.
 
     If local files have no hash, `checked_at_ns` is the Unix time after which no copy may change.
+    With `parts`, each has its own layout, and the dataset's fields describe all together:
+    `packing` is `document` if any sample can be shorter than `sequence_length`.
     """
 
     files: tuple[TokenFile, ...]
     sequence_length: int
-    packing: Literal["concatenate", "document"]
+    packing: Packing
     eos_token_id: int | None
     vocabulary_size: int
     sample_count: int
     max_sample_tokens: int
     mean_sample_tokens: float
     checked_at_ns: int | None = None
+    parts: tuple[DatasetPart, ...] = ()
+
+    def list_parts(self) -> tuple[DatasetPart, ...]:
+        """Return `parts`, or else one part without a name that has all files."""
+        layout = {name: getattr(self, name) for name in _LAYOUT_FIELDS}
+        return self.parts or (DatasetPart("", 0, len(self.files), **layout),)
+
+    def apply_layout(self, part: DatasetPart) -> "Dataset":
+        """Return the dataset with all its files, and the layout and sample counts of `part`."""
+        layout = {name: getattr(part, name) for name in _LAYOUT_FIELDS}
+        return msgspec.structs.replace(self, parts=(), **layout)
 
     def list_input_files(self) -> list[InputFile]:
         """Return each token file, followed by its index if it has one."""
@@ -144,8 +186,8 @@ class SampleSource(msgspec.Struct, frozen=True):
     """Token files whose `sample_count` samples have their own indices, order and epochs.
 
     A file is an index into `Job.data.files`, or the description of a removed file. Epochs after
-    that of `order` use `Job.seed`. Logs count its samples from `first_index`. Sources with
-    different names have independent orders.
+    that of `order` use `Job.seed`. Logs count its samples from `first_index`. The order depends
+    on `name`, or after a renaming on `original_name`.
     """
 
     files: tuple[NonNegativeInt | TokenFile, ...]
@@ -154,21 +196,28 @@ class SampleSource(msgspec.Struct, frozen=True):
     removed_samples: SampleRanges = ()
     first_index: NonNegativeInt = 0
     name: str = ""
+    original_name: str | None = None
+
+    @property
+    def order_name(self) -> str:
+        """The name in the keys of the source's permutations."""
+        return self.name if self.original_name is None else self.original_name
 
 
 class MixturePhase(msgspec.Struct, frozen=True):
-    """The batch size, and each source's weight, from `start_step` on."""
+    """The batch size, and the weight of each of `Mixture.list_names`, from `start_step` on."""
 
     start_step: PositiveInt
-    global_batch_size: PositiveInt
-    weights: tuple[NonNegativeFloat, ...]
+    global_batch_size: BatchSize
+    weights: tuple[NonNegativeFloat, ...] = ()
 
 
 class Mixture(msgspec.Struct, frozen=True):
     """Sources as of position 0, where the job is in `epoch` and has trained `token_count` tokens.
 
-    The first of `phases` starts at position 0. Without phases, the weights end the epochs of all
-    sources together. `interrupted_epoch` is the last one that a new sample layout cut short.
+    Sources with one name are adjacent, and form a group whose epochs end together. A named group
+    is in the epoch that `named_epochs` gives. With weights, the first of `phases` starts at
+    position 0. `interrupted_epoch` is the last one that a new sample layout cut short.
     """
 
     sources: Annotated[tuple[SampleSource, ...], msgspec.Meta(min_length=1)]
@@ -176,17 +225,30 @@ class Mixture(msgspec.Struct, frozen=True):
     epoch: NonNegativeInt = 0
     token_count: NonNegativeInt = 0
     interrupted_epoch: int | None = None
+    named_epochs: dict[str, NonNegativeInt] = {}
 
     def __post_init__(self) -> None:
         steps = [phase.start_step for phase in self.phases]
         if steps != sorted(set(steps)):
             raise ValueError(f"the phases' values of start_step must ascend, got {steps}")
-        for phase in self.phases:
-            if len(phase.weights) != len(self.sources) or not any(phase.weights):
+        names = self.list_names()
+        if len(names) != len(set(names)):
+            raise ValueError("the sources with one name must be adjacent")
+        for phase in self.phases if self.has_weights else ():
+            if len(phase.weights) != len(names) or not any(phase.weights):
                 raise ValueError(
-                    f"the phase at start_step = {phase.start_step} needs {len(self.sources)} "
+                    f"the phase at start_step = {phase.start_step} needs {len(names)} "
                     f"weights that are not all 0, got {phase.weights}"
                 )
+
+    @property
+    def has_weights(self) -> bool:
+        """Whether `phases` divide the positions among the groups."""
+        return any(phase.weights for phase in self.phases)
+
+    def list_names(self) -> list[str]:
+        """Return the name of each group of sources."""
+        return [name for name, _ in groupby(source.name for source in self.sources)]
 
     def count_positions(self, step: int) -> int:
         """Return the number of positions that `phases` give to the steps before `step`."""
@@ -276,7 +338,8 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
 
     The job trains steps `start_step + 1` to `last_step`. Step N takes `global_batch_size`
     positions of the sample order from `start_position + (N - start_step - 1) * global_batch_size`,
-    and none from `stop_position` on. Without `mixture`, the order has one source, `data`.
+    and none from `stop_position` on. The phases of `mixture`, if any, replace `global_batch_size`.
+    Without `mixture`, the order has one source, `data`.
     `origin_digest` identifies a starting state that another job of the cluster stores.
     `skip_steps` consume their samples and apply no update.
     """
@@ -302,6 +365,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     skip_steps: tuple[PositiveInt, ...] = ()
     validation: Dataset | None = None
     validate_every: int | None = None
+    validation_samples: int | None = None
     checkpoint: Checkpoint = Checkpoint()
     resources: Resources = Resources()
 
@@ -313,11 +377,17 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     def get_positions(self, step: int) -> range:
         """Return the positions in the sample order that `step` trains on."""
         if self.mixture is not None and self.mixture.phases:
-            start, stop = map(self.mixture.count_positions, (step, step + 1))
+            offset = self.start_position - self.mixture.count_positions(self.start_step + 1)
+            start = offset + self.mixture.count_positions(step)
+            stop = offset + self.mixture.count_positions(step + 1)
         else:
             start = self.start_position + (step - self.start_step - 1) * self.global_batch_size
             stop = start + self.global_batch_size
         return range(start, stop if self.stop_position is None else min(stop, self.stop_position))
+
+    def count_validation_samples(self, part: DatasetPart) -> int:
+        """Return how many samples of `part`, a part of `validation`, are validated."""
+        return min(part.sample_count, self.validation_samples or part.sample_count)
 
     def is_validation_step(self, step: int) -> bool:
         """Return whether the validation loss is computed after the update of `step`."""

@@ -8,6 +8,8 @@ import msgspec
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Dataset, Job, Mixture
 from soapstone.spec.job_file import (
+    MAX_PHASE_COUNT,
+    MAX_VALIDATED_SOURCES,
     DataTable,
     JobFile,
     ResourcesTable,
@@ -30,14 +32,20 @@ def check_job_values(job: Job) -> None:
     _check_fields("", job, JobFile, ("name", "seed"))
     training_keys = ("global_batch_size", "token_block", "feature_block", "validate_every")
     _check_fields("", job, TrainingTable, (*training_keys, "skip_steps", "z_loss"))
+    _check_fields("", job, TrainingTable, ("validation_samples",))
     normalize_skip_steps(job.skip_steps)
     if job.validate_every is not None and job.validation is None:
         raise InputError(f"validate_every = {job.validate_every}: requires validation")
     _check_dataset("data.", job.data)
     if job.validation is not None:
         _check_dataset("validation.", job.validation)
+        if sum(bool(part.name) for part in job.validation.parts) > MAX_VALIDATED_SOURCES:
+            raise InputError(f"validation.parts: expected at most {MAX_VALIDATED_SOURCES} sources")
     if job.mixture is not None:
-        _check_mixture(job.mixture, len(job.data.files))
+        _check_mixture(job.mixture, job.data)
+        _check_phases(job.mixture, job.start_step)
+    if job.data.parts and not (job.mixture and job.mixture.has_weights):
+        raise InputError("data.parts: requires mixture.phases with weights")
     last_positions = job.get_positions(job.last_step)
     if job.start_position < 0 or not last_positions or last_positions.stop >= 2**63:
         raise InputError(
@@ -58,6 +66,22 @@ def _check_fields(prefix: str, value: object, schema: Any, names: tuple[str, ...
 
 
 def _check_dataset(prefix: str, dataset: Dataset) -> None:
+    _check_layout(prefix, dataset)
+    if len({part.name for part in dataset.parts}) < len(dataset.parts):
+        raise InputError(f"{prefix}parts: expected distinct names")
+    for index, part in enumerate(dataset.parts):
+        key = f"{prefix}parts[{index}]"
+        _check_layout(f"{key}.", dataset.apply_layout(part))
+        if len(part.name) > MAX_NAME_LENGTH:
+            raise InputError(f"{key}.name: expected at most {MAX_NAME_LENGTH} characters")
+        if not part.start_file < part.stop_file <= len(dataset.files):
+            raise InputError(f"{key}: expected start_file < stop_file <= {len(dataset.files)}")
+        is_covered = dataset.packing in (part.packing, "document")
+        if not is_covered or part.max_sample_tokens > dataset.max_sample_tokens:
+            raise InputError(f"{key}: {prefix}packing and max_sample_tokens do not cover it")
+
+
+def _check_layout(prefix: str, dataset: Dataset) -> None:
     _check_fields(prefix, dataset, DataTable, ("sequence_length", "eos_token_id"))
     for name, maximum in (
         ("vocabulary_size", 2**31),
@@ -69,15 +93,33 @@ def _check_dataset(prefix: str, dataset: Dataset) -> None:
             raise InputError(f"{prefix}{name} = {value}: expected a value from 1 to {maximum}")
 
 
-def _check_mixture(mixture: Mixture, file_count: int) -> None:
+def _check_mixture(mixture: Mixture, data: Dataset) -> None:
+    file_indices = {part.name: part.file_indices for part in data.parts}
     for index, source in enumerate(mixture.sources):
-        key = f"mixture.sources[{index}]"
-        if any(isinstance(file, int) and file >= file_count for file in source.files):
-            raise InputError(f"{key}.files: expected indices below {file_count}")
-        if not source.sample_count and any(phase.weights[index] for phase in mixture.phases):
-            raise InputError(f"{key}: a source with a weight needs sample_count > 0")
-    if not any(source.sample_count for source in mixture.sources):
+        allowed = file_indices.get(source.name, range(0 if data.parts else len(data.files)))
+        if any(isinstance(file, int) and file not in allowed for file in source.files):
+            raise InputError(f"mixture.sources[{index}].files: expected indices in {allowed}")
+    names = {
+        source.name
+        for source in mixture.sources
+        if source.sample_count and source.removed_samples != (0, source.sample_count)
+    }
+    if not names:
         raise InputError("mixture.sources: expected a source with sample_count > 0")
+    columns = zip(*(phase.weights for phase in mixture.phases), strict=True)
+    for name, weights in zip(mixture.list_names(), columns, strict=False):
+        if not all(map(math.isfinite, weights)):
+            raise InputError(f"mixture.phases: expected finite weights for {name!r}")
+        if any(weights) and (name not in names or (data.parts and name not in file_indices)):
+            raise InputError(f"mixture.sources: {name!r} has a weight, so it needs samples")
+
+
+def _check_phases(mixture: Mixture, start_step: int) -> None:
+    later_count = sum(phase.start_step > start_step + 1 for phase in mixture.phases)
+    if later_count > MAX_PHASE_COUNT:
+        raise InputError(f"mixture.phases: {later_count} follow; the limit is {MAX_PHASE_COUNT}")
+    if mixture.phases and later_count == len(mixture.phases):
+        raise InputError(f"mixture.phases: none includes the first step, {start_step + 1}")
 
 
 def _check_resources(job: Job) -> None:

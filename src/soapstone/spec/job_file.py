@@ -2,15 +2,16 @@
 
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
 from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import Checkpoint, LossWeight, Optimizer, Resources
+from soapstone.spec.job import BatchSize, Checkpoint, LossWeight, Optimizer, Packing, Resources
 from soapstone.spec.settings import (
     Duration,
+    NonNegativeFloat,
     NonNegativeInt,
     PositiveInt,
     Text,
@@ -23,6 +24,11 @@ JobName = Annotated[str, msgspec.Meta(min_length=1, max_length=200)]
 MAX_SKIPPED_RANGES = 256
 """Each checkpoint in a job's record stores the ranges of `skip_steps`, so this bounds its size."""
 
+MAX_VALIDATED_SOURCES = 1000
+"""Each checkpoint in a job's record stores their losses, so this bounds its size."""
+
+MAX_PHASE_COUNT = 1000
+
 
 class ModelTable(msgspec.Struct, frozen=True):
     """The `[model]` table."""
@@ -32,27 +38,62 @@ class ModelTable(msgspec.Struct, frozen=True):
     tokenizer: Text | None = None
 
 
+class SourceTable(msgspec.Struct, frozen=True):
+    """One `[[data.sources]]` table. None selects the value of `[data]`."""
+
+    name: JobName
+    paths: list[Text]
+    weight: NonNegativeFloat = 1.0
+    dtype: Text | None = None
+    packing: Packing | None = None
+    eos_token_id: NonNegativeInt | None = None
+    validation_paths: list[Text] = []
+
+
 class DataTable(msgspec.Struct, frozen=True):
     """The `[data]` table."""
 
-    paths: list[Text]
     sequence_length: PositiveInt
+    paths: list[Text] = []
+    sources: list[SourceTable] = []
     dtype: Text | None = None
-    packing: Literal["concatenate", "document"] = "concatenate"
+    packing: Packing = "concatenate"
     eos_token_id: NonNegativeInt | None = None
     validation_paths: list[Text] = []
     full_hash: bool = False
+
+    @property
+    def has_validation(self) -> bool:
+        """Whether this table or any source has `validation_paths`."""
+        return bool(self.validation_paths) or any(item.validation_paths for item in self.sources)
+
+
+class PhaseTable(msgspec.Struct, frozen=True):
+    """One `[[phases]]` table, which changes only what it names."""
+
+    start_step: PositiveInt
+    weights: dict[str, NonNegativeFloat] = {}
+    global_batch_size: BatchSize | None = None
+
+
+class PhaseSettings(NamedTuple):
+    """All settings from `start_step` on. `weights` has every source, by name."""
+
+    start_step: int
+    global_batch_size: int
+    weights: dict[str, float]
 
 
 class TrainingTable(msgspec.Struct, frozen=True):
     """The `[training]` table."""
 
-    global_batch_size: Annotated[int, msgspec.Meta(ge=1, le=2**20)]
+    global_batch_size: BatchSize
     precision: Literal["fp32", "bf16"] = "fp32"
     z_loss: LossWeight = 0.0
     token_block: PositiveInt | None = None
     feature_block: Annotated[int, msgspec.Meta(ge=2, le=2**30, multiple_of=2)] | None = None
     validate_every: PositiveInt | None = None
+    validation_samples: PositiveInt | None = None
     skip_steps: list[PositiveInt] = []
 
 
@@ -84,6 +125,18 @@ class JobFile(msgspec.Struct, frozen=True, kw_only=True):
     optimizer: Optimizer = Optimizer()
     checkpoint: Checkpoint = Checkpoint()
     resources: ResourcesTable = ResourcesTable()
+    phases: list[PhaseTable] = []
+
+    def list_phases(self) -> list[PhaseSettings]:
+        """Return the settings of step 1, and of each later phase."""
+        weights = {source.name: source.weight for source in self.data.sources}
+        batch_size = self.training.global_batch_size
+        phases = {1: PhaseSettings(1, batch_size, weights)}
+        for phase in self.phases:
+            weights = weights | phase.weights
+            batch_size = phase.global_batch_size or batch_size
+            phases[phase.start_step] = PhaseSettings(phase.start_step, batch_size, weights)
+        return list(phases.values())
 
 
 def read_job_file(path: Path, overrides: Sequence[str] = ()) -> JobFile:
@@ -106,18 +159,69 @@ def _require_one(path: Path, values: dict[str, object]) -> None:
 
 
 def _check_related_keys(source: str, file: JobFile) -> None:
-    optimizer, validate_every = file.optimizer, file.training.validate_every
-    if not file.data.paths:
-        raise _build_error(source, "data.paths", [], "expected at least one path")
-    if validate_every is not None and not file.data.validation_paths:
-        reason = "requires data.validation_paths"
-        raise _build_error(source, "training.validate_every", validate_every, reason)
+    optimizer = file.optimizer
+    if file.data.sources:
+        _check_sources(source, file)
+    elif not file.data.paths:
+        reason = "expected at least one path, or [[data.sources]]"
+        raise _build_error(source, "data.paths", [], reason)
+    _check_phases(source, file)
+    for name in ("validate_every", "validation_samples"):
+        value = getattr(file.training, name)
+        if value is not None and not file.data.has_validation:
+            raise _build_error(source, f"training.{name}", value, "requires data.validation_paths")
     if optimizer.min_learning_rate > optimizer.learning_rate:
         reason = f"exceeds optimizer.learning_rate = {optimizer.learning_rate}"
         raise _build_error(
             source, "optimizer.min_learning_rate", optimizer.min_learning_rate, reason
         )
     check_scheduling_keys(source, file.checkpoint, file.resources)
+
+
+def _check_sources(source: str, file: JobFile) -> None:
+    if file.data.paths:
+        reason = "excludes [[data.sources]]; move these paths into a source"
+        raise _build_error(source, "data.paths", file.data.paths, reason)
+    if file.epochs is not None:
+        reason = "each of [[data.sources]] counts its own epochs; set steps or tokens"
+        raise _build_error(source, "epochs", file.epochs, reason)
+    indices: dict[str, int] = {}
+    for index, table in enumerate(file.data.sources):
+        key = f"data.sources[{index}]"
+        if (first_index := indices.setdefault(table.name, index)) != index:
+            reason = f"data.sources[{first_index}] has the same name"
+            raise _build_error(source, f"{key}.name", table.name, reason)
+        if not table.paths:
+            raise _build_error(source, f"{key}.paths", [], "expected at least one path")
+    validated_count = sum(bool(table.validation_paths) for table in file.data.sources)
+    if validated_count > MAX_VALIDATED_SOURCES:
+        raise InputError(
+            f"{source}: {validated_count} of [[data.sources]] have validation_paths; the limit is "
+            f"{MAX_VALIDATED_SOURCES}"
+        )
+
+
+def _check_phases(source: str, file: JobFile) -> None:
+    if len(file.phases) > MAX_PHASE_COUNT:
+        raise InputError(f"{source}: {len(file.phases)} [[phases]]; the limit is {MAX_PHASE_COUNT}")
+    names = {table.name for table in file.data.sources}
+    for index, phase in enumerate(file.phases):
+        key = f"phases[{index}]"
+        if index and phase.start_step <= (previous_step := file.phases[index - 1].start_step):
+            reason = f"expected a step after phases[{index - 1}].start_step = {previous_step}"
+            raise _build_error(source, f"{key}.start_step", phase.start_step, reason)
+        if not phase.weights and phase.global_batch_size is None:
+            raise InputError(f"{source}: {key}: expected weights or global_batch_size")
+        for name, weight in phase.weights.items():
+            if name not in names:
+                reason = "none of [[data.sources]] has this name"
+                raise _build_error(source, f"{key}.weights.{name}", weight, reason)
+    for settings in file.list_phases():
+        if names and not any(settings.weights.values()):
+            raise InputError(
+                f"{source}: from step {settings.start_step} on, each of [[data.sources]] has "
+                "weight = 0; expected a positive weight"
+            )
 
 
 def normalize_skip_steps(steps: Sequence[int]) -> tuple[int, ...]:

@@ -13,7 +13,7 @@ from typing import Annotated, Any, Literal, TypeVar, Union, get_args, get_origin
 
 import msgspec
 
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import InputError, prefix_errors
 from soapstone.spec.nesting import MAX_NESTING_DEPTH, check_nested_values
 from soapstone.spec.units import format_bytes, parse_bytes, parse_seconds
 
@@ -104,10 +104,8 @@ def _apply_override(table: dict[str, Any], override: str) -> str:
     if not key or not separator or key.count(".") >= MAX_NESTING_DEPTH:
         raise InputError(f"--set {override}: expected key=value, such as optimizer.epsilon=1e-6")
     *table_names, name = key.split(".")
-    for table_name in table_names:
-        table = table.setdefault(table_name, {})
-        if not isinstance(table, dict):
-            raise InputError(f"--set {override}: {table_name} is not a table")
+    with prefix_errors(f"--set {override}"):
+        table = _find_table(table, table_names)
     if not text:
         table[name] = None
         return key
@@ -116,6 +114,27 @@ def _apply_override(table: dict[str, Any], override: str) -> str:
     except tomllib.TOMLDecodeError:
         table[name] = text  # The shell has removed the quotes of a string.
     return key
+
+
+def _find_table(table: dict[str, Any], names: list[str]) -> dict[str, Any]:
+    """Return the nested table `names`, creating missing ones.
+
+    In an array of tables, `array.NAME` selects one by its `name`, and `array[N]` by its index.
+    """
+    remaining_names = iter(names)
+    for name in remaining_names:
+        indexed = re.fullmatch(r"(.+)\[([0-9]{1,9})\]", name)
+        value = table.get(indexed[1], []) if indexed else table.setdefault(name, {})
+        is_array = isinstance(value, list) and all(isinstance(row, dict) for row in value)
+        if indexed:
+            value = dict(enumerate(value)).get(int(indexed[2])) if is_array else None
+        elif is_array and (row_name := next(remaining_names, None)):
+            name = f"{name}.{row_name}"
+            value = next((row for row in value if row.get("name") == row_name), None)
+        if not isinstance(value, dict):
+            raise InputError(f"{name} is not a table")
+        table = value
+    return table
 
 
 class _Converter:
@@ -137,6 +156,8 @@ class _Converter:
                 raise self._build_error(prefix + name, value, reason)
         values = {}
         for name, field in fields.items():
+            if table.get(name) == [] and field.default_factory is list:
+                continue
             if table.get(name) is not None:
                 values[name] = self._convert_value(table[name], field.type, prefix + name)
             elif field.required:
@@ -153,6 +174,12 @@ class _Converter:
             if not isinstance(value, list) or not value:
                 raise self._build_error(key, value, f"expected one or more [[{key}]] tables")
             return [self.convert_table(row, schema, f"{key}[{i}].") for i, row in enumerate(value)]
+        if get_origin(annotation) is dict and isinstance(value, dict):
+            return {
+                name: self._convert_value(item, get_args(annotation)[1], f"{key}.{name}")
+                for name, item in value.items()
+                if item is not None
+            }
         try:
             return convert_value(value, annotation)
         except ValueError as error:

@@ -11,6 +11,7 @@ from soapstone.controller.queue.forecast import ModelledJob, QueueModel
 from soapstone.controller.replication.draining import find_drain_blocker
 from soapstone.protocol import api
 from soapstone.protocol.usage import Usage
+from soapstone.spec.step_sizes import compute_remaining_ratio
 
 TYPICAL_START_SECONDS = 1.0
 
@@ -66,6 +67,8 @@ def _model_job(demand: Demand, machine: JobMachine, now: float) -> ModelledJob |
         node_seconds = record.sizing.step_node_seconds
     else:
         return None
+    with machine.isolate_errors():
+        node_seconds *= compute_remaining_ratio(machine.job, record.step, is_predicted=not plan)
     node_seconds = max(node_seconds, 1e-3)
     step_count = record.last_step - record.step
     running_at = now

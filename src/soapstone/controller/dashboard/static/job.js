@@ -21,7 +21,7 @@ async function loadPlan(fetchJson, job) {
 
 function createFigures(job, predicted) {
   const seconds = job.latest?.step_seconds;
-  const remainingSeconds = job.state === "running" ? (job.last_step - job.step) * seconds : null;
+  const remainingSeconds = job.remaining_seconds;
   const remaining = Number.isFinite(remainingSeconds) ? `, ${formatSeconds(remainingSeconds)} left` : "";
   return createTiles([
     ["Step", formatInteger(job.step), `of ${formatInteger(job.last_step)}${remaining}`],

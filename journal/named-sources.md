@@ -1,0 +1,48 @@
+# Named sources and phases
+
+## Problem
+
+The interleaving of [sample-schedule.md](sample-schedule.md) had weights and phases, but no job file could ask for
+them. Its sources also shared one packing, one epoch number and one weight each, and a resume that adds files splits a
+source in two.
+
+## Where the files of a source go
+
+| Option | Verdict |
+|---|---|
+| One `Dataset` for each source | Not built. Data roots, output protection, version checks, the shared file lists and the memory estimate all read `job.data.files`, and each one that missed the change would fail silently. Each source would also choose its own check: 1,000 sources of 200 MB would hash all 200 GB at submission. |
+| One `Dataset` with all files, and `parts` that name ranges of them | Chosen. Those five needed no new logic. |
+
+The dataset's own `packing` and `max_sample_tokens` cover all parts, and the validation parts too, because plans are made
+from them. The readers of all sources share one cache of document boundaries; one each would allow 16 MiB times 1,000.
+
+## A name is a group
+
+A source with added files is two orders that must end their epochs together, under one weight. Dividing the weight
+between them is wrong after the first epoch boundary, because the first epoch has only the remaining samples. So the
+interleaving has two levels: weights divide positions among names, and each name is what a job with `data.paths` was.
+That job is now the group with the empty name, and the resume logic runs once for each group.
+
+A resume first tries the origin's own mixture with the new phases, and keeps it if the counts at the resumed step are
+equal. Always rebasing would restart the rounding, so an unchanged resume would have other digests than the
+uninterrupted job, and frequent resumes would starve a small source.
+
+Pretraining on `data.paths` and annealing on sources is common, so a group whose files all appear under one new name
+keeps its order. I first meant to let any source inherit an order with the other files marked as removed. A source
+with 1% of the old corpus would then drop 99% of its positions for good, so a divided corpus starts anew, with a warning.
+
+`epochs` is refused with sources. It could mean the first source to finish, the last, or the sum of all samples.
+
+## Batch sizes
+
+| Option | Verdict |
+|---|---|
+| Plan again at each phase | Not built: a restart for each step of a ramp |
+| Plan for the largest batch | Not built: a short final phase would give the whole job a half-empty pipeline |
+| Plan for the size with the most tokens | Chosen. The executor already ran a schedule several times for document packing. |
+
+## Validation
+
+Losses are stored as a list in the order of the parts, because every kept checkpoint in the job's record holds its
+step's metrics: 9 bytes a source instead of about 25. Each source costs one more barrier. `validation_samples` takes
+evenly spaced samples, since the first N of several files would all come from the first file.

@@ -1,0 +1,101 @@
+"""Resolve the `[data]` table: select and freeze the training and validation files."""
+
+import glob
+import os
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from soapstone.data.dataset import SourceFiles, freeze_dataset, freeze_sources
+from soapstone.data.locations import join_path
+from soapstone.data.roots import is_url
+from soapstone.data.selection import find_stored_files, select_files, select_table_files
+from soapstone.spec.errors import prefix_errors
+from soapstone.spec.job import Dataset, Job
+from soapstone.spec.job_file import DataTable, SourceTable
+from soapstone.spec.settings import format_setting
+
+
+def resolve_datasets(
+    directory: Path, table: DataTable, vocabulary_size: int, previous: Job | None
+) -> tuple[Dataset, Dataset | None]:
+    """Return the training and validation data of `table`, whose paths are relative to `directory`.
+
+    `previous` is an earlier resolution of the same job.
+    """
+    if table.sources:
+        return _resolve_sources(directory, table, vocabulary_size)
+    patterns = _resolve_patterns(directory, table)
+    stored = find_stored_files(*patterns, previous) if previous else None
+    selection = stored or select_files(*patterns)
+
+    def freeze_urls(key: str, paths: list[str], urls: list[str]) -> Dataset:
+        with prefix_errors(format_setting(key, paths)):
+            return freeze_dataset(
+                urls,
+                table.dtype,
+                table.sequence_length,
+                table.packing,
+                table.eos_token_id,
+                vocabulary_size,
+                table.full_hash,
+                checks_content=not selection.is_stored,
+            )
+
+    data = freeze_urls("data.paths", table.paths, selection.training)
+    if not table.validation_paths:
+        return data, None
+    return data, freeze_urls("data.validation_paths", table.validation_paths, selection.validation)
+
+
+def _resolve_sources(
+    directory: Path, table: DataTable, vocabulary_size: int
+) -> tuple[Dataset, Dataset | None]:
+    sources = {f"data.sources.{source.name}": source for source in table.sources}
+    sources["data"] = SourceTable("", [], validation_paths=table.validation_paths)
+    selections = select_table_files(
+        {key: _resolve_patterns(directory, source) for key, source in sources.items()}
+    )
+
+    def freeze_urls(urls: list[list[str]]) -> Dataset:
+        files = [
+            SourceFiles(
+                source.name,
+                source_urls,
+                source.dtype or table.dtype,
+                source.packing or table.packing,
+                table.eos_token_id if source.eos_token_id is None else source.eos_token_id,
+            )
+            for source, source_urls in zip(sources.values(), urls, strict=True)
+            if source_urls
+        ]
+        with prefix_errors("data.sources"):
+            return freeze_sources(files, table.sequence_length, vocabulary_size, table.full_hash)
+
+    data = freeze_urls([selection.training for selection in selections.values()])
+    validation_urls = [selection.validation for selection in selections.values()]
+    if not any(validation_urls):
+        return data, None
+    validation = freeze_urls(validation_urls)
+    # Micro-batches are planned for `data`, and must hold the validation samples too.
+    packing = "document" if validation.packing == "document" else data.packing
+    longest = max(data.max_sample_tokens, validation.max_sample_tokens)
+    return replace(data, packing=packing, max_sample_tokens=longest), validation
+
+
+def _resolve_patterns(
+    directory: Path, table: DataTable | SourceTable
+) -> tuple[list[str], list[str]]:
+    """Return the absolute training and validation patterns of `table`."""
+    return (
+        [_resolve_pattern(directory, pattern) for pattern in table.paths],
+        [_resolve_pattern(directory, pattern) for pattern in table.validation_paths],
+    )
+
+
+def _resolve_pattern(directory: Path, pattern: str) -> str:
+    """Characters such as `[` in the name of `directory` are not part of the pattern."""
+    if is_url(pattern):
+        return pattern
+    is_glob = glob.has_magic(pattern) and not os.path.lexists(directory / pattern)
+    return join_path(Path(glob.escape(str(directory))) if is_glob else directory, pattern)

@@ -1,0 +1,35 @@
+"""Job files with weighted sources on generated token files."""
+
+from tests.support.commands import write_job_file
+from tests.support.jobs import EOS_TOKEN_ID, generate_tokens
+
+TOKEN_COUNTS = {"web-0": 1500, "web-1": 1061, "math": 700, "code": 417, "books": 513}
+SOURCES = {
+    "web": {"paths": ["web-[0-9].bin"], "weight": 6},
+    "math": {"paths": ["math.bin"], "weight": 3, "packing": "document"},
+    "code": {"paths": ["code.bin"], "dtype": "uint32"},
+}
+SOURCES["math"]["eos_token_id"] = EOS_TOKEN_ID
+VALIDATED_SOURCES = {
+    name: table | {"validation_paths": [f"{table['paths'][0][:-4]}-validation.bin"]}
+    for name, table in SOURCES.items()
+}
+PHASES = [
+    {"start_step": 3, "global_batch_size": 19},
+    {"start_step": 5, "weights": {"web": 0, "code": 4}},
+    {"start_step": 6, "weights": {"web": 1}, "global_batch_size": 3},
+]
+
+
+def write_recipe(directory, sources=SOURCES, *, data=None, **settings):
+    """Write a job on `sources`, which are tables by name, and the files of TOKEN_COUNTS."""
+    tables = [{"name": name, **table} for name, table in sources.items()]
+    data = ({"paths": [], "sources": tables} if tables else {}) | (data or {})
+    path = write_job_file(directory, token_count=100, data=data, **settings)
+    for seed, (name, token_count) in enumerate(TOKEN_COUNTS.items()):
+        if not (directory / f"{name}.bin").exists():
+            dtype = "uint32" if name == "code" else "uint16"
+            tokens = generate_tokens(token_count + 200, 101, seed).astype(dtype)
+            tokens[:token_count].tofile(directory / f"{name}.bin")
+            tokens[token_count:].tofile(directory / f"{name}-validation.bin")
+    return path
