@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from soapstone.cli.options import build_planning
 from soapstone.client import Client
 from soapstone.data import parallel
+from soapstone.data.reader import SampleReader
 from soapstone.jobs.resolve import resolve_job
 from soapstone.models.build import build_graph
 from soapstone.outputs.directory import OutputDirectory
@@ -180,3 +181,10 @@ def test_the_client_refuses_a_job_that_json_cannot_encode(tmp_path, monkeypatch,
     job = replace(resolve_job(write_job_file(tmp_path)), **change)
     with pytest.raises(InputError, match="cannot encode"):
         Client("http://127.0.0.1:1", "token").submit_job(job)
+
+
+@pytest.mark.parametrize("packing", ["concatenate", "document"])
+def test_a_job_without_token_files_is_an_input_error(tmp_path, packing):
+    dataset = resolve_job(write_job_file(tmp_path), reads_data=False).data
+    with pytest.raises(InputError, match=r"sample_count = 1 exceeds .* 0 token file"):
+        SampleReader(replace(dataset, packing=packing)).read_tokens(0)

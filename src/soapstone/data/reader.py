@@ -11,7 +11,7 @@ import numpy as np
 from soapstone.data.documents import count_inputs, count_samples
 from soapstone.data.indexes import Offsets
 from soapstone.data.token_source import Tokens, TokenSource
-from soapstone.spec.errors import DataChangedError
+from soapstone.spec.errors import DataChangedError, InputError
 from soapstone.spec.job import Dataset, Segment
 
 MAX_CACHE_BYTES = 1 << 24
@@ -92,6 +92,7 @@ class SampleReader:
             return source.read_tokens(start, stop).astype(np.int64)
         start = index * self._dataset.sequence_length
         stop = start + self._dataset.sequence_length + 1
+        self._check_covered(stop <= self._file_starts[-1])
         parts = []
         while start < stop:
             number = bisect_right(self._file_starts, start) - 1
@@ -113,6 +114,7 @@ class SampleReader:
 
     def _locate_document_sample(self, index: int) -> tuple[TokenSource, int, int]:
         """Return the file of a sample, and the offsets of its tokens in that file."""
+        self._check_covered(index < self._segment_starts[-1])
         number = bisect_right(self._segment_starts, index) - 1
         boundaries, first_samples = self._get_segment_table(number)
         sample, length = index - self._segment_starts[number], self._dataset.sequence_length
@@ -120,6 +122,13 @@ class SampleReader:
         start = int(boundaries[document] + (sample - first_samples[document]) * length)
         stop = min(start + length + 1, int(boundaries[document + 1]))
         return self._segments[number][0], start, stop
+
+    def _check_covered(self, is_in_files: bool) -> None:
+        if not is_in_files:
+            raise InputError(
+                f"sample_count = {self._dataset.sample_count} exceeds the samples of the job's "
+                f"{len(self._sources)} token file(s); resolve the job again, with its data"
+            )
 
     def _get_segment_table(self, number: int) -> Offsets:
         return self._cache.get_table((id(self), number), lambda: self._read_segment_table(number))
