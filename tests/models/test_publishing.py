@@ -158,3 +158,8 @@ def test_float16_does_not_turn_a_weight_into_infinity(job, tmp_path):
     with pytest.raises(InputError, match="70000, which float16 cannot hold"):
         write_constant_model(job, tmp_path / "model", 70_000, dtype="float16")
     assert not (tmp_path / "model").exists()
+
+
+def test_no_export_gets_a_name_that_later_ones_delete(job, tmp_path):
+    with pytest.raises(InputError, match="choose another name"):
+        write_constant_model(job, tmp_path / ".export-final")

@@ -39,6 +39,11 @@ def stage_directory(directory: Path, check_target: Callable[[Path], None]) -> It
     is called before the block, and again under the lock that orders concurrent writers.
     """
     directory = Path(os.path.realpath(directory))
+    if directory.name.startswith(_STAGING_PREFIX):
+        raise InputError(
+            f"{directory}: later exports delete directories named {_STAGING_PREFIX}* as temporary; "
+            "choose another name"
+        )
     with refuse_unwritable("directory", directory):
         create_directory(directory.parent)
         if _has_entries(directory):
