@@ -121,6 +121,7 @@ def encode_npz():
         ("text", b"The quick brown fox.\n"),
         ("text", TEXT.encode()),
         ("text", TEXT.encode("latin-1")),
+        ("text", TEXT.encode("utf-16")),
         ("text", "日本語の文。".encode() * 1000),
         ("Git LFS", LFS_POINTER),
         ("lit-gpt", b"LITPKDS" + struct.pack("<QBQ", 1, 8, 100) + TOKENS.tobytes()),

@@ -18,6 +18,7 @@ _CONTROL_BYTE = re.compile(rb"[\x00-\x08\x0e-\x19\x1c-\x1f]")
 _SIGNATURES = {
     rb"version https://(git-lfs|hawser)\.github\.com/spec/": LFS_POINTER,
     rb"/annex/objects/": "a git-annex pointer; fetch its content with `git annex get`",
+    rb"\xff\xfe([\t-\xff]\0){8}": "UTF-16 text; convert it with `soapstone tokenize`",
     rb"LITPKDS": "a lit-gpt chunk; remove its header with `tail -c +25`",
     rb"MMIDIDX\0|TNTIDX\0": "a Megatron index; name its .bin file",
     rb"\x28\xb5\x2f\xfd|\xfd7zXZ\0|BZh[1-9]1AY&SY|\x04\x22\x4d\x18[\x40-\x7f][\x40\x50\x60\x70]": (
