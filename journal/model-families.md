@@ -59,6 +59,9 @@ operands again. Prefetching the next row ahead of the backward row sums gained n
 The new branches in RMSNorm, in three alternating runs: forward 0.62, 0.65, 0.85 before and 0.61, 0.61, 0.87 after;
 backward 0.38, 0.41, 0.51 and 0.37, 0.40, 0.46.
 
+Memory predictions needed no change. One `train` of each new family (`benchmarks/memory_prediction.py --family`) was
+predicted 2.7% to 9.3% above its peak.
+
 ## Agreement with Transformers
 
 A Gemma variant missed 1e-5 at a learning rate of 1e-3, although each gradient agreed. Relative L2 errors after 10 steps:

@@ -24,6 +24,16 @@ STORED_DIGESTS = {
     ("mistral", "bf16"): "e6b4cdaabb8ee59538c96f0bab8b8cca",
     ("qwen2", "fp32"): "aa4d34ff6a95004495bac06d4987e40a",
     ("qwen2", "bf16"): "793b3188f56f302a8aa9f4f448253e80",
+    ("qwen3", "fp32"): "69f8910d83b7a37e511068e43a7e9bb8",
+    ("qwen3", "bf16"): "38b25befae0fb442c1fd44101302bad0",
+    ("smollm3", "fp32"): "27c74393f560937612c3340cc53defb6",
+    ("smollm3", "bf16"): "2f5a9c6d58434854816eb00496f879f2",
+    ("olmo2", "fp32"): "739a672a4b624925531bb7bd511205dc",
+    ("olmo2", "bf16"): "afb07c3353de84fbd966066fd567dda3",
+    ("gpt_neox", "fp32"): "aa82a9bae52f9439016d6e09f34cd878",
+    ("gpt_neox", "bf16"): "f4f4afc5c40a279521ab5db297398b43",
+    ("gemma3_text", "fp32"): "a1fdf85ca917995c45a4bfe9d921177a",
+    ("gemma3_text", "bf16"): "44298156b9dd82ea6a4a15ddd261b9cf",
 }
 """The digests after 4 steps. Once released, they change only with ARITHMETIC_VERSION."""
 

@@ -9,12 +9,16 @@ import pytest
 import torch
 import transformers
 
+from soapstone.jobs.compare import list_changes
+from soapstone.jobs.resolve import resolve_job
 from soapstone.models.registry import FAMILIES, parse_architecture
 from soapstone.models.stored_tensors import list_stored_tensors
 from soapstone.optimizer.scale import StepScale
 from soapstone.planner.planning import plan_job
 from soapstone.reference import ReferenceTrainer
 from soapstone.runtime.integrity import recomputation, slices
+from soapstone.spec.errors import InputError
+from tests.support.commands import write_job_file
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 from tests.support.finite_differences import check_gradients
 from tests.support.jobs import FAMILY_CONFIGS, TINY_CONFIGS, build_tiny_job
@@ -112,3 +116,12 @@ def test_leading_padding_has_a_finite_gradient_at_any_depth(tmp_path, family):
     trainer = ReferenceTrainer(build_padded_job(tmp_path, config, 1, family)[0], 1)
     assert not trainer.compute_gradients(1, StepScale()).has_overflow
     assert all(np.any(gradient) for gradient in trainer.gradients)
+
+
+def test_z_loss_is_a_checked_key_of_the_job_file(tmp_path):
+    path = write_job_file(tmp_path)
+    changes = list_changes(resolve_job(path), resolve_job(path, ["training.z_loss=1e-4"]))
+    assert changes == [("training.z_loss", 0.0, 1e-4)]
+    for value in ("-1e-4", "nan", "2"):
+        with pytest.raises(InputError, match=r"training\.z_loss"):
+            resolve_job(path, [f"training.z_loss={value}"])
