@@ -38,6 +38,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | Entry | Topic |
 |---|---|
 | [commit-protocol](commit-protocol.md) | Making each step durable on two hosts, and then visible |
+| [import-reads](import-reads.md) | Reading each byte of a checkpoint on only one node |
 | [chunk-store](chunk-store.md) | How segments are written and verified, and what a byte costs |
 | [counting-copies](counting-copies.md) | Unreadable disks, logs that fail replay, surplus copies, and steps without a copy |
 | [node-identity](node-identity.md) | Recognizing another cluster's directory, and one machine behind containers |

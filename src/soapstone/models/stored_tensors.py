@@ -28,15 +28,16 @@ class StoredTensor(NamedTuple):
         """The shape in the checkpoint."""
         return self.stacked_shape[::-1] if self.is_transposed else self.stacked_shape
 
-    def list_runs(self, chunk: Chunk) -> list[tuple[int, slice]]:
-        """Return the (first row in the stack, rows of the chunk) of each part of `chunk`."""
+    def list_runs(self, chunk: Chunk) -> list[tuple[slice, slice]]:
+        """Return the (rows of the stack, rows of the chunk) of each part of `chunk`."""
         start, stop = chunk.region[:2]
-        offset = self.parameters.index(chunk.parameter.name) * self.run_row_count
+        index = self.parameters.index(chunk.parameter.name)
         runs = []
         for run_start in range(start - start % self.run_row_count, stop, self.run_row_count):
-            first_row = max(start, run_start)
-            rows = slice(first_row - start, min(stop, run_start + self.run_row_count) - start)
-            runs.append((run_start * len(self.parameters) + offset + first_row - run_start, rows))
+            offset = run_start * (len(self.parameters) - 1) + index * self.run_row_count
+            first = max(start, run_start)
+            end = min(stop, run_start + self.run_row_count)
+            runs.append((slice(first + offset, end + offset), slice(first - start, end - start)))
         return runs
 
 

@@ -74,10 +74,12 @@ class TensorWriter:
                 f"{self.dtype} cannot hold; export as bfloat16 or float32"
             ) from None
 
-    def _copy_runs(self, chunk: Chunk, runs: list[tuple[int, slice]], stack: NDArray[Any]) -> None:
+    def _copy_runs(
+        self, chunk: Chunk, runs: list[tuple[slice, slice]], stack: NDArray[Any]
+    ) -> None:
         band = self._convert_chunk(chunk).reshape(chunk.region.row_count, -1)
-        for first_row, rows in runs:
+        for stack_rows, rows in runs:
             source = band[rows]
-            target = stack[first_row : first_row + len(source)]
+            target = stack[stack_rows]
             for start in range(0, len(source), _TRANSPOSE_ROWS):  # A few rows stay in the cache.
                 target[start : start + _TRANSPOSE_ROWS] = source[start : start + _TRANSPOSE_ROWS]

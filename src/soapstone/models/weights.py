@@ -2,13 +2,15 @@
 
 import math
 from collections.abc import Mapping, Sequence
+from typing import Protocol
 
 import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.data.files import BLOCK_BYTES, refuse_unreadable_files
 from soapstone.data.fingerprints import FrozenFile
-from soapstone.graph.graph import Graph
+from soapstone.graph.graph import Chunk, Graph
+from soapstone.graph.tensor import Region
 from soapstone.models.architecture import Architecture
 from soapstone.models.registry import parse_architecture
 from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors
@@ -24,43 +26,104 @@ _HEAD_ALIAS = "lm_head.weight"
 """The head's name in the state dict of Transformers 5, whatever a family's checkpoints call it."""
 
 
-def load_initial_state(job: Job, graph: Graph, states: Mapping[int, ChunkState]) -> None:
-    """Fill the zeroed `states`, by chunk number, from `job.initial_state` or with new weights."""
+class PieceExchange(Protocol):
+    """Connects `node` to the `owners` of all chunks, which load their states at the same time."""
+
+    node: int
+    owners: Sequence[int]
+
+    def send_piece(self, field: str, chunk: int, region: Region, values: Floats) -> None:
+        """Write `values` to `field` of the state of `chunk`, at `region` of its parameter."""
+
+    def wait_for_elements(self, element_count: int) -> None:
+        """Block until other nodes have sent `element_count` elements in all."""
+
+
+def load_initial_state(
+    job: Job, graph: Graph, states: Mapping[int, ChunkState], exchange: PieceExchange | None = None
+) -> None:
+    """Fill the zeroed `states`, by chunk number, from `job.initial_state` or with new weights.
+
+    With `exchange`, every owner must call this, and each stored element is read by only one.
+    """
     backup = job.initial_state
-    if backup is None:
-        load_initial_weights(job, graph, {n: state.weights for n, state in states.items()})
-        return
-    model = parse_architecture(job.model.config)
-    for field in ChunkState._fields:
+    reader = _ChunkReader(parse_architecture(job.model.config), graph, exchange)
+    for field in ChunkState._fields if backup else ("weights",):
         targets = {number: getattr(state, field) for number, state in states.items()}
-        _read_chunks(model, getattr(backup, field), graph, targets)
+        if backup or job.model.weights:
+            reader.read_chunks(getattr(backup or job.model, field), field, targets)
+        else:
+            load_initial_weights(job, graph, targets)
+    if exchange is not None:
+        exchange.wait_for_elements(reader.missing_count)
 
 
 def load_initial_weights(job: Job, graph: Graph, targets: Mapping[int, Floats]) -> None:
     """Fill the flat array of each chunk number in `targets` with the weights before step 1."""
     model = parse_architecture(job.model.config)
     if job.model.weights:
-        _read_chunks(model, job.model.weights, graph, targets)
+        _ChunkReader(model, graph, None).read_chunks(job.model.weights, "weights", targets)
     else:
         _draw_weights(job, graph, targets, model.padding_index)
 
 
-def _read_chunks(
-    model: Architecture, files: Sequence[InputFile], graph: Graph, targets: Mapping[int, Floats]
-) -> None:
-    parameters = {parameter.name: parameter for parameter in graph.parameters}
-    for stored, source in _match_tensors(model, files)[0]:
-        bands = []
-        for parameter in (parameters[name] for name in stored.parameters):
-            for chunk in graph.chunks_by_parameter[parameter]:
-                if chunk.number in targets:
-                    matrix = targets[chunk.number].reshape(chunk.region.row_count, -1)
-                    bands += [(row, matrix[rows]) for row, rows in stored.list_runs(chunk)]
-        if not stored.is_transposed:
-            for row, band in bands:
-                band[:] = _read_finite_rows(source, row, row + len(band))
-        elif bands:
-            _read_transposed_bands(source, bands)
+class _ChunkReader:
+    """Reads chunks from checkpoints, except for `missing_count` elements that other nodes send."""
+
+    def __init__(self, model: Architecture, graph: Graph, exchange: PieceExchange | None) -> None:
+        self.missing_count = 0
+        self._model = model
+        self._chunks = {p.name: chunks for p, chunks in graph.chunks_by_parameter.items()}
+        self._exchange = exchange
+
+    def read_chunks(
+        self, files: Sequence[InputFile], field: str, targets: Mapping[int, Floats]
+    ) -> None:
+        """Fill `targets`, which are `field` of the states, by chunk number."""
+        for stored, source in _match_tensors(self._model, files)[0]:
+            chunks = [chunk for name in stored.parameters for chunk in self._chunks[name]]
+            matrices = {
+                chunk: targets[chunk.number].reshape(chunk.region.row_count, -1)
+                for chunk in chunks
+                if chunk.number in targets
+            }
+            if not stored.is_transposed:
+                for chunk, matrix in matrices.items():
+                    for stack_rows, rows in stored.list_runs(chunk):
+                        matrix[rows] = _read_finite_rows(source, stack_rows.start, stack_rows.stop)
+            elif matrices:
+                self._read_transposed(stored, source, field, chunks, matrices)
+
+    def _read_transposed(
+        self,
+        stored: StoredTensor,
+        source: FileTensor,
+        field: str,
+        chunks: Sequence[Chunk],
+        matrices: Mapping[Chunk, Floats],
+    ) -> None:
+        """Read this node's rows of `source`. Each of them is a column of all `chunks`."""
+        own_rows = self._select_rows(chunks, source.shape[0])
+        self.missing_count += (source.shape[0] - len(own_rows)) * sum(map(len, matrices.values()))
+        for start, stop in _list_row_blocks(source, own_rows):
+            columns = _read_finite_rows(source, start, stop).T
+            for chunk in chunks:
+                offset = chunk.region.row_start
+                for stack_rows, rows in stored.list_runs(chunk):
+                    if chunk in matrices:
+                        matrices[chunk][rows, start:stop] = columns[stack_rows]
+                    elif self._exchange is not None:
+                        region = Region(offset + rows.start, offset + rows.stop, start, stop)
+                        self._exchange.send_piece(field, chunk.number, region, columns[stack_rows])
+
+    def _select_rows(self, chunks: Sequence[Chunk], row_count: int) -> range:
+        """Divide `row_count` rows among the owners of `chunks`, by their numbers of chunks."""
+        if self._exchange is None:
+            return range(row_count)
+        owners = sorted(self._exchange.owners[chunk.number] for chunk in chunks)
+        start = owners.index(self._exchange.node)
+        stop = start + owners.count(self._exchange.node)
+        return range(row_count * start // len(owners), row_count * stop // len(owners))
 
 
 def _draw_weights(
@@ -92,18 +155,10 @@ def _read_finite_rows(tensor: FileTensor, start: int, stop: int) -> Floats:
     return rows
 
 
-def _list_row_blocks(tensor: FileTensor) -> list[tuple[int, int]]:
-    row_count = tensor.shape[0]
+def _list_row_blocks(tensor: FileTensor, rows: range | None = None) -> list[tuple[int, int]]:
+    rows = range(tensor.shape[0]) if rows is None else rows
     block_rows = max(1, BLOCK_BYTES // (4 * math.prod(tensor.shape[1:])))
-    return [(row, min(row + block_rows, row_count)) for row in range(0, row_count, block_rows)]
-
-
-def _read_transposed_bands(source: FileTensor, bands: Sequence[tuple[int, Floats]]) -> None:
-    """Fill each (first row, band) of the transpose of `source`, in one pass over it."""
-    for start, stop in _list_row_blocks(source):
-        block = _read_finite_rows(source, start, stop)
-        for row, band in bands:
-            band[:, start:stop] = block[:, row : row + len(band)].T
+    return [(row, min(row + block_rows, rows.stop)) for row in rows[::block_rows]]
 
 
 def check_checkpoint(model: Architecture, files: Sequence[InputFile]) -> None:

@@ -30,6 +30,7 @@ from soapstone.runtime.batches import Batch, BatchLoader
 from soapstone.runtime.channels import Channels
 from soapstone.runtime.claims import Claims
 from soapstone.runtime.executor import Executor, PassSettings
+from soapstone.runtime.import_exchange import ImportExchange
 from soapstone.runtime.integrity.owned_chunks import OwnedChunkCheck
 from soapstone.runtime.integrity.recomputation import RecomputationCheck
 from soapstone.runtime.integrity.weight_copies import WeightCopyCheck
@@ -120,6 +121,7 @@ class Engine:
         self._batches: dict[int, Future[Batch | None]] = {}
         self.states = self._parameters.states
         self.gradients = self._parameters.gradients
+        self.import_exchange = ImportExchange(self._peers, monitor, self.graph, owners, self.states)
         self._meter, self.work = WorkMeter(job, templates, len(plan.nodes)), StepWork()
         self._step_end_time: float | None = None
         self._hooks = StepHooks()

@@ -58,6 +58,15 @@ class WeightAck(_Message):
     request: int
 
 
+class ImportedPiece(_Message):
+    """The initial values of `region` of a parameter, for `field` of the state of `chunk`."""
+
+    lane = 1
+    field: str
+    chunk: int
+    region: tuple[int, int, int, int]
+
+
 class GradientOffer(_Message):
     """The sender has a sum over `block_count` token blocks for the part of `chunks` in `region`."""
 
@@ -125,6 +134,7 @@ Message = (
     | WeightRequest
     | WeightData
     | WeightAck
+    | ImportedPiece
     | GradientOffer
     | GradientCredit
     | GradientData

@@ -194,7 +194,7 @@ class _Worker:
         """Fill the owned chunks, and return their partial digest."""
         start, settings = self._start, self._settings
         if start.source is None:
-            load_initial_state(job, engine.graph, engine.states)
+            load_initial_state(job, engine.graph, engine.states, engine.import_exchange)
             digest = _compute_digest(start.step, engine.states)
             if job.initial_state is None and not job.model.weights:
                 # Drawn weights have no known digest, so a second draw must reproduce this one.

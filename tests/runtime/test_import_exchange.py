@@ -1,0 +1,94 @@
+"""The nodes of a plan read each byte of a checkpoint once between them."""
+
+from concurrent.futures import ThreadPoolExecutor, as_completed
+from contextlib import ExitStack, closing
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from soapstone.models import weights as weights_module
+from soapstone.models.build import build_graph
+from soapstone.models.config import read_model
+from soapstone.models.export import write_model
+from soapstone.models.tensor_file import FileTensor
+from soapstone.models.weights import load_initial_state
+from soapstone.planner.planning import plan_job
+from soapstone.runtime.engine import Engine
+from soapstone.spec.job import InitialState
+from tests.support.engines import build_cluster
+from tests.support.jobs import build_tiny_job
+from tests.support.mesh import create_mesh_factories
+
+
+def write_random_model(job, directory):
+    """Return the files of a new checkpoint, and the values of each chunk."""
+    graph = build_graph(job)
+    generator = np.random.default_rng(list(directory.name.encode()))
+    arrays = [generator.random(chunk.region.element_count, np.float32) for chunk in graph.chunks]
+    write_model(job, graph, lambda chunk: arrays[chunk.number], directory)
+    return read_model(init_from=str(directory)).weights, arrays
+
+
+def start_engines(stack, job, plan):
+    return [
+        stack.enter_context(closing(Engine(job, plan, index, factory)))
+        for index, factory in enumerate(create_mesh_factories(len(plan.nodes)))
+    ]
+
+
+def build_case(directory, family, config):
+    """Return a job, and a plan in which consecutive chunks have different owners."""
+    job = build_tiny_job(directory, family, config=config)
+    owners = tuple((1, chunk.number % 5) for chunk in build_graph(job).chunks)
+    return job, replace(plan_job(job, build_cluster(5), "data"), owners=owners)
+
+
+@pytest.mark.parametrize(
+    ("family", "config", "part_count"),
+    [
+        ("gpt2", {"n_layer": 1}, 3),
+        ("gpt_neox", {"num_hidden_layers": 1}, 1),
+        ("qwen3", {"num_hidden_layers": 1, "hidden_size": 2}, 1),  # Fewer rows than owners.
+    ],
+)
+def test_each_element_is_read_once(tmp_path, monkeypatch, family, config, part_count):
+    job, plan = build_case(tmp_path, family, config)
+    parts = [write_random_model(job, tmp_path / str(index)) for index in range(part_count)]
+    job = replace(job, model=replace(job.model, weights=parts[0][0]))
+    if part_count > 1:
+        job = replace(job, initial_state=InitialState(*(files for files, _ in parts), digest=""))
+    read_rows = FileTensor.read_rows
+    element_counts = []
+
+    def count_rows(tensor, start, stop):
+        rows = read_rows(tensor, start, stop)
+        element_counts.append(rows.size)
+        return rows
+
+    monkeypatch.setattr(FileTensor, "read_rows", count_rows)
+    monkeypatch.setattr(weights_module, "BLOCK_BYTES", 2000)
+
+    def load_and_check(engine):
+        load_initial_state(job, engine.graph, engine.states, engine.import_exchange)
+        for number, state in engine.states.items():
+            for actual, (_, expected) in zip(state, parts, strict=False):
+                np.testing.assert_array_equal(actual, expected[number])
+
+    with ThreadPoolExecutor(len(plan.nodes)) as threads, ExitStack() as stack:
+        engines = start_engines(stack, job, plan)
+        for future in as_completed(threads.submit(load_and_check, engine) for engine in engines):
+            future.result()
+    assert sum(element_counts) == part_count * build_graph(job).parameter_count
+
+
+def test_a_lost_peer_ends_the_wait_for_its_pieces(tmp_path):
+    job, plan = build_case(tmp_path, "llama", {"num_hidden_layers": 1})
+    files, _ = write_random_model(job, tmp_path / "model")
+    job = replace(job, model=replace(job.model, weights=files))
+    with ExitStack() as stack:
+        engine, *others = start_engines(stack, job, plan)
+        for other in others:
+            other.close()
+        with pytest.raises(ConnectionError):
+            load_initial_state(job, engine.graph, engine.states, engine.import_exchange)
