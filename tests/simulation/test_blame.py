@@ -85,9 +85,9 @@ def test_three_nodes_that_overflow_or_exceed_their_memory_fail_no_job(kind, max_
     world = World(seed=1, node_count=6)
     world.slow_seconds = 100
     job_id = submit_job(world, "a", last_step=3, resources=Resources(max_nodes=max_nodes))
-    for index in range(3):
+    for _ in range(3):
         name = world.wait_for_status(job_id, "running").nodes[0]
-        world.agents[name].worker.fail(kind, f"in sample {index}")
+        world.agents[name].worker.fail(kind)
         world.run_until(lambda: world.get_status(job_id).state != "running")
     world.slow_seconds = 0
     finish_job(world, job_id)

@@ -1,12 +1,10 @@
 """Decides whether repeated faults are the job's, and not those of a few defective nodes."""
 
-from collections import Counter
-
 from soapstone.controller.job.fault_kinds import Fault, FaultCause
 from soapstone.controller.membership import Membership
 
 # A fault that has moved between nodes this many times follows the job.
-MAX_MOVE_COUNTS = {FaultCause.JOB: 8, FaultCause.NODE: 20}
+MAX_MOVE_COUNTS = {FaultCause.JOB: 5, FaultCause.NODE: 20}
 # From this many attempts, the job no longer waits to try the disconnected nodes too.
 MAX_ATTEMPTS_ON_CONNECTED_NODES = 20
 
@@ -19,14 +17,14 @@ class FaultHistory:
 
     def __init__(self) -> None:
         self._last_suspects: set[str] = set()
-        self._reason_counts: Counter[str] = Counter()
+        self._attempt_count = 0
         self._suspects: set[str] = set()
         self._has_new_suspect = False
         self._move_count = 0
 
     def add_fault(self, fault: Fault) -> None:
         """Note `fault`, which has ended an attempt."""
-        self._reason_counts[fault.reason] += 1
+        self._attempt_count += 1
         self._has_new_suspect = not self._suspects.issuperset(fault.suspects)
         self._move_count += self._last_suspects.isdisjoint(fault.suspects)
         self._last_suspects = set(fault.suspects)
@@ -35,14 +33,13 @@ class FaultHistory:
     def is_caused_by_job(self, fault: Fault, membership: Membership) -> bool:
         """Return whether `fault`, which was added last, should fail the job."""
         rule = fault.rule
-        attempt_count = self._reason_counts.total()
-        if rule.max_attempts is None or attempt_count < rule.max_attempts:
+        if rule.max_attempts is None or self._attempt_count < rule.max_attempts:
             return False
-        untried = set(membership.list_compute_names()) - self._suspects
-        if attempt_count >= MAX_ATTEMPTS_ON_CONNECTED_NODES:
-            untried &= membership.members.keys()
-        if not (fault.suspects and untried) or self._move_count >= MAX_MOVE_COUNTS[rule.cause]:
+        if rule.max_attempts == 1 or not fault.suspects:
             return True
-        # The message of an overflow names its parameter, sample and token.
-        is_reproduced = self._reason_counts[fault.reason] >= rule.max_attempts
-        return rule.cause is FaultCause.JOB and (is_reproduced or not self._has_new_suspect)
+        untried = set(membership.list_compute_names()) - self._suspects
+        if self._attempt_count >= MAX_ATTEMPTS_ON_CONNECTED_NODES:
+            untried &= membership.members.keys()
+        if not untried or self._move_count >= MAX_MOVE_COUNTS[rule.cause]:
+            return True
+        return rule.cause is FaultCause.JOB and not self._has_new_suspect
