@@ -403,6 +403,7 @@ class Client:
             headers["If-Match"] = self._etags[etag_key]
         while True:
             failures, untrusted_count = [], 0
+            summary = "no controller answered"
             first_index = self._active_index
             for offset in range(len(self._urls)):
                 index = (first_index + offset) % len(self._urls)
@@ -420,11 +421,12 @@ class Client:
                 if status != 503:
                     self._active_index = index
                     return status, response
+                summary = "the cluster cannot serve the request"
                 failures.append(f"{url.netloc}: {_decode_error(status, response)}")
             if untrusted_count == len(self._urls):
                 raise UntrustedClusterError(f"check --ca-file ({'; '.join(failures)})")
             if time.monotonic() >= deadline:
-                raise ClusterUnavailableError(f"no controller answered ({'; '.join(failures)})")
+                raise ClusterUnavailableError(f"{summary} ({'; '.join(failures)})")
             time.sleep(RETRY_SECONDS)
 
 

@@ -30,6 +30,7 @@ from tests.support.stores import (
     build_copy,
     build_location,
     fail_call,
+    flip_bit,
     generate_states,
     write_states,
 )
@@ -172,3 +173,18 @@ def test_readers_that_stop_receiving_delay_no_other_reader(open_store):
             connection.receive(ChunkStart)
             connection.receive_into(bytearray(1))
         assert_readable([served], KEY, states)
+
+
+@pytest.mark.parametrize("is_transient", [False, True])
+def test_a_corrupt_chunk_is_listed_after_a_restart_only_once_a_read_has_passed(
+    open_store, states, is_transient
+):
+    served = open_store("a", 1)
+    write_states([served], KEY, {1: states[1]})
+    (path,) = served.list_files()
+    flip_bit(path, 0)
+    assert not served.store.reader.verify_chunk(*served.store.list_chunks())
+    if is_transient:
+        flip_bit(path, 0)
+    served = open_store("a")
+    assert bool(served.get_holdings()) == is_transient

@@ -47,6 +47,11 @@ class TrainMonitor:
             advice = "Running the same command again restarts every node"
         elif status is not None and status.copy_count == 0:
             advice = f"`soapstone rebuild {self._state_path.parent}` recomputes the step"
+        elif status is not None and status.quarantines and disk_problem is None:
+            advice = (
+                "After a repair, or on another machine, run `soapstone unquarantine "
+                f"{' '.join(status.quarantines)} --directory {self._state_path.parent}` and resume"
+            )
         if self._paused_at is None:
             self._paused_at = time.monotonic()
             if disk_problem is not None:

@@ -31,6 +31,9 @@ class ChunkReader:
         self._unopened_segments = [
             (j, s) for j in catalog.jobs.values() for s in j.unopened_segments
         ]
+        for job_id, job in catalog.jobs.items():
+            for segment_id, number in job.suspect_chunks:
+                self.verify_chunk(StoredChunk(job_id, segment_id, job.entries[segment_id][number]))
 
     def read_chunk(
         self, chunk: StoredChunk, use_piece: Callable[[memoryview], None], is_for_user: bool = False
@@ -135,6 +138,9 @@ class ChunkReader:
                     del job.entries[segment_id][entry.number]
         if lost_keys:
             logger.warning("lost chunk %d of job %s: %s", entry.number, job_id, error)
+        if lost_keys and not isinstance(error, ReadError | ReplayError):
+            with self._disk.track_call():
+                job.record_corruption(segment_id, entry.number)
         for key in lost_keys:
             holding = Holding(key, build_ranges([entry.number]))
             self._on_loss(

@@ -14,11 +14,14 @@ from soapstone.storage.segment import ChunkEntry, SegmentIndex
 
 logger = logging.getLogger(__name__)
 
+_CORRUPT_CHUNKS_NAME = "corrupt_chunks"
+
 
 class JobFiles:
     """Opening the directory deletes partial files and reads every index.
 
     The indexes of `unopened_segments` met a read error, which may be transient.
+    `suspect_chunks` were corrupt before a restart, and stay unlisted until a read has passed.
     """
 
     def __init__(self, directory: Path) -> None:
@@ -33,6 +36,9 @@ class JobFiles:
             elif path.suffix == ".partial":
                 with suppress(OSError):
                     path.unlink()
+        self.suspect_chunks = self._read_corrupt_chunks()
+        for segment_id, number in self.suspect_chunks:
+            self.ledger.set_validity(segment_id, number, False)
         with suppress(OSError):  # A disk that fails now must still serve reads.
             sync_path(directory)  # The previous process may have ended just after a rename.
         self.sequences = itertools.count(1 + max((s.sequence for s in self.entries), default=0))
@@ -64,6 +70,23 @@ class JobFiles:
         """Stop listing a segment. Its file stays."""
         del self.entries[segment_id]
         self.ledger.remove_segment(segment_id)
+
+    def record_corruption(self, segment_id: SegmentId, number: int) -> None:
+        """Remember a corrupt chunk. If the line is lost, the scrub finds the chunk again."""
+        with suppress(OSError), (self.directory / _CORRUPT_CHUNKS_NAME).open("a") as file:
+            file.write(f"{segment.format_file_name(segment_id)}:{number}\n")
+
+    def _read_corrupt_chunks(self) -> list[tuple[SegmentId, int]]:
+        try:
+            lines = set((self.directory / _CORRUPT_CHUNKS_NAME).read_text(errors="replace").split())
+        except OSError:
+            return []
+        return [
+            (segment_id, number)
+            for segment_id, entries in self.entries.items()
+            for number in entries
+            if f"{segment.format_file_name(segment_id)}:{number}" in lines
+        ]
 
     def _open_segment(self, segment_id: SegmentId) -> None:
         try:

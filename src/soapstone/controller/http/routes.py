@@ -211,7 +211,9 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
         raise InputError(f"pin {name!r} expired or was removed before it could be used")
     checkpoint = stored.checkpoint
     if not survey.is_available(checkpoint):
-        raise StepUnavailableError(survey.describe_missing(stored))
+        raise StepUnavailableError(
+            f"{survey.describe_missing(stored)}; if none returns, `rebuild` recomputes the step"
+        )
     location = survey.build_location(checkpoint.key, survey.get_placement(checkpoint))
     expires_at = int(time.time()) + CREDENTIAL_SECONDS
     credential = derive_credential(active.options.secret, machine.record.job_id, expires_at)
