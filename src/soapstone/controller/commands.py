@@ -125,6 +125,7 @@ def update_job(
         return
     if specification.job.checkpoint != machine.job.checkpoint:
         check_checkpoint_keys(f"job {machine.record.job_id}", specification.job.checkpoint)
+        retention.check_listed_steps(specification.job, machine.record)
     reschedule_backups(machine.writer, machine.job, specification.job)
     is_available = machine.replicas.survey.is_available
     pins = retention.apply_keep_latest(specification.job, machine.record, is_available)
@@ -202,7 +203,7 @@ def _check_backups(machine: JobMachine) -> None:
 def pin_step(machine: JobMachine, name: str, request: api.PinRequest) -> None:
     """Keep a stored step under the pin `name`."""
     _check_pin_name(name)
-    _check_prefixes(name, retention.KEPT_PREFIX, retention.BACKUP_PREFIX)
+    _check_prefixes(name, retention.KEPT_PREFIX, retention.LISTED_PREFIX, retention.BACKUP_PREFIX)
     lifetime_seconds = request.lifetime_seconds
     if lifetime_seconds is not None and lifetime_seconds <= 0:
         raise InputError(f"lifetime_seconds must be positive, not {lifetime_seconds}")

@@ -8,13 +8,13 @@ from soapstone.data.locations import locate_file
 from soapstone.data.roots import is_url
 from soapstone.spec.errors import InputError
 
-_HUB_ID = re.compile(r"(\w[\w.-]*/)?\w[\w.-]*")
+_HUB_ID = re.compile(r"(\w[\w.-]*/)?\w[\w.-]*(@\w[\w./-]*)?")
 _OUTPUT_NAMES = {"job.json", "state"}
 _SOURCE_NAMES = {"config.json", "tokenizer.json"}
 
 
 def is_hub_id(source: str) -> bool:
-    """Return whether `source` has the form `model` or `owner/model`."""
+    """Return whether `source` has the form `model` or `owner/model`, and maybe `@revision`."""
     return _HUB_ID.fullmatch(source) is not None
 
 
@@ -55,8 +55,11 @@ def resolve_directory(source: str, key: str, patterns: Sequence[str]) -> str:
 def _download_snapshot(name: str, key: str, patterns: Sequence[str]) -> str:
     from huggingface_hub import snapshot_download
 
+    repository, _, revision = name.partition("@")
     try:
-        return snapshot_download(name, allow_patterns=list(patterns))
+        return snapshot_download(
+            repository, revision=revision or None, allow_patterns=list(patterns)
+        )
     except Exception as error:  # The hub client passes on the exceptions of its HTTP libraries.
         cause = str(error).strip().partition("\n")[0] or type(error).__name__
         raise InputError(

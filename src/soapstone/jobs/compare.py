@@ -12,6 +12,16 @@ from soapstone.data.sources import find_epoch, get_mixture
 from soapstone.jobs.phases import list_phase_settings
 from soapstone.spec.job import Dataset, DatasetPart, InputFile, Job
 
+_ROTARY_KEYS = (
+    "max_position_embeddings",
+    "rope_local_base_freq",
+    "rope_parameters",
+    "rope_scaling",
+    "rope_theta",
+    "rotary_emb_base",
+)
+"""The config keys that extend the context of a model with RoPE. No weight depends on them."""
+
 
 class Change(NamedTuple):
     """One key with its old and new value."""
@@ -26,7 +36,7 @@ def list_changes(old: Job, new: Job) -> list[Change]:
     changes = [
         *_compare_values(_get_training_values(old), _get_training_values(new)),
         *_list_start_changes(old, new),
-        *list_model_changes(old, new),
+        *_compare_values(_get_model_values(old), _get_model_values(new)),
         *_compare_values(_get_source_values(old), _get_source_values(new)),
     ]
     # With equal keys, only the jobs that they continue can give them different orders.
@@ -35,7 +45,13 @@ def list_changes(old: Job, new: Job) -> list[Change]:
 
 def list_model_changes(old: Job, new: Job) -> list[Change]:
     """Return the differences that make the state of `old` unusable for `new`."""
-    return _compare_values(_get_model_values(old), _get_model_values(new))
+    # This module imports the operators, which commands that only compare jobs do not need.
+    from soapstone.models.registry import parse_architecture
+
+    changes = _compare_values(_get_model_values(old), _get_model_values(new))
+    if parse_architecture(old.model.config).position_count is not None:
+        return changes  # Learned positions are weights.
+    return [item for item in changes if item.key.removeprefix("model.config.") not in _ROTARY_KEYS]
 
 
 def list_layout_changes(old: Dataset, new: Dataset) -> list[Change]:

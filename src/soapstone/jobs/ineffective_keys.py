@@ -88,6 +88,9 @@ def _check_intervals(job: Job) -> Iterator[_Finding]:
             yield key, interval, f"{steps} include no multiple, so only the last is {action}"
     if late_steps := [step for step in job.skip_steps if step > job.last_step]:
         yield "training.skip_steps", late_steps, f"the job ends at step {job.last_step}"
+    trained_steps = range(job.start_step + 1, job.last_step + 1)
+    if other_steps := [step for step in settings.keep_steps if step not in trained_steps]:
+        yield "checkpoint.keep_steps", other_steps, f"the job trains only {steps}"
     kept_interval = get_kept_interval(job)
     due_count = count_multiples(kept_interval)
     if settings.keep_latest and settings.keep_every is None and settings.keep_latest > due_count:

@@ -5,7 +5,7 @@ import posixpath
 from contextlib import suppress
 from pathlib import Path
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from soapstone.data.files import exists
 from soapstone.data.hub import find_cached_hub_id, is_hub_id
@@ -19,6 +19,7 @@ from soapstone.models.config import (
     hash_files,
     locate_sources,
 )
+from soapstone.models.overrides import override_model
 from soapstone.spec.errors import InputError, warn_user
 from soapstone.spec.job import Model
 from soapstone.spec.job_file import JobFile
@@ -32,9 +33,10 @@ def resolve_model(
     `pinned` is the model of the job that is resumed. It stands in for a source that `file` still
     names but that cannot be read any more, and for a hub id, whose revision may have changed.
     """
-    sources = locate_sources(**asdict(file.model), base_directory=directory)
+    table = file.model
+    sources = locate_sources(table.config, table.init_from, table.tokenizer, directory)
     if pinned is None:
-        model = freeze_model(sources, file.data.full_hash)
+        model = freeze_model(sources, file.data.full_hash, table.overrides)
         return attach_tokenizer(model, *find_tokenizer(model)) if reads_tokenizer else model
     pinned_sources = dict(get_sources(pinned))
     if not pinned.sources:  # Metadata version 1 does not show these two sources.
@@ -50,9 +52,9 @@ def resolve_model(
             pinned_sources[key] = sources[key]
     changed_keys = {key for key, _ in sources.items() ^ pinned_sources.items()}
     if changed_keys <= {"tokenizer"}:
-        model = _read_model_again(sources, file.data.full_hash, pinned)
+        model = _read_model_again(sources, file, pinned)
     else:
-        model = freeze_model(sources, file.data.full_hash)
+        model = freeze_model(sources, file.data.full_hash, table.overrides)
     tokenizer_keys = {"tokenizer"} if "tokenizer" in sources else {"tokenizer", "init_from"}
     if changed_keys.isdisjoint(tokenizer_keys):
         return _read_tokenizer_again(model, pinned)
@@ -84,11 +86,11 @@ def _is_same_path(old_source: str, name: str, directory: Path) -> bool:
     return has_moved or old_source == locate_file(name, directory)
 
 
-def _read_model_again(sources: dict[str, str], full_hash: bool, pinned: Model) -> Model:
-    model = pinned
+def _read_model_again(sources: dict[str, str], file: JobFile, pinned: Model) -> Model:
+    model = override_model(pinned, file.model.overrides)
     if not is_hub_id(sources.get("init_from", "")):
         try:
-            model = freeze_model(sources, full_hash)
+            model = freeze_model(sources, file.data.full_hash, file.model.overrides)
         except InputError as error:
             if "config" in sources and exists(sources["config"]):
                 raise

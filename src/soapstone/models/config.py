@@ -28,6 +28,7 @@ from soapstone.data.tokenizer_files import (
 from soapstone.models.architecture import Architecture
 from soapstone.models.attachments import read_generation_config
 from soapstone.models.export_layout import GENERATION_CONFIG_NAME, WEIGHTS_INDEX_NAME, WEIGHTS_NAME
+from soapstone.models.overrides import override_model
 from soapstone.models.registry import parse_architecture
 from soapstone.models.weights import check_checkpoint
 from soapstone.spec.attachments import hash_block, split_files
@@ -49,7 +50,7 @@ def read_model(
     `init_from`, `config` replaces the checkpoint's own. The default tokenizer is the checkpoint's.
     With `full_hash`, every byte of the weights is hashed whatever their size.
     """
-    model = freeze_model(locate_sources(config, init_from, tokenizer), full_hash)
+    model = freeze_model(locate_sources(config, init_from, tokenizer), full_hash, {})
     return attach_tokenizer(model, *find_tokenizer(model))
 
 
@@ -67,12 +68,12 @@ def locate_sources(
     return {key: source for key, source in sources.items() if source}
 
 
-def freeze_model(sources: dict[str, str], full_hash: bool) -> Model:
-    """Return the model of `sources`, without its tokenizer."""
+def freeze_model(sources: dict[str, str], full_hash: bool, overrides: Mapping[str, Any]) -> Model:
+    """Return the model of `sources` with the config `overrides`, and without its tokenizer."""
     if "init_from" not in sources:
         if "config" not in sources:
             raise InputError("the model table needs either config or init_from")
-        return Model(_read_config(sources["config"]), sources=sources)
+        return override_model(Model(_read_config(sources["config"]), sources=sources), overrides)
     patterns = [CONFIG_NAME, GENERATION_CONFIG_NAME, WEIGHTS_INDEX_NAME, *TOKENIZER_PATTERNS]
     directory = resolve_directory(sources["init_from"], "model.init_from", patterns)
     config = _read_config(sources.get("config") or join_url(directory, CONFIG_NAME))
@@ -81,8 +82,10 @@ def freeze_model(sources: dict[str, str], full_hash: bool) -> Model:
         check = choose_check(sum(read_status(url).size_bytes for url in urls), full_hash)
     generation_config = read_generation_config(directory)
     weights = tuple(freeze_file(url, check).frozen for url in urls)
-    check_checkpoint(parse_architecture(config), weights)
-    return Model(config, weights, generation_config=generation_config, sources=sources)
+    model = Model(config, weights, generation_config=generation_config, sources=sources)
+    model = override_model(model, overrides)
+    check_checkpoint(parse_architecture(model.config), weights)
+    return model
 
 
 def find_tokenizer(model: Model) -> tuple[str | None, Files]:

@@ -13,6 +13,16 @@ def get_kept_interval(job: Job) -> int:
     return job.checkpoint.keep_every or max(MIN_DEFAULT_INTERVAL, spaced)
 
 
+def count_listed_steps(job: Job) -> int:
+    """Return how many of `checkpoint.keep_steps` the job trains before its last step."""
+    return sum(job.start_step < step < job.last_step for step in set(job.checkpoint.keep_steps))
+
+
+def count_required_checkpoints(job: Job) -> int:
+    """Return how many earlier steps the job keeps even while disk is short."""
+    return (job.checkpoint.keep_latest or 0) + count_listed_steps(job)
+
+
 def get_backup_interval(job: Job) -> int:
     """Return the number of steps between periodic backups."""
     return job.checkpoint.backup_every or get_kept_interval(job)
@@ -21,4 +31,5 @@ def get_backup_interval(job: Job) -> int:
 def is_checkpoint_step(job: Job, step: int) -> bool:
     """Return whether `step` is the last one, or is due to be kept or backed up."""
     is_backed_up = bool(job.checkpoint.backup_url) and step % get_backup_interval(job) == 0
-    return step == job.last_step or step % get_kept_interval(job) == 0 or is_backed_up
+    is_kept = step % get_kept_interval(job) == 0 or step in job.checkpoint.keep_steps
+    return step == job.last_step or is_kept or is_backed_up

@@ -13,7 +13,14 @@ from soapstone.spec.job import Dataset, InputFile, Job, Model, Optimizer, Segmen
 
 _IGNORED_FIELDS: dict[type, set[str]] = {
     Job: {"name", "origin_digest", "checkpoint", "resources", "skip_steps"},
-    Model: {"tokenizer", "attachments", "tokenizer_hashes", "generation_config", "sources"},
+    Model: {
+        "tokenizer",
+        "attachments",
+        "tokenizer_hashes",
+        "generation_config",
+        "sources",
+        "base_config",
+    },
     Dataset: {"checked_at_ns"},
     InputFile: {"url", "version", "content_hash", "stamp", "blocks"},
 }

@@ -15,6 +15,9 @@ from soapstone.spec.settings import (
 
 MAX_SNAPSHOT_INTERVAL = 32
 
+MAX_LISTED_STEPS = 32
+"""With this many `keep_steps` and all periodic checkpoints, a job still has pins for exports."""
+
 EXPONENT_INCREMENT = 8
 """Every gradient exponent (`optimizer/scale.py`) is a multiple of this; an overflow adds it."""
 
@@ -272,6 +275,7 @@ class Model(msgspec.Struct, frozen=True):
     `tokenizer` is `bytes` or the directory that `attachments` were made from, whose files had
     `tokenizer_hashes`; jobs of metadata version 1 have only the directory. `sources` has the path,
     URL or hub id that each key of `[model]` named. `generation_config` is the text of that file.
+    `base_config` is the config before `[model.overrides]`, if the job has any.
     """
 
     config: dict[str, Any]
@@ -281,6 +285,7 @@ class Model(msgspec.Struct, frozen=True):
     tokenizer_hashes: dict[str, str] = {}
     generation_config: str | None = None
     sources: dict[str, str] = {}
+    base_config: dict[str, Any] | None = None
 
 
 class InitialState(msgspec.Struct, frozen=True):
@@ -314,7 +319,8 @@ class Optimizer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Checkpoint(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """How committed steps are stored, and which are kept and backed up. None selects the default.
 
-    `snapshot_every` overrides the planner's choice of `Plan.snapshot_interval`.
+    `snapshot_every` overrides the planner's choice of `Plan.snapshot_interval`. `keep_steps` are
+    kept in addition to the `keep_latest` periodic ones.
     """
 
     keep_every: PositiveInt | None = None
@@ -322,6 +328,7 @@ class Checkpoint(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     backup_url: Text | None = None
     backup_every: PositiveInt | None = None
     snapshot_every: SnapshotInterval | None = None
+    keep_steps: Annotated[tuple[PositiveInt, ...], msgspec.Meta(max_length=MAX_LISTED_STEPS)] = ()
 
 
 class Resources(msgspec.Struct, frozen=True):

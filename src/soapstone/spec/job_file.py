@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Annotated, Literal, NamedTuple
+from typing import Annotated, Any, Literal, NamedTuple
 
 import msgspec
 
@@ -36,6 +36,7 @@ class ModelTable(msgspec.Struct, frozen=True):
     config: Text | None = None
     init_from: Text | None = None
     tokenizer: Text | None = None
+    overrides: dict[str, Any] = {}
 
 
 class SourceTable(msgspec.Struct, frozen=True):

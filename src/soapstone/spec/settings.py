@@ -25,6 +25,9 @@ Text = Annotated[str, msgspec.Meta(min_length=1)]
 
 MAX_SETTINGS_BYTES = 32 << 20
 
+_MIN_SIMILARITY = 0.8
+_SIBLING_BONUS = 0.15
+
 # The parser's time and memory grow with the square of the number of a key's parts.
 _KEY_PART = r"""[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')[ \t]*+"""
 _LONG_KEY = re.compile(rf"(?:^|[\[{{,])(?:{_KEY_PART}\.){{{MAX_NESTING_DEPTH}}}", re.MULTILINE)
@@ -71,8 +74,8 @@ def convert_settings(
     source: str, table: dict[str, Any], schema: type[Schema], overrides: Sequence[str]
 ) -> Schema:
     """Apply `overrides` to `table` and convert it to `schema`. Errors start with `source`."""
-    overridden_keys = {_apply_override(table, override) for override in overrides}
-    return _Converter(source, schema, overridden_keys).convert_table(table, schema, "")
+    override_texts = dict(_apply_override(table, override) for override in overrides)
+    return _Converter(source, schema, override_texts).convert_table(table, schema, "")
 
 
 def format_setting(key: str, value: object) -> str:
@@ -98,31 +101,34 @@ def _parse_toml(source: str, text: str) -> dict[str, Any]:
     return table
 
 
-def _apply_override(table: dict[str, Any], override: str) -> str:
-    """Store `override` in `table` and return its key. An empty value removes the key."""
+def _apply_override(table: dict[str, Any], override: str) -> tuple[str, str]:
+    """Store `override` in `table`, and return its key and text. An empty text removes the key."""
     key, separator, text = (part.strip() for part in override.partition("="))
     if not key or not separator or key.count(".") >= MAX_NESTING_DEPTH:
         raise InputError(f"--set {override}: expected key=value, such as optimizer.epsilon=1e-6")
     *table_names, name = key.split(".")
     with prefix_errors(f"--set {override}"):
-        table = _find_table(table, table_names)
+        table, prefix = _find_table(table, table_names)
+    key = prefix + name
     if not text:
         table[name] = None
-        return key
+        return key, text
     try:
         table[name] = _parse_toml(f"--set {key}", f"value = {text}")["value"]
     except tomllib.TOMLDecodeError:
         table[name] = text  # The shell has removed the quotes of a string.
-    return key
+    return key, text
 
 
-def _find_table(table: dict[str, Any], names: list[str]) -> dict[str, Any]:
-    """Return the nested table `names`, creating missing ones.
+def _find_table(table: dict[str, Any], names: list[str]) -> tuple[dict[str, Any], str]:
+    """Return the nested table `names`, created if it is missing, and the prefix of its keys.
 
     In an array of tables, `array.NAME` selects one by its `name`, and `array[N]` by its index.
     """
+    prefix = ""
     remaining_names = iter(names)
     for name in remaining_names:
+        prefix += name
         indexed = re.fullmatch(r"(.+)\[([0-9]{1,9})\]", name)
         value = table.get(indexed[1], []) if indexed else table.setdefault(name, {})
         is_array = isinstance(value, list) and all(isinstance(row, dict) for row in value)
@@ -130,20 +136,23 @@ def _find_table(table: dict[str, Any], names: list[str]) -> dict[str, Any]:
             value = dict(enumerate(value)).get(int(indexed[2])) if is_array else None
         elif is_array and (row_name := next(remaining_names, None)):
             name = f"{name}.{row_name}"
-            value = next((row for row in value if row.get("name") == row_name), None)
+            rows = (item for item in enumerate(value) if item[1].get("name") == row_name)
+            index, value = next(rows, (None, None))
+            prefix += f"[{index}]"
         if not isinstance(value, dict):
             raise InputError(f"{name} is not a table")
         table = value
-    return table
+        prefix += "."
+    return table, prefix
 
 
 class _Converter:
     """Converts the tables of one file, key by key, so that an error can show the value."""
 
-    def __init__(self, source: str, schema: type, overridden_keys: set[str]) -> None:
+    def __init__(self, source: str, schema: type, override_texts: dict[str, str]) -> None:
         self._source = source
         self._schema = schema
-        self._overridden_keys = overridden_keys
+        self._override_texts = override_texts
 
     def convert_table(self, table: object, schema: type[Schema], prefix: str) -> Schema:
         if not isinstance(table, dict):
@@ -152,8 +161,9 @@ class _Converter:
         for name, value in table.items():
             if name not in fields:
                 nearest = self._find_nearest_key(name, prefix, list(fields))
-                reason = f"unknown key; the nearest valid key is {nearest}"
-                raise self._build_error(prefix + name, value, reason)
+                hint = f"expected one of {', '.join(fields)}"
+                hint = f"the nearest valid key is {nearest}" if nearest else hint
+                raise self._build_error(prefix + name, value, f"unknown key; {hint}")
         values = {}
         for name, field in fields.items():
             if table.get(name) == [] and field.default_factory is list:
@@ -180,23 +190,29 @@ class _Converter:
                 for name, item in value.items()
                 if item is not None
             }
+        is_scalar = not isinstance(value, str | list | dict)
+        if key in self._override_texts and is_scalar and _holds_text(annotation):
+            value = self._override_texts[key]  # Such as `name=3e-4`.
         try:
             return convert_value(value, annotation)
         except ValueError as error:
             raise self._build_error(key, value, str(error)) from None
 
-    def _find_nearest_key(self, name: str, prefix: str, names: list[str]) -> str:
-        """Prefer a key of the same table, unless another table has a much closer one."""
+    def _find_nearest_key(self, name: str, prefix: str, names: list[str]) -> str | None:
+        """Return a similar key or None: one of the same table, unless another is much nearer."""
 
         def get_similarity(candidate: str) -> float:
-            matcher = difflib.SequenceMatcher(None, name.lower(), candidate.rpartition(".")[2])
-            return matcher.ratio() + (0.15 if candidate in siblings else 0)
+            leaf = candidate.rpartition(".")[2]
+            ratio = difflib.SequenceMatcher(None, name.lower(), leaf).ratio()
+            is_near = candidate in siblings or bool(prefix and candidate.startswith(prefix))
+            return ratio + (_SIBLING_BONUS if is_near else 0)
 
         siblings = [prefix + sibling for sibling in names]
-        return max([*siblings, *_list_keys(self._schema, "")], key=get_similarity)
+        nearest = max([*siblings, *_list_keys(self._schema, "")], key=get_similarity)
+        return nearest if get_similarity(nearest) >= _MIN_SIMILARITY else None
 
     def _build_error(self, key: str, value: object, reason: str) -> InputError:
-        origin = " (from --set)" if key in self._overridden_keys else ""
+        origin = " (from --set)" if key in self._override_texts else ""
         return InputError(f"{self._source}: {format_setting(key, value)}{origin}: {reason}")
 
 
@@ -220,6 +236,13 @@ def convert_value(value: object, annotation: Any) -> object:
     if isinstance(result, float) and not math.isfinite(result):
         raise ValueError("expected a finite number")
     return result
+
+
+def _holds_text(annotation: Any) -> bool:
+    """Return whether `annotation` is a string or a list of strings, with any constraints."""
+    while get_origin(annotation) in (Annotated, list):
+        annotation = get_args(annotation)[0]
+    return annotation is str
 
 
 def _get_table_schema(annotation: Any) -> type[msgspec.Struct] | None:

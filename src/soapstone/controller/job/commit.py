@@ -105,6 +105,8 @@ def commit_step(context: JobContext, job: Job, latest: StoredCheckpoint, has_dis
     pins = writer.desired.pins
     if latest.step % checkpoint_steps.get_kept_interval(job) == 0 and latest.step < job.last_step:
         pins = retention.keep_checkpoint(job, pins, latest, has_disk)
+    if latest.step in job.checkpoint.keep_steps and latest.step < job.last_step:
+        pins = retention.keep_listed_step(pins, latest)
     used_seconds = writer.desired.used_seconds + latest.checkpoint.row.step_seconds
     writer.update(latest=latest, pins=pins, used_seconds=used_seconds)
     writer.append_row(latest.checkpoint.row)

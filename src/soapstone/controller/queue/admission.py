@@ -53,7 +53,7 @@ def count_peak_bytes(job: Job, sizes: Sizing | PlanOutline) -> int:
     if settings.keep_latest is not None:
         limit = min(settings.keep_latest, retention.MAX_KEPT_COUNT)
     kept_count = min(limit, (job.last_step - 1) // interval - job.start_step // interval)
-    return _count_running_bytes(sizes, kept_count)
+    return _count_running_bytes(sizes, kept_count + checkpoint_steps.count_listed_steps(job))
 
 
 def check_limits(
@@ -112,9 +112,8 @@ def compute_disk_demand(machine: JobMachine) -> DiskDemand:
     """Return the disk space that an active job needs beyond what it stores."""
     job = machine.job
     sizes = _get_sizes(machine)
-    needed_bytes = min(
-        _count_running_bytes(sizes, job.checkpoint.keep_latest or 0), count_peak_bytes(job, sizes)
-    )
+    required_count = checkpoint_steps.count_required_checkpoints(job)
+    needed_bytes = min(_count_running_bytes(sizes, required_count), count_peak_bytes(job, sizes))
     return DiskDemand(
         machine.record.job_id,
         unwritten_bytes=max(0, needed_bytes - count_stored_bytes(machine)),

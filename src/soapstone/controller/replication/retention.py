@@ -10,12 +10,14 @@ from soapstone.protocol.record import JobRecord, Pin, StoredCheckpoint
 from soapstone.spec.checkpoint_steps import (
     DEFAULT_KEPT_COUNT,
     MAX_KEPT_COUNT,
+    count_required_checkpoints,
 )
 from soapstone.spec.cluster import Node
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import Job
+from soapstone.spec.job import MAX_LISTED_STEPS, Job
 
 KEPT_PREFIX = "kept-"
+LISTED_PREFIX = "keep-step-"
 BACKUP_PREFIX = "backup-"
 MAX_PIN_COUNT = 100
 # Free disk that a default checkpoint needs, in steps: itself, the next step, and one of slack.
@@ -37,7 +39,7 @@ def count_next_step_bytes(job: Job, outline: PlanOutline, nodes: Sequence[Node])
     No plan fits a node unless the step, the one before, its log and the kept ones do.
     """
     share_bytes = MAX_SHARE_RATIO * COPY_COUNT * outline.state_bytes / len(outline.nodes)
-    peak_bytes = (2 + (job.checkpoint.keep_latest or 0)) * outline.state_bytes + outline.log_bytes
+    peak_bytes = (2 + count_required_checkpoints(job)) * outline.state_bytes + outline.log_bytes
     max_fraction = outline.state_bytes / max(1, peak_bytes)
     limits = sorted(min(share_bytes, max_fraction * node.disk_bytes) for node in nodes)
     return int(sum(limits[-len(outline.nodes) :]))
@@ -59,6 +61,23 @@ def keep_checkpoint(
     else:
         count = DEFAULT_KEPT_COUNT if has_disk else len(kept)
     return _limit_kept((*pins, Pin(f"{KEPT_PREFIX}{stored.step}", stored)), count)
+
+
+def keep_listed_step(pins: tuple[Pin, ...], stored: StoredCheckpoint) -> tuple[Pin, ...]:
+    """Return `pins` with one on `stored`, a step of `keep_steps`. Only a user releases it."""
+    name = f"{LISTED_PREFIX}{stored.step}"
+    return (*(pin for pin in pins if pin.name != name), Pin(name, stored))
+
+
+def check_listed_steps(job: Job, record: JobRecord) -> None:
+    """Refuse new `keep_steps` that exceed the limit together with those that are stored."""
+    stored_count = sum(pin.name.startswith(LISTED_PREFIX) for pin in record.pins)
+    later_count = sum(step > record.step for step in set(job.checkpoint.keep_steps))
+    if stored_count + later_count > MAX_LISTED_STEPS:
+        raise InputError(
+            f"checkpoint.keep_steps lists {later_count} later steps, and job {record.job_id} "
+            f"already stores {stored_count}; the limit is {MAX_LISTED_STEPS} in all"
+        )
 
 
 def apply_keep_latest(

@@ -5,6 +5,7 @@ from statistics import fmean
 from soapstone.planner.cost import rates
 from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.workload import get_step_tokens
+from soapstone.spec.checkpoint_steps import count_required_checkpoints
 from soapstone.spec.job import Job
 
 _SHORT_INTERVALS = (2, 3, 4)
@@ -47,7 +48,7 @@ def get_disk_bytes_per_element(job: Job, snapshot_interval: int) -> int:
 
     At the peak, a full snapshot is being written while the previous one and its log are needed.
     """
-    snapshot_bytes = rates.STATE_BYTES_PER_ELEMENT * (2 + (job.checkpoint.keep_latest or 0))
+    snapshot_bytes = rates.STATE_BYTES_PER_ELEMENT * (2 + count_required_checkpoints(job))
     return 2 * (snapshot_bytes + get_log_bytes_per_element(snapshot_interval))
 
 

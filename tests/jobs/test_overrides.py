@@ -1,0 +1,135 @@
+"""`[model.overrides]`, hub revisions, text values of `--set`, and suggested keys."""
+
+import re
+import shutil
+
+import pytest
+
+from soapstone.jobs.compare import list_changes
+from soapstone.jobs.resolve import resolve_job
+from soapstone.jobs.update import update_settings
+from soapstone.models.registry import parse_architecture
+from soapstone.spec.errors import InputError
+from soapstone.spec.fingerprint import compute_job_fingerprint
+from tests.support.checkpoints import write_constant_model
+from tests.support.commands import write_job_file
+
+LINEAR = {"rope_type": "linear", "factor": 2.0, "rope_theta": 500.0}
+LLAMA3 = {"rope_type": "llama3", "factor": 2.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0}
+
+
+def test_overrides_give_the_job_of_an_edited_config(tmp_path):
+    model = {"overrides": {"hidden_size": 96, "rope_theta": 5.0, "num_hidden_layers": 1}}
+    overrides = ["model.overrides.num_hidden_layers=5", "model.overrides.rope_theta="]
+    job = resolve_job(write_job_file(tmp_path, model=model), overrides)
+    edited_path = write_job_file(tmp_path, config={"hidden_size": 96, "num_hidden_layers": 5})
+    assert compute_job_fingerprint(job) == compute_job_fingerprint(resolve_job(edited_path))
+
+
+@pytest.mark.parametrize(
+    ("family", "config", "expected"),
+    [
+        ("gpt2", {}, {"n_layer": 5}),
+        (
+            "llama",
+            {"model_type": "smollm3", "no_rope_layers": [1, 0, 1], "pad_token_id": 0},
+            {"no_rope_layers": [1, 0, 1, 0, 1]},
+        ),
+    ],
+)
+def test_the_layer_count_changes_the_keys_that_repeat_it(tmp_path, family, config, expected):
+    path = write_job_file(tmp_path, family, config=config)
+    config = resolve_job(path, ["model.overrides.num_hidden_layers=5"]).model.config
+    assert {key: config[key] for key in expected} == expected
+
+
+@pytest.mark.parametrize(
+    "config",
+    [
+        {},
+        {"rope_theta": 500.0, "rope_scaling": LLAMA3},
+        {"rope_parameters": LINEAR},
+        {"rope_parameters": LINEAR, "rope_scaling": LINEAR, "rope_theta": 500.0},
+    ],
+)
+@pytest.mark.parametrize(
+    "overrides",
+    [
+        ["rope_theta=1e6", 'rope_scaling={rope_type="yarn", factor=4.0}'],
+        ["rope_scaling.rope_type=yarn", "rope_scaling.factor=4", "rope_theta=1e6"],
+        ['rope_parameters={rope_type="yarn", factor=4.0, rope_theta=1e6}'],
+    ],
+)
+def test_a_resume_extends_the_context_in_any_spelling(tmp_path, config, overrides):
+    path = write_job_file(tmp_path, config=config)
+    overrides = [f"model.overrides.{item}" for item in (*overrides, "max_position_embeddings=512")]
+    origin = resolve_job(path)
+    job = resolve_job(path, [*overrides, "data.sequence_length=64"], origin=(origin, 2))
+    rotary = parse_architecture(job.model.config).rotary
+    assert (rotary.theta, rotary.scaling, rotary.factor) == (1e6, "yarn", 4)
+    assert list_changes(origin, resolve_job(path, overrides, previous=origin))
+
+
+@pytest.mark.parametrize(
+    ("family", "override"),
+    [("llama", "num_hidden_layers=2"), ("gpt2", "max_position_embeddings=64")],
+)
+def test_a_resume_refuses_overrides_that_change_weights(tmp_path, family, override):
+    path = write_job_file(tmp_path, family)
+    with pytest.raises(InputError, match="cannot change the model"):
+        resolve_job(path, [f"model.overrides.{override}"], origin=(resolve_job(path), 2))
+
+
+def test_a_new_theta_keeps_the_scaling_of_an_older_config(tmp_path):
+    path = write_job_file(tmp_path, config={"rope_scaling": LLAMA3})
+    job = resolve_job(path, ["model.overrides.rope_parameters.rope_theta=1e6"])
+    rotary = parse_architecture(job.model.config).rotary
+    assert (rotary.theta, rotary.scaling) == (1e6, "llama3")
+
+
+def test_a_hub_revision_is_resolved_once_and_takes_overrides(tmp_path, monkeypatch):
+    path = write_job_file(tmp_path)
+    directory = write_constant_model(resolve_job(path), tmp_path / "snapshot")
+    requests = set()
+
+    def download_snapshot(repository, revision, allow_patterns):
+        requests.add((repository, revision))
+        return str(directory)
+
+    monkeypatch.setattr("huggingface_hub.snapshot_download", download_snapshot)
+    source = ["model.config=", "model.init_from=owner/name@refs/pr/1"]
+    with pytest.raises(InputError, match="shape"):
+        resolve_job(path, [*source, "model.overrides.intermediate_size=64"])
+    job = resolve_job(path, [*source, "model.overrides.rope_theta=1e6"])
+    assert requests == {("owner/name", "refs/pr/1")}
+    shutil.rmtree(directory)
+    assert resolve_job(path, [*source, "model.overrides.rope_theta=1e6"], previous=job) == job
+    resumed = resolve_job(path, source, origin=(job, 2))
+    assert parse_architecture(resumed.model.config).rotary.theta == 10000
+
+
+@pytest.mark.parametrize("text", ["3e-4", "1_000", "0.10", "true", "2027-01-08", "inf"])
+def test_a_name_keeps_its_spelling(tmp_path, text):
+    job = resolve_job(write_job_file(tmp_path), [f"name={text}"])
+    assert job.name == update_settings(job, [f"name={text}"]).name == text
+
+
+@pytest.mark.parametrize(
+    ("override", "message"),
+    [
+        ("model.overrides.num_hiden_layers=2", "nearest valid key: num_hidden_layers"),
+        ("model.overrides.hidden_size=0", "model.overrides: hidden_size = 0 must be"),
+        ("model.overrides.temperature=2027-01-08", "expected a finite value"),
+        ("model.overrides=3", "model.overrides = 3"),
+        ("data.weights=[1, 2]", "the nearest valid key is data.sources.weight"),
+        ("training.batch_size=8", "the nearest valid key is training.global_batch_size"),
+        ("optimizer.warmup=8", "the nearest valid key is optimizer.warmup_steps"),
+        ("optimizer.momentum=0.9", "unknown key; expected one of learning_rate, betas"),
+        ("data.shuffle=true", "unknown key; expected one of sequence_length"),
+        ("checkpoint.keep_steps=[0]", "checkpoint.keep_steps = [0]"),
+        (f"checkpoint.keep_steps={list(range(1, 34))}", "length <= 32"),
+    ],
+)
+def test_refuses_bad_keys(tmp_path, override, message):
+    with pytest.raises(InputError, match=re.escape(message)):
+        resolve_job(write_job_file(tmp_path), [override])
