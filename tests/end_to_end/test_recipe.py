@@ -1,12 +1,15 @@
 """A job with sources and phases equals the reference through a node loss and a resume."""
 
 import contextlib
+import json
+from pathlib import Path
 
 import pytest
 
 from tests.support.commands import (
     BackgroundCommand,
     check_equals_reference,
+    get_refusal,
     kill_member,
     read_json,
     read_steps,
@@ -21,7 +24,9 @@ pytestmark = pytest.mark.process
 
 def test_a_recipe_survives_a_node_loss_and_resumes_with_other_sources(tmp_path):
     settings = {"family": "gpt2", "phases": PHASES, "training": {"validate_every": 2}}
-    job_path = write_recipe(tmp_path, VALIDATED_SOURCES, steps=8, **settings)
+    settings |= {"config": {"vocab_size": 256}, "model": {"tokenizer": "bytes"}}
+    checkpoint = {"keep_steps": [3], "snapshot_every": 4}
+    job_path = write_recipe(tmp_path, VALIDATED_SOURCES, steps=8, checkpoint=checkpoint, **settings)
     first = tmp_path / "first"
     train = ("train", job_path, "--nodes", 3, "--cores-per-node", 1, "--output")
     with contextlib.ExitStack() as gate:
@@ -36,12 +41,22 @@ def test_a_recipe_survives_a_node_loss_and_resumes_with_other_sources(tmp_path):
     check_equals_reference(first, run_reference(job_path))
     assert list(read_steps(first)[-1]["validation_losses"]) == ["web", "math", "code"]
 
+    output = run_command("samples", first, "--step", 4, "--json").stdout
+    lines = [json.loads(line) for line in output.split("\n")[:-1]]
+    labels = [[line["epoch"], line["index"], line["source"]] for line in lines]
+    assert labels == read_steps(first)[3]["samples"]
+    line = next(line for line in lines if line["source"] == "math")
+    stored_text = Path(line["file"]).read_bytes()[2 * line["offset"] :: 2].decode()
+    assert line["text"] == stored_text[: len(line["tokens"])]
+    assert "trains steps 1 to 8" in get_refusal("samples", first, "--step", 9)
+
     sources = {"books": {"paths": ["books.bin"]}, "math": VALIDATED_SOURCES["math"]}
     write_recipe(tmp_path, sources, steps=12, **settings | {"phases": []})
     second = tmp_path / "second"
-    assert "source web: removed" in run_command(*train, second, "--resume-from", first).stdout
-    check_equals_reference(second, run_reference(job_path, "--resume-from", first))
-    steps = read_steps(first) + read_steps(second)
+    origin = ("--resume-from", first, "--step", 3)
+    assert "source web: removed" in run_command(*train, second, *origin).stdout
+    check_equals_reference(second, run_reference(job_path, *origin))
+    steps = read_steps(first)[:3] + read_steps(second)
     samples = [tuple(sample) for step in steps for sample in step["samples"]]
     assert len(set(samples)) == len(samples)
     assert {name for _, _, name in samples} == {"web", "math", "code", "books"}

@@ -23,6 +23,7 @@ from soapstone.cli import (
     recomputation,
     reference,
     reports,
+    samples,
     tokenize,
     train,
 )
@@ -49,6 +50,7 @@ COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
         "queue": queue.run_queue,
         "usage": queue.run_usage,
         "logs": jobs.run_logs,
+        "samples": samples.run_samples,
         "pause": jobs.run_pause,
         "resume": jobs.run_resume,
         "cancel": jobs.run_cancel,
