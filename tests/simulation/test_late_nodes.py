@@ -7,9 +7,11 @@ import random
 
 import pytest
 
+from soapstone.controller import commands
 from soapstone.controller.quarantine import lift_quarantine, quarantine_node
 from soapstone.controller.queue.reservations import remove_reservation, set_drained, set_reservation
 from soapstone.controller.restore.evidence import RollbackCause
+from soapstone.controller.status import is_served
 from soapstone.protocol.identity import OPERATOR
 from soapstone.protocol.registry import Reservation
 from soapstone.spec.job import Checkpoint
@@ -132,6 +134,30 @@ def test_a_forgotten_job_is_listed_as_soon_as_requests_are_served(world):
         world.queue.run_for(0.001)
     record = world.controllers[-1].listing.find_job(job_id).record
     assert record.submission_hash == expected.submission_hash
+
+
+def test_a_deleted_job_keeps_the_owner_of_its_backups(world):
+    job_id = start_job(world)
+    finish_job(world, job_id)
+    commands.delete_job(world.coordinator, job_id).flush()
+    world.queue.run_for(2)
+    restore_metadata(world, {}, is_detected=True)
+    world.run_until(lambda: world.coordinator.restoration.is_complete)
+    assert commands.find_owner(world.coordinator, job_id) == OPERATOR
+
+
+def test_steps_without_a_manifest_are_listed_as_soon_as_their_job_is_served(world):
+    job_id = start_job(world, checkpoint=Checkpoint(keep_every=10))
+    backup = dict(world.store.entries)
+    finish_job(world, job_id)
+    for agent in world.agents.values():
+        agent.store.disk.manifests.clear()
+    world.add_node(build_node("empty"))
+    restore_metadata(world, backup, is_detected=True)
+    while world.get_status(job_id) is None or not is_served(world.coordinator.jobs[job_id]):
+        world.queue.run_for(0.001)
+    assert list_pins(world, job_id) == ["kept-10", "kept-20"]
+    assert world.checker.records[job_id].protected_steps is None
 
 
 def test_quarantines_drains_and_reservations_survive_a_rollback(world):

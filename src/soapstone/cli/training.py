@@ -135,6 +135,8 @@ class Training:
         )
         cluster.wait_for_controller()
         client = cluster.create_client()
+        if client.get_metadata_health().is_awaiting_nodes:  # Compiling kernels outlasts a request.
+            cluster.wait_for_nodes(functools.partial(print, flush=True))
         status = self._submit_or_resume(client, specification)
         write_json(self.directory.job_path, specification.job)
         if status.start_step < status.step < status.last_step:

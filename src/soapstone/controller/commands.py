@@ -46,6 +46,16 @@ def find_job(coordinator: Coordinator, job_id: str) -> JobMachine:
     return coordinator.jobs[job_id]
 
 
+def find_owner(coordinator: Coordinator, job_id: str) -> str:
+    """Return the owner of a job, also of a deleted one whose tombstone a rollback has removed."""
+    if job_id in coordinator.deleted:
+        return coordinator.deleted[job_id].desired.owner
+    for deletion in coordinator.queue.registry.deleted_jobs:
+        if deletion.job_id == job_id and job_id not in coordinator.jobs:
+            return deletion.owner
+    return find_job(coordinator, job_id).record.owner
+
+
 def submit_job(
     coordinator: Coordinator,
     submission: api.Submission,

@@ -223,7 +223,9 @@ class Coordinator:
         self.deleted[job_id].flush()
         if self.deleted[job_id].is_idle:
             record = self.deleted[job_id].desired
-            deletion = Deletion(self.environment.get_unix_time(), job_id, record.submitted_at)
+            deletion = Deletion(
+                self.environment.get_unix_time(), job_id, record.submitted_at, record.owner
+            )
             self.restoration.add_deletions([deletion])
         if (origin := self.deleted[job_id].desired.origin) is not None:
             self.archive.load_job(origin.job_id)  # It may have a pin to release.

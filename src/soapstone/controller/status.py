@@ -27,7 +27,8 @@ def is_served(machine: JobMachine) -> bool:
     started_at = max(machine.created_at, context.membership.started_at)
     elapsed_seconds = context.environment.get_time() - started_at
     is_overdue = elapsed_seconds > context.timeouts.silence_seconds
-    return machine.replicas.is_verified or (is_overdue and not machine.replicas.is_adopting)
+    is_current = machine.replicas.is_verified and not machine.replicas.unlisted_steps.is_reading
+    return is_current or (is_overdue and not machine.replicas.is_adopting)
 
 
 def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:

@@ -30,7 +30,7 @@ def examine_cluster(
             raise ClusterUnavailableError("no controller is active")
         health = client.get_metadata_health()
         findings += judge_metadata(health)
-        if health.awaited_nodes:
+        if health.is_awaiting_nodes:
             raise ClusterUnavailableError("the controller is waiting for nodes")
         nodes = client.list_nodes()
         summary = client.get_summary()

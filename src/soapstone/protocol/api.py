@@ -287,7 +287,7 @@ class MetadataHealth(msgspec.Struct, frozen=True, kw_only=True):
 
     `corrupt_members` has the evidence against each etcd member that is not used, by endpoint. The
     values of `repaired_keys` were corrected, and those of `lost_keys` could not be. Restored
-    metadata is not served before the `awaited_nodes` have reported. Nodes store the jobs
+    metadata is not served while it `is_awaiting_nodes`, such as `awaited_nodes`. Nodes store jobs
     `unknown_job_ids`, which have neither a record nor a manifest. `has_alarm` is true if etcd's own
     last corruption check failed. `protected_steps` is that of the records, by job id.
     """
@@ -296,6 +296,7 @@ class MetadataHealth(msgspec.Struct, frozen=True, kw_only=True):
     has_alarm: bool = False
     repaired_keys: tuple[str, ...] = ()
     lost_keys: tuple[str, ...] = ()
+    is_awaiting_nodes: bool = False
     awaited_nodes: tuple[str, ...] = ()
     unknown_job_ids: tuple[str, ...] = ()
     protected_steps: dict[str, tuple[int, int]] = {}

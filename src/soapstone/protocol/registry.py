@@ -79,6 +79,7 @@ class Deletion(msgspec.Struct, frozen=True, order=True, array_like=True):
     deleted_at: float
     job_id: str
     submitted_at: float
+    owner: str
 
 
 class Registry(msgspec.Struct, frozen=True, kw_only=True):

@@ -40,9 +40,9 @@ async def check_owner(active: ActiveController, user: str, job_id: str) -> None:
     await active.load_job(job_id)
     if job_id not in coordinator.jobs:
         await active.verify_term()
-    writer = coordinator.deleted.get(job_id) or commands.find_job(coordinator, job_id).writer
-    record = writer.desired
+    owner = commands.find_owner(coordinator, job_id)
     registry = coordinator.queue.registry
-    if record.owner != registry.get_owner(user) and not accounts.is_operator(registry, user):
-        owner = "a removed account of that name" if record.user == user else f"user {record.user}"
-        raise web.HTTPForbidden(text=f"job {job_id} belongs to {owner}, not to {user}")
+    if owner != registry.get_owner(user) and not accounts.is_operator(registry, user):
+        name = owner.partition("#")[0]
+        account = "a removed account of that name" if name == user else f"user {name}"
+        raise web.HTTPForbidden(text=f"job {job_id} belongs to {account}, not to {user}")

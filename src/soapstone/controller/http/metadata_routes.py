@@ -52,6 +52,7 @@ async def get_metadata_health(active: ActiveController, request: web.Request) ->
             for job_id, machine in active.coordinator.jobs.items()
             if machine.record.protected_steps is not None
         },
+        is_awaiting_nodes=restoration.is_awaiting_nodes,
         awaited_nodes=tuple(restoration.list_awaited_nodes()),
         unknown_job_ids=tuple(
             sorted(filter(restoration.is_forgotten, restoration.unknown_job_ids))

@@ -315,8 +315,9 @@ class JobMachine:
         self.replicas.fence_stores()
         self.apply_restart(adopt_prepared_step(self))
         self.replicas.advance(may_repair=self.run.is_running if self.run else is_overdue)
-        if self.replicas.is_verified and self.record.protected_steps is not None:
-            self.replicas.unlisted_steps.advance(self.job)
+        unlisted_steps = self.replicas.unlisted_steps
+        if self.replicas.is_verified and (self.record.protected_steps or unlisted_steps.is_reading):
+            unlisted_steps.advance(self.job)
         if self.replicas.is_verified and (find_backup_pin(self.record.pins) or self.backups.error):
             self.backups.advance(self.job, self.replicas.survey)
 

@@ -23,9 +23,11 @@ class UnlistedSteps:
     """Lists the complete states among the record's `protected_steps`, during one `survey`.
 
     Their digests are the sums of those in the stores' indexes. Their metrics are lost.
+    While `is_reading`, a store has yet to answer, or the pins are not confirmed.
     """
 
     def __init__(self, context: JobContext, survey: Survey) -> None:
+        self.is_reading = False
         self._context = context
         self._survey = survey
         self._requests: set[tuple[str, float, Holding]] = set()
@@ -40,22 +42,31 @@ class UnlistedSteps:
         """Pin what is complete. End the protection once no absent node can complete more."""
         writer = self._context.writer
         record = writer.desired
+        self.is_reading &= not writer.is_idle
         if record.protected_steps is None or record.latest is None or not self._survey.is_complete:
             return
-        is_done = self._survey.fenced.issuperset(self._context.membership.known)
+        is_done = all(map(self._has_reported, self._context.membership.known))
         for key in self._list_keys(job, *record.protected_steps):
             checkpoint = _build_checkpoint(job, record.latest.checkpoint, key)
             if not self._survey.is_available(checkpoint):
                 continue
+            if len(writer.desired.pins) >= MAX_PIN_COUNT:
+                return
+            self.is_reading = True
             shards = self._survey.get_placement(checkpoint)
             digests = [self._request_digest(s.holders[0], key, s.chunks) for s in shards]
-            if None in digests or len(writer.desired.pins) >= MAX_PIN_COUNT:
+            if None in digests:
                 is_done = False
             else:
                 row = replace(checkpoint.row, digest=sum_digests(filter(None, digests)))
                 self._pin_checkpoint(job, replace(checkpoint, row=row))
         if is_done:
             writer.update(protected_steps=None)
+
+    def _has_reported(self, name: str) -> bool:
+        member = self._context.membership.members.get(name)
+        may_store_job = member is None or self._context.job_id in member.job_ids
+        return name in self._survey.fenced or not may_store_job
 
     def _list_keys(self, job: Job, first_step: int, last_step: int) -> list[StateKey]:
         """Omit mere links of a redo log. The last generation that stored a step committed it."""
