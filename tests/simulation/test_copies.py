@@ -179,12 +179,16 @@ def test_a_step_is_backed_up_although_every_disk_is_full(world):
     world.run_until(lambda: list_backup_steps(world, "/backups") == [30])
 
 
-def test_a_pending_backup_without_any_node_has_an_error(world):
+def test_a_pending_backup_without_any_node_has_an_error_until_they_return(world):
     job_id = start_job(world, checkpoint=Checkpoint(backup_url="/hung"))
     world.wait_for_status(job_id, "finished")
     for agent in world.agents.values():
         agent.kill()
     world.run_until(lambda: "no reachable" in (world.get_status(job_id).backup_error or ""))
+    world.queue.run_for(100)
+    for name in world.agents:
+        world.restart_node(name)
+    world.run_until(lambda: world.get_status(job_id).backup_error is None, seconds=3)
 
 
 def test_a_quarantined_node_writes_no_backup(world):

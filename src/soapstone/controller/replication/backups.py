@@ -71,8 +71,11 @@ class Backups:
             return
         self._attempted_backup_url = url
         if not survey.is_available(checkpoint):
-            self._note_failure(survey.describe_missing(pin.stored))
+            self.error = survey.describe_missing(pin.stored)
+            self._retry_at = context.environment.get_time() + context.timeouts.retry_seconds
             return
+        if self._failure_count == 0:  # Chunks that were missing have returned.
+            self.error = None
         members = self._list_writers()
         target = members[self._failure_count % len(members)].node.name
         timeout_seconds = context.timeouts.stall_seconds * self._get_backoff_factor()
