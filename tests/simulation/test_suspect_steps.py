@@ -10,6 +10,7 @@ from soapstone.controller.recomputation_commands import cancel_verification
 from soapstone.outputs.follow import check_finished
 from soapstone.protocol.api import PinRequest
 from soapstone.protocol.messages import StepWork
+from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import Checkpoint
 from tests.simulation.test_recomputation import (
@@ -128,6 +129,22 @@ def test_a_users_verification_postpones_the_automatic_one(world):
     wait_for_recomputed_step(world, job_id, 3)
     run_verification(world, job_id, 21, 21)
     assert world.wait_for_status(job_id, "failed").wrong_step == 14
+
+
+def test_a_job_that_has_resumed_from_a_wrong_step_fails_too(world):
+    parent_id = start_job(world, min_step=30, wrong_steps=[14])
+    world.miscompute = lambda name, step: 0
+    job_ids = {}
+    for step in (10, 20):
+        job = build_job(step + 3, start_step=step, start_position=4 * step)
+        job_ids[step] = world.submit_job(job, str(step), Origin(parent_id, step))
+    world.checker.miscomputed_job_ids.add(job_ids[20])
+    run_verification(world, parent_id)
+    assert (
+        f"--resume-from {parent_id} --step 13"
+        in world.wait_for_status(job_ids[20], "failed").reason
+    )
+    finish_job(world, job_ids[10])
 
 
 def test_an_earlier_wrong_step_releases_the_step_that_was_taken_for_verified(world):

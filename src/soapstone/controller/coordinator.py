@@ -14,6 +14,7 @@ from soapstone.controller.environment import (
 )
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.job.suspect_steps import fail_resumed_jobs
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.membership import Membership
 from soapstone.controller.node_identity import check_cluster
@@ -215,7 +216,10 @@ class Coordinator:
             with job.isolate_errors():
                 job.handle_written()
             job.writer.flush()
-            self.listing_version += not _is_progress(previous, job.writer.confirmed)
+            record = job.writer.confirmed
+            if previous and record and record.wrong_step != previous.wrong_step:
+                fail_resumed_jobs(record, self.jobs.values())
+            self.listing_version += not _is_progress(previous, record)
             self._rotation.wake_jobs([job_id])
             return
         self.listing_version += 1

@@ -3,10 +3,12 @@
 See journal/copies-review.md.
 """
 
+from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
 from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.recovery import BlockedReason
+from soapstone.protocol.record import JobRecord
 
 if TYPE_CHECKING:
     from soapstone.controller.job.machine import JobMachine
@@ -49,3 +51,20 @@ def start_due_verification(machine: "JobMachine") -> Restart | None:
             source_step = source.stored.step if source else record.start_step
             return machine.recomputer.start("verify", source_step, last_step, is_automatic=True)
     return None
+
+
+def fail_resumed_jobs(parent: JobRecord, machines: Iterable["JobMachine"]) -> None:
+    """Fail those of `machines` that have started from a step of `parent` that has proved wrong."""
+    for machine in machines:
+        origin = machine.record.origin
+        if origin is None or origin.job_id != parent.job_id:
+            continue
+        if parent.wrong_step is None or origin.step < parent.wrong_step:
+            continue
+        reason = f"it resumed from step {origin.step} of job {parent.job_id}, where {parent.reason}"
+        with machine.isolate_errors():
+            if machine.record.is_recomputing:
+                machine.recomputer.finish(reason)
+            machine.writer.update(wrong_step=origin.step + 1, suspect_steps=None, is_held=False)
+            machine.restart("failed", reason)
+        machine.writer.flush()
