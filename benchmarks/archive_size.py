@@ -4,6 +4,7 @@ Run it as `python -m benchmarks.archive_size`.
 """
 
 import argparse
+import dataclasses
 import random
 import tempfile
 import time
@@ -17,7 +18,7 @@ from soapstone.controller.environment import RecordWrite
 from soapstone.controller.job.plans import StoredPlan, build_offer
 from soapstone.controller.metadata.compaction import compact_next_job
 from soapstone.controller.metadata.etcd_store import EtcdStore
-from soapstone.controller.metadata.history import pack_block
+from soapstone.controller.metadata.history import pack_block, read_rows
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.options import ETCD_QUOTA_BYTES
 from soapstone.controller.planning.planner_process import outline_plan
@@ -26,6 +27,7 @@ from soapstone.planner.planning import plan_job
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import hash_bytes
 from soapstone.spec.job import Job
+from tests.simulation.training import build_job
 from tests.support.controllers import ControllerProcess
 from tests.support.ended_jobs import write_corpus, write_finished_jobs
 from tests.support.engines import build_cluster
@@ -38,11 +40,18 @@ PLAN_NODE_COUNT = 16
 
 
 def measure_used_bytes(store: EtcdStore) -> float:
-    """Return the bytes that etcd counts towards its quota, without old revisions."""
+    """Return the size of etcd's file, without old revisions and free pages."""
     for _ in range(3):
         store.compact()
         time.sleep(1)
-    return store.read_used_fraction() * ETCD_QUOTA_BYTES
+    (member,) = store.members
+    member.post_request("/maintenance/defragment", {})
+    return int(member.post_request("/maintenance/status", {})["dbSize"])
+
+
+def count_rows(store: EtcdStore, job_ids: list[str]) -> int:
+    """Return the number of history rows of `job_ids`."""
+    return sum(len(read_rows(store, job_id, 0, 2 * MEAN_STEP_COUNT)) for job_id in job_ids)
 
 
 def add_plans_and_histories(store: EtcdStore, job: Job) -> None:
@@ -77,25 +86,31 @@ def main() -> None:
         etcd = stack.enter_context(
             EtcdCluster(directory, 1, arguments=[f"--quota-backend-bytes={ETCD_QUOTA_BYTES}"])
         )
-        store = stack.enter_context(closing(EtcdStore(etcd.options)))
+        store = stack.enter_context(
+            closing(EtcdStore(dataclasses.replace(etcd.options, timeout_seconds=60)))
+        )
         controller = ControllerProcess(directory / "controller", etcd=etcd.options)
         with controller:
             controller.client.list_jobs()
         empty_bytes = measure_used_bytes(store)
-        write_finished_jobs(store, (), job, options.jobs)
+        job_ids = write_finished_jobs(store, (), job, options.jobs)
         add_plans_and_histories(store, job)
+        row_count = count_rows(store, job_ids)
         unarchived_bytes = (measure_used_bytes(store) - empty_bytes) / options.jobs
-        archived_count = options.jobs - RESIDENT_JOB_COUNT
+        newer_job = build_job(job.last_step + 1)  # These small jobs stay out of the archive.
+        write_finished_jobs(store, (), newer_job, RESIDENT_JOB_COUNT, name="newer")
         with controller:
             while len(store.read_range("jobs/", "", options.jobs)) > RESIDENT_JOB_COUNT:
                 time.sleep(1)
         term = Metadata(store).read_term()
         while compact_next_job(store, term):
             pass
-        used_bytes = measure_used_bytes(store) - empty_bytes - RESIDENT_JOB_COUNT * unarchived_bytes
+        used_bytes = measure_used_bytes(store) - empty_bytes
+        assert count_rows(store, job_ids) == row_count
+    print(f"{row_count / options.jobs:.0f} steps a job")
     for title, size in [
         ("unarchived", unarchived_bytes),
-        ("archived", used_bytes / archived_count),
+        ("archived", used_bytes / options.jobs),
     ]:
         print(f"{title}: {size / 1e3:.1f} kB a job, {JOBS_PER_YEAR * size / 1e9:.2f} GB a year")
 

@@ -135,19 +135,9 @@ def measure_repair(cluster: AgedCluster) -> None:
     print(f"node loss: {max(counts):,} jobs repaired in {time.monotonic() - killed_at:.0f} s")
 
 
-def main() -> None:
-    """Print the figures of each round."""
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--ended", type=int, default=50_000)
-    parser.add_argument("--waiting", type=int, default=1000)
-    parser.add_argument("--clients", type=int, default=40)
-    parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--seconds", type=float, default=20, help="the length of one measurement")
-    parser.add_argument("--submissions", action="store_true", help="also submit large corpora")
-    parser.add_argument("--node-loss", action="store_true", help="also time a repair")
-    options = parser.parse_args()
+def run_benchmark(directory: Path, options: argparse.Namespace) -> None:
+    """Print the figures of each round, and then check the small job against the reference."""
     with ExitStack() as stack:
-        directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         cluster = AgedCluster(stack, directory, options.ended)
         print(f"first start, without an archive: {time.monotonic() - cluster.started_at:.1f} s")
         clients = [cluster.create_client(cluster.client.add_user(user)) for user in USERS]
@@ -171,6 +161,20 @@ def main() -> None:
     checked_job = replace(build_small_job(cluster), last_step=len(rows))
     assert [row.digest for row in rows] == compute_reference_digests(checked_job)
     print(f"the small job's {len(rows):,} steps equal the reference's")
+
+
+def main() -> None:
+    """Run the benchmark in a temporary directory."""
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--ended", type=int, default=50_000)
+    parser.add_argument("--waiting", type=int, default=1000)
+    parser.add_argument("--clients", type=int, default=40)
+    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--seconds", type=float, default=20, help="the length of one measurement")
+    parser.add_argument("--submissions", action="store_true", help="also submit large corpora")
+    parser.add_argument("--node-loss", action="store_true", help="also time a repair")
+    with tempfile.TemporaryDirectory() as directory:
+        run_benchmark(Path(directory), parser.parse_args())
 
 
 if __name__ == "__main__":

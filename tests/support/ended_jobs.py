@@ -8,7 +8,7 @@ from msgspec.msgpack import encode
 from msgspec.structs import replace
 
 from soapstone.controller.metadata.history import get_row_key
-from soapstone.controller.metadata.store import MAX_OPERATIONS, Transaction
+from soapstone.controller.metadata.store import MAX_OPERATIONS, MAX_VALUE_BYTES, Transaction
 from soapstone.protocol.api import Specification
 from soapstone.protocol.checkpoint import Checkpoint, Shard, StateKey
 from soapstone.protocol.encoding import compress_value
@@ -27,7 +27,7 @@ from tests.support.jobs import TINY_CONFIGS, generate_tokens
 ELEMENT_COUNT = 16
 
 
-def write_finished_jobs(store, node_directories, job, job_count, users=("operator",)):
+def write_finished_jobs(store, node_directories, job, job_count, users=("operator",), name="ended"):
     """Store `job_count` finished copies of `job`, outside the archive, and return their ids.
 
     The state of each is one small chunk, on two of the nodes, which are named after their
@@ -43,7 +43,7 @@ def write_finished_jobs(store, node_directories, job, job_count, users=("operato
     )
     specification = compress_value(Specification(job))
     first_submitted_at = time.time() - job_count
-    job_ids = [derive_job_id(f"ended-{index}") for index in range(job_count)]
+    job_ids = [derive_job_id(f"{name}-{index}") for index in range(job_count)]
     puts = {}
     with ExitStack() as stack:
         stack.enter_context(mock.patch.multiple("os", fsync=int, fdatasync=int))
@@ -56,7 +56,7 @@ def write_finished_jobs(store, node_directories, job, job_count, users=("operato
             placement = compress_value((Shard(((0, 1),), names),))
             record = JobRecord(
                 job_id=job_id,
-                name=f"ended-{index}",
+                name=f"{name}-{index}",
                 submitted_at=first_submitted_at + index,
                 start_step=0,
                 last_step=job.last_step,
@@ -71,7 +71,8 @@ def write_finished_jobs(store, node_directories, job, job_count, users=("operato
             puts[get_row_key(job_id, job.last_step)] = encode(row)
             for blob in (specification, placement):
                 puts[f"blobs/{job_id}/{hash_bytes(blob)}/000000"] = blob
-            if len(puts) > MAX_OPERATIONS - 8 or index == job_count - 1:
+            is_large = sum(map(len, puts.values())) > MAX_VALUE_BYTES
+            if is_large or len(puts) > MAX_OPERATIONS - 8 or index == job_count - 1:
                 call_until_available(store.apply, Transaction(puts=puts))
                 puts = {}
     return job_ids
