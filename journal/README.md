@@ -85,5 +85,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 |---|---|
 | [pytorch-baseline](pytorch-baseline.md) | The search for the fastest PyTorch set-up to compare with |
 | [scaling](scaling.md) | What failed on the way to 1,000 nodes |
+| [wide-jobs](wide-jobs.md) | Bounding the wait of a wide job under a stream of small ones |
+| [archive](archive.md) | Ended jobs without state machines; polling with a long queue; large submissions |
 | [status-latency](status-latency.md) | What blocked the controller's event loop at 1,000 nodes |
 | [separate-machines](separate-machines.md) | Runs on clusters of separate machines |

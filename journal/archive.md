@@ -1,0 +1,82 @@
+# Ended jobs
+
+## Problem
+
+With 2,000 ended jobs, one controller restart began an endless series of takeovers. Each raised the
+generation of every job, and the heartbeat waited behind those writes in one thread pool. Every listing
+read all records from etcd, and every advance ran all machines. The first release, with the imports of
+`benchmarks/ended_jobs.py` adapted, 500 ended and 40 waiting jobs, and measurements of 6 s:
+
+| | First release, two rounds | With the archive, one round |
+|---|---|---|
+| A small job's steps/s, no client | 31.4, 33.1 | 24.2 |
+| The same with 40 pages | 5.4, 9.7 | 23.5 |
+| `queue` with 40 clients, 99th percentile | 7.5, 6.3 s | 74 ms |
+| Failover | 11.6, 11.3 s | 5.7 s |
+
+The first row fell. The new code also has the integrity checks and a longer commit; I did not separate their
+costs. The release's digests were not checked, because the benchmark deleted its tokens too early.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep all machines, but write nothing for ended ones | Necessary, not sufficient: a takeover still reads every record and blob |
+| A directory of `holder/job` keys, to find a lost node's jobs | Not built: up to 1,000 keys a job |
+| A hash of each node's holdings, so that a join compares one value | Not built: a mismatch needs the full comparison anyway |
+| An index in memory, read in the background; totals in one key | Chosen |
+
+Repair, export and deletion have no second implementation: the job is restored, and its ordinary machine
+does the work. A job without enough copies is archived too, or a dead node of a two-node cluster would keep
+every job in memory. It is restored only when a copy has both a source and a target. One request is in
+flight at a time, and each move is conditional on the totals, so a late transaction cannot apply.
+
+The default listing has 1,000 ended jobs, not 100. A cluster that the first release served well has
+fewer, so its programs see no change.
+
+What still grows with ended jobs: the job ids in a `Join` (17 bytes each), the index in memory, and the
+background reading of the index and of the inventories after a takeover.
+
+## Waiting jobs were the larger cost
+
+I expected the archive alone to meet 200 ms. With 1,000 waiting jobs it did not. Each of 40 clients sends
+four requests a second, and everything shares four cores of a busy machine.
+
+| Change | Ended jobs | 99th percentile | In the seconds after a failover |
+|---|---|---|---|
+| The archive; statuses from memory after one shared read of the term | 2,000 | 744 ms | 791 ms |
+| Listings kept as JSON; no scan of idle jobs; decisions skip jobs behind equal ones | 2,000 | 160 ms | 116 ms |
+| The same | 50,000 | 138, 207, 222 ms | 236, 296, 330 ms; an old job's status 643, 840, 786 ms |
+| Single entries read without a restore; a GIL interval of 0.5 ms; fewer collections | 5,000 | 110 ms | 143 ms |
+
+The changes of one row were measured together. The last row has not been measured with 50,000 jobs.
+Failovers took 5.8, 6.2 and 6.1 s with 50,000, of which 5 s detect the failure.
+
+History can now be ahead of a status by the write in flight, so its route omits rows beyond the confirmed step.
+
+## Space
+
+[History blocks](history-blocks.md) left two costs: up to 99 single rows, and a list of token files in every
+specification. Archived jobs pack the first and share the second, in the background. My first measurement
+gave 40 kB a job, less than the history alone. I blamed a subtraction for the 32 unarchived jobs, wrongly: the figure
+stayed. It came from etcd's gauge of bytes in use. The benchmark now counts the rows, and measures the defragmented file;
+[operations](../docs/operations.md#the-size-of-etcd) has the result.
+
+## Submissions
+
+The check of data roots ran on the thread pool of all reads, and each retry began another. A thread cannot be
+killed in a hung `lstat`, so checks now run in processes, and a retry waits for the same one.
+
+| Forty submissions of 10,000 files, all accepted | Time | Worst status meanwhile |
+|---|---|---|
+| Checks in processes, with 1,000 waiting jobs | 51.9 s | 5.0 s |
+| A corpus is decoded and hashed once; 10 waiting jobs | 15.4 s | 4.8 s |
+| Large bodies are paced; the checks stay in the controller's session, where `nice` applies | 13.4 s | 0.8 s |
+
+One submission of 100,000 files took 11.4 and 12.5 s, and delayed a status by up to 0.8 s.
+
+## Failures
+
+- The first version treated a missing quota as 0 bytes once a user had an archived job. No existing test
+  had 33 ended jobs. The simulator's archive tests therefore archive every ended job.
+- A job whose index entry was corrupt was counted twice after its restore. The totals are now summed again.
