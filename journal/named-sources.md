@@ -13,8 +13,9 @@ source in two.
 | One `Dataset` for each source | Not built. Data roots, output protection, version checks, the shared file lists and the memory estimate all read `job.data.files`, and each one that missed the change would fail silently. Each source would also choose its own check: 1,000 sources of 200 MB would hash all 200 GB at submission. |
 | One `Dataset` with all files, and `parts` that name ranges of them | Chosen. Those five needed no new logic. |
 
-The dataset's own `packing` and `max_sample_tokens` cover all parts, and the validation parts too, because plans are made
-from them. The readers of all sources share one cache of document boundaries; one each would allow 16 MiB times 1,000.
+The dataset's own `packing` covers all parts, and the validation parts too, because plans are made
+from it. That showed an older fault: plans ignored the length of validation samples, so a job with `data.paths` failed at
+its first validation if a validation document exceeded the micro-batch. The planner now takes the longest of both. The readers of all sources share one cache of document boundaries; one each would allow 16 MiB times 1,000.
 
 ## A name is a group
 
@@ -26,6 +27,11 @@ That job is now the group with the empty name, and the resume logic runs once fo
 A resume first tries the origin's own mixture with the new phases, and keeps it if the counts at the resumed step are
 equal. Always rebasing would restart the rounding, so an unchanged resume would have other digests than the
 uninterrupted job, and frequent resumes would starve a small source.
+
+I expected the remaining rebases to be harmless. Over 30 resumes with new weights (3 sources, 10 seeds), a third of them
+rebased, and a source drifted up to 3.61 samples from its share. A rebased mixture now stores each source's deficit and
+corrects it in its first step: 1.31. Within one job, the largest distance in 1,500 random recipes (3 to 60 sources, up to
+39 short phases, many zero weights) was 1.80. The bound of 2 is measured, not proved.
 
 Pretraining on `data.paths` and annealing on sources is common, so a group whose files all appear under one new name
 keeps its order. I first meant to let any source inherit an order with the other files marked as removed. A source

@@ -209,7 +209,7 @@ def estimate_memory_bytes(job: Job, graph: Graph, max_rows: int, thread_count: i
 
 def choose_max_rows(job: Job, graph: Graph, thread_count: int, memory_bytes: int | None) -> int:
     """Return the tokens of a micro-batch: up to MICRO_BATCH_TOKENS, as `memory_bytes` allows."""
-    longest = max(job.data.max_sample_tokens, (job.validation or job.data).max_sample_tokens)
+    longest = job.max_sample_tokens
     batch_size = apply_planned_size(job).global_batch_size
     max_rows = max(longest, min(MICRO_BATCH_TOKENS, longest * batch_size))
     while memory_bytes is not None:

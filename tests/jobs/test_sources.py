@@ -153,6 +153,24 @@ def test_a_chain_of_resumes_trains_each_sample_once_in_each_epoch(tmp_path, seed
         assert values == [position // sample_counts[name] for position in range(len(values))]
 
 
+@pytest.mark.parametrize("seed", [0, 3, 4])
+def test_rounding_errors_do_not_add_up_over_resumes(tmp_path, seed):
+    generator = random.Random(seed)
+    origin = None
+    step = 0
+    errors = np.zeros(len(SOURCES))
+    for _ in range(30):
+        weights = [generator.random() * scale for scale in (1, 1, 0.05)]
+        overrides = [f"data.sources[{n}].weight={weight}" for n, weight in enumerate(weights)]
+        job = resolve_recipe(tmp_path, SOURCES, *overrides, steps=100, origin=origin)
+        step += generator.randint(1, 3)
+        for samples in read_steps(job, step):
+            errors += [count_sources([samples])[name] for name in SOURCES]
+            errors -= len(samples) * np.array(weights) / sum(weights)
+            assert np.abs(errors).max() < 2
+        origin = job, step
+
+
 def test_a_source_continues_the_order_of_data_paths_and_takes_added_files(tmp_path):
     plain = resolve_recipe(tmp_path, {}, data=PLAIN_DATA)
     sources = {"code": SOURCES["code"], "web": {"paths": ["books.bin", "web-[0-9].bin"]}}

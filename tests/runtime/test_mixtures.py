@@ -1,5 +1,6 @@
 """Engines equal the reference on weighted sources, through phases that change the batch size."""
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -60,3 +61,11 @@ def test_each_validation_loss_equals_that_of_a_job_with_only_that_source(tmp_pat
     assert min(expected) < metrics.validation_loss < max(expected)
     (samples,) = SampleSchedule(job).iterate_validation_batches(2)
     assert [sample.index for sample in samples] == list(range(0, 6, 2 if training else 1))
+
+
+def test_a_validation_document_can_be_longer_than_every_training_document(tmp_path):
+    np.array([3, 4, 5, 0] * 50, np.uint16).tofile(tmp_path / "short.bin")
+    data = {"paths": ["short.bin"], "validation_paths": ["books.bin"]}
+    data |= {"packing": "document", "eos_token_id": 0}
+    job = resolve_job(write_recipe(tmp_path, {}, data=data, steps=1))
+    assert run_engines(job, plan_job(job, build_cluster(2), "data")) == run_reference(job)

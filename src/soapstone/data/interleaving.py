@@ -79,13 +79,16 @@ class NestedInterleaving:
 
 
 def build_weighted_interleaving(
-    phase_weights: Sequence[Sequence[float]], phase_lengths: Sequence[int]
+    phase_weights: Sequence[Sequence[float]],
+    phase_lengths: Sequence[int],
+    start_deficits: Sequence[float] = (),
 ) -> Interleaving:
     """Interleave phases, of which all but the last have `phase_lengths` positions.
 
     A phase's counts come from the cumulative shares, so that rounding errors do not add up.
+    `start_deficits` are the errors at position 0.
     """
-    deficits = [Fraction(0)] * len(phase_weights[0])
+    deficits = list(map(Fraction, start_deficits or [0] * len(phase_weights[0])))
     periods = []
     for weights, length in zip(phase_weights[:-1], phase_lengths, strict=True):
         integers = _scale_to_integers(weights)

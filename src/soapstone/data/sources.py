@@ -1,6 +1,7 @@
 """The sources of a job's samples: their files, the lengths of their epochs and their weights."""
 
 from collections.abc import Mapping, Sequence
+from fractions import Fraction
 from itertools import accumulate, groupby, pairwise
 
 from msgspec.structs import replace
@@ -151,14 +152,41 @@ def build_interleaving(mixture: Mixture) -> Interleaving | NestedInterleaving:
     """Return the assignment of positions to the sources of `mixture`."""
     if not mixture.has_weights:
         return Interleaving(list_epoch_periods(mixture))
-    # A phase that changes only the batch size does not change the order.
-    phases = [next(group) for _, group in groupby(mixture.phases, key=lambda p: p.weights)]
-    starts = [mixture.count_positions(phase.start_step) for phase in phases]
+    periods = _list_weight_periods(mixture)
+    if mixture.deficits:  # Only a period of finite length corrects them: here, the first step.
+        periods.insert(1, (mixture.phases[0].global_batch_size, mixture.phases[0].weights))
     outer = build_weighted_interleaving(
-        [phase.weights for phase in phases], [stop - start for start, stop in pairwise(starts)]
+        [weights for _, weights in periods],
+        [stop - start for (start, _), (stop, _) in pairwise(periods)],
+        [mixture.deficits.get(name, 0.0) for name in mixture.list_names()],
     )
     inner = [
         Interleaving(list_epoch_periods(group)) if len(group.sources) > 1 else None
         for group in split_groups(mixture).values()
     ]
     return NestedInterleaving(outer, inner)
+
+
+def compute_deficits(mixture: Mixture, group_counts: Mapping[str, int]) -> dict[str, float]:
+    """Return by how many samples each group is behind its share, once it has its count."""
+    if not mixture.has_weights:
+        return {}
+    deficits = {
+        name: Fraction(mixture.deficits.get(name, 0)) - n for name, n in group_counts.items()
+    }
+    position = sum(group_counts.values())
+    for start, weights in reversed(_list_weight_periods(mixture)):
+        if start < position:
+            unit = (position - start) / sum(map(Fraction, weights), Fraction(0))
+            for name, weight in zip(mixture.list_names(), weights, strict=True):
+                deficits[name] += unit * Fraction(weight)
+            position = start
+    return {name: float(deficit) for name, deficit in deficits.items() if deficit}
+
+
+def _list_weight_periods(mixture: Mixture) -> list[tuple[int, tuple[float, ...]]]:
+    """Return the first position of each set of weights. A new batch size keeps the order."""
+    return [
+        (mixture.count_positions(next(phases).start_step), weights)
+        for weights, phases in groupby(mixture.phases, key=lambda phase: phase.weights)
+    ]

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from soapstone.data.sources import (
     build_interleaving,
     build_source,
+    compute_deficits,
     count_epoch_positions,
     count_kept_samples,
     find_epoch,
@@ -59,6 +60,9 @@ def continue_order(job: Job, origin: Job, step: int, phases: Sequence[PhaseSetti
     for name, group in split_groups(get_mixture(job)).items():
         groups.setdefault(name, group)
     mixture = join_groups(groups, advanced.token_count)
+    if job.data.parts:
+        deficits = {name: value for name, value in advanced.deficits.items() if name in groups}
+        mixture = replace(mixture, deficits=deficits)
     if mixture == advanced and job.seed == origin.seed and _has_same_layouts(origin, job):
         # The origin's own mixture gives the order of a job that was never interrupted.
         kept = origin.mixture
@@ -119,11 +123,14 @@ def advance_mixture(job: Job, position: int) -> Mixture:
     """Return the mixture, without phases, whose position 0 is `position` of `job`."""
     mixture = get_mixture(job)
     counts = iter(build_interleaving(mixture).get_counts(position))
-    groups = {
-        name: _advance_group(group, list(islice(counts, len(group.sources))), job.seed)
-        for name, group in split_groups(mixture).items()
-    }
-    return join_groups(groups, round(TokenCounter(job).count_tokens(position)))
+    groups = split_groups(mixture)
+    group_counts = {}
+    for name, group in groups.items():
+        source_counts = list(islice(counts, len(group.sources)))
+        groups[name] = _advance_group(group, source_counts, job.seed)
+        group_counts[name] = sum(source_counts)
+    advanced = join_groups(groups, round(TokenCounter(job).count_tokens(position)))
+    return replace(advanced, deficits=compute_deficits(mixture, group_counts))
 
 
 def _advance_group(group: Mixture, counts: list[int], seed: int) -> Mixture:

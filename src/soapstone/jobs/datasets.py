@@ -77,10 +77,9 @@ def _resolve_sources(
     if not any(validation_urls):
         return data, None
     validation = freeze_urls(validation_urls)
-    # Micro-batches are planned for `data`, and must hold the validation samples too.
+    # Micro-batches are planned for `data`, and must allow the lengths of validation samples too.
     packing = "document" if validation.packing == "document" else data.packing
-    longest = max(data.max_sample_tokens, validation.max_sample_tokens)
-    return replace(data, packing=packing, max_sample_tokens=longest), validation
+    return replace(data, packing=packing), validation
 
 
 def _resolve_patterns(

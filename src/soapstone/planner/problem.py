@@ -2,6 +2,8 @@
 
 from functools import cached_property
 
+from msgspec.structs import replace
+
 from soapstone.models.build import build_graph
 from soapstone.planner.cost import durability
 from soapstone.planner.cost.hardware import Hardware
@@ -17,7 +19,8 @@ class Problem:
 
     def __init__(self, job: Job, cluster: Cluster, snapshot_interval: int | None = None) -> None:
         job = apply_planned_size(job)
-        self.job = job
+        # A micro-batch must hold any validation sample too.
+        self.job = replace(job, data=replace(job.data, max_sample_tokens=job.max_sample_tokens))
         self.graph = build_graph(job)
         self.hardware = Hardware(cluster, job.precision == "bf16")
         self.chunk_sizes = [chunk.region.element_count for chunk in self.graph.chunks]

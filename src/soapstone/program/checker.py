@@ -12,7 +12,7 @@ from soapstone.spec.plan import Phase, Schedule, Split, Strategy, Task
 
 def check_strategy(job: Job, graph: Graph, strategy: Strategy, node_count: int) -> None:
     """Raise InputError unless `strategy` can be lowered for `job` on `node_count` nodes."""
-    tokens, longest = strategy.micro_batch_tokens, job.data.max_sample_tokens
+    tokens, longest = strategy.micro_batch_tokens, job.max_sample_tokens
     if tokens < longest or (job.data.packing == "concatenate" and tokens % longest):
         raise InputError(f"micro_batch_tokens={tokens} does not fit samples of {longest} tokens")
     if strategy.gradient_exchange == "rack" and len(strategy.racks) != node_count:

@@ -221,6 +221,7 @@ class Mixture(msgspec.Struct, frozen=True):
     Sources with one name are adjacent, and form a group whose epochs end together. A named group
     is in the epoch that `named_epochs` gives. With weights, the first of `phases` starts at
     position 0. `interrupted_epoch` is the last one that a new sample layout cut short.
+    `deficits` are the samples by which earlier jobs left each group behind its share.
     """
 
     sources: Annotated[tuple[SampleSource, ...], msgspec.Meta(min_length=1)]
@@ -229,6 +230,7 @@ class Mixture(msgspec.Struct, frozen=True):
     token_count: NonNegativeInt = 0
     interrupted_epoch: int | None = None
     named_epochs: dict[str, NonNegativeInt] = {}
+    deficits: dict[str, Annotated[float, msgspec.Meta(ge=-1000, le=1000)]] = {}
 
     def __post_init__(self) -> None:
         steps = [phase.start_step for phase in self.phases]
@@ -380,6 +382,11 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     def start_gradient_exponent(self) -> int:
         """The gradient exponent of the first step, unless it continues from another job's store."""
         return self.initial_state.gradient_exponent if self.initial_state else 0
+
+    @property
+    def max_sample_tokens(self) -> int:
+        """The inputs of the longest training or validation sample."""
+        return max(self.data.max_sample_tokens, (self.validation or self.data).max_sample_tokens)
 
     def get_positions(self, step: int) -> range:
         """Return the positions in the sample order that `step` trains on."""
