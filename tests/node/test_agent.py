@@ -58,7 +58,7 @@ class Generation:
     def collect(self, message_type):
         return [session.receive(message_type) for session in self.sessions]
 
-    def start_workers(self, key=None):
+    def send_starts(self, key=None):
         shards = (Shard(((0, len(self.plan.list_owners())),), tuple(self.stores)),)
         source = key and StateLocation(job_id=JOB_ID, key=key, shards=shards, stores=self.stores)
         for index, session in enumerate(self.sessions):
@@ -74,6 +74,9 @@ class Generation:
                     holders=self.stores,
                 )
             )
+
+    def start_workers(self, key=None):
+        self.send_starts(key)
         addresses = tuple(report.address for report in self.collect(messages.WorkerListening))
         self.broadcast(messages.ConnectMesh, addresses=addresses)
 
@@ -207,6 +210,32 @@ def test_killed_worker_is_reported_by_its_agent_and_named_by_its_peer(controller
     while isinstance(report := sessions[1].receive(messages.JobMessage), messages.StepStored):
         generation.broadcast(messages.StepCommitted, step=report.metrics.step)
     assert (report.kind, report.peer) == ("peer", "a")
+
+
+@pytest.mark.parametrize(
+    ("receiver", "field"),
+    [
+        ("connection", b"bind_host"),
+        ("connection", b"node_index"),
+        ("connection", b"addresses"),
+        ("channel", b"WorkerListening"),
+    ],
+    ids=["settings", "start", "later message", "report"],
+)
+def test_corrupt_frame_between_agent_and_worker_is_no_crash(controller, job, receiver, field):
+    prelude = (
+        "from soapstone.failpoints import set_failpoint\n"
+        f"def flip_bit(arrays, part): arrays[0][0] ^= part == 'body' and {field} in arrays[0]\n"
+        f"set_failpoint('{receiver}.received', flip_bit)"
+    )
+    _, sessions = start_pair(controller, prelude=prelude)
+    generation = Generation(sessions, job, 1)
+    if field == b"addresses":
+        generation.start_workers()
+    else:
+        generation.send_starts()
+    failure = sessions[0].receive(messages.WorkerFailed)
+    assert failure.kind == "corruption" and "checksum" in failure.reason
 
 
 def test_frozen_worker_is_silent_and_dies_with_its_agent(controller, job):

@@ -15,8 +15,13 @@ from soapstone.node.memory import MemoryMeter
 from soapstone.node.processes import describe_exit
 from soapstone.node.zygote import Zygote
 from soapstone.protocol import messages
-from soapstone.protocol.worker_messages import ProgressReport, WorkerSettings
+from soapstone.protocol.worker_messages import (
+    CORRUPT_FRAME_EXIT_STATUS,
+    ProgressReport,
+    WorkerSettings,
+)
 from soapstone.transport.channel import Channel
+from soapstone.transport.frames import ChecksumError
 
 logger = logging.getLogger(__name__)
 
@@ -177,11 +182,18 @@ class Supervisor:
             worker.kill_process()
             self._expire_standby(worker)  # A start that arrives while it is reaped needs a new one.
             exit_code = await self._zygote.reap_worker()
-        self._fail_worker(worker, "crash", f"the worker {describe_exit(exit_code)}")
+        if exit_code == CORRUPT_FRAME_EXIT_STATUS:
+            self._fail_worker(worker, "corruption", "a frame to the worker had a wrong checksum")
+        else:
+            self._fail_worker(worker, "crash", f"the worker {describe_exit(exit_code)}")
 
     async def _relay_messages(self, worker: _Worker, channel: Channel) -> None:
         while worker is self._worker:
-            message = await channel.receive()
+            try:
+                message = await channel.receive()
+            except ChecksumError as error:
+                self._fail_worker(worker, "corruption", f"from the worker, {error}")
+                return
             if isinstance(message, ProgressReport):
                 worker.progress, worker.progress_time = message.progress, time.monotonic()
                 worker.arena_bytes = message.arena_bytes

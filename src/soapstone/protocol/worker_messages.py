@@ -2,6 +2,9 @@
 
 from soapstone.protocol.messages import Message, WorkerProgress
 
+CORRUPT_FRAME_EXIT_STATUS = 65
+"""Of a worker that got a corrupt frame from its agent. It may not know its job, to report it."""
+
 
 class WorkerSettings(Message, frozen=True, kw_only=True):
     """The agent's first message, before `StartWorker`. `cpu_ids` is None for unpinned threads.

@@ -8,20 +8,23 @@ from contextlib import contextmanager
 from typing import Any
 
 from soapstone.protocol import messages
-from soapstone.protocol.worker_messages import WorkerSettings
+from soapstone.protocol.worker_messages import CORRUPT_FRAME_EXIT_STATUS, WorkerSettings
 from soapstone.runtime.failure_kinds import classify_failure
 from soapstone.storage.errors import StoreWriteError
 from soapstone.transport.address import Address
 from soapstone.transport.connection import Connection
+from soapstone.transport.frames import ChecksumError
 
 logger = logging.getLogger(__name__)
 
 
 @contextmanager
 def exit_on_disconnection() -> Iterator[None]:
-    """End the process if the agent's connection closes. That precedes the parent-death signal."""
+    """End the process if the agent's connection fails. That precedes the parent-death signal."""
     try:
         yield
+    except ChecksumError:
+        os._exit(CORRUPT_FRAME_EXIT_STATUS)
     except (BrokenPipeError, ConnectionResetError):
         os._exit(1)
 
@@ -93,7 +96,8 @@ class AgentLink:
     def _receive_messages(self) -> None:
         try:
             while True:
-                message = self._connection.receive(messages.ToWorker)
+                with exit_on_disconnection():
+                    message = self._connection.receive(messages.ToWorker)
                 if isinstance(message, messages.Reschedule) and self.handle_reschedule:
                     self.handle_reschedule(message)
                     continue
