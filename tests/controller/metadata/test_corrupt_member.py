@@ -3,7 +3,9 @@
 import contextlib
 import itertools
 import shutil
+import signal
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 
 import pytest
 
@@ -162,3 +164,11 @@ def test_a_rolled_back_member_is_not_in_the_first_majority_with_a_stale_one(tmp_
         (tmp_path / "old").rename(tmp_path / "etcd1")
         for names in itertools.permutations(cluster.names):
             assert list_lagging_members(tmp_path, names) in (["etcd0"], ["etcd1"])
+
+
+def test_no_read_waits_for_the_timeout_of_a_frozen_witness(tmp_path):
+    with ThreadPoolExecutor() as executor, run_cluster(tmp_path) as cluster:
+        cluster.processes[1].send_signal(signal.SIGSTOP)
+        call_until_available(EtcdStore(cluster.options).apply, Transaction(puts={KEY: b"value"}))
+        store = EtcdStore(replace(cluster.options, timeout_seconds=3600))
+        assert executor.submit(store.read_value, KEY).result(timeout=120) == b"value"

@@ -11,7 +11,8 @@ import math
 import statistics
 import time
 from collections import Counter
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import suppress
 from typing import Any, TypeVar
 
@@ -40,6 +41,8 @@ T = TypeVar("T")
 
 SPLIT_PAGE_SIZE = 64
 WITNESS_RETRY_SECONDS = 30.0
+WITNESS_HEDGE_SECONDS = 0.2
+MAX_WITNESS_THREADS = 64
 MAX_UNCONFIRMED_REVISION_COUNT = 16
 
 
@@ -56,6 +59,7 @@ class EtcdStore(ChecksummedStore):
         super().__init__(mark)
         self.members = [EtcdMember(endpoint, options) for endpoint in options.endpoints]
         self._failed_at = dict.fromkeys(self.members, -math.inf)
+        self._executor = ThreadPoolExecutor(MAX_WITNESS_THREADS, "witness")
         self._compaction_revision: int | None = None
 
     def read_stored(self, ranges: Sequence[KeyRange]) -> tuple[list[Entry], int]:
@@ -137,11 +141,9 @@ class EtcdStore(ChecksummedStore):
         """Read from `member`. Raise `MemberError` if other members answer and none agrees."""
         result = member.read_ranges(ranges, uses_log=True)
         disagreeing = {}
-        for witness in self._list_members():
-            if witness is member or self._is_dispensable(witness):
-                continue
+        for witness, answer in self._ask_witnesses(member, ranges):
             with suppress(MemberError):
-                other = witness.read_ranges(ranges)
+                other = answer.result()
                 if _is_confirmed(member, ranges, result, other):
                     return other.entries, self._confirm_revision(result.revision, other.revision)
                 disagreeing[witness] = other
@@ -157,6 +159,23 @@ class EtcdStore(ChecksummedStore):
         if len(self.members) == 1:
             return revision
         return statistics.median_low((revision, witness_revision, self.mark.revision))
+
+    def _ask_witnesses(
+        self, member: EtcdMember, ranges: Sequence[KeyRange]
+    ) -> Iterator[tuple[EtcdMember, Future[RangeResult]]]:
+        """Yield the other members' finished reads. A frozen one delays the next only briefly."""
+        unasked = [
+            w for w in self._list_members() if w is not member and not self._is_dispensable(w)
+        ]
+        pending: dict[Future[RangeResult], EtcdMember] = {}
+        while unasked or pending:
+            if unasked:
+                witness = unasked.pop(0)
+                pending[self._executor.submit(witness.read_ranges, ranges)] = witness
+            answers, _ = wait(pending, WITNESS_HEDGE_SECONDS if unasked else None, FIRST_COMPLETED)
+            if not answers:
+                self._failed_at[witness] = time.monotonic()
+            yield from ((pending.pop(answer), answer) for answer in answers)
 
     def _is_dispensable(self, witness: EtcdMember) -> bool:
         """Once the corrupt member is known, no read waits for a witness that has just failed."""
