@@ -3,6 +3,7 @@
 The world's checker fails a test as soon as any status has a lower step than an earlier one.
 """
 
+import math
 import random
 
 import pytest
@@ -10,8 +11,10 @@ import pytest
 from soapstone.controller import commands
 from soapstone.controller.quarantine import lift_quarantine, quarantine_node
 from soapstone.controller.queue.reservations import remove_reservation, set_drained, set_reservation
+from soapstone.controller.recomputation_commands import verify_job
 from soapstone.controller.restore.evidence import RollbackCause
 from soapstone.controller.status import is_served
+from soapstone.protocol.api import VerifyRequest
 from soapstone.protocol.identity import OPERATOR
 from soapstone.protocol.registry import Reservation
 from soapstone.spec.job import Checkpoint
@@ -39,6 +42,19 @@ def restart_nodes(world, names):
         world.restart_node(name)
 
 
+def kill_nodes_at_commit(world, job_id, step):
+    """Return the status with `step`, of whose commit no store has heard."""
+
+    def handle_change(puts):
+        world.checker.check_transaction(puts)
+        if job_id in world.checker.records and world.checker.records[job_id].step == step:
+            kill_nodes(world, list(world.agents))
+            world.store.on_change = world.checker.check_transaction
+
+    world.store.on_change = handle_change
+    return world.wait_for_status(job_id, min_step=step)
+
+
 def move_job_to_new_nodes(world, job_id):
     for name in OLD_NODES:
         world.agents[name].kill()
@@ -50,15 +66,7 @@ def move_job_to_new_nodes(world, job_id):
 def test_a_commit_that_no_store_has_heard_of_survives(step, snapshot_interval):
     world = World(seed=1, node_count=2, snapshot_interval=snapshot_interval, stores_registry=True)
     job_id = world.submit_job(build_job(12, checkpoint=Checkpoint(keep_every=5)))
-
-    def kill_nodes_at_commit(puts):
-        world.checker.check_transaction(puts)
-        if job_id in world.checker.records and world.checker.records[job_id].step == step:
-            kill_nodes(world, OLD_NODES)
-            world.store.on_change = world.checker.check_transaction
-
-    world.store.on_change = kill_nodes_at_commit
-    expected = world.wait_for_status(job_id, min_step=step)
+    expected = kill_nodes_at_commit(world, job_id, step)
     expected_pins = list_pins(world, job_id)
     restore_metadata(world, {}, is_detected=True)
     world.restart_node("node0")
@@ -134,6 +142,49 @@ def test_a_forgotten_job_is_listed_as_soon_as_requests_are_served(world):
         world.queue.run_for(0.001)
     record = world.controllers[-1].listing.find_job(job_id).record
     assert record.submission_hash == expected.submission_hash
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_backup_from_during_a_verify_undoes_no_later_resume_or_commit(world, is_paused):
+    job_id = start_job(world, min_step=8)
+    if is_paused:
+        world.run_command(commands.pause_job, job_id)
+    world.queue.run_for(1)
+    world.run_command(verify_job, job_id, VerifyRequest())
+    world.queue.run_for(1.5)
+    backup = dict(world.store.entries)
+    world.run_until(lambda: not world.checker.records[job_id].is_recomputing)
+    world.run_command(commands.resume_job, job_id)
+    kill_nodes_at_commit(world, job_id, 20)
+    restore_metadata(world, backup, is_detected=True)
+    restart_nodes(world, list(world.agents))
+    finish_job(world, job_id)
+    assert list_stored_steps(world, job_id) == [30]
+
+
+@pytest.mark.parametrize("is_embedded", [False, True], ids=["quarantined", "embedded"])
+def test_a_reboot_adopts_no_step_that_is_known_to_be_uncommitted(world, is_embedded):
+    job_id = start_job(world)
+    step = kill_nodes_at_commit(world, job_id, 5).step
+    restart_nodes(world, list(world.agents))
+
+    def is_next_step_prepared():
+        records = [agent.store.disk.records[job_id] for agent in world.agents.values()]
+        return any(record.prepared and record.prepared.key.step > step for record in records)
+
+    while not is_next_step_prepared():
+        world.queue.run_for(0.001)
+    if is_embedded:
+        backup = dict(world.store.entries)
+    else:
+        quarantine_node(world.coordinator, "node0", "wrong sum")
+    kill_nodes(world, list(world.agents))
+    world.queue.run_for(0 if is_embedded else 1)
+    restore_metadata(world, backup if is_embedded else world.store.entries)
+    world.coordinator.restoration.max_node_count = 4 if is_embedded else math.inf
+    world.coordinator.restoration.await_nodes(RollbackCause.REBOOT)
+    restart_nodes(world, list(world.agents))
+    assert world.wait_for_status(job_id).step == step
 
 
 def test_a_deleted_job_keeps_the_owner_of_its_backups(world):

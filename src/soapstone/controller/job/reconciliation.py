@@ -8,6 +8,7 @@ from soapstone.controller.job.commit import commit_step
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.phases import JobPhase, Restart, get_initial_phase
 from soapstone.controller.replication.backup_schedule import schedule_backup
+from soapstone.controller.restore.evidence import RollbackCause
 from soapstone.controller.restore.manifests import (
     describes_job,
     is_unknown,
@@ -15,7 +16,7 @@ from soapstone.controller.restore.manifests import (
     protect_steps,
 )
 from soapstone.protocol import messages
-from soapstone.protocol.checkpoint import StateKey
+from soapstone.protocol.checkpoint import Checkpoint, StateKey
 from soapstone.protocol.ranges import build_ranges
 from soapstone.protocol.skip_steps import list_skipped_steps
 
@@ -79,22 +80,34 @@ def adopt_prepared_step(machine: "JobMachine") -> Restart | None:
     """After a rollback, commit the step whose commit clients may have seen, and no store has."""
     replicas = machine.replicas
     record = machine.record
-    if machine.context.rollback.cause is None or replicas.is_verified:
+    if not machine.context.rollback.may_lack_commit or replicas.is_verified:
         return None
-    if not (machine.is_active and replicas.survey.is_complete) or record.is_recomputing:
+    is_stopped = not machine.is_active or (record.recomputation and record.recomputation.previous)
+    if is_stopped or not replicas.survey.is_complete:
         return None
     for key, checkpoint in sorted(replicas.survey.prepared.items(), reverse=True):
         skipped_steps = list_skipped_steps(machine.job, key.step)
         is_current = checkpoint.row.metrics.is_skipped == (key.step in skipped_steps)
+        is_current &= not _is_rejected(machine, checkpoint)
         if key.step == record.step + 1 and is_current and replicas.survey.is_available(checkpoint):
             checkpoint = replace(checkpoint, skip_steps=build_ranges(skipped_steps))
             stored = locate_checkpoint(machine.writer, checkpoint)
             commit_step(machine.context, machine.job, stored, has_disk=True)
             replicas.is_adopting = True
-            if key.step == record.last_step:
+            if key.step == record.last_step and not record.is_recomputing:
                 return Restart("finished", None)
             return Restart("starting", "catching up with the stores")
     return None
+
+
+def _is_rejected(machine: "JobMachine", checkpoint: Checkpoint) -> bool:
+    """Return whether the metadata has a quarantine that began after `checkpoint` was prepared.
+
+    Without proof of a rollback, it would then also have the commit, if there had been one.
+    """
+    quarantines = machine.context.membership.quarantines.values()
+    is_later = any(item.started_at >= checkpoint.row.committed_at for item in quarantines)
+    return is_later and machine.context.rollback.cause is not RollbackCause.ROLLBACK
 
 
 def reconcile_loss(machine: "JobMachine", name: str, holding: messages.Holding) -> None:

@@ -14,7 +14,11 @@ class RollbackCause(Enum):
 
 @dataclass
 class RollbackEvidence:
-    """What one term knows. `reporting_nodes` have just shown a commit that the metadata lacked."""
+    """What one term knows. `reporting_nodes` have just shown a commit that the metadata lacked.
+
+    If the metadata `may_lack_commit`, a step that was prepared may also have been committed.
+    """
 
     cause: RollbackCause | None = None
+    may_lack_commit: bool = False
     reporting_nodes: set[str] = field(default_factory=set)

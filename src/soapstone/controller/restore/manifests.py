@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Set
 from typing import Any
 
+from msgspec import convert
 from msgspec.structs import asdict, replace
 
 from soapstone.controller.job.context import JobContext
@@ -13,7 +14,14 @@ from soapstone.protocol.checkpoint import Checkpoint, Shard
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.lineage import contains_version, get_version, merge_lineages
 from soapstone.protocol.messages import StoreManifest
-from soapstone.protocol.record import JobRecord, Manifest, Pin, StoredCheckpoint
+from soapstone.protocol.record import (
+    FINAL_STATES,
+    InactiveState,
+    JobRecord,
+    Manifest,
+    Pin,
+    StoredCheckpoint,
+)
 from soapstone.spec.fingerprint import compute_job_fingerprint
 
 MAX_ADOPTED_ROWS = 16
@@ -97,6 +105,12 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
         changes["is_verification_due"] = stored.suspect_steps is not None
         if stored.recomputation and stored.is_recomputing and stored.recomputation.previous:
             changes |= asdict(stored.recomputation.previous)
+        if record.recomputation and record.is_recomputing and stored.wrong_step is None:
+            # The recomputation continues, and the job enters the later state afterwards.
+            is_stopped = changes["is_held"] or changes["state"] in FINAL_STATES
+            previous = convert(changes, InactiveState) if is_stopped else None
+            changes["recomputation"] = replace(record.recomputation, previous=previous)
+            changes |= {name: getattr(record, name) for name in InactiveState.__struct_fields__}
         if manifest.specification is not None:
             writer.add_blob(manifest.specification)
             changes |= {name: getattr(stored, name) for name in _SPECIFICATION_FIELDS}

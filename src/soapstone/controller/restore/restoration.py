@@ -59,6 +59,8 @@ class Restoration:
     def await_nodes(self, cause: RollbackCause) -> None:
         """Serve and start nothing until the nodes have reported."""
         self.evidence.cause = cause
+        is_embedded = self.max_node_count < inf  # A snapshot of its disk includes the stores.
+        self.evidence.may_lack_commit = cause is RollbackCause.ROLLBACK or not is_embedded
         self.is_awaiting_nodes = True
         self._wait_deadline = inf
 
