@@ -8,8 +8,8 @@ MINIMUM = $(VENV)-minimum
 PYTEST = $(BIN)/pytest --quiet --dist worksteal
 LOAD_KERNELS = -c 'from soapstone.kernels.jit.loading import load_kernels; load_kernels()'
 
-# Each test process gets an equal range of the CPUs (tests/conftest.py).
-TEST_PROCESSES ?= $(shell count=$$(( $$(nproc) / 2 )); echo $$(( count > 1 ? count : 1 )))
+# The number of test processes that gives each $(1) CPUs of its own (tests/conftest.py).
+count_processes = $(shell count=$$(( $$(nproc) / $(1) )); echo $$(( count > 2 ? count : 2 )))
 
 .PHONY: demo lint system-packages kernels
 .PHONY: test test-deterministic test-process test-exclusive test-minimum-versions
@@ -56,10 +56,10 @@ kernels: $(VENV)/test.stamp
 test: lint test-deterministic test-process test-exclusive test-minimum-versions
 
 test-deterministic: kernels
-	$(PYTEST) --numprocesses $(TEST_PROCESSES) -m 'not process and not exclusive'
+	$(PYTEST) --numprocesses $(call count_processes,2) -m 'not process and not exclusive'
 
 test-process: kernels system-packages
-	$(PYTEST) --numprocesses $(TEST_PROCESSES) -m 'process and not exclusive'
+	$(PYTEST) --numprocesses $(call count_processes,4) -m 'process and not exclusive'
 
 test-exclusive: kernels system-packages
 	$(PYTEST) --numprocesses 0 -m exclusive
