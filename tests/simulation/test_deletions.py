@@ -107,6 +107,18 @@ def test_a_repair_of_a_step_that_was_just_rebuilt_keeps_every_pins_placement(wor
     assert count_copies(world, job_id)[30] == 2
 
 
+def test_a_node_that_has_missed_the_release_of_an_archived_step_deletes_it(
+    world, job_id, monkeypatch
+):
+    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
+    world.agents["node0"].store.retain = lambda retain: None
+    world.run_command(lower_keep_latest, job_id)
+    world.run_until(lambda: job_id not in world.coordinator.jobs)
+    world.queue.run_for(5)
+    world.restart_node("node0")
+    world.run_until(lambda: list_stored_steps(world, job_id) == [20, 30])
+
+
 class DeletionSchedule(ArchiveSchedule):
     """At the end, the disks must hold two copies of each listed step, and no other step."""
 

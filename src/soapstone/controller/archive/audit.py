@@ -118,5 +118,8 @@ def _matches_entry(name: str, inventory: Inventory, entry: ArchiveEntry) -> bool
     confirmed_keys = (inventory.confirmed.key,) if inventory.confirmed else ()
     if inventory.holdings and (confirmed_keys != entry.keys[:1] or not entry.keys):
         return False
+    steps = {holding.key.step for holding in inventory.holdings}
+    if any(h.key not in entry.keys and h.key.step + 1 not in steps for h in inventory.holdings):
+        return False  # That state is neither listed nor a link of a later one.
     stored_count = sum(count_chunks(h.chunks) for h in inventory.holdings if h.key in entry.keys)
     return stored_count == sum(g.chunk_count for g in entry.groups if name in g.holders)
