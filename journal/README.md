@@ -40,6 +40,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [commit-protocol](commit-protocol.md) | Making each step durable on two hosts, and then visible |
 | [import-reads](import-reads.md) | Reading each byte of a checkpoint on only one node |
 | [chunk-store](chunk-store.md) | How segments are written and verified, and what a byte costs |
+| [copies-review](copies-review.md) | What a review of deletions, backups, blame and quarantine found, and automatic verification |
 | [counting-copies](counting-copies.md) | Unreadable disks, logs that fail replay, surplus copies, and steps without a copy |
 | [node-identity](node-identity.md) | Recognizing another cluster's directory, and one machine behind containers |
 | [backup-isolation](backup-isolation.md) | Hung backups, suspended exports, missing backups and their owners |

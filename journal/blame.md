@@ -29,6 +29,7 @@ model, `--strategy data`, `--stall-seconds 4`, one run each. Limits were set on 
 The price: on a large cluster, an exception that hits one rank under every plan never fails its job. The
 job is paused with the exception as its reason and tries once a minute, as after stalls. A worker that
 exceeds its node's memory limit still fails the job at the third time, because that is measured use.
+[copies-review](copies-review.md) later changed both.
 
 Three details were needed.
 
