@@ -25,14 +25,13 @@ from soapstone.controller.environment import (
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.listing import JobListing
 from soapstone.controller.listing_cache import ListingCache
+from soapstone.controller.maintenance import MetadataMaintenance
 from soapstone.controller.membership import Membership
 from soapstone.controller.metadata.archive import ArchiveStore
 from soapstone.controller.metadata.attachments import AttachmentStore
-from soapstone.controller.metadata.compaction import compact_next_job
-from soapstone.controller.metadata.history import BLOCK_STEPS, pack_block
 from soapstone.controller.metadata.layout import DeposedError, Metadata, Term
 from soapstone.controller.metadata.rollback import clear_rollback, read_rollback, write_rollback
-from soapstone.controller.metadata.store import MAX_OPERATIONS, MetadataUnavailableError
+from soapstone.controller.metadata.store import MAX_OPERATIONS
 from soapstone.controller.metadata.threads import CallKind, MetadataThreads, classify_write
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.estimates import Estimates
@@ -55,10 +54,6 @@ logger = logging.getLogger(__name__)
 
 TICK_SECONDS = 0.05
 MIN_ADVANCE_INTERVAL_SECONDS = 0.002
-COMPACTION_SECONDS = 60.0
-BLOCK_DELETION_SECONDS = 3600.0
-PACKING_SECONDS = 2.0
-ARCHIVE_COMPACTION_TIME_FRACTION = 0.1
 USAGE_WRITE_SECONDS = 2.0
 
 
@@ -83,7 +78,6 @@ class ActiveController:
         self.options = options
         self._planners = planners
         self._term = term
-        self._stored_nodes = {node.name: node for node in nodes}
         self._channels: dict[str, Channel] = {}
         self._outbox = Outbox()
         self._logged_generations: dict[tuple[str, messages.FailureKind], int] = {}
@@ -127,6 +121,15 @@ class ActiveController:
         self.listing_cache = ListingCache(self.coordinator, self.listing)
         self.estimates = Estimates(self.coordinator, planners)
         self._registry_sequence = registry.sequence
+        self._maintenance = MetadataMaintenance(
+            self.coordinator,
+            metadata,
+            term,
+            self._threads,
+            self.attachments,
+            self.block_mirror,
+            self._run_for_job,
+        )
 
     def add_jobs(self, jobs: list[tuple[JobRecord, dict[str, bytes]]]) -> None:
         """Take over the stored `jobs` and the archive. Call this in a thread, before `run`."""
@@ -142,16 +145,13 @@ class ActiveController:
         self._start_task(self._outbox.send_forever())
         self._start_task(self._advance_forever())
         self._start_task(self._write_batches_forever())
-        self._start_task(self._store_nodes_forever())
         self._start_task(self._store_registry_forever())
-        self._start_task(self._compact_forever())
         self._start_task(self.block_mirror.synchronize_forever())
-        self._start_task(self._delete_unused_blocks_forever())
-        self._start_task(self._compact_archive_forever())
-        self._start_task(self._pack_history_forever())
         self._start_task(self._pulse_forever())
         self._start_task(self.estimates.size_deferred_jobs_forever())
         self._start_task(self._store_rollbacks_forever())
+        for loop in self._maintenance.list_loops():
+            self._start_task(loop)
         try:
             raise await asyncio.shield(self._ended)
         finally:
@@ -347,20 +347,6 @@ class ActiveController:
             self._wake_waiters()
         self._has_event.set()
 
-    async def _compact_archive_forever(self) -> None:
-        while True:
-            started_at = time.monotonic()
-            has_compacted = (
-                self.coordinator.archive.totals.sequence
-                and await self._threads.repeat_call(
-                    CallKind.ARCHIVE, compact_next_job, self.metadata.store, self._term
-                )
-            )
-            pause_seconds = (time.monotonic() - started_at) / ARCHIVE_COMPACTION_TIME_FRACTION
-            await asyncio.sleep(
-                min(pause_seconds, PACKING_SECONDS) if has_compacted else PACKING_SECONDS
-            )
-
     async def _plan(self, request: PlanRequest) -> None:
         result = await self._planners.plan(request)
         if isinstance(result, PlanFailure):
@@ -396,17 +382,6 @@ class ActiveController:
             except TimeoutError:
                 raise DeposedError("the metadata store is unreachable") from None
             await asyncio.sleep(2 * timeouts.heartbeat_seconds)
-
-    async def _store_nodes_forever(self) -> None:
-        while True:
-            await asyncio.sleep(self.options.timeouts.heartbeat_seconds)
-            known = self.coordinator.membership.known
-            changed = [
-                node for name, node in known.items() if self._stored_nodes.get(name) is not node
-            ]
-            if changed:
-                await self._repeat_call(self.metadata.write_nodes, self._term, changed)
-                self._stored_nodes |= {node.name: node for node in changed}
 
     async def _store_registry_forever(self) -> None:
         """Write an operator's change at once, and usage periodically while jobs hold nodes."""
@@ -452,34 +427,6 @@ class ActiveController:
         if sum(map(len, blocks.values())) > MAX_MESSAGE_BYTES // 2:
             blocks = {}
         self._outbox.add_message(channels, replace(message, blocks=blocks))
-
-    async def _delete_unused_blocks_forever(self) -> None:
-        while True:
-            await asyncio.sleep(BLOCK_DELETION_SECONDS)
-            if self.coordinator.restoration.is_awaiting_nodes:
-                continue
-            with suppress(MetadataUnavailableError):  # A repetition would shorten the interval.
-                block_ids = await asyncio.to_thread(self.attachments.delete_unused_blocks)
-                self.block_mirror.delete_copies(block_ids)
-
-    async def _compact_forever(self) -> None:
-        while True:
-            await asyncio.sleep(COMPACTION_SECONDS)
-            await self._repeat_call(self.metadata.store.compact)
-
-    async def _pack_history_forever(self) -> None:
-        block_counts: dict[str, int] = {}
-        while True:
-            await asyncio.sleep(PACKING_SECONDS)
-            for job_id, job in list(self.coordinator.jobs.items()):
-                step = job.writer.confirmed.step if job.writer.confirmed else 0
-                if (block_count := (step + 1) // BLOCK_STEPS) > block_counts.get(job_id, 0):
-                    await self._run_for_job(job_id, partial(self._pack_history, job_id, step))
-                    block_counts[job_id] = block_count
-
-    async def _pack_history(self, job_id: str, step: int) -> None:
-        while await self._repeat_call(pack_block, self.metadata.store, job_id, step):
-            pass
 
     def _start_job_task(
         self, job_id: str, work: Callable[[], Awaitable[None]]
