@@ -50,6 +50,7 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [transport](transport.md) | The TCP transport, congestion control and zero-copy sends |
 | [metadata-integrity](metadata-integrity.md) | Checksums, confirmed reads, and why etcd's own corruption checks cause outages |
 | [restored-metadata](restored-metadata.md) | Manifests on the stores, record lineages, and evidence of a rollback |
+| [metadata-review](metadata-review.md) | Prepared commits, late and new holders, tokenizer copies, and the start order of etcd members |
 | [concurrent-updates](concurrent-updates.md) | Conditional updates, and account ids |
 | [history-blocks](history-blocks.md) | Keeping job history within etcd's quota; takeovers with many jobs; the planner's timeout |
 | [blame](blame.md) | Telling a job's faults from a node's; quarantine; exceptions in the controller |

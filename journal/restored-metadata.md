@@ -62,4 +62,5 @@ so there this case is a rollback like any other, which the nodes repair.
 ## Not restored
 
 History rows since the snapshot, jobs that never got a node, tokenizer files, reservations, drains and quarantines.
+The last four are [restored now](metadata-review.md), and servers compare their etcd logs.
 Rows on the stores would need placement and repair like chunks ([history-blocks](history-blocks.md)).
