@@ -52,3 +52,16 @@ with 1% of the old corpus would then drop 99% of its positions for good, so a di
 Losses are stored as a list in the order of the parts, because every kept checkpoint in the job's record holds its
 step's metrics: 9 bytes a source instead of about 25. Each source costs one more barrier. `validation_samples` takes
 evenly spaced samples, since the first N of several files would all come from the first file.
+
+## Speed
+
+The target was 98% of a plain job's token rate. The medians in [docs/recipes.md](../docs/recipes.md#measured) are 104% and
+105%, which is noise: the machine's load was 35 to 41 on 32 CPUs, and single runs gave 73% to 124% of the plain run before
+them. So no cost is visible, but these runs cannot resolve 2%. The known extra work is finding a step's samples, about 10 ms
+with 1,000 sources, on the reader's thread.
+
+Building the interleaving costs time for each set of weights and each source, whatever the step: 0.38 s for 30 phases of
+1,000 sources, and 1.9 s for 100.
+
+The time left scales the last step by tokens. On a tiny model before a ramp from 8 to 64 samples, it said 14.5 s when 3 s
+remained, because commits took most of a small step. Separating the fixed cost needs two measured sizes, and is not built.
