@@ -76,8 +76,10 @@ def list_page(world, after="", limit=100):
 
 
 def compact_archive(world):
-    while compact_next_job(world.store, world.controllers[-1].term):
-        pass
+    controller = world.controllers[-1]
+    while compact_next_job(world.store, controller.term):
+        if controller.metadata.read_term() != controller.term:
+            break  # A deposed controller's writes never apply.
 
 
 def test_a_takeover_and_node_restarts_write_nothing_about_archived_jobs(world):
