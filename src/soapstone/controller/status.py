@@ -5,13 +5,13 @@ from statistics import median
 from typing import TYPE_CHECKING
 
 from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.job.throughput import StepTotals, estimate_remaining_seconds
 from soapstone.controller.replication.backup_schedule import list_missing_steps
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.controller.replication.retention import find_backup_pin
 from soapstone.protocol import api
 from soapstone.protocol.record import FINAL_STATES, JobRecord
 from soapstone.protocol.registry import Quarantine
-from soapstone.spec.step_sizes import compute_remaining_ratio
 
 if TYPE_CHECKING:
     from soapstone.controller.coordinator import Coordinator
@@ -38,7 +38,7 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     """
     row = record.latest.checkpoint.row if record.latest else None
     run, survey, latest = machine.run, machine.replicas.survey, machine.record.latest
-    has_rate = row is not None and row.step_seconds > 0
+    recent = StepTotals(1, row.step_seconds, row.metrics.target_tokens) if row else StepTotals()
     backup_pin = find_backup_pin(record.pins)
     previous = record.recomputation.previous if record.recomputation else None
     priority = 0
@@ -46,8 +46,10 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     with machine.isolate_errors():
         priority = machine.job.resources.priority
         if row is not None and (previous or record).state == "running":
-            mean_seconds = row.step_seconds * compute_remaining_ratio(machine.job, record.step)
-            remaining_seconds = (record.last_step - record.step) * mean_seconds
+            if run is not None:
+                interval = machine.job.validate_every if machine.job.validation else None
+                recent = run.throughput.sum_recent_steps(interval or 1) or recent
+            remaining_seconds = estimate_remaining_seconds(machine.job, record, recent)
     return api.JobStatus(
         job_id=record.job_id,
         name=record.name,
@@ -64,9 +66,7 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         step_fraction=run.get_step_fraction(record.step + 1) if run else 0.0,
         latest=row,
         loss=row.metrics.loss if row else None,
-        tokens_per_second=row.metrics.target_tokens / row.step_seconds
-        if row and has_rate
-        else None,
+        tokens_per_second=recent.target_tokens / recent.seconds if recent.seconds > 0 else None,
         remaining_seconds=remaining_seconds,
         plan_id=record.plan_id,
         nodes=run.outline.nodes if run else (),

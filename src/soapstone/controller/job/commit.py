@@ -35,6 +35,8 @@ def handle_stored_step(
     is_due = checkpoint_steps.is_checkpoint_step(machine.job, stored.step)
     commit_step(machine.context, machine.job, stored, is_due and _has_disk(machine.context, run))
     _record_workers(machine, run, step)
+    if not step.metrics.is_skipped:
+        run.throughput.add_step(step.seconds, step.metrics.target_tokens)
     key = StateKey(step.metrics.step, run.generation)
     machine.replicas.survey.add_step(key, run.holdings, run.placement)
     machine.show_state("running", None)

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from soapstone.controller.environment import PlanOutline
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.fault_kinds import Fault
+from soapstone.controller.job.throughput import ThroughputWindow
 from soapstone.controller.replication.placement import build_placement
 from soapstone.optimizer.state import sum_digests
 from soapstone.protocol import messages
@@ -65,6 +66,7 @@ class Run:
         self.peak_memory_bytes = 0
         self.start_seconds = 0.0
         self.busy_seconds: dict[str, float] = {}
+        self.throughput = ThroughputWindow()
         self._context = context
         self._holders = {
             name: (name, partners[name]) if name in partners else () for name in outline.nodes

@@ -118,15 +118,23 @@ class Scheduler:
         """A job starts on the idle part of its nodes if that is at least half of them."""
         held = frozenset().union(*(demand.plan_nodes for demand in demands if demand.is_running))
         counts: Counter[str] = Counter()
+        max_priorities: dict[str, int] = {}
         for demand in demands:
             if selected.get(demand.job_id):
+                priority = demand.resources.priority
+                max_priorities[demand.user] = max(
+                    priority, max_priorities.get(demand.user, priority)
+                )
                 counts[demand.user] += len(selected[demand.job_id])
         grants = {}
-        empty_grants: dict[tuple[str, int | None], Grant] = {}
+        empty_grants: dict[tuple[str, int | None, bool], Grant] = {}
         for demand in demands:
             if not (nodes := selected.get(demand.job_id)):
-                if (key := (demand.user, demand.resources.min_nodes)) not in empty_grants:
-                    reason = _explain_wait(demand, False, counts, rules, reserved)
+                priority = demand.resources.priority
+                has_lower_priority = priority < max_priorities.get(demand.user, priority)
+                key = (demand.user, demand.resources.min_nodes, has_lower_priority)
+                if key not in empty_grants:
+                    reason = _explain_wait(demand, has_lower_priority, counts, rules, reserved)
                     empty_grants[key] = Grant(reason=reason)
                 grants[demand.job_id] = empty_grants[key]
                 continue
@@ -134,7 +142,7 @@ class Scheduler:
             least_count = max(demand.min_nodes, 0 if demand.is_running else len(nodes) / 2)
             if len(available) < least_count:
                 available = frozenset()
-            reason = _explain_wait(demand, bool(nodes), counts, rules, reserved)
+            reason = "other jobs release its nodes at their next commit"
             grants[demand.job_id] = Grant(nodes, available, reason)
         return grants
 
@@ -190,17 +198,20 @@ def _find_light_jobs(
 
 
 def _explain_wait(
-    demand: Demand, has_nodes: bool, counts: Counter[str], rules: Rules, reserved: Counter[str]
+    demand: Demand,
+    has_lower_priority: bool,
+    counts: Counter[str],
+    rules: Rules,
+    reserved: Counter[str],
 ) -> str:
     user, quota = demand.user, rules.node_quotas.get(demand.user)
-    if has_nodes:
-        return "other jobs release its nodes at their next commit"
+    blocking_jobs = "higher-priority jobs" if has_lower_priority else "earlier jobs"
     if quota is not None and counts[user] + demand.min_nodes > quota:
         return f"it would exceed the node quota of user {user}, which is {quota}"
     if counts[user] == counts.total():
-        return "earlier jobs are using the nodes"
+        return f"{blocking_jobs} are using the nodes"
     if counts[user]:
-        return f"earlier jobs of user {user} are using that user's fair share"
+        return f"{blocking_jobs} of user {user} are using that user's fair share"
     if reserved.total() == counts.total():
         return "the nodes are reserved for other users"
     return "other users' jobs have their turn under fair share"

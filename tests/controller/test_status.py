@@ -1,0 +1,77 @@
+"""The speed, time left and reason for waiting in a job's status."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from soapstone.controller.job.throughput import (
+    MAX_WINDOW_STEPS,
+    StepTotals,
+    ThroughputWindow,
+    estimate_remaining_seconds,
+)
+from soapstone.spec.job import Resources
+from tests.jobs.test_sources import PLAIN_DATA, resolve_recipe
+from tests.simulation.training import build_job
+from tests.simulation.world import World
+
+
+@pytest.mark.parametrize("interval", [3, 40, 500])
+def test_validation_steps_do_not_change_the_mean(interval):
+    window = ThroughputWindow()
+    assert window.sum_recent_steps(interval) is None
+    for step in range(1, MAX_WINDOW_STEPS + 1000):
+        window.add_step(11.0 if step % interval == 0 else 1.0, 100)
+        recent = window.sum_recent_steps(interval)
+        expected_seconds = 1 + 10 / interval if step >= interval else 1
+        assert recent.seconds / recent.step_count == pytest.approx(expected_seconds)
+
+
+def test_old_steps_leave_the_window():
+    window = ThroughputWindow()
+    for seconds in [9.0] * 100 + [2.0] * 50:
+        window.add_step(seconds, 10)
+    assert window.sum_recent_steps(1) == (50, 100.0, 500)
+
+
+def test_the_status_averages_recent_steps():
+    world = World(seed=1, node_count=2)
+    job_id = world.submit_job(build_job(1000))
+    world.wait_for_status(job_id, "running", min_step=3)
+    for seconds in [1.0, 3.0] * 25:
+        world.coordinator.jobs[job_id].run.throughput.add_step(seconds, 10)
+    status = world.get_status(job_id)
+    assert status.tokens_per_second == pytest.approx(5)
+    assert status.remaining_seconds == pytest.approx(2 * (1000 - status.step))
+
+
+def test_the_time_limit_caps_the_remaining_time():
+    world = World(seed=1, node_count=2)
+    job_id = world.submit_job(build_job(10**6, resources=Resources(time_limit_seconds=100)))
+    status = world.wait_for_status(job_id, "running", min_step=5)
+    machine = world.coordinator.jobs[job_id]
+    assert status.remaining_seconds == pytest.approx(100 - machine.writer.confirmed.used_seconds)
+    recent = machine.run.throughput.sum_recent_steps(1)
+    assert recent.seconds == pytest.approx(machine.record.used_seconds)
+
+
+def test_the_remaining_time_follows_a_batch_ramp(tmp_path):
+    phases = [{"start_step": 5, "global_batch_size": 32}]
+    job = resolve_recipe(tmp_path, {}, data=PLAIN_DATA, phases=phases, steps=10)
+    record = SimpleNamespace(step=6, last_step=10)
+    recent = StepTotals(step_count=6, seconds=4 * 1.0 + 2 * 4.0)
+    assert estimate_remaining_seconds(job, record, recent) == pytest.approx(4 * 4.0)
+
+
+def test_the_reason_for_waiting_distinguishes_priority_from_order():
+    world = World(seed=1, node_count=2)
+    job_ids = [
+        world.submit_job(build_job(1000, resources=Resources(min_nodes=2, priority=priority)), key)
+        for key, priority in {"low": 0, "high": 5, "later": 5}.items()
+    ]
+    world.wait_for_status(job_ids[1], "running", min_step=3)
+    assert [world.get_status(job_id).reason for job_id in job_ids] == [
+        "higher-priority jobs are using the nodes",
+        None,
+        "earlier jobs are using the nodes",
+    ]
