@@ -26,6 +26,24 @@ The controller keeps each viewed job's points, and reads only new rows. A first 
 - `/metrics` had no charset, so a client decoded a job named `naïve` as Latin-1.
 - The last label of the step axis was cut off at 100,000.
 
+## Updating in place
+
+Each refresh replaced all of `main`. In use, the job page jumped up 445 px every 3 s and tables lost their
+horizontal scroll. The workaround for selections, to skip the refresh, froze the page without notice.
+
+| Question | Options | Choice |
+|---|---|---|
+| Refresh | Restore scroll and focus afterwards; vendor a DOM differ; write one | `patch.js`, 50 lines. Restoring cannot save a click whose target is replaced between press and release. The views have no forms or markup to parse, which is most of a library. Only this option was built. |
+| Reordered rows | Match by index; match by key | By key, or a focused link would silently become another job's. `insertBefore` clears focus and selection, so the siblings of a row in use move instead. |
+| A selected value changes | Freeze it; update it | Update it and restore the range. Otherwise "select all" would freeze the page again. |
+| Charts at 390 px | Scale a fixed `viewBox`; draw at the pixel width | The pixel width. Scaling 1,160 units to a phone made 11 px labels 3 px high. |
+| Long names | Elide the middle; wrap | Wrap. The names of a sweep can differ anywhere. |
+| Speed and time left | The last step; an exponential average; a window | A window of whole validation intervals. The last step gave 26 min, 6 min and 1 h in a row, and any other window still jumps when a validation step enters it. It belongs to the run, so a new plan starts afresh and nothing is stored. |
+
+Nodes at 0.22 of their speed were not marked because the page took the minimum over all values of `speed`,
+and that struct had gained a nested calibration, which made the minimum NaN. The only test edited
+`relative_compute_time`. The views' tests now encode the protocol's own structs, and need no cluster.
+
 ## Known weakness
 
 A straggler is measured against the median of its job, not against the plan's prediction for that node.

@@ -54,7 +54,7 @@ def run_plan(
     """Search for a plan, and explain its stages, time, memory and traffic beside the baselines."""
     from rich.console import Console
 
-    from soapstone.controller.dashboard.picture import draw_plan
+    from soapstone.controller.dashboard.picture import draw_job_plan
     from soapstone.jobs.resolve import resolve_job
     from soapstone.jobs.source_usage import describe_source_usage, list_source_usage
     from soapstone.local.machine import divide_machine
@@ -103,7 +103,7 @@ def run_plan(
         trace = options.format_json(build_predicted_trace(simulated))
         options.write_output("--timeline", timeline, trace)
     if picture is not None:
-        options.write_output("--picture", picture, draw_plan(simulated.plan))
+        options.write_output("--picture", picture, draw_job_plan(job, simulated.plan))
     explanation = explain_plan(simulated)
     if as_json:
         extras = {"predicted": simulated.plan.predicted, "sources": list_source_usage(job)}

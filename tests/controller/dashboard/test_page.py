@@ -4,11 +4,10 @@
 """
 
 import contextlib
-import shutil
 
 import pytest
 import requests
-from playwright.sync_api import expect, sync_playwright
+from playwright.sync_api import expect
 from prometheus_client.parser import text_string_to_metric_families
 
 from soapstone.controller.environment import RecordWrite
@@ -32,22 +31,6 @@ from tests.support.stub_nodes import run_stub_nodes
 pytestmark = pytest.mark.exclusive
 
 MARKUP_NAME = '<img src=x onerror="document.title=1"> & <b>naïve</b>'
-BROWSER_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--disable-sync"]
-
-expect.set_options(timeout=120_000)
-
-
-@pytest.fixture
-def page():
-    """A tab that fails the test if a script raises or the page breaks its security policy."""
-    with sync_playwright() as playwright:
-        path = shutil.which("chromium")
-        browser = playwright.chromium.launch(executable_path=path, args=BROWSER_ARGUMENTS)
-        page, errors = browser.new_page(viewport={"width": 1280, "height": 800}), []
-        page.on("pageerror", lambda error: errors.append(error))
-        page.on("console", lambda message: errors.append(message.text))
-        yield page
-        assert [error for error in errors if "Failed to load resource" not in str(error)] == []
 
 
 def sign_in(page, token):
@@ -92,6 +75,8 @@ def test_a_running_job(page, tmp_path):
         expect(page.locator(".tiles")).to_contain_text("the predicted")
         expect(page.locator("#nodes-workers tbody tr")).to_have_count(3)
         expect(page.locator("main img")).not_to_have_js_property("naturalWidth", 0)
+        picture = send_get(f"{address}/api/v1/jobs/{job_id}/picture", token).json()["svg"]
+        assert all(text in picture for text in ("Stage 0: embedding", "layer ", "node2"))
         step = page.locator(".tiles strong").first
         expect(step).not_to_have_text(step.inner_text())
         page.screenshot(path=tmp_path / "job.png", full_page=True)

@@ -4,7 +4,7 @@ from xml.etree import ElementTree
 
 import pytest
 
-from soapstone.controller.dashboard.picture import draw_plan, time_tasks
+from soapstone.controller.dashboard.picture import draw_job_plan, draw_plan, time_tasks
 from soapstone.planner.planning import plan_job
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.plan import Phase, Plan, Prediction, Schedule, Split, Stage, Strategy, Task
@@ -14,8 +14,8 @@ from tests.support.jobs import build_tiny_job
 FORWARD, BACKWARD = Phase.FORWARD, Phase.INPUT_GRADIENT
 
 
-def count_boxes(plan):
-    paths = ElementTree.fromstring(draw_plan(plan)).findall("{*}path")
+def count_boxes(svg):
+    paths = ElementTree.fromstring(svg).findall("{*}path")
     return {path.get("class"): path.get("d").count("M") for path in paths}
 
 
@@ -24,7 +24,7 @@ def test_a_pipeline_has_one_box_per_shard_and_task():
     order = [(0, 0, FORWARD), (0, 1, FORWARD), (1, 0, FORWARD), (1, 0, BACKWARD)]
     order += [(0, 0, BACKWARD), (1, 1, FORWARD), (1, 1, BACKWARD), (0, 1, BACKWARD)]
     plan = Plan(
-        nodes=("a", "b", "c"),
+        nodes=("a", "<b>&", "c"),
         node_count=3,
         strategy=Strategy((Stage(splits, ((0, 1),)), Stage((Split(),), ((2,),))), 64),
         schedule=Schedule(((0, 0), (0, 0)), tuple(Task(*task) for task in order)),
@@ -34,14 +34,23 @@ def test_a_pipeline_has_one_box_per_shard_and_task():
     )
     expected = [(0, 1), (1, 2), (1, 2), (2, 4), (4, 6), (4, 5), (5, 7), (7, 9)]
     assert list(time_tasks(plan).values()) == expected
-    counts = count_boxes(plan)
+    names = ["layers.1.mlp.up", "layers.1.mlp.down", "layers.10.mlp.up", "layers.10.mlp.down"]
+    svg = draw_plan(plan, names)
+    counts = count_boxes(svg)
     boxes = {"whole": 2, "tokens": 2, "features": 2, "recomputed": 1, "forward": 4, "input": 4}
     assert {kind: counts[kind] - 1 for kind in boxes} == boxes  # The legend has one of each.
-    assert "3 nodes in 2 stages" in draw_plan(plan)
+    assert "3 nodes in 2 stages" in svg
+    assert {text.text for text in ElementTree.fromstring(svg).findall("{*}text")} >= {
+        "Stage 0: layer 1 to layer 10 (through mlp.up)",
+        "1 replica of 2 nodes: a, <b>& · weights resident",
+        "Stage 1: layer 10 (from mlp.down)",
+        "1 replica of 1 node: c · weights resident",
+    }
 
 
 @pytest.mark.parametrize("seed", range(5))
 def test_random_plans_give_valid_documents(tmp_path, seed):
     cluster = Cluster(tuple(build_node(f"node{index}") for index in range(7)))
-    plan = plan_job(build_tiny_job(tmp_path), cluster, "random", seed)
-    assert count_boxes(plan)["track"] == 2 * len(plan.strategy.stages)
+    job = build_tiny_job(tmp_path)
+    plan = plan_job(job, cluster, "random", seed)
+    assert count_boxes(draw_job_plan(job, plan))["track"] == 2 * len(plan.strategy.stages)

@@ -1,17 +1,23 @@
-"""Draws a plan as SVG: one row per stage, with its operators' splits and its order of tasks."""
+"""Draws a plan as SVG: one row per stage, with its layers, nodes, splits and order of tasks."""
 
+import re
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from html import escape
 from itertools import accumulate, groupby
 from math import prod
 
+from soapstone.models.build import build_graph
+from soapstone.spec.job import Job
 from soapstone.spec.plan import Phase, Plan, Split, Stage, Task
 
 WIDTH, MARGIN, HEADER_HEIGHT, FOOTER_HEIGHT = 1100, 20, 72, 62
-SPLITS_LEFT, SPLITS_WIDTH = 245, 330
-TASKS_LEFT, TASKS_WIDTH = 600, 480
+SPLITS_LEFT, SPLITS_WIDTH = 20, 450
+TASKS_LEFT, TASKS_WIDTH = 495, 585
 MIN_ROW_HEIGHT, MAX_ROW_HEIGHT, PREFERRED_ROWS_HEIGHT, ROW_GAP = 20, 72, 420, 8
 MIN_LANE_HEIGHT = 3
+CAPTION_HEIGHT = 36
+MAX_NODE_LIST_LENGTH = 110
 
 SPLIT_KINDS = {
     "whole": "whole",
@@ -34,12 +40,19 @@ Box = tuple[str, float, float, float, float]
 """A rectangle: its CSS class, left, top, width and height."""
 
 
-def draw_plan(plan: Plan) -> str:
-    """Return a self-contained SVG document. It contains no text that a user has chosen."""
+def draw_job_plan(job: Job, plan: Plan) -> str:
+    """Return the picture of `plan`, with the layers of the model of `job`."""
+    return draw_plan(plan, [operator.name for operator in build_graph(job).operators])
+
+
+def draw_plan(plan: Plan, operator_names: Sequence[str]) -> str:
+    """Return a self-contained SVG document. `operator_names` are in the graph's order."""
     stages = plan.strategy.stages
     row_height = max(MIN_ROW_HEIGHT, min(MAX_ROW_HEIGHT, PREFERRED_ROWS_HEIGHT // len(stages)))
-    bottom = HEADER_HEIGHT + row_height * len(stages)
-    tops, height = range(HEADER_HEIGHT, bottom, row_height), row_height - ROW_GAP
+    row_pitch = CAPTION_HEIGHT + row_height
+    bottom = HEADER_HEIGHT + row_pitch * len(stages)
+    tops = range(HEADER_HEIGHT + CAPTION_HEIGHT, bottom, row_pitch)
+    height = row_height - ROW_GAP
     texts = [
         _draw_text(MARGIN, 24, _describe_plan(plan), "strong title"),
         _draw_text(SPLITS_LEFT, 56, "One replica: its nodes (down) and operators (across)"),
@@ -48,7 +61,9 @@ def draw_plan(plan: Plan) -> str:
     boxes: list[Box] = [("paper", 0, 0, WIDTH, bottom + FOOTER_HEIGHT)]
     starts = accumulate((len(stage.splits) for stage in stages), initial=0)
     for index, (stage, start, top) in enumerate(zip(stages, starts, tops, strict=False)):
-        texts += _draw_stage_label(index, stage, start, top + height / 2, height >= 40)
+        layers = _describe_layers(operator_names, start, start + len(stage.splits))
+        texts.append(_draw_text(MARGIN, top - 26, f"Stage {index}: {layers}", "strong"))
+        texts.append(_draw_text(MARGIN, top - 11, _describe_nodes(stage, plan.nodes)))
         boxes.append(("track", SPLITS_LEFT, top, SPLITS_WIDTH, height))
         boxes.append(("track", TASKS_LEFT, top, TASKS_WIDTH, height))
         boxes += _build_split_boxes(stage, top, height)
@@ -95,24 +110,39 @@ def _describe_plan(plan: Plan) -> str:
     return (
         f"{_format_count(plan.node_count, 'node')} in "
         f"{_format_count(len(strategy.stages), 'stage')} · {plan.schedule.micro_batch_count:,} "
-        f"&#215; {strategy.micro_batch_tokens:,}-token micro-batches · "
+        f"\N{MULTIPLICATION SIGN} {strategy.micro_batch_tokens:,}-token micro-batches · "
         f"{strategy.gradient_exchange} gradient exchange"
     )
 
 
-def _draw_stage_label(
-    index: int, stage: Stage, start: int, middle: float, is_tall: bool
-) -> list[str]:
-    replicas = _format_count(len(stage.replicas), "replica")
-    lines = [f"{replicas} of {_format_count(stage.width, 'node')}"]
-    if is_tall:
-        lines.append(f"operators {start + 1} to {start + len(stage.splits)}")
-        lines.append("weights resident" if stage.resident_weights else "weights gathered")
-    top = middle - 7 * (len(lines) - 1)
-    return [
-        _draw_text(MARGIN, top, f"Stage {index}", "strong"),
-        *(_draw_text(MARGIN + 70, top + 14 * row, line) for row, line in enumerate(lines)),
-    ]
+def _describe_layers(operator_names: Sequence[str], start: int, stop: int) -> str:
+    first = _describe_boundary(operator_names[start], operator_names[:start], "from")
+    last = _describe_boundary(operator_names[stop - 1], operator_names[stop:], "through")
+    shorter, longer = sorted([first, last], key=len)
+    return longer if longer.partition(" (")[0] == shorter else f"{first} to {last}"
+
+
+def _describe_boundary(name: str, outside_names: Sequence[str], preposition: str) -> str:
+    """Return the layer of operator `name`, with the operator if `outside_names` share the layer."""
+    if (match := re.fullmatch(r"(layers\.(\d+)\.)(.+)", name)) is None:
+        return name.partition(".")[0]
+    prefix, layer_index, operator = match.groups()
+    is_partial = any(other.startswith(prefix) for other in outside_names)
+    return (
+        f"layer {layer_index} ({preposition} {operator})" if is_partial else f"layer {layer_index}"
+    )
+
+
+def _describe_nodes(stage: Stage, node_names: Sequence[str]) -> str:
+    names = [node_names[index] for replica in stage.replicas for index in replica]
+    lengths = accumulate(len(name) + len(", ") for name in names)
+    listed_count = max(1, sum(length <= MAX_NODE_LIST_LENGTH for length in lengths))
+    omitted = f" and {len(names) - listed_count:,} more" if listed_count < len(names) else ""
+    return (
+        f"{_format_count(len(stage.replicas), 'replica')} of {_format_count(stage.width, 'node')}: "
+        f"{', '.join(names[:listed_count])}{omitted} · "
+        f"weights {'resident' if stage.resident_weights else 'gathered'}"
+    )
 
 
 def _get_split_kind(split: Split) -> str:
@@ -165,7 +195,7 @@ def _draw_boxes(boxes: list[Box]) -> Iterator[str]:
 
 
 def _draw_text(left: float, middle: float, text: str, css_class: str = "") -> str:
-    return f'<text x="{left:g}" y="{middle:g}" class="{css_class}">{text}</text>'
+    return f'<text x="{left:g}" y="{middle:g}" class="{css_class}">{escape(text)}</text>'
 
 
 def _format_count(count: int, noun: str) -> str:

@@ -12,7 +12,7 @@ from soapstone.controller import status
 from soapstone.controller.active import ActiveController
 from soapstone.controller.dashboard.curves import CurveBuilder, Curves
 from soapstone.controller.dashboard.metrics import format_metrics
-from soapstone.controller.dashboard.picture import draw_plan
+from soapstone.controller.dashboard.picture import draw_job_plan
 from soapstone.controller.http import routes
 from soapstone.controller.http.listing_routes import list_unfinished_jobs
 from soapstone.controller.job.machine import JobMachine
@@ -57,8 +57,10 @@ async def get_curves(active: ActiveController, request: web.Request) -> Curves:
 
 
 async def get_picture(active: ActiveController, request: web.Request) -> PlanPicture | None:
-    plan = await routes.get_plan(active, request)
-    return PlanPicture(await asyncio.to_thread(draw_plan, plan), plan.predicted) if plan else None
+    job = (await routes.find_served_job(active, request)).job
+    if (plan := await routes.get_plan(active, request)) is None:
+        return None
+    return PlanPicture(await asyncio.to_thread(draw_job_plan, job, plan), plan.predicted)
 
 
 async def get_metrics(active: ActiveController, request: web.Request) -> web.Response:

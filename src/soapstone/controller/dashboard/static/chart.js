@@ -1,10 +1,11 @@
 // Line charts over steps, as SVG.
 
-import { createCard, createElement, createLabel, fillElement } from "./elements.js";
+import { createCard, createElement, createLabel, createNote, fillElement } from "./elements.js";
 import { formatInteger } from "./formats.js";
 
 const TICK_FORMAT = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 6 });
 const HEIGHT = 230;
+const CARD = { minWidth: 440, gap: 16, inset: 19 }; // As `.charts` and `.card` in style.css.
 const MARGIN = { left: 50, right: 32, top: 10, bottom: 24 };
 
 function createShape(tag, attributes, ...children) {
@@ -48,11 +49,20 @@ function drawTooltips(allSeries, points, scaleX, width, format) {
   });
 }
 
+/** Returns the pixel width of a chart in a row of up to `maxColumnCount` cards, so that its labels are not scaled. */
+export function computeChartWidth(maxColumnCount) {
+  const main = document.querySelector("main");
+  const rowWidth = main.clientWidth - 2 * parseFloat(getComputedStyle(main).paddingLeft) + CARD.gap;
+  const columnCount = Math.max(1, Math.min(maxColumnCount, Math.floor(rowWidth / (CARD.minWidth + CARD.gap))));
+  return rowWidth / columnCount - CARD.gap - 2 * CARD.inset;
+}
+
 /** Each series has a `kind`, a `label`, `getValue`, and optionally `isSparse` or a `band` of two getters. */
-export function createChart(title, points, series, { format, width = 560, includesZero = false }) {
+export function createChart(title, points, series, { format, width, includesZero = false, marksSkippedSteps = false }) {
   const listValues = (getValue) => points.map(getValue).filter(Number.isFinite);
   const present = series.filter((item) => listValues(item.getValue).length);
   const values = present.flatMap((item) => [item.getValue, ...(item.band ?? [])].flatMap(listValues));
+  if (!values.length) return createCard(title, createNote("No step has a value yet."));
   const ticks = listTicks(includesZero ? 0 : Math.min(...values), Math.max(...values), 5);
   const [firstStep, lastStep] = [points[0].step - points[0].step_count, points.at(-1).step];
   const scaleX = createScale(firstStep, lastStep, MARGIN.left, width - MARGIN.right);
@@ -64,9 +74,14 @@ export function createChart(title, points, series, { format, width = 560, includ
   const xAxis = listTicks(firstStep, lastStep, width / 80)
     .filter((step) => Number.isInteger(step) && step >= firstStep && step <= lastStep)
     .map((step) => createShape("text", { x: scaleX(step), y: HEIGHT - 9, "text-anchor": "middle" }, formatInteger(step)));
+  const skipped = marksSkippedSteps ? points.filter((point) => point.skipped_count) : [];
+  const skipMarks = createShape("path",
+    { class: "marks skipped", d: skipped.map((point) => `M${scaleX(point.step)} ${HEIGHT - MARGIN.bottom}v-8`).join("") });
   const chart = createShape("svg", { class: "chart", viewBox: `0 0 ${width} ${HEIGHT}`, role: "img", "aria-label": title },
-    yAxis, xAxis, present.flatMap((item) => drawSeries(item, points, scaleX, scaleY)),
+    yAxis, xAxis, skipMarks, present.flatMap((item) => drawSeries(item, points, scaleX, scaleY)),
     drawTooltips(present, points, scaleX, width, format));
   const legend = present.map((item) => createLabel(item.kind, item.label));
+  const skippedCount = skipped.reduce((sum, point) => sum + point.skipped_count, 0);
+  if (skippedCount) legend.push(createLabel("skipped", `skipped steps: ${formatInteger(skippedCount)}`));
   return createCard(title, chart, createElement("div", { class: "legend" }, legend));
 }

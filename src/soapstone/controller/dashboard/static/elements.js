@@ -1,5 +1,7 @@
 // Builds DOM nodes. Strings always become text nodes, so no name can become markup.
 
+import { patchNode } from "./patch.js";
+
 const PAGE_SIZE = 50;
 const pageIndices = new Map();
 
@@ -14,7 +16,7 @@ export function createElement(tag, attributes = {}, ...children) {
 }
 
 export function createCard(title, ...children) {
-  return createElement("section", { class: "card" }, createElement("h2", {}, title), ...children);
+  return createElement("section", { class: "card", "data-key": title }, createElement("h2", {}, title), ...children);
 }
 
 export function createNote(text) {
@@ -33,14 +35,15 @@ export function createTiles(tiles) {
   return createElement("div", { class: "tiles" }, cards);
 }
 
-/** A paged table. `columns` maps titles to cell builders, and `key` identifies the current page. */
-export function createTable(key, columns, items) {
+/** A paged table. `columns` maps titles to cell builders, and `key` identifies the table, as `getRowKey` does a row. */
+export function createTable(key, columns, items, getRowKey) {
   const pageCount = Math.ceil(items.length / PAGE_SIZE);
   const pageIndex = Math.min(pageIndices.get(key) ?? 0, pageCount - 1);
   const start = pageIndex * PAGE_SIZE;
   const titles = Object.keys(columns).map((title) => createElement("th", {}, title));
   const rows = items.slice(start, start + PAGE_SIZE).map((item) =>
-    createElement("tr", {}, Object.values(columns).map((build) => createElement("td", {}, build(item)))));
+    createElement("tr", { "data-key": getRowKey(item) },
+      Object.entries(columns).map(([title, build]) => createElement("td", { "data-title": title }, build(item)))));
   const table = createElement("table", {},
     createElement("thead", {}, createElement("tr", {}, titles)), createElement("tbody", {}, rows));
   const container = createElement("div", { id: key }, table);
@@ -48,7 +51,7 @@ export function createTable(key, columns, items) {
     const button = createElement("button", index < 0 || index >= pageCount ? { disabled: "" } : {}, text);
     button.onclick = () => {
       pageIndices.set(key, index);
-      container.replaceWith(createTable(key, columns, items));
+      patchNode(document.getElementById(key), createTable(key, columns, items, getRowKey));
     };
     return button;
   };

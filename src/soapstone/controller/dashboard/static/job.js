@@ -1,9 +1,10 @@
 // One job: its figures, curves, plan and nodes.
 
-import { createChart } from "./chart.js";
+import { computeChartWidth, createChart } from "./chart.js";
 import { createCard, createElement, createLabel, createNote, createTiles } from "./elements.js";
-import { formatBytes, formatCompact, formatInteger, formatLoss, formatRatio, formatSeconds } from "./formats.js";
+import { formatBytes, formatCompact, formatInteger, formatLoss, formatRatio, formatSeconds, formatTimeUntil } from "./formats.js";
 import { createNodeTable } from "./nodes.js";
+import { createProblemCard } from "./problems.js";
 
 let cachedPlan = null;
 
@@ -14,19 +15,37 @@ async function loadPlan(fetchJson, job) {
   const picture = await fetchJson(`jobs/${job.job_id}/picture`);
   if (picture === null) return null;
   const src = `data:image/svg+xml,${encodeURIComponent(picture.svg)}`;
-  const image = createElement("img", { src, alt: "The stages, splits and task order of the plan" });
-  cachedPlan = { planId: job.plan_id, image, predicted: picture.predicted };
+  cachedPlan = { planId: job.plan_id, src, predicted: picture.predicted };
   return cachedPlan;
+}
+
+function createPlanCard(plan) {
+  if (plan === null) return createCard("Plan", createNote("The job has no plan yet."));
+  return createCard("Plan", createElement("img", { src: plan.src, alt: "The layers, nodes, splits and task order of each stage" }));
+}
+
+async function fetchWaitCard(fetchJson, job) {
+  if (job.state !== "queued") return null;
+  const startAt = (await fetchJson("queue")).find((entry) => entry.job_id === job.job_id)?.estimated_start_at;
+  return createCard("Waiting",
+    createElement("p", {}, startAt ? `Starts in about ${formatTimeUntil(startAt)}` : "No estimated start yet"),
+    createNote([job.reason, `priority ${job.priority}`].filter(Boolean).join(" · ")));
+}
+
+function describeGradient({ loss, gradient_norm }) {
+  return loss === null ? "the step was skipped" : `gradient norm ${formatCompact(gradient_norm)}`;
 }
 
 function createFigures(job, predicted) {
   const seconds = job.latest?.step_seconds;
+  const isRunning = job.state === "running";
   const remainingSeconds = job.remaining_seconds;
   const remaining = Number.isFinite(remainingSeconds) ? `, ${formatSeconds(remainingSeconds)} left` : "";
   return createTiles([
     ["Step", formatInteger(job.step), `of ${formatInteger(job.last_step)}${remaining}`],
-    ["Loss", formatLoss(job.loss), job.latest && `gradient norm ${formatCompact(job.latest.metrics.gradient_norm)}`],
-    ["Tokens per second", formatCompact(job.tokens_per_second), job.latest && `on ${formatInteger(job.latest.node_count)} nodes`],
+    ["Loss", formatLoss(job.loss), job.latest && describeGradient(job.latest.metrics)],
+    ["Tokens per second", formatCompact(isRunning ? job.tokens_per_second : null),
+      isRunning ? job.latest && `on ${formatInteger(job.latest.node_count)} nodes` : "not running"],
     ["Last step", formatSeconds(seconds),
       predicted && `${formatRatio(seconds / predicted.step_seconds)} the predicted ${formatSeconds(predicted.step_seconds)}`],
     ["Peak memory", formatBytes(job.peak_memory_bytes || null), predicted && `predicted ${formatBytes(predicted.peak_memory_bytes)}`],
@@ -45,30 +64,32 @@ function createCharts({ points, is_complete }, predicted) {
       band: [(point) => point.min_loss, (point) => point.max_loss],
     },
     { kind: "validation", label: "validation", getValue: (point) => point.validation_loss, isSparse: true },
-  ], { format: formatLoss, width: 1160 });
+  ], { format: formatLoss, width: computeChartWidth(1), marksSkippedSteps: true });
   const getRate = (point) => point.target_tokens / point.step_count / point.step_seconds;
   const throughput = createChart("Tokens per second", points, [
     { kind: "throughput", label: "measured", getValue: getRate },
-  ], { format: formatCompact, includesZero: true });
+  ], { format: formatCompact, width: computeChartWidth(2), includesZero: true });
   const stepTime = createChart("Seconds per step", points, [
     { kind: "measured", label: "measured", getValue: (point) => point.step_seconds },
     { kind: "predicted", label: "predicted for the current plan", getValue: () => predicted?.step_seconds },
-  ], { format: formatSeconds, includesZero: true });
+  ], { format: formatSeconds, width: computeChartWidth(2), includesZero: true });
   return [loss, createElement("div", { class: "charts" }, throughput, stepTime)];
 }
 
 export async function buildJobView(fetchJson, jobId) {
   const [job, curves, nodes] = await Promise.all([`jobs/${jobId}`, `jobs/${jobId}/curves`, "nodes"].map(fetchJson));
-  const plan = await loadPlan(fetchJson, job);
-  const details = [job.job_id, job.user, job.reason, job.backup_error].filter(Boolean);
+  const [plan, waitCard] = await Promise.all([loadPlan(fetchJson, job), fetchWaitCard(fetchJson, job)]);
+  const details = [job.job_id, job.user, !waitCard && job.reason].filter(Boolean);
   return {
     isPartial: !curves.is_complete,
     elements: [
       createElement("div", {}, createElement("h1", {}, job.name),
         createElement("p", { class: "muted" }, createLabel(job.state), ` · ${details.join(" · ")}`)),
+      createProblemCard(job),
+      waitCard,
       createFigures(job, plan?.predicted),
       ...createCharts(curves, plan?.predicted),
-      createCard("Plan", plan?.image ?? createNote("The job has no plan yet.")),
+      createPlanCard(plan),
       createNodeTable("Workers", nodes.filter((node) => node.job_id === jobId)),
     ],
   };

@@ -2,14 +2,17 @@
 
 import { buildJobView } from "./job.js";
 import { buildNodesView } from "./nodes.js";
-import { buildEndedView, buildQueueView } from "./queue.js";
+import { patchChildren } from "./patch.js";
+import { buildEndedView, buildQueueView, buildSearchView } from "./queue.js";
 
 const REFRESH_MILLISECONDS = 3000;
 const PARTIAL_REFRESH_MILLISECONDS = 200;
+const RESIZE_DELAY_MILLISECONDS = 200;
 const REQUEST_TIMEOUT_MILLISECONDS = 10000;
 
 const [main, errorBanner, signInForm, signOutButton, tokenInput] =
   ["main", "#error", "#sign-in", "#sign-out", "#token"].map((selector) => document.querySelector(selector));
+const [searchForm, queryInput] = ["#search", "#query"].map((selector) => document.querySelector(selector));
 let refreshCount = 0;
 let refreshTimer = null;
 
@@ -28,6 +31,8 @@ function buildView() {
   if (jobId) return buildJobView(fetchJson, jobId);
   const beforeId = location.hash.match(/^#\/before\/([\w-]+)$/)?.[1];
   if (beforeId) return buildEndedView(fetchJson, beforeId);
+  const query = new URLSearchParams(location.hash.match(/^#\/search\?(.*)$/)?.[1]).get("query");
+  if (query) return buildSearchView(fetchJson, query);
   return location.hash === "#/nodes" ? buildNodesView(fetchJson) : buildQueueView(fetchJson);
 }
 
@@ -42,6 +47,7 @@ function showSignIn(message) {
   showError(message);
   signInForm.hidden = false;
   signOutButton.hidden = true;
+  searchForm.hidden = true;
 }
 
 function describeError(error) {
@@ -56,21 +62,30 @@ async function refreshView() {
   if (!sessionStorage.getItem("token")) return showSignIn("");
   signInForm.hidden = true;
   signOutButton.hidden = false;
+  searchForm.hidden = false;
   const view = await buildView().catch((error) => ({ error }));
   if (refreshIndex !== refreshCount) return;
   if (view.error?.status === 401) return showSignIn(view.error.message);
   showError(view.error ? describeError(view.error) : "");
-  // A refresh would clear the text that the user has selected.
-  if (!view.error && getSelection().isCollapsed) main.replaceChildren(...view.elements.filter(Boolean));
-  const delay = view.isPartial ? PARTIAL_REFRESH_MILLISECONDS : REFRESH_MILLISECONDS;
-  if (!document.hidden) refreshTimer = setTimeout(refreshView, delay);
+  // A row that moved between the press and the release of a button would lose the click.
+  const isPressed = main.querySelector("a:active, button:active") !== null;
+  if (!view.error && !isPressed) patchChildren(main, view.elements.filter(Boolean));
+  scheduleRefresh(view.isPartial ? PARTIAL_REFRESH_MILLISECONDS : REFRESH_MILLISECONDS);
 }
 
+function scheduleRefresh(delayMilliseconds) {
+  clearTimeout(refreshTimer);
+  if (!document.hidden) refreshTimer = setTimeout(refreshView, delayMilliseconds);
+}
+
+searchForm.onsubmit = (event) => {
+  event.preventDefault();
+  location.hash = `#/search?${new URLSearchParams({ query: queryInput.value.trim() })}`;
+};
 signInForm.onsubmit = (event) => {
   event.preventDefault();
   sessionStorage.setItem("token", tokenInput.value.trim());
   signInForm.reset();
-  getSelection().removeAllRanges();
   refreshView();
 };
 signOutButton.onclick = () => {
@@ -81,5 +96,6 @@ window.onhashchange = () => {
   main.replaceChildren();
   refreshView();
 };
+window.onresize = () => scheduleRefresh(RESIZE_DELAY_MILLISECONDS);
 document.onvisibilitychange = refreshView;
 refreshView();

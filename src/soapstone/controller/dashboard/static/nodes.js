@@ -5,7 +5,8 @@ import { formatBytes, formatRatio } from "./formats.js";
 
 const STRAGGLER_RATIO = 1.25;
 const MAX_LARGE_CELL_COUNT = 64;
-const STATES = ["faulty", "disconnected", "straggler", "draining", "busy", "idle"];
+const RESOURCE_NAMES = { cpu: "CPU", link: "link", disk: "disk" };
+const STATES = ["quarantined", "faulty", "disconnected", "straggler", "draining", "busy", "idle"];
 
 const COLUMNS = {
   Node: ({ node }) => createElement("span", { class: "name" }, node.name),
@@ -18,14 +19,25 @@ const COLUMNS = {
   Memory: (status) => status.is_connected
     ? `${formatBytes(status.memory_bytes)} of ${formatBytes(status.node.memory_bytes)}` : null,
   "Free disk": (status) => (status.is_connected ? formatBytes(status.free_disk_bytes) : null),
-  Problem: ({ problem }) => createElement("span", { class: "reason" }, problem),
+  Problem: (status) => describeProblem(status) && createElement("span", { class: "reason" }, describeProblem(status)),
 };
 
+/** Describes each resource whose measured `speed` makes the node a straggler. */
+function listSlowResources({ speed }) {
+  return Object.entries(RESOURCE_NAMES).filter(([field]) => speed && speed[field] * STRAGGLER_RATIO <= 1)
+    .map(([field, name]) => `${name} at ${formatRatio(speed[field])} of its speed`);
+}
+
+function describeProblem(status) {
+  const isDrainHidden = status.is_draining && getNodeState(status) !== "draining";
+  return [status.problem, ...listSlowResources(status), isDrainHidden && "drained"].filter(Boolean).join("; ") || null;
+}
+
 export function getNodeState(status) {
-  if (!status.is_connected) return status.is_draining ? "draining" : "disconnected";
+  if (!status.is_connected) return "disconnected";
+  if (status.quarantine) return "quarantined";
   if (status.problem !== null) return "faulty";
-  if (status.relative_compute_time >= STRAGGLER_RATIO) return "straggler";
-  if (status.speed && Math.min(...Object.values(status.speed)) * STRAGGLER_RATIO <= 1) return "straggler";
+  if (status.relative_compute_time >= STRAGGLER_RATIO || listSlowResources(status).length) return "straggler";
   if (status.is_draining) return "draining";
   return status.job_id === null ? "idle" : "busy";
 }
@@ -57,7 +69,7 @@ export function createNodeTable(title, nodes) {
   const getRank = (status) => STATES.indexOf(getNodeState(status));
   const sorted = nodes.toSorted((first, second) =>
     getRank(first) - getRank(second) || second.relative_compute_time - first.relative_compute_time);
-  return createCard(title, createTable(`nodes-${title.split(" ")[0].toLowerCase()}`, COLUMNS, sorted),
+  return createCard(title, createTable(`nodes-${title.split(" ")[0].toLowerCase()}`, COLUMNS, sorted, ({ node }) => node.name),
     createElement("div", { class: "legend" },
       `Compute time is relative to the median of the job's nodes. A straggler takes ${STRAGGLER_RATIO}× or more.`));
 }

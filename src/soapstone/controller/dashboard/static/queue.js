@@ -1,14 +1,19 @@
-// The first page: totals, the queue, the nodes and the jobs that have ended.
+// The first page: totals, problems, the queue, the nodes and the ended jobs. Also the job search.
 
 import { createCard, createElement, createLabel, createNote, createTable, createTiles } from "./elements.js";
-import { formatCompact, formatInteger, formatLoss, formatSeconds } from "./formats.js";
+import { formatCompact, formatInteger, formatLoss, formatSeconds, formatTimeUntil } from "./formats.js";
 import { createNodeMap, createNodeTable, needsAttention } from "./nodes.js";
+import { createProblemLines, listProblems } from "./problems.js";
 
 const CURRENT_STATES = ["running", "starting", "paused", "queued"];
 const ENDED_JOB_LIMIT = 100;
+const SEARCHED_JOB_LIMIT = 1000;
 
 const COLUMNS = {
-  Job: (job) => createElement("a", { class: "name", href: `#/jobs/${job.job_id}`, title: job.name }, job.name || job.job_id),
+  Job: (job) => [
+    createElement("a", { class: "name", href: `#/jobs/${job.job_id}` }, job.name || job.job_id),
+    createElement("small", { class: "muted" }, job.job_id),
+  ],
   User: (job) => job.user,
   State: (job) => createLabel(job.state),
   Step: (job) => [
@@ -19,12 +24,26 @@ const COLUMNS = {
   "Tokens/s": (job) => formatCompact(job.state === "running" ? job.tokens_per_second : null),
   Nodes: (job) => formatInteger(job.nodes.length || null),
   Submitted: (job) => `${formatSeconds(Math.max(1, Math.round(Date.now() / 1000 - job.submitted_at)))} ago`,
-  Reason: (job) => createElement("span", { class: "reason" }, job.reason, describeStart(job)),
+  Reason: (job) => describeReason(job) && createElement("span", { class: "reason" }, describeReason(job)),
 };
+const PROBLEM_COLUMNS = { Job: COLUMNS.Job, User: COLUMNS.User, State: COLUMNS.State, Problem: createProblemLines };
 
-function describeStart(job) {
-  if (!job.estimated_start_at) return null;
-  return ` (starts in about ${formatSeconds(Math.max(1, job.estimated_start_at - Date.now() / 1000))})`;
+function describeReason(job) {
+  const start = job.estimated_start_at && `(starts in about ${formatTimeUntil(job.estimated_start_at)})`;
+  return [job.reason, start].filter(Boolean).join(" ") || null;
+}
+
+/** A job that is in `jobs` several times gets one row, from its first entry. */
+function createJobTable(key, jobs, columns = COLUMNS) {
+  const getJobId = (job) => job.job_id;
+  return createTable(key, columns, [...Map.groupBy(jobs, getJobId).values()].map(([job]) => job), getJobId);
+}
+
+/** Lists the jobs without a reachable copy first, and then those with other errors. */
+function createRiskCard(jobs) {
+  const getRank = (job) => (job.copy_count === 0) + (listProblems(job)[0].severity === "error");
+  const atRisk = jobs.filter((job) => listProblems(job).length).sort((first, second) => getRank(second) - getRank(first));
+  return atRisk.length ? createCard("Jobs at risk", createJobTable("at-risk", atRisk, PROBLEM_COLUMNS)) : null;
 }
 
 function createTotals(summary, queue, nodes) {
@@ -35,7 +54,7 @@ function createTotals(summary, queue, nodes) {
     ["Running jobs", running.length, `${countJobs("queued")} queued, ${countJobs("paused")} paused`],
     ["Tokens per second", formatCompact(running.reduce((sum, job) => sum + job.tokens_per_second, 0)), "all running jobs"],
     ["Busy nodes", formatInteger(nodes.filter((node) => node.job_id).length), `of ${formatInteger(connectedCount)} connected`],
-    ["Nodes with problems", nodes.filter(needsAttention).length, "faulty, disconnected or slow"],
+    ["Nodes with problems", nodes.filter(needsAttention).length, "faulty, quarantined, disconnected or slow"],
     ["Under-replicated jobs", summary.underreplicated_count, "fewer than two copies"],
   ]);
 }
@@ -43,7 +62,7 @@ function createTotals(summary, queue, nodes) {
 /** `ended` are in order of submission. If `hasOlderJobs`, a link leads to the jobs before them. */
 function createEndedCard(ended, hasOlderJobs) {
   const link = hasOlderJobs ? createElement("a", { href: `#/before/${ended[0].job_id}` }, "Older jobs") : null;
-  return createCard("Ended jobs", createTable("ended", COLUMNS, [...ended].reverse()), link);
+  return createCard("Ended jobs", createJobTable("ended", [...ended].reverse()), link);
 }
 
 async function fetchEndedCard(fetchJson, query = "") {
@@ -55,14 +74,38 @@ export async function buildEndedView(fetchJson, beforeId) {
   return { elements: [(await fetchEndedCard(fetchJson, `&before=${beforeId}`)) ?? createNote("There are no older jobs.")] };
 }
 
+/** Returns the job with the id `jobId` in a list, which is empty if there is none. */
+async function fetchJobsById(fetchJson, jobId) {
+  try {
+    return /^[\w-]+$/.test(jobId) ? [await fetchJson(`jobs/${jobId}`)] : [];
+  } catch (error) {
+    if (error.status === 404) return [];
+    throw error;
+  }
+}
+
+export async function buildSearchView(fetchJson, query) {
+  const [queue, ended, exactMatches] = await Promise.all([
+    fetchJson("queue"), fetchJson(`jobs?only_ended=true&limit=${SEARCHED_JOB_LIMIT}`), fetchJobsById(fetchJson, query)]);
+  const matches = [...queue, ...exactMatches, ...ended.reverse()].filter((job) =>
+    [job.job_id, job.name, job.user].some((text) => text.toLowerCase().includes(query.toLowerCase())));
+  return {
+    elements: [createCard(`Jobs that match “${query}”`,
+      matches.length ? createJobTable("matches", matches) : createNote("No job matches."),
+      ended.length < SEARCHED_JOB_LIMIT ? null
+        : createNote(`Only a complete id finds a job before the last ${formatInteger(SEARCHED_JOB_LIMIT)} ended ones.`))],
+  };
+}
+
 export async function buildQueueView(fetchJson) {
   const [endedCard, summary, queue, nodes] =
     await Promise.all([fetchEndedCard(fetchJson), ...["summary", "queue", "nodes"].map(fetchJson)]);
   const current = CURRENT_STATES.flatMap((state) => queue.filter((job) => job.state === state));
   return {
     elements: [
+      createRiskCard([...summary.jobs_at_risk, ...queue]),
       createTotals(summary, queue, nodes),
-      createCard("Queue", current.length ? createTable("queue", COLUMNS, current) : createNote("No job is running or waiting.")),
+      createCard("Queue", current.length ? createJobTable("queue", current) : createNote("No job is running or waiting.")),
       createNodeMap(nodes),
       createNodeTable("Problems", nodes.filter(needsAttention)),
       endedCard,
