@@ -53,6 +53,11 @@ def _is_header(values):
     return values["part"] != "payload"
 
 
+def _is_backward(values):
+    """Of the passes with accumulators, those of norms also write an activation gradient."""
+    return values["accumulators"]
+
+
 FAILPOINT_FLIPS = {
     "mesh frame header": FailpointFlip("mesh.received", 0.02, _is_header),
     "mesh frame payload": FailpointFlip("mesh.received", 0.05, _is_payload),
@@ -66,7 +71,7 @@ FAILPOINT_FLIPS = {
     "received gradient": FailpointFlip("gradient.received"),
     "summed gradient": FailpointFlip("gradient.summed"),
     "update checksum": FailpointFlip("update.computed", 0.5),
-    "huge activation gradient": FailpointFlip("embedding.gradient", 0.5, interval=HUGE_INTERVAL),
+    "huge activation gradient": FailpointFlip("pass.computed", 0.2, _is_backward, HUGE_INTERVAL),
     "NaN activation": FailpointFlip("pass.computed", 0.05, interval=NAN_INTERVAL),
 }
 
@@ -144,8 +149,7 @@ class Injector:
 
     def _flip_arguments(self, kind, flip, values):
         if random.random() < flip.probability and flip.is_selected(values):
-            arrays = values["arrays"] if "arrays" in values else [values["values"]]
-            self._flip_if_armed(kind, arrays, flip.interval)
+            self._flip_if_armed(kind, values["arrays"], flip.interval)
 
     def _flip_memory(self, kind, keys, values):
         self._flip_if_armed(kind, values["memory"][random.choice(keys)])
