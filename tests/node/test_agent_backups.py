@@ -92,6 +92,7 @@ def test_backup_to_a_url_leaves_no_staged_files(store, backup_request, tmp_path)
     run_backup_in_process(store, replace(backup_request, url=url))
     fsspec.filesystem("memory").get(url, str(tmp_path / "download"), recursive=True)
     assert compute_backup_digest(tmp_path / "download") == backup_request.digest
+    run_backup(store, replace(backup_request, url=url))  # Only the agent removes staged files.
     assert not list((store.directory / "temporary").iterdir())
 
 
@@ -123,6 +124,20 @@ def test_a_deposed_writer_does_not_damage_its_successors_backup(
     filesystem, path = fsspec.url_to_fs(request.url)
     filesystem.get(path, str(tmp_path / "download"), recursive=True)
     assert compute_backup_digest(tmp_path / "download") == request.digest
+
+
+def test_a_deposed_agents_cleanup_keeps_its_successors_backup(store, backup_request, tmp_path):
+    is_cancelled = threading.Event()
+
+    def run_successor():
+        run_backup(store, backup_request)
+        is_cancelled.set()
+
+    with pytest.raises(StoreError, match="cancelled"):
+        backups.back_up_state(
+            store.store, backup_request, stores.SECRET, is_cancelled, run_successor
+        )
+    assert compute_backup_digest(tmp_path / "backups/step-3") == backup_request.digest
 
 
 def find_writer():
