@@ -36,6 +36,11 @@ def check_job_values(job: Job) -> None:
     normalize_skip_steps(job.skip_steps)
     if job.validate_every is not None and job.validation is None:
         raise InputError(f"validate_every = {job.validate_every}: requires validation")
+    if job.optimizer.min_learning_rate > job.optimizer.learning_rate:
+        raise InputError(
+            f"optimizer.min_learning_rate = {job.optimizer.min_learning_rate}: exceeds "
+            f"optimizer.learning_rate = {job.optimizer.learning_rate}"
+        )
     _check_dataset("data.", job.data)
     if job.validation is not None:
         _check_dataset("validation.", job.validation)
