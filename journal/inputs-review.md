@@ -57,13 +57,31 @@ The worst regression was importing Transformers to read a tokenizer. Disabling g
 interpreter's shutdown gained nothing measurable. The result is now cached by content and library versions, so only
 a tokenizer's first use pays, once for `tokenize` and once for each model family.
 
+## Files that commands could still lose
+
+`tests/outputs/test_user_files.py` has these cases.
+
+| Fault | Fix |
+|---|---|
+| `export` replaced the `init_from` of another job. | Refused until that job has finished or is deleted. Refusing afterwards too would stop a repeated `logs --output` of every fine-tuned model's parent. |
+| Two `tokenize` runs could leave the tokens of one beside the index of the other. | The renames hold a lock file. A lock on the directory would wait for a `train` that uses it. |
+| `train` replaced a user's `summary.json`, `plan.json`, `timeline.json` or `cluster.json`. | Refused without `job.json`, which is written first. A plan and a cluster description are recognized by content. |
+| An export removed a user's `.export-*` directory with a file named `model*`. | A staging directory must have the exact name format and entries, and the marker or mode 0700. |
+| An export removed a user's `vocab.txt`. | Refused, by a list of the export's own files. |
+| `plan --output` replaced an export's `config.json`. | Refused |
+| A failed `reference` left the earlier `model/` beside the new `job.json`. | The job and logs are staged. Deleting the model first would lose it, and a refusal would break repeated runs. |
+
+The list of an export's files is an extended attribute. A key in `config.json` would pass into jobs through `init_from`,
+safetensors metadata would make the weight files depend on the tokenizer, and another file would change the export's
+layout. Timestamps do not survive `cp -r`. Neither does the attribute, so the fallback judges by the tokenizer's type.
+
+The API now also refuses `min_learning_rate` above `learning_rate`.
+
 ## Not changed
 
-- `train` replaces a user's own `summary.json`, `plan.json`, `timeline.json` or `cluster.json` in `--output`.
-- An export over an earlier one removes a user's file with a tokenizer file's name, such as `vocab.txt`. It also removes a
-  sibling directory that the user named `.export-*`, if that has a file named `model*`.
-- `plan --output` replaces a text file of a plain export, such as its `config.json`.
-- A `reference` that fails in a used directory leaves the earlier `model/` beside the new `job.json`.
+- Without the attribute, an export removes an added file that could belong to the earlier tokenizer.
+- In a directory with `job.json`, a `summary.json` or timeline counts as an earlier output.
+- A `reference` that is killed between its export and the next renames leaves the new `model/` beside the old `job.json`.
 - `logs DIR --output` of a release's job whose tokenizer is deleted warns and omits it; `export` finds the earlier copy.
 - The API accepts `min_learning_rate` above `learning_rate`, which a job file may not have.
 - A signed URL has no index, as documented, so a file from `tokenize` needs `dtype` there.

@@ -5,11 +5,17 @@ An fsync of a file does not make its name durable: that takes an fsync of its di
 
 import fcntl
 import os
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import IO
 
 import msgspec
 
 from soapstone.spec.errors import InputError
+
+_LOCK_POLL_SECONDS = 0.01
 
 
 def write_json(path: Path, value: object, mode: int = 0o666) -> None:
@@ -60,3 +66,36 @@ def try_lock(descriptor: int, directory: Path) -> bool:
             "support flock: use a local disk, or mount it with locks (Lustre: -o flock)"
         ) from None
     return True
+
+
+def open_lock_file(path: Path) -> IO[bytes]:
+    """Open or create `path`, without locking it."""
+    return os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW, 0o666), "r+b")
+
+
+@contextmanager
+def hold_lock_file(path: Path) -> Iterator[None]:
+    """Wait for the lock on `path`. Raise InputError if its file system has no flock."""
+
+    def is_current(lock: IO[bytes]) -> bool:
+        """The last holder removes the lock file, or exchanges the directory that has it."""
+        with suppress(FileNotFoundError):
+            return os.path.samestat(os.fstat(lock.fileno()), path.stat())
+        return False
+
+    while True:
+        try:
+            lock = open_lock_file(path)
+        except FileNotFoundError:
+            if path.parent.is_dir():  # The directory was exchanged during the call.
+                continue
+            raise
+        with lock:
+            if try_lock(lock.fileno(), path.parent) and is_current(lock):
+                try:
+                    yield
+                finally:
+                    if is_current(lock):
+                        path.unlink()
+                return
+        time.sleep(_LOCK_POLL_SECONDS)

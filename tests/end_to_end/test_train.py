@@ -110,10 +110,11 @@ def test_files_and_processes(job_path, output):
 
     steps = (output / "steps.jsonl").read_bytes()
     assert run_command("logs", output, "--json").stdout.encode() == steps
-    (output / "model").rename(output / ".export-killed")
+    (output / ".export-killed00").mkdir(0o700)
+    (output / "model").rename(output / ".export-killed00/model")
     run_command(*list_arguments(job_path, output, 2))
     assert (output / "steps.jsonl").read_bytes() == steps
-    assert not (output / ".export-killed").exists()
+    assert not (output / ".export-killed00").exists()
     check_results(job_path, output)
 
 

@@ -113,6 +113,7 @@ def test_an_export_of_a_version_1_job_keeps_the_last_copy_of_its_tokenizer(base)
     Path("run/steps.jsonl").write_text("{}\n")
     shutil.rmtree(base)
     client = Mock(**{"get_job.return_value": remove_new_fields(job)})
+    client.list_jobs.return_value = []
     for train_path, output in ((None, "run/model"), (Path("run"), "new")):
         with pytest.warns(InputWarning, match="run/model"):
             files = PinnedStep(client, "job", None, train_path)._collect_tokenizer(Path(output))

@@ -128,8 +128,9 @@ def test_files_that_no_export_wrote_are_not_replaced(job, tmp_path, name):
 def test_an_export_keeps_no_file_of_an_earlier_one(job, tmp_path):
     directory = write_constant_model(job, tmp_path / "model")
     expected = read_relative_tree(directory)
-    for name in ("generation_config.json", "vocab.json", "additional_chat_templates/tools.jinja"):
-        add_file(directory, name)
+    names = ("generation_config.json", "vocab.json", "additional_chat_templates/tools.jinja")
+    files = dict.fromkeys((*names, "merges.txt"), b"stale")
+    write_constant_model(job, directory, tokenizer_files=files)
     directory.chmod(0o750)
     assert read_relative_tree(write_constant_model(job, directory)) == expected
     assert directory.stat().st_mode & 0o777 == 0o750

@@ -2,10 +2,11 @@
 
 import contextlib
 import os
+import shutil
 import sys
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -13,6 +14,7 @@ import typer
 from msgspec.structs import replace
 
 from soapstone.cli import options
+from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.errors import InputError, prefix_errors, warn_user
 from soapstone.spec.job import Job
@@ -71,12 +73,28 @@ def _prepare_job(
         return replace(job, initial_state=read_backup(path).state)
 
 
+@contextlib.contextmanager
+def _stage_logs(directory: OutputDirectory) -> Iterator[OutputDirectory]:
+    """Yield the directory for the job and its steps. An earlier model keeps its own on failure."""
+    from soapstone.models.export_layout import has_weights
+
+    if not has_weights(directory.model_path):
+        yield directory
+        return
+    with tempfile.TemporaryDirectory(prefix=".reference-", dir=directory.path) as name:
+        staging = OutputDirectory(Path(name))
+        yield staging
+        staging.job_path.replace(directory.job_path)
+        staging.steps_path.replace(directory.steps_path)
+        directory.events_path.mkdir(exist_ok=True)
+        shutil.move(staging.event_file_path, directory.event_file_path)
+
+
 def _train_and_export(
     job: Job, job_path: Path, output: Path, thread_count: int | None, memory_bytes: int | None
 ) -> None:
     from soapstone.atomic_files import write_json
     from soapstone.node.memory import read_available_bytes
-    from soapstone.outputs.directory import OutputDirectory
     from soapstone.outputs.progress import ProgressDisplay
     from soapstone.outputs.protection import check_output_directory
     from soapstone.outputs.step_log import StepLog
@@ -99,10 +117,10 @@ def _train_and_export(
     thread_count = thread_count or len(os.sched_getaffinity(0))
     with prefix_errors(str(job_path)):
         trainer = ReferenceTrainer(job, thread_count, memory_bytes=memory_bytes)
-    with directory:
-        directory.steps_path.unlink(missing_ok=True)
-        write_json(directory.job_path, job)
-        with StepLog(directory, job) as log, ProgressDisplay(job, sys.stdout) as display:
+    with directory, _stage_logs(directory) as log_directory:
+        log_directory.steps_path.unlink(missing_ok=True)
+        write_json(log_directory.job_path, job)
+        with StepLog(log_directory, job) as log, ProgressDisplay(job, sys.stdout) as display:
             for step in range(job.start_step + 1, job.last_step + 1):
                 display.show_position(step - 1, 0.0)
                 started_at = time.perf_counter()

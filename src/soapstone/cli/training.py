@@ -115,6 +115,7 @@ class Training:
     def _check_output(self, job: Job) -> None:
         arguments = {"JOB": self.job_path, "--plan": self.plan_path}
         check_output_directory(self.directory, job, arguments)
+        self.directory.check_cluster_file()
 
     def _check_fit(self, job: Job) -> None:
         check_admission(self.job_path, job, self._get_shares(job).estimate_cluster(), self.planning)

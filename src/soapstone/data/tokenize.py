@@ -12,6 +12,7 @@ from typing import IO, NamedTuple
 import msgspec
 import numpy as np
 
+from soapstone.atomic_files import hold_lock_file
 from soapstone.data.files import expand_pattern, join_url, read_status, refuse_unreadable_files
 from soapstone.data.hub import locate_source
 from soapstone.data.indexes import (
@@ -33,6 +34,7 @@ from soapstone.data.tokenizer_files import (
     list_tokenizer_files,
     resolve_tokenizer,
 )
+from soapstone.failpoints import reach_failpoint
 from soapstone.spec.errors import InputError, refuse_unwritable, warn_user
 
 _BATCH_BYTES = 1 << 20
@@ -244,6 +246,13 @@ def _publish_files(tokens: IO[bytes], index: IO[bytes], output: Path) -> None:
     for file in (tokens, index):
         file.flush()
         os.fsync(file.fileno())
-    output.unlink(missing_ok=True)
-    Path(index.name).replace(get_megatron_index_url(str(output)))
-    Path(tokens.name).replace(output)
+    lock_path = output.with_name(".tokenize.lock")
+    with ExitStack() as stack:
+        try:
+            stack.enter_context(hold_lock_file(lock_path))
+        except InputError:  # Without flock, simultaneous runs cannot be ordered.
+            lock_path.unlink(missing_ok=True)
+        output.unlink(missing_ok=True)
+        Path(index.name).replace(get_megatron_index_url(str(output)))
+        reach_failpoint("tokenize.publishing", output=output)
+        Path(tokens.name).replace(output)

@@ -131,6 +131,7 @@ class EmbeddedCluster:
     def _start_members(self) -> None:
         """Controllers stop first, so that they do not record the shutdown as a failure."""
         directory = self._directory
+        directory.check_cluster_file()
         directory.cluster_path.unlink(missing_ok=True)
         self._check_metadata_store()
         directory.create_state_directory()

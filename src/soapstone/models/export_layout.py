@@ -42,6 +42,11 @@ def is_backup(directory: Path) -> bool:
     return (directory / MANIFEST_NAME).is_file() and (directory / OPTIMIZER_NAME).is_dir()
 
 
+def has_weights(directory: Path) -> bool:
+    """Return whether `directory` holds the weight files of a model."""
+    return any(any(directory.glob(pattern)) for pattern in _WEIGHT_PATTERNS)
+
+
 def list_export_entries(directory: Path, replacement: Path) -> list[Path]:
     """Return the entries of `directory` that the export in `replacement` replaces."""
     is_full_state = is_backup(replacement)
@@ -67,7 +72,7 @@ def check_model_target(directory: Path) -> None:
         )
     names = sorted(path.name for path in directory.iterdir()) if directory.is_dir() else []
     replaced = [name for name in names if is_export_name(name, is_full_state=False)]
-    if replaced and not any(fnmatchcase(n, pattern) for n in names for pattern in _WEIGHT_PATTERNS):
+    if replaced and not has_weights(directory):
         raise InputError(
             f"{directory} holds a {replaced[0]} that is not part of an exported model, and would "
             "be overwritten; choose another directory"

@@ -8,25 +8,32 @@ command completes after a crash. journal/export-publishing.md compares the optio
 import ctypes
 import errno
 import os
+import re
 import shutil
 import tempfile
-import time
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import IO
 
-from soapstone.atomic_files import create_directory, sync_path, try_lock
+from soapstone.atomic_files import (
+    create_directory,
+    hold_lock_file,
+    open_lock_file,
+    sync_path,
+    try_lock,
+)
 from soapstone.failpoints import reach_failpoint
 from soapstone.models.export_layout import MARKER_NAMES, list_export_entries
+from soapstone.models.export_record import check_optional_files, record_optional_files
 from soapstone.spec.errors import InputError, refuse_unwritable
 
 _STAGING_PREFIX = ".export-"
 _CONTENT_NAME = "model"
+_STARTED_NAME = "model.started"
+_ABANDONED_NAME = "model.abandoned"
 _LOCK_NAME = ".export.lock"
 _COMMITTED_NAME = ".export.committed"
 _MOVING_NAME = ".export.moving"
-_LOCK_POLL_SECONDS = 0.01
 _AT_FDCWD = -100
 _RENAME_EXCHANGE = 2
 
@@ -49,18 +56,20 @@ def stage_directory(directory: Path, check_target: Callable[[Path], None]) -> It
         if _has_entries(directory):
             with _lock_directory(directory):
                 check_target(directory)
+                check_optional_files(directory)
         else:
             check_target(directory)
         remove_abandoned_stagings(directory)
         staging = _create_staging(directory)
     try:
-        with _open_lock(staging) as lock:
+        with open_lock_file(staging / _LOCK_NAME) as lock:
             with suppress(InputError):  # Without flock, no staging is taken for abandoned.
                 try_lock(lock.fileno(), staging)
-            (staging / f"{_CONTENT_NAME}.started").touch()  # It stays when the content is moved.
+            (staging / _STARTED_NAME).touch()  # It stays when the content is moved.
             content = staging / _CONTENT_NAME
             content.mkdir()
             yield content
+            record_optional_files(content)
             for path in (*content.rglob("*"), content):
                 sync_path(path)
             reach_failpoint("export.staged", directory=directory)
@@ -79,8 +88,8 @@ def complete_interrupted_export(directory: Path) -> None:
 def remove_stagings(parent: Path) -> None:
     """Remove every staging directory in `parent`, also those of writers that are frozen."""
     for staging in list(parent.glob(f"{_STAGING_PREFIX}*")):
-        if not staging.is_symlink():
-            with suppress(OSError):
+        with suppress(OSError):
+            if _is_staging(staging):
                 _remove_staging(staging)
 
 
@@ -92,39 +101,27 @@ def _is_working_directory(directory: Path) -> bool:
     return directory.exists() and directory.samefile(".")
 
 
-def _open_lock(directory: Path) -> IO[bytes]:
-    flags = os.O_RDWR | os.O_CREAT | os.O_NOFOLLOW
-    return os.fdopen(os.open(directory / _LOCK_NAME, flags, 0o666), "r+b")
-
-
 @contextmanager
 def _lock_directory(directory: Path) -> Iterator[None]:
     """Exclude other writers, and complete the export of one that was killed."""
-    path = directory / _LOCK_NAME
+    with hold_lock_file(directory / _LOCK_NAME):
+        _move_committed_entries(directory)
+        yield
 
-    def is_current(lock: IO[bytes]) -> bool:
-        """The last holder removes the lock file, or exchanges the directory that has it."""
-        with suppress(FileNotFoundError):
-            return os.path.samestat(os.fstat(lock.fileno()), path.stat())
+
+def _is_staging(path: Path) -> bool:
+    """Return whether `path` has the name and entries of a staging directory.
+
+    One without the marker, such as the first release's, must also have the mode of `mkdtemp`.
+    """
+    if path.is_symlink() or not re.fullmatch("[a-z0-9_]{8}", path.name[len(_STAGING_PREFIX) :]):
         return False
-
-    while True:
-        try:
-            lock = _open_lock(directory)
-        except FileNotFoundError:
-            if directory.is_dir():  # The directory was exchanged during the call.
-                continue
-            raise
-        with lock:
-            if try_lock(lock.fileno(), directory) and is_current(lock):
-                try:
-                    _move_committed_entries(directory)
-                    yield
-                finally:
-                    if is_current(lock):
-                        path.unlink()
-                return
-        time.sleep(_LOCK_POLL_SECONDS)
+    names = {entry.name for entry in path.iterdir()}
+    return (
+        names <= {_CONTENT_NAME, _STARTED_NAME, _ABANDONED_NAME, _LOCK_NAME}
+        and not (path / _CONTENT_NAME).is_file()
+        and (_STARTED_NAME in names or path.stat().st_mode & 0o777 == 0o700)
+    )
 
 
 def _create_staging(directory: Path) -> Path:
@@ -153,8 +150,8 @@ def remove_abandoned_stagings(directory: Path) -> None:
 
 
 def _remove_if_unlocked(staging: Path) -> None:
-    if not staging.is_symlink() and any(staging.glob(f"{_CONTENT_NAME}*")):
-        with _open_lock(staging) as lock:
+    if _is_staging(staging) and any(staging.glob(f"{_CONTENT_NAME}*")):
+        with open_lock_file(staging / _LOCK_NAME) as lock:
             if try_lock(lock.fileno(), staging):
                 _remove_staging(staging)
 
@@ -162,7 +159,7 @@ def _remove_if_unlocked(staging: Path) -> None:
 def _remove_staging(staging: Path) -> None:
     """A writer that is still alive, as on another host, fails instead of publishing a part."""
     with suppress(FileNotFoundError):
-        (staging / _CONTENT_NAME).rename(staging / f"{_CONTENT_NAME}.abandoned")
+        (staging / _CONTENT_NAME).rename(staging / _ABANDONED_NAME)
     shutil.rmtree(staging)
 
 
@@ -173,6 +170,7 @@ def _publish_content(content: Path, directory: Path, check_target: Callable[[Pat
     if not (is_replaceable and _rename_if_empty(content, directory)):
         with _lock_directory(directory):
             check_target(directory)
+            check_optional_files(directory)
             if not (is_replaceable and _exchange_directories(content, directory)):
                 _rename_durably(content, directory / _COMMITTED_NAME)
                 _move_committed_entries(directory)

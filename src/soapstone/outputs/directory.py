@@ -2,6 +2,7 @@
 
 import os
 import time
+from contextlib import suppress
 from pathlib import Path
 from typing import Self
 
@@ -14,6 +15,28 @@ from soapstone.spec.job import Job
 LOCK_TIMEOUT_SECONDS = 3.0
 
 
+class _ClusterDescription(msgspec.Struct):
+    """The keys that identify the `cluster.json` of an embedded cluster."""
+
+    address: str
+    token: str
+    controllers: list[object]
+
+
+def check_replaceable(path: Path, schema: type | None = None) -> None:
+    """Refuse an existing `path`, unless it is a JSON file of the type `schema`."""
+    if not path.exists():
+        return
+    if schema is not None and path.is_file():
+        with suppress(OSError, ValueError, RecursionError):
+            msgspec.json.decode(path.read_bytes(), type=schema)
+            return
+    raise InputError(
+        f"{path} is not an earlier output, and would be overwritten; move it, or choose another "
+        "directory"
+    )
+
+
 class OutputDirectory:
     """The paths in one directory. As a context manager, it creates and locks the directory."""
 
@@ -23,6 +46,7 @@ class OutputDirectory:
         self.model_path = self.path / "model"
         self.steps_path = self.path / "steps.jsonl"
         self.events_path = self.path / "tensorboard"
+        self.event_file_path = self.events_path / "events.out.tfevents.0"
         self.plan_path = self.path / "plan.json"
         self.timeline_path = self.path / "timeline.json"
         self.predicted_timeline_path = self.path / "predicted_timeline.json"
@@ -69,6 +93,10 @@ class OutputDirectory:
             self.summary_path,
             self.cluster_path,
         ]
+
+    def check_cluster_file(self) -> None:
+        """Refuse a `cluster.json` that no embedded cluster has written."""
+        check_replaceable(self.cluster_path, _ClusterDescription)
 
     def has_steps(self) -> bool:
         """Return whether any step has been logged."""

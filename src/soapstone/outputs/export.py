@@ -19,10 +19,10 @@ from soapstone.jobs.compare import list_changes
 from soapstone.models.attachments import collect_tokenizer
 from soapstone.models.build import build_graph
 from soapstone.models.export import write_model
-from soapstone.models.export_layout import is_backup
+from soapstone.models.export_layout import has_weights, is_backup
 from soapstone.optimizer.state import sum_digests
 from soapstone.outputs.directory import OutputDirectory
-from soapstone.outputs.protection import check_export_directory
+from soapstone.outputs.protection import check_export_directory, check_initial_weights
 from soapstone.protocol.api import PinnedState
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.storage.client import StateReader
@@ -32,6 +32,17 @@ RENEWAL_SECONDS = 60.0
 UNAVAILABLE_TIMEOUT_SECONDS = 60.0
 RETRY_SECONDS = 0.2
 THREAD_COUNT = 6
+
+
+def check_other_jobs(client: Client, job_id: str, directory: Path) -> None:
+    """Refuse a `directory` with the initial weights of an unfinished job other than `job_id`."""
+    for status in client.list_jobs() if has_weights(directory) else ():
+        if status.job_id != job_id and status.state != "finished":
+            try:
+                job = client.get_job(status.job_id)
+            except InputError:  # The job was deleted after the listing.
+                continue
+            check_initial_weights(directory, status.job_id, job)
 
 
 class _ThreadReader:
@@ -81,7 +92,7 @@ class PinnedStep:
 
     def write_model(self, directory: Path, dtype: str = "float32") -> None:
         """Write the weights as a Hugging Face model."""
-        check_export_directory(directory, self.job, is_full_state=False)
+        self._check_directory(directory, is_full_state=False)
         self._failure = None
         write_model(
             self.job,
@@ -95,12 +106,16 @@ class PinnedStep:
 
     def write_backup(self, directory: Path) -> None:
         """Write the weights, the optimizer state and the job."""
-        check_export_directory(directory, self.job, is_full_state=True)
+        self._check_directory(directory, is_full_state=True)
         self._failure = None
         manifest = Manifest(self.step, self.digest, self.job, self._gradient_exponent)
         graph = build_graph(self.job)
         files = self._collect_tokenizer(directory)
         write_backup(manifest, graph, self._read_part, directory, THREAD_COUNT, files)
+
+    def _check_directory(self, directory: Path, is_full_state: bool) -> None:
+        check_export_directory(directory, self.job, is_full_state)
+        check_other_jobs(self._client, self.job_id, directory)
 
     def _collect_tokenizer(self, directory: Path) -> Files:
         candidates = [directory]

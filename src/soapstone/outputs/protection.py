@@ -14,13 +14,16 @@ from soapstone.models.export_layout import (
     WEIGHTS_INDEX_NAME,
     check_model_target,
     check_outside_backups,
+    has_weights,
     is_export_name,
 )
+from soapstone.models.export_record import check_optional_files
 from soapstone.models.publishing import complete_interrupted_export
-from soapstone.outputs.directory import OutputDirectory
+from soapstone.outputs.directory import OutputDirectory, check_replaceable
 from soapstone.spec.errors import InputError, prefix_errors
 from soapstone.spec.input_files import iterate_input_files
 from soapstone.spec.job import Job
+from soapstone.spec.plan import Plan
 
 _HEAD_BYTES = 4096
 _SMALL_FILE_PATTERNS = (
@@ -50,7 +53,7 @@ def check_output_path(option: str, path: Path) -> None:
 
 
 def check_text_outputs(outputs: NamedPaths, job: Job | None, arguments: NamedPaths) -> None:
-    """Refuse `outputs` that would replace an input, a binary file or each other."""
+    """Refuse `outputs` that would replace an input, a model, a binary file or each other."""
     options: dict[str, str] = {}
     for option, path in outputs.items():
         if path is None:
@@ -69,6 +72,12 @@ def check_text_outputs(outputs: NamedPaths, job: Job | None, arguments: NamedPat
             head = file.read(_HEAD_BYTES)
         if min(head, default=ord("\t")) < ord("\t"):
             raise InputError(f"{option} {path} would replace a binary file; choose another path")
+        for location in _list_locations(path):
+            for directory in location.parents[:2]:
+                if _is_exported(location, directory, False) and has_weights(directory):
+                    raise InputError(
+                        f"{option} {path} is part of the model {directory}; choose another path"
+                    )
 
 
 def check_export_directory(path: Path, job: Job, is_full_state: bool) -> None:
@@ -81,6 +90,20 @@ def check_export_directory(path: Path, job: Job, is_full_state: bool) -> None:
     for key, input_path in _iterate_inputs(job, {}) if directory.is_dir() else ():
         if any(_is_exported(p, directory, is_full_state) for p in _list_locations(input_path)):
             raise _build_refusal("--output", path, key, input_path)
+
+
+def check_initial_weights(path: Path, job_id: str, job: Job) -> None:
+    """Refuse a directory in which an export would replace the weights that `job` starts from."""
+    directory = Path(os.path.realpath(path))
+    state = job.initial_state
+    key = "model.init_from" if state is None else "--resume-from"
+    for file in job.model.weights if state is None else state.weights:
+        locations = () if is_url(file.url) else _list_locations(Path(file.url))
+        if any(_is_exported(location, directory, False) for location in locations):
+            raise InputError(
+                f"--output {path} would overwrite the input {file.url} ({key}) of the unfinished "
+                f"job {job_id}; choose another path, or delete that job"
+            )
 
 
 def check_output_directory(directory: OutputDirectory, job: Job, arguments: NamedPaths) -> None:
@@ -112,6 +135,22 @@ def check_output_directory(directory: OutputDirectory, job: Job, arguments: Name
                 f"{directory.model_path} holds a model that is not an earlier output, and would be "
                 "overwritten; choose another directory"
             )
+        check_optional_files(model_path)
+        if not directory.job_path.is_file():
+            _check_unused_directory(directory)
+
+
+def _check_unused_directory(directory: OutputDirectory) -> None:
+    """Results follow `job.json`, so only the output of `plan` may exist without it."""
+    check_replaceable(directory.plan_path, Plan)
+    for path in (
+        directory.job_path,
+        directory.summary_path,
+        directory.timeline_path,
+        directory.predicted_timeline_path,
+        directory.event_file_path,
+    ):
+        check_replaceable(path)
 
 
 def _build_refusal(option: str, path: Path, key: str, input_path: Path) -> InputError:

@@ -114,7 +114,7 @@ class StepLog:
         self.last_step = job.start_step
         directory.events_path.mkdir(exist_ok=True)
         self._lines = directory.steps_path.open("a+b")
-        self._events = RecordWriter((directory.events_path / "events.out.tfevents.0").open("wb"))
+        self._events = RecordWriter(directory.event_file_path.open("wb"))
         self._events.write(Event(file_version="brain.Event:2").SerializeToString())
         self._lines.truncate(self._replay_intact_lines())
 

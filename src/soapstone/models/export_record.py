@@ -1,0 +1,58 @@
+"""Distinguish an export's optional files from a user's files that have such names."""
+
+import json
+import os
+from contextlib import suppress
+from pathlib import Path
+
+from soapstone.data.tokenizer_files import (
+    CONFIG_NAME,
+    PIPELINE_NAME,
+    SETTINGS_NAME,
+    TEMPLATE_DIRECTORY,
+    TOKENIZER_FILES,
+)
+from soapstone.models.export_layout import GENERATION_CONFIG_NAME
+from soapstone.spec.errors import InputError
+
+_ATTRIBUTE_NAME = "user.soapstone.files"
+_OPTIONAL_PATTERNS = (GENERATION_CONFIG_NAME, *TOKENIZER_FILES, f"{TEMPLATE_DIRECTORY}/*")
+_VOCABULARY_MODEL_TYPES = {"vocab.txt": "WordPiece", "vocab.json": "BPE", "merges.txt": "BPE"}
+
+
+def record_optional_files(directory: Path) -> None:
+    """List the optional files of a staged export in an extended attribute of its config."""
+    names = sorted(_list_optional_files(directory))
+    with suppress(OSError):  # The file system may have no extended attributes.
+        os.setxattr(directory / CONFIG_NAME, _ATTRIBUTE_NAME, json.dumps(names).encode())
+
+
+def check_optional_files(directory: Path) -> None:
+    """Refuse a `directory` with an optional file that its export did not write."""
+    names = _list_optional_files(directory)
+    try:
+        added_names = names - set(json.loads(os.getxattr(directory / CONFIG_NAME, _ATTRIBUTE_NAME)))
+    except (OSError, ValueError):
+        added_names = _select_unused_files(directory, names - {GENERATION_CONFIG_NAME})
+    if added_names:
+        raise InputError(
+            f"{directory / min(added_names)} is not part of the earlier export, and would be "
+            "lost; move it, or choose another directory"
+        )
+
+
+def _list_optional_files(directory: Path) -> set[str]:
+    paths = (path for pattern in _OPTIONAL_PATTERNS for path in directory.glob(pattern))
+    return {str(path.relative_to(directory)) for path in paths}
+
+
+def _select_unused_files(directory: Path, names: set[str]) -> set[str]:
+    """Return those of `names` that cannot belong to a tokenizer in `directory`."""
+    has_bpe_files = names >= {"vocab.json", "merges.txt"}
+    if not has_bpe_files and names.isdisjoint((PIPELINE_NAME, SETTINGS_NAME, "tokenizer.model")):
+        return names
+    if vocabulary_names := names & _VOCABULARY_MODEL_TYPES.keys():
+        with suppress(OSError, ValueError, KeyError, TypeError):
+            model_type = json.loads((directory / PIPELINE_NAME).read_bytes())["model"]["type"]
+            return {n for n in vocabulary_names if _VOCABULARY_MODEL_TYPES[n] != model_type}
+    return set()
