@@ -291,8 +291,8 @@ def test_a_hub_id_downloads_only_the_files_that_it_needs(checkpoint, tmp_path, m
     cache.mkdir()
     (checkpoint / "consolidated.safetensors").write_text("unused")
 
-    def download_snapshot(name, allow_patterns):
-        if name != "lab/tiny":
+    def download_snapshot(name, revision, allow_patterns):
+        if (name, revision) != ("lab/tiny", None):
             raise OSError("404 Not Found\nDetails")
         for path in checkpoint.iterdir():
             if path.name in allow_patterns:
