@@ -36,6 +36,7 @@ def write_inputs(precision):
         config=CONFIG,
         token_count=2000,
         steps=LAST_STEP,
+        model={"config": "/proc/self/cwd/config.json"},
         data={"paths": ["/proc/self/cwd/tokens.bin"], "sequence_length": 16},
         training={"global_batch_size": 4, "feature_block": 4, "precision": precision},
         checkpoint={"keep_every": KEPT_STEP, "keep_latest": 1},

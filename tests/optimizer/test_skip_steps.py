@@ -44,7 +44,11 @@ def test_a_non_finite_gradient_names_the_parameter_the_sample_and_the_remedy(tmp
 
 
 def test_non_finite_activations_name_their_parameter(tmp_path, train_job):
-    job = build_tiny_job(tmp_path, config={"initializer_range": 1e38})
+    def overflow_embedding(context, values):
+        submit_launch(lambda: values.fill(math.inf) or 0)
+
+    set_failpoint("embedding.output", overflow_embedding)
+    job = build_tiny_job(tmp_path)
     with pytest.raises(
         GradientOverflowError, match=r"activations after .*embed_tokens.* sample \d"
     ):
