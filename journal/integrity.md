@@ -7,7 +7,7 @@ moments ended 0.16 from the reference. With a redo log it was worse: the stored 
 state, so both copies failed their replay. Nothing looked for a core that miscomputes. All checks together
 may take 2% of a step's CPU time, for the 1.1B model at batch 64 x 512.
 
-All figures are from 1 to 4 cores of a Zen 5 virtual machine whose other cores were busy.
+Unless stated otherwise, figures are from 1 to 4 cores of a Zen 5 virtual machine whose other cores were busy.
 
 ## The roofline
 
@@ -122,6 +122,41 @@ is 0.6%, with shorter slices. [Promises](../docs/promises.md#corruption) has the
 pass counts as one result, most detections come from corrupted slices, which test the core as well as the first
 computation does. The slices cover under 1% of the values, so the first wrong result is nearly always committed
 unless the core is found in that same step.
+
+## The full-size job
+
+The budget was set on an eleventh of the model, so we measured the whole 1.1B model at batch 64 x 512 in float32.
+
+**Sixteen two-core machines** ran 6 steps of the searched plan. The first 4 digests were compared with the reference's,
+and are equal. The timed checks took 1.18% of the workers' CPU time, and 1.16 to 1.21% by step: frames 0.24, weight
+copies 0.07, sent accumulators 0.06, stored state 0.11, recomputation 0.60 and the second update 0.10.
+
+**One machine**, with 32 otherwise idle vCPUs of an AMD EPYC (family 25, no AVX-512) on a shared host, alternated
+`benchmarks.step_breakdown` of the release (5c11f5c) with `benchmarks.check_cost` of 84df17e. Both had the options
+`--config benchmarks/models/llama_1b.json --global-batch 64 --steps 2`, and chose two replicas with micro-batches
+of 8,192 tokens. All six runs ended with the digest `1d2b4330b08532883938ba3c12a215d5`. The reference was not run.
+
+| Each run | Release | With the checks | Ratio of medians |
+|---|---|---|---|
+| Timed checks in step 2, core seconds | | 36.7, 33.9, 33.6 | |
+| Their share of the workers' CPU time, % | | 0.88, 0.91, 0.87 | |
+| Step 1 of the slower worker, s | 147.5, 121.5, 115.4 | 133.8, 118.8, 126.3 | 1.04 |
+| Step 2, during which step 1 is stored, s | 145.3, 131.9, 129.9 | 132.7, 117.8, 124.1 | 0.94 |
+| From the first commit to the second, s | 110.8, 128.5, 139.2 | 127.0, 106.9, 106.1 | 0.83 |
+| The whole command, s | 339.5, 307.1, 288.1 | 312.9, 290.3, 295.0 | 0.96 |
+| Its CPU time as measured by the host, s | 9,739, 8,050, 7,877 | 8,589, 7,647, 8,012 | 1.00 |
+| Time that the vCPUs waited for the host, s | 274, 4, 6 | 18, 4, 5 | |
+
+The shares are stable, but the times are not: the release's first step varies by 28%, and the two steps' ratios lie on
+opposite sides of 1. So these runs show neither a slowdown nor a gain, and cannot resolve 2%. A single commit interval also
+includes the difference of two commits' delays. The timers do resolve the background threads. For one worker in step 2,
+the median CPU time rose from 2.9 to 4.1 s in the mesh, from 1.3 to 2.1 s in the gradient packer and from 6.5 to 8.0 s
+in the state writer. Together that is under 0.2% of the worker's CPU time.
+
+We had planned three steps of about 50 s, as on Zen 5. A step takes two minutes on this CPU, so each run has two.
+Its slower products also lower every share except that of recomputation, which is a time budget. The other checks took 11
+to 13 core seconds. The same seconds in the roofline's step of 1,500 would give a sum of about 1.5%.
+The full-size job was not measured in bfloat16, or on one machine with AVX-512.
 
 ## What it costs small jobs
 
