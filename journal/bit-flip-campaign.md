@@ -56,8 +56,9 @@ errors among 79 other faults, in 62 jobs with 3,605 steps, 234 recoveries and 59
 Workers reported 183 corruptions, and repeated 9 steps after an unconfirmed overflow. A flip in dead memory counts
 too, and so does a "logged gradient" under the full-state format, which logs none.
 
-Four earlier, interrupted runs passed 531 more in 21 clusters, and failed in three (below). Seeds 34 to 38 at
-f44e21e passed 135. Nine etcd flips were too few, so every episode now draws one.
+Four earlier, interrupted runs passed 531 more in 21 clusters, and failed in three (below). Seeds 34 to 40 at
+f44e21e passed 192. Nine etcd flips were too few, so every episode now draws one. Seeds 41 to 46 then passed
+166, of which 18 were in etcd.
 
 **The campaign can fail.** With one check removed, four isolated flips of its kind gave a wrong exported digest, for
 each of the owners' checksums, the accumulators' sums, the weight copies' checksums and the confirmation of an

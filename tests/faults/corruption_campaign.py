@@ -153,8 +153,7 @@ class CorruptionCampaign(Campaign):
             self.corruption_counts[kind] += 1
 
     def _list_draws(self):
-        draws = [self._draw_etcd_flip] * 3 + [self._draw_unreadable_disks] * 2
-        return [*super()._list_draws(), *draws]
+        return [*super()._list_draws(), *[self._draw_unreadable_disks] * 2]
 
     def _inject_faults(self, draws):
         if self._random.random() < REPLACEMENT_PROBABILITY or self._is_replacement_due:
@@ -163,7 +162,8 @@ class CorruptionCampaign(Campaign):
         assert not ended_names, f"{ended_names} ended without being killed"
         with contextlib.closing(EtcdStore(self._cluster.etcd_options)) as store:
             self._etcd_entries, _ = call_until_available(store.read_stored, [ALL_KEYS])
-        draws = [*draws, *[self._draw_armed_fault] * self._random.randint(1, 3)]
+        armed_draws = [self._draw_armed_fault] * self._random.randint(1, 3)
+        draws = [*draws, *armed_draws, self._draw_etcd_flip]
         super()._inject_faults(self._random.sample(draws, len(draws)))
 
     def _draw_armed_fault(self):
