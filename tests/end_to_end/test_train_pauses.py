@@ -60,7 +60,7 @@ def test_a_full_disk_is_a_pause_even_if_the_controller_cannot_record_one(tmp_pat
     display = SimpleNamespace(show_message=messages.append)
     cluster = SimpleNamespace(check_running=list, list_new_exits=list, exited_members=[])
     monitor = TrainMonitor(cluster, tmp_path, pause_timeout_seconds=0)
-    running = SimpleNamespace(state="running", step=7, is_held=False, copy_count=2)
+    running = SimpleNamespace(state="running", step=7, is_held=False, copy_count=2, quarantines={})
     held = SimpleNamespace(state="paused", step=7, is_held=True)
     for status in (running, held, held, running):
         monitor.check_cluster(status, display)
