@@ -78,6 +78,17 @@ The inflated revision was found by reading, after 25 random flips of etcd's own 
 passed: 5 crashed the member, 17 got it excluded, and 3 had no visible effect. Those flips changed every revision of a
 key, which hid the case of a single one.
 
+## After the last fixes
+
+Seeds 200 to 214, which no one had debugged on, passed at 3e5921a: 376 flips and read errors, 86 other faults and 36
+replacements of an etcd member, with 2,998 steps and 570 exports. The longest stall was 18.5 s.
+
+Local power losses are emulated, so `PrepareCommit` and the manifests also met real ones, on 16 two-core machines whose
+power losses drop unsynced writes. Two Qwen3 jobs ran at once for six minutes, as a pipeline with a redo log and as `fsdp`. There
+were 5 power losses of all nodes, 5 of one, 8 freezes and 1 partition; the controller was not hit. All 805 steps had the
+reference's digests, none of 6,126 statuses went back, and all 15 kept steps exported with the right digest. One node ended
+up excluded for repeated disconnections, which two power losses within 23 s had caused.
+
 ## Changed fault tests
 
 Every fault test that changed since the first release was compared with its old version. No limit, timeout or seed was

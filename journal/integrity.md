@@ -129,7 +129,8 @@ The budget was set on an eleventh of the model, so we measured the whole 1.1B mo
 
 **Sixteen two-core machines** ran 6 steps of the searched plan. The first 4 digests were compared with the reference's,
 and are equal. The timed checks took 1.18% of the workers' CPU time, and 1.16 to 1.21% by step: frames 0.24, weight
-copies 0.07, sent accumulators 0.06, stored state 0.11, recomputation 0.60 and the second update 0.10.
+copies 0.07, sent accumulators 0.06, stored state 0.11, recomputation 0.60 and the second update 0.10. After the last
+fixes, 4 steps on 16 other machines gave the same digests and 1.11%: frames took 0.18, and the rest was unchanged.
 
 **One machine**, with 32 otherwise idle vCPUs of an AMD EPYC (family 25, no AVX-512) on a shared host, alternated
 `benchmarks.step_breakdown` of the release (5c11f5c) with `benchmarks.check_cost` of 84df17e. Both had the options
