@@ -49,8 +49,22 @@ four requests a second, and everything shares four cores of a busy machine.
 | The same | 50,000 | 138, 207, 222 ms | 236, 296, 330 ms; an old job's status 643, 840, 786 ms |
 | Single entries read without a restore; a GIL interval of 0.5 ms; fewer collections | 5,000 | 110 ms | 143 ms |
 
-The changes of one row were measured together. The last row has not been measured with 50,000 jobs.
+The changes of one row were measured together.
 Failovers took 5.8, 6.2 and 6.1 s with 50,000, of which 5 s detect the failure.
+
+The last row was then measured with 50,000 jobs. Each cell has the 99th percentile of each round, in ms.
+
+| Machine | Steady | After a failover | An archived job after a failover |
+|---|---|---|---|
+| Six cores of a machine with a load of about 45 | 127, 225, 162 | 265, 224, 297 | 457, 393, 547 |
+| A virtual machine of eight cores | 66, 78, 147 | 116, 163, 186 | 148, 223, 312 |
+| The same, with the audit limited to 1,000 jobs a second (stopped in round 2) | 114, 128 | 184 | 287 |
+| That limit on another virtual machine, whose first start took 141 s instead of 59 | 547, 606, 1,128 | 1,080, 7,598, 1,509 | 1,507, 7,905, 2,487 |
+
+I guessed that the audit after a takeover saturates the controller, and paced it. That gained nothing, and was not kept: the
+controller stayed at 85% of a core, of which the 160 requests a second and the small job take two thirds without any audit.
+The last row shows the same limit on a slow core. By reading, an archived job's status also waits for its holders'
+inventories until the audit has reached them. More headroom needs cheaper requests, or a second process that serves them.
 
 History can now be ahead of a status by the write in flight, so its route omits rows beyond the confirmed step.
 
