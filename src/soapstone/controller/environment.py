@@ -34,7 +34,8 @@ class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """Plan the compressed `Specification` for `cluster`, by repair if there is a `previous` plan.
 
     A request in the background must not delay the others. It is to replace the `running` plan.
-    `speeds` correct the profiles in `cluster`.
+    `speeds` correct the profiles in `cluster`. `search_seconds` replaces the job's search budget.
+    If the job `has_started`, a plan that its user gave may be repaired.
     """
 
     job_id: str
@@ -44,24 +45,8 @@ class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     is_background: bool
     speeds: Speeds = {}
     running: bytes | None = None
-
-
-class RebalanceRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
-    """Find a schedule at `speeds` for the workers of `plan`, which run `schedule` or its own."""
-
-    job_id: str
-    specification: bytes
-    cluster: Cluster
-    speeds: Speeds
-    plan: bytes
-    schedule: bytes | None
-
-
-class Rebalance(msgspec.Struct, frozen=True, tag=True):
-    """A compressed `Schedule`, and the part of the running one's step time that it saves."""
-
-    schedule: bytes
-    relative_gain: float
+    search_seconds: float | None = None
+    has_started: bool = False
 
 
 class SizingRequest(msgspec.Struct, frozen=True, tag=True):
@@ -71,7 +56,7 @@ class SizingRequest(msgspec.Struct, frozen=True, tag=True):
     cluster: Cluster
 
 
-Request = PlanRequest | RebalanceRequest | SizingRequest
+Request = PlanRequest | SizingRequest
 
 
 class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
@@ -79,8 +64,7 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
 
     `owned_chunks` is indexed like `nodes`. `state_bytes` is the size of one copy of one step, to
     which the redo log adds at most `log_bytes`. `running_step_seconds` is that of the request's
-    `running` plan, rebalanced for the same speeds, and `unbalanced_step_seconds` is that of the
-    same plan with its first schedule.
+    `running` plan at the same speeds.
     """
 
     plan: bytes
@@ -90,9 +74,9 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     chunk_count: int
     state_bytes: int
     log_bytes: int = 0
+    twin_groups: tuple[tuple[int, ...], ...] = ()
     step_seconds: float
     running_step_seconds: float | None = None
-    unbalanced_step_seconds: float | None = None
 
 
 class PlanFailure(msgspec.Struct, frozen=True, tag=True):
@@ -138,6 +122,3 @@ class Environment(Protocol):
 
     def request_history(self, request: HistoryRequest) -> None:
         """Start reading, and later call `handle_history` with `request` and at least its rows."""
-
-    def request_rebalance(self, request: RebalanceRequest) -> None:
-        """Start planning, and later call `handle_rebalance` with `request` and its result."""

@@ -5,6 +5,7 @@ from soapstone.models.builder import BuildOptions
 from soapstone.models.config import check_sequence_length
 from soapstone.models.registry import parse_architecture
 from soapstone.spec.job import Job
+from soapstone.spec.precision import Precision
 
 
 def build_graph(job: Job) -> Graph:
@@ -16,7 +17,8 @@ def build_graph(job: Job) -> Graph:
         token_block=job.token_block,
         sequence_length=job.data.sequence_length,
         mean_sample_tokens=job.data.mean_sample_tokens,
-        bfloat16=job.precision == "bf16",
+        precision=Precision(job.precision),
         z_loss=job.z_loss,
+        has_equal_samples=job.data.packing == "concatenate",
     )
-    return Graph(model.list_operators(options))
+    return Graph(model.list_operators(options), options.precision)

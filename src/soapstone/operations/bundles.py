@@ -9,26 +9,43 @@ from soapstone.atomic_files import write_atomically
 from soapstone.operations import units
 from soapstone.operations.site import Site
 from soapstone.spec.errors import InputError
-from soapstone.transport.certificates import KeyPair, create_authority, issue_certificate
+from soapstone.transport.certificates import (
+    KeyPair,
+    create_authority,
+    issue_certificate,
+    list_forbidden_names,
+)
 
 SECRET_BYTES = 32
 PUBLIC_SUFFIXES = (".crt", ".service")
 PERMANENT_FILES = ("ca.crt", "ca.key", "secret", "token")
 
 
-def write_bundles(site: Site, directory: Path) -> None:
+def write_bundles(site: Site, directory: Path, replaces_authority: bool = False) -> None:
     """Write every file of `site` under `directory`, with new host certificates.
 
-    The authority, the secret and the token of an earlier call are kept.
+    An earlier call's secret and token are kept, and its authority unless `replaces_authority`.
     """
-    permanent = _load_permanent_files(directory)
+    permanent = _load_permanent_files(site, directory)
+    if replaces_authority:
+        permanent |= _create_authority_files(site)
+        _write_files(directory, permanent)
     authority = KeyPair(permanent["ca.crt"], permanent["ca.key"])
+    try:
+        forbidden = list_forbidden_names(authority, site.controllers, site.dns_names)
+        pairs = {
+            address: issue_certificate(authority, address, site.dns_names)
+            for address in site.controllers
+        }
+    except (ValueError, TypeError) as error:
+        raise InputError(f"{directory}: cannot use ca.crt and ca.key: {error}") from None
+    if forbidden:
+        raise InputError(
+            f"{directory}: the name constraints of ca.crt exclude {', '.join(forbidden)}; pass "
+            "--new-authority, and give the new ca.crt to all servers and users"
+        )
     shared = {name: permanent[name] for name in ("ca.crt", "secret")}
-    for address in site.controllers:
-        try:
-            certificate, key = issue_certificate(authority, address, site.dns_names)
-        except (ValueError, TypeError) as error:
-            raise InputError(f"{directory}: cannot use ca.crt and ca.key: {error}") from None
+    for address, (certificate, key) in pairs.items():
         credentials = {"token": permanent["token"], "host.crt": certificate, "host.key": key}
         bundle = directory / f"controller-{address}"
         _write_files(bundle, shared | credentials)
@@ -38,7 +55,12 @@ def write_bundles(site: Site, directory: Path) -> None:
     _write_files(directory, {"operator.sh": _build_operator_script(site, directory.absolute())})
 
 
-def _load_permanent_files(directory: Path) -> dict[str, bytes]:
+def _create_authority_files(site: Site) -> dict[str, bytes]:
+    authority = create_authority(site.controllers, site.dns_names)
+    return {"ca.crt": authority.certificate, "ca.key": authority.key}
+
+
+def _load_permanent_files(site: Site, directory: Path) -> dict[str, bytes]:
     missing = [name for name in PERMANENT_FILES if not (directory / name).exists()]
     if not missing:
         return {name: (directory / name).read_bytes() for name in PERMANENT_FILES}
@@ -47,8 +69,9 @@ def _load_permanent_files(directory: Path) -> dict[str, bytes]:
             f"--output {directory}: expected an empty directory or one that `init` wrote, "
             f"but {', '.join(missing)} not found"
         )
-    tokens = (f"{secrets.token_hex(SECRET_BYTES)}\n".encode() for _ in range(2))
-    files = dict(zip(PERMANENT_FILES, (*create_authority(), *tokens), strict=True))
+    files = _create_authority_files(site)
+    for name in ("secret", "token"):
+        files[name] = f"{secrets.token_hex(SECRET_BYTES)}\n".encode()
     _write_files(directory, files)
     return files
 

@@ -12,7 +12,16 @@ import msgspec
 from soapstone.spec.job import Dataset, InputFile, Job, Model, Optimizer, Segment, TokenFile
 
 _IGNORED_FIELDS: dict[type, set[str]] = {
-    Job: {"name", "origin_digest", "checkpoint", "resources", "skip_steps"},
+    Job: {
+        "name",
+        "origin_digest",
+        "checkpoint",
+        "resources",
+        "plan",
+        "skip_steps",
+        "parent",
+        "overrides",
+    },
     Model: {
         "tokenizer",
         "attachments",
@@ -22,6 +31,7 @@ _IGNORED_FIELDS: dict[type, set[str]] = {
         "base_config",
     },
     Dataset: {"checked_at_ns"},
+    TokenFile: {"has_document_lengths"},
     InputFile: {"url", "version", "content_hash", "stamp", "blocks"},
 }
 """Fields that do not affect the result. Files count by content, not by location.

@@ -17,6 +17,7 @@ class HeadRmsNorm(Operator):
     """
 
     output: Tensor
+    accepts_bfloat16 = True
 
     def __init__(
         self,

@@ -20,11 +20,12 @@ class PassArrays(NamedTuple):
 
 
 class PassCall(NamedTuple):
-    """An instruction on one micro-batch."""
+    """An instruction on one micro-batch, whose launches also cover those of `merged_calls`."""
 
     compute: Compute
     context: PassContext
     get_arrays: Callable[[], PassArrays]
+    merged_calls: "tuple[PassCall, ...]" = ()
 
 
 class IntegrityCheck:

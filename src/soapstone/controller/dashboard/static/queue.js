@@ -1,7 +1,8 @@
 // The first page: totals, problems, the queue, the nodes and the ended jobs. Also the job search.
 
 import { createCard, createElement, createLabel, createNote, createTable, createTiles } from "./elements.js";
-import { formatCompact, formatInteger, formatLoss, formatSeconds, formatTimeUntil } from "./formats.js";
+import { createEventCard, fetchRecentEvents } from "./events.js";
+import { formatCompact, formatInteger, formatLoss, formatSeconds, formatTimeUntil, listOverrides } from "./formats.js";
 import { createNodeMap, createNodeTable, needsAttention } from "./nodes.js";
 import { createProblemLines, listProblems } from "./problems.js";
 
@@ -13,6 +14,7 @@ const COLUMNS = {
   Job: (job) => [
     createElement("a", { class: "name", href: `#/jobs/${job.job_id}` }, job.name || job.job_id),
     createElement("small", { class: "muted" }, job.job_id),
+    ...listOverrides(job).map((text) => createElement("small", { class: "muted reason" }, text)),
   ],
   User: (job) => job.user,
   State: (job) => createLabel(job.state),
@@ -20,7 +22,8 @@ const COLUMNS = {
     createElement("progress", { max: job.last_step, value: job.step }),
     `${formatInteger(job.step)} of ${formatInteger(job.last_step)}`,
   ],
-  Loss: (job) => formatLoss(job.loss),
+  Loss: (job) => job.validation_loss === null ? formatLoss(job.loss)
+    : [formatLoss(job.loss), createElement("small", { class: "muted" }, `validation ${formatLoss(job.validation_loss)}`)],
   "Tokens/s": (job) => formatCompact(job.state === "running" ? job.tokens_per_second : null),
   Nodes: (job) => formatInteger(job.nodes.length || null),
   Submitted: (job) => `${formatSeconds(Math.max(1, Math.round(Date.now() / 1000 - job.submitted_at)))} ago`,
@@ -98,8 +101,8 @@ export async function buildSearchView(fetchJson, query) {
 }
 
 export async function buildQueueView(fetchJson) {
-  const [endedCard, summary, queue, nodes] =
-    await Promise.all([fetchEndedCard(fetchJson), ...["summary", "queue", "nodes"].map(fetchJson)]);
+  const [endedCard, summary, queue, nodes, events] =
+    await Promise.all([fetchEndedCard(fetchJson), ...["summary", "queue", "nodes"].map(fetchJson), fetchRecentEvents(fetchJson)]);
   const current = CURRENT_STATES.flatMap((state) => queue.filter((job) => job.state === state));
   return {
     elements: [
@@ -108,6 +111,7 @@ export async function buildQueueView(fetchJson) {
       createCard("Queue", current.length ? createJobTable("queue", current) : createNote("No job is running or waiting.")),
       createNodeMap(nodes),
       createNodeTable("Problems", nodes.filter(needsAttention)),
+      createEventCard("Recent events", events, "#/events"),
       endedCard,
     ],
   };

@@ -1,0 +1,1 @@
+"""Attempts to beat the search in its own simulator."""

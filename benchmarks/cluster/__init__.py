@@ -1,0 +1,1 @@
+"""The parts of `benchmarks.cluster_efficiency` that run on every machine."""

@@ -1,0 +1,1 @@
+"""Attention with integer tile products, for int8 jobs."""

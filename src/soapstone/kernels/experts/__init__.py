@@ -1,0 +1,1 @@
+"""The kernels of mixtures of experts: routing, and products grouped by expert."""
