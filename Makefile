@@ -1,9 +1,7 @@
 PYTHON ?= python3
 VENV ?= .venv
 BIN = $(VENV)/bin
-INSTALL = $(BIN)/pip install --quiet --disable-pip-version-check --no-compile
-# Unlike pip, this uses all CPUs. Some packages ship files for newer Pythons, which do not compile.
-COMPILE = $(BIN)/python -m compileall -qq -j 0 src $(VENV)/lib || true
+INSTALL = $(BIN)/pip install --quiet --disable-pip-version-check
 DEMO = runs/demo
 
 MINIMUM = $(VENV)-minimum
@@ -13,20 +11,19 @@ LOAD_KERNELS = -c 'from soapstone.kernels.jit.loading import load_kernels; load_
 # The number of test processes that gives each $(1) CPUs of its own (tests/conftest.py).
 count_processes = $(shell count=$$(( $$(nproc) / $(1) )); echo $$(( count > 2 ? count : 2 )))
 
-.PHONY: demo lint system-packages kernels avx2-kernels
+.PHONY: demo lint system-packages kernels
 .PHONY: test test-deterministic test-process test-exclusive test-minimum-versions
 
 $(VENV)/runtime.stamp: pyproject.toml
 	test -x $(BIN)/pip || $(PYTHON) -m venv $(VENV)
 	$(INSTALL) --editable .
-	$(COMPILE)
+	$(BIN)/python -m compileall -q src
 	touch $@
 
 # The pinned PyTorch comes first, so that no other package selects a version of its own.
 $(VENV)/test.stamp: $(VENV)/runtime.stamp
 	$(INSTALL) torch==2.13.0
 	$(INSTALL) --editable '.[test]'
-	$(COMPILE)
 	touch $@
 
 demo: $(VENV)/runtime.stamp
@@ -56,14 +53,7 @@ kernels: $(VENV)/test.stamp
 	$(BIN)/python -m compileall -q src
 	$(BIN)/python $(LOAD_KERNELS)
 
-# Otherwise several tests would compile these on their own few CPUs.
-avx2-kernels: $(VENV)/test.stamp
-	test "$$(uname -m)" != x86_64 || \
-		NUMBA_CPU_NAME=haswell NUMBA_CPU_FEATURES=+avx2,+fma $(BIN)/python $(LOAD_KERNELS)
-
-test:
-	$(MAKE) --jobs lint kernels avx2-kernels system-packages $(MINIMUM)/runtime.stamp
-	$(MAKE) test-deterministic test-process test-exclusive test-minimum-versions
+test: lint test-deterministic test-process test-exclusive test-minimum-versions
 
 test-deterministic: kernels
 	$(PYTEST) --numprocesses $(call count_processes,2) -m 'not process and not exclusive'
@@ -79,7 +69,6 @@ $(MINIMUM)/runtime.stamp: pyproject.toml
 	$(PYTHON) tests/support/minimum_versions.py > $(MINIMUM)/constraints.txt
 	$(MINIMUM)/bin/pip install --quiet --disable-pip-version-check --no-compile \
 		--constraint $(MINIMUM)/constraints.txt --editable . pytest pytest-timeout tomlkit
-	$(MINIMUM)/bin/python $(LOAD_KERNELS)
 	touch $@
 
 test-minimum-versions: $(MINIMUM)/runtime.stamp

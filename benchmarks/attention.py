@@ -5,7 +5,6 @@ Attention's FLOPs count only unmasked query-key pairs: 2 products forward and 5 
 
 import argparse
 import os
-import re
 import statistics
 import time
 from collections.abc import Callable
@@ -20,21 +19,15 @@ from soapstone.graph.operators.attention import Attention
 from soapstone.graph.operators.cross_entropy import LinearCrossEntropy
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.kernels.peak import measure_fma_peak
-from soapstone.kernels.rowwise.narrowing import convert_matrix
 from soapstone.kernels.threadpool import pool
-from soapstone.spec.precision import Precision
 
 # Name: (sample lengths, groups, heads per group, head size, sliding window, dropout).
 ATTENTION_SHAPES = {
     "135M, 2048": ([2048], 3, 3, 64, None, 0.0),
     "135M, 4 x 512": ([512] * 4, 3, 3, 64, None, 0.0),
     "135M, documents": ([1310, 47, 402, 9, 1825, 215, 288], 3, 3, 64, None, 0.0),
-    "1.1B, 8 x 512": ([512] * 8, 4, 8, 64, None, 0.0),
     "1.1B, 2048": ([2048], 4, 8, 64, None, 0.0),
-    "1.1B, 8192": ([8192], 4, 8, 64, None, 0.0),
-    "30B-A3B, 4 x 512": ([512] * 4, 4, 8, 128, None, 0.0),
-    "30B-A3B, 2048": ([2048], 4, 8, 128, None, 0.0),
-    "30B-A3B, 8192": ([8192], 4, 8, 128, None, 0.0),
+    "7B, 2048": ([2048], 8, 4, 128, None, 0.0),
     "one group, 16384": ([16384], 1, 2, 128, None, 0.0),
     "window 1024, 8192": ([8192], 2, 4, 128, 1024, 0.0),
     "GPT-2, 2 x 1024, dropout": ([1024] * 2, 12, 1, 64, None, 0.1),
@@ -55,11 +48,6 @@ def bind_passes(operator: Operator, lengths: list[int]) -> list[Callable[[], Non
     passes = operator.list_passes(operator.get_whole_shard(batch.row_count))
     tensors = {access.tensor for work in passes for access in work.reads + work.writes}
     arrays = {tensor: allocate_matrix(batch.row_count, tensor.features.size) for tensor in tensors}
-    if isinstance(operator, Attention) and operator.accepts_bfloat16:
-        for tensor in (*operator.inputs, *(source.gradient for source in operator.inputs)):
-            narrow = allocate_matrix(batch.row_count, tensor.features.size // 2).view(np.uint16)
-            convert_matrix(narrow, arrays[tensor])
-            arrays[tensor] = narrow
     weights = [allocate_matrix(*p.region[1::2]) for p in operator.parameters]
     for weight in weights:
         weight *= 0.02
@@ -88,14 +76,11 @@ def measure_seconds(passes: list[Callable[[], None]], repeat_count: int) -> list
     return [statistics.median(seconds[1:]) for seconds in timings]
 
 
-def report_attention(name: str, precisions: list[Precision], repeat_count: int) -> None:
-    """Print each direction's time, and its rate over the float32 peak. Precisions alternate."""
-    lengths, groups, heads, size, window, dropout = ATTENTION_SHAPES[name]
-    query = Tensor("query", build_head_dimension("query", groups, heads, size))
-    keys = build_head_dimension("key", groups, 1, size)
-    peaks: list[float] = []
-    passes: list[Callable[[], None]] = []
-    for precision in precisions:
+def report_attention(repeat_count: int, bfloat16: bool) -> None:
+    """Print the rate of each direction for each shape, and its share of the float32 peak."""
+    for name, (lengths, groups, heads, size, window, dropout) in ATTENTION_SHAPES.items():
+        query = Tensor("query", build_head_dimension("query", groups, heads, size))
+        keys = build_head_dimension("key", groups, 1, size)
         operator = Attention(
             name,
             *(query, Tensor("key", keys), Tensor("value", keys)),
@@ -104,23 +89,16 @@ def report_attention(name: str, precisions: list[Precision], repeat_count: int) 
             dropout=dropout,
             scale=size**-0.5,
             mean_sample_tokens=lengths[0],
-            precision=precision,
+            bfloat16=bfloat16,
         )
-        passes += bind_passes(operator, lengths)
-    seconds = measure_seconds([*passes, partial(record_peak, peaks)], repeat_count)
-    pair_count = sum(np.minimum(np.arange(n) + 1, window or n).sum() for n in lengths)
-    peak = statistics.median(peaks)
-    product_seconds = 2e-9 * pair_count * query.features.size / peak
-    factor = 1e6 * pool.get_thread_count() / sum(lengths)
-    for index, precision in enumerate(precisions):
-        forward, deltas, gradients = seconds[3 * index : 3 * index + 3]
-        backward = deltas + gradients
-        print(
-            f"{name:26} {precision} core-us/token: {factor * (forward + backward):6.1f} = "
-            f"forward {factor * forward:5.1f} ({2 * product_seconds / forward:4.0%}) + "
-            f"backward {factor * backward:6.1f} ({5 * product_seconds / backward:4.0%}), "
-            f"FMA peak {peak:.0f} GFLOP/s"
-        )
+        peaks: list[float] = []
+        passes = [*bind_passes(operator, lengths), partial(record_peak, peaks)]
+        forward, deltas, gradients, _ = measure_seconds(passes, repeat_count)
+        pair_count = sum(np.minimum(np.arange(n) + 1, window or n).sum() for n in lengths)
+        gflop, peak = 2e-9 * pair_count * query.features.size, statistics.median(peaks)
+        rates = 2 * gflop / forward, 5 * gflop / (deltas + gradients)
+        forward_text, backward_text = (f"{rate:5.0f} GFLOP/s ({rate / peak:.0%})" for rate in rates)
+        print(f"{name:26} forward {forward_text}, backward {backward_text}, FMA peak {peak:.0f}")
 
 
 def record_peak(peaks: list[float]) -> None:
@@ -134,9 +112,7 @@ def report_loss(repeat_count: int, tile_tokens: int | None) -> None:
         source = Tensor("source", build_dimension("hidden", hidden_size, 256))
         vocabulary = build_dimension("vocabulary", vocabulary_size, 256)
         weight = Parameter("weight", vocabulary, source.features, 0.0, 0.02)
-        operator = LinearCrossEntropy(
-            "loss", source, weight, token_block=256, precision=Precision.FLOAT32
-        )
+        operator = LinearCrossEntropy("loss", source, weight, token_block=256, bfloat16=False)
         row_count = tile_tokens or operator.tile_tokens or 0
         seconds = measure_seconds(bind_passes(operator, [row_count]), repeat_count)
         row_seconds, logit_count = sum(seconds[1:-2]), row_count * vocabulary_size
@@ -156,14 +132,12 @@ def main() -> None:
     parser.add_argument("--repeats", type=int, default=7)
     parser.add_argument("--only", choices=["attention", "loss"])
     parser.add_argument("--tile-tokens", type=int, help="tokens per tile of the loss")
-    parser.add_argument("--precisions", type=Precision, nargs="+", default=list(Precision))
-    parser.add_argument("--shapes", default="", help="a regular expression for attention's shapes")
+    parser.add_argument("--bfloat16", action="store_true", help="for attention")
     arguments = parser.parse_args()
     pool.start_threads(arguments.threads, cores)
     os.sched_setaffinity(0, cores[:1])
     if arguments.only != "loss":
-        for name in filter(re.compile(arguments.shapes).search, ATTENTION_SHAPES):
-            report_attention(name, arguments.precisions, arguments.repeats)
+        report_attention(arguments.repeats, arguments.bfloat16)
     if arguments.only != "attention":
         report_loss(arguments.repeats, arguments.tile_tokens)
 

@@ -30,16 +30,8 @@ def parse_arguments() -> argparse.Namespace:
     )
     add = parser.add_argument
     add("--model", choices=SETTINGS["models"], default="llama_135m")
-    add(
-        "--precision",
-        choices=["fp32", "bf16", "int8"],
-        default="fp32",
-        help="int8: PyTorch in bf16",
-    )
-    setup_names = SETTINGS["setups"]["fp32"] | SETTINGS["setups"]["bf16"]
-    add("--setups", nargs="+", choices=setup_names, default=["tuned", "durable"])
-    add("--global-batch", type=int, help="default: that in torch_setups.toml")
-    add("--baseline", type=Path, help="another checkout, which runs in PyTorch's precision")
+    add("--precision", choices=SETTINGS["setups"], default="fp32")
+    add("--setups", nargs="+", choices=SETTINGS["setups"]["fp32"], default=["tuned", "durable"])
     add("--rounds", type=int, default=3)
     add("--warm-up-steps", type=int, default=2, help="steps before the measured ones")
     add("--timed-steps", type=int, default=3, help="steps measured in each run")
@@ -48,8 +40,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--soapstone-options", default="", metavar="'--nodes 4 ...'", help="for main_job.py")
     add("--torch-only", action="store_true", help="do not run Soapstone")
     options = parser.parse_args()
-    options.torch_precision = options.precision.replace("int8", "bf16")
-    for name in set(options.setups) - set(SETTINGS["setups"][options.torch_precision]):
+    for name in set(options.setups) - set(SETTINGS["setups"][options.precision]):
         parser.error(f"--setups {name} is not defined for --precision {options.precision}")
     if options.cores > (core_count := len(os.sched_getaffinity(0))):
         parser.error(f"--cores {options.cores} exceeds the {core_count} available cores")
@@ -60,7 +51,7 @@ def build_commands(options: argparse.Namespace, directory: Path) -> dict[str, li
     """Return the command of each contestant by name, in the order of one round."""
     model = SETTINGS["models"][options.model]
     job = ["--config", BENCHMARKS / "models" / f"{options.model}.json", *model["job"].split()]
-    job += ["--global-batch", options.global_batch] if options.global_batch else []
+    job += ["--precision", options.precision]
     cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[: options.cores]))
     commands: dict[str, list[object]] = {}
     step_count = options.warm_up_steps + options.timed_steps
@@ -68,22 +59,14 @@ def build_commands(options: argparse.Namespace, directory: Path) -> dict[str, li
         commands[SOAPSTONE] = [
             *(sys.executable, BENCHMARKS / "main_job.py", *job, "--cores", options.cores),
             *("--steps", step_count + 1, "--warm-up-steps", options.warm_up_steps),
-            *("--reference-directory", directory / "reference", "--precision", options.precision),
+            *("--reference-directory", directory / "reference"),
             *shlex.split(options.soapstone_options),
         ]
-    if options.baseline and not options.torch_only:
-        commands["baseline"] = [
-            *("env", f"PYTHONPATH={options.baseline.resolve() / 'src'}", *commands[SOAPSTONE]),
-            *("--reference-directory", directory / "baseline"),
-            *("--precision", options.torch_precision),
-        ]
     for name in options.setups:
-        setup = SETTINGS["setups"][options.torch_precision][name].format(
-            **model, **SETTINGS["common"]
-        )
+        setup = SETTINGS["setups"][options.precision][name].format(**model, **SETTINGS["common"])
         commands[name] = [
             *("taskset", "-c", cores, sys.executable, BENCHMARKS / "torch_baseline.py", *job),
-            *("--steps", step_count, "--precision", options.torch_precision, *setup.split()),
+            *("--steps", step_count, *setup.split()),
             *shlex.split(options.torch_options),
         ]
     return commands

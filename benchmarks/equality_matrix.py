@@ -1,7 +1,7 @@
 """Trains 600 steps for every node count, strategy and target, and compares with the reference.
 
-Run from the repository root: python -m benchmarks.equality_matrix [--parallel N] [--precision P]
-Model families and thread counts rotate through the cases, so each strategy meets eight families.
+Run from the repository root: python -m benchmarks.equality_matrix [--parallel N]
+Model families and thread counts rotate through the cases, so that each strategy meets all of them.
 """
 
 import argparse
@@ -21,12 +21,12 @@ NODE_COUNTS = (2, 3, 5, 8)
 STRATEGIES = ("data", "fsdp", "pipeline", "tensor", "search")
 
 
-def list_cases(families: list[str]) -> list[Case]:
+def list_cases() -> list[Case]:
     """Return the matrix of 40 cases."""
     axes = itertools.product(enumerate(NODE_COUNTS), enumerate(STRATEGIES), (False, True))
     return [
         Case(
-            families[(2 * row + is_avx2 + 5 * column) % len(families)],
+            FAMILIES[(row + column + 2 * is_avx2) % len(FAMILIES)],
             node_count,
             strategy,
             1 + (row + column + is_avx2) % 3,
@@ -53,18 +53,11 @@ def main() -> None:
     """Run the matrix, and exit with status 1 if any case fails."""
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--parallel", type=int, default=1, help="cases that run at the same time")
-    parser.add_argument("--precision", choices=("fp32", "bf16", "int8"), default="fp32")
-    parser.add_argument("--families", nargs="+", choices=FAMILIES, default=FAMILIES)
-    options = parser.parse_args()
-    parallel_count = options.parallel
+    parallel_count = parser.parse_args().parallel
     with tempfile.TemporaryDirectory() as directory, ThreadPoolExecutor(parallel_count) as executor:
-        paths = executor.map(
-            lambda name: prepare_family(Path(directory, name), name, options.precision),
-            options.families,
-        )
-        job_paths = dict(zip(options.families, paths, strict=True))
-        cases = list_cases(options.families)
-        results = list(executor.map(lambda c: run_case(c, job_paths[c.family]), cases))
+        paths = executor.map(lambda name: prepare_family(Path(directory, name), name), FAMILIES)
+        job_paths = dict(zip(FAMILIES, paths, strict=True))
+        results = list(executor.map(lambda c: run_case(c, job_paths[c.family]), list_cases()))
     print(f"{sum(results)} of {len(results)} cases equal the reference")
     sys.exit(0 if all(results) else 1)
 

@@ -24,7 +24,6 @@ from tests.faults.corruption_campaign import CORRUPTION_KINDS, run_corruption_ca
 from tests.faults.history import read_events
 from tests.faults.launcher import Launcher
 from tests.faults.shared_campaign import run_shared_campaign
-from tests.support.jobs import FAMILY_CONFIGS
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -35,13 +34,10 @@ def parse_arguments() -> argparse.Namespace:
     add("--clusters", type=int, default=12)
     add("--faults-per-cluster", type=int, default=45)
     add("--snapshot-every", type=int, nargs="+", default=[1, 1, 3, 8], help="each seed draws one")
-    add("--precision", choices=("fp32", "bf16", "int8"), help="not for --shared")
-    add("--families", nargs="+", choices=FAMILY_CONFIGS, help="taken in turn; not for --shared")
-    add("--twins", action="store_true", help="replicas mirror each other; not for --shared")
     add("--parallel", type=int, default=6, help="clusters that run at the same time")
     add = parser.add_mutually_exclusive_group().add_argument
-    add("--shared", action="store_true", help="concurrent jobs, in several precisions and formats")
-    add("--corruption", action="store_true", help="flipped bits, in several precisions and formats")
+    add("--shared", action="store_true", help="concurrent jobs, in both precisions and formats")
+    add("--corruption", action="store_true", help="flipped bits, in both precisions and formats")
     return parser.parse_args()
 
 
@@ -63,33 +59,15 @@ def add_summaries(summaries: list[dict]) -> dict:
 def run_seed(options: argparse.Namespace, seed: int) -> dict:
     """Run one cluster's campaign, and return the summary of its records."""
     directory, error = options.directory.absolute() / f"seed{seed}", None
-    family = options.families and options.families[seed % len(options.families)]
     try:
         with Launcher() as launcher:
             if options.shared:
                 run_shared_campaign(launcher, directory, seed, options.faults_per_cluster)
             elif options.corruption:
-                run_corruption_campaign(
-                    launcher,
-                    directory,
-                    seed,
-                    options.faults_per_cluster,
-                    options.precision,
-                    family,
-                    options.twins,
-                )
+                run_corruption_campaign(launcher, directory, seed, options.faults_per_cluster)
             else:
                 interval = random.Random(f"interval {seed}").choice(options.snapshot_every)
-                run_campaign(
-                    launcher,
-                    directory,
-                    seed,
-                    options.faults_per_cluster,
-                    interval,
-                    options.precision or "fp32",
-                    family,
-                    options.twins,
-                )
+                run_campaign(launcher, directory, seed, options.faults_per_cluster, interval)
     except Exception:
         error = traceback.format_exc()
     records = [checker.Record(read_events(path)) for path in directory.rglob("record.jsonl")]

@@ -1,4 +1,4 @@
-"""Time the three matrix products of each linear layer of two models against the peak.
+"""Time the three matrix products of each linear layer of two models against the FMA peak.
 
 Weights and accumulators rotate through a buffer much larger than the caches, as in training.
 Run it on idle cores: `taskset -c 0-7 python benchmarks/matmul.py --threads 1 8`.
@@ -14,20 +14,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from soapstone.kernels.gradient_rounding import ROW_CODE_COUNT, GradientRounding
-from soapstone.kernels.int8.accumulation import (
-    accumulate_paired_product,
-    accumulate_quantized_product,
-)
-from soapstone.kernels.int8.layout import build_sum_tree
-from soapstone.kernels.int8.multiplication import multiply_packed
-from soapstone.kernels.int8.packed_weights import Packing, count_weight_bytes, view_packed_weights
 from soapstone.kernels.matmul.products import accumulate_product, multiply
 from soapstone.kernels.peak import measure_fma_peak
-from soapstone.kernels.simd.bfloat16 import HAS_BFLOAT16_PAIRS
-from soapstone.kernels.simd.int8 import LEFT_OFFSET
 from soapstone.kernels.threadpool import pool
-from soapstone.spec.precision import Precision
 
 COLD_BYTES = 2**30
 BLOCK_LENGTH = 512
@@ -119,54 +108,6 @@ def create_products(
     ]
 
 
-def create_packed_products(
-    layer: Layer, row_count: int, memory: list[np.ndarray], is_int8: bool
-) -> list[Callable[[], object]]:
-    """Like `create_products`. The packed weights are arbitrary bytes, which take the same time."""
-    shape = layer.output_features, layer.input_features
-    input_tree = build_sum_tree(*build_tree(layer.input_features, layer.input_leaf))
-    output_tree = build_sum_tree(*build_tree(layer.output_features, layer.output_leaf))
-    packing = Packing(
-        output_tree, input_tree, forward_sums_rows=False, term_bytes=1 if is_int8 else 2
-    )
-    weight_memory = rotate_matrices(memory[0].view(np.uint8), (1, count_weight_bytes(packing)))
-    weights = itertools.cycle(
-        [view_packed_weights(next(weight_memory)[0], packing) for _ in range(200)]
-    )
-    accumulators = rotate_matrices(memory[1].view(np.int32 if is_int8 else np.int64), shape)
-    dtype = np.uint16 if is_int8 else np.float32
-    outputs, inputs, new_outputs, new_inputs = (
-        create_values(row_count * width).view(dtype)[: row_count * width].reshape(row_count, width)
-        for width in shape * 2
-    )
-    for matrix in (outputs, inputs):
-        matrix[:, ::2] = matrix[:, 1::2]
-    blocks = np.array([*range(0, row_count, BLOCK_LENGTH), row_count])
-    wide_rows = blocks[: -1 if is_int8 else 0]
-    keys = np.arange(row_count)
-    scales = np.ones(ROW_CODE_COUNT, np.float32)
-    rounding = GradientRounding(np.zeros(shape[0], np.uint16), scales, 0, 0, 1, 2.0**50)
-    return [
-        lambda: multiply_packed(
-            new_outputs, inputs, next(weights).summed_columns, input_tree, wide_rows
-        ),
-        lambda: multiply_packed(new_inputs, outputs, next(weights).summed_rows, output_tree),
-        lambda: (
-            accumulate_quantized_product(
-                next(accumulators), outputs, inputs, blocks, keys, rounding
-            )
-            if is_int8
-            else accumulate_paired_product(next(accumulators), outputs, inputs, blocks, 2.0**50)
-        ),
-    ]
-
-
-def measure_peak(precision: Precision) -> float:
-    """Return the instruction peak. That of int8 is 4 times FMA's with VNNI, or else 2 times."""
-    gflops = measure_fma_peak(0.002, bfloat16=precision == Precision.BFLOAT16)
-    return gflops * (4 if LEFT_OFFSET else 2) if precision == Precision.INT8 else gflops
-
-
 def measure_product(
     product: Callable[[], object], flop_count: int, options: argparse.Namespace
 ) -> tuple[float, float]:
@@ -177,7 +118,7 @@ def measure_product(
     shares, peaks = [], []
     deadline = time.perf_counter() + options.seconds
     while len(shares) < 3 or time.perf_counter() < deadline:
-        peaks.append(measure_peak(options.precision))
+        peaks.append(measure_fma_peak(0.002, bfloat16=options.bfloat16))
         call_count, start = 0, time.perf_counter()
         while (seconds := time.perf_counter() - start) < 0.005:
             product()
@@ -193,12 +134,7 @@ def report_model(
     total_flops, total_cost, peaks = 0, np.zeros(3), []
     for layer in MODELS[model]:
         flop_count = 2 * row_count * layer.input_features * layer.output_features
-        is_int8 = options.precision == Precision.INT8
-        is_bfloat16 = options.precision == Precision.BFLOAT16
-        if is_int8 or (is_bfloat16 and HAS_BFLOAT16_PAIRS and not options.unpacked):
-            products = create_packed_products(layer, row_count, memory, is_int8)
-        else:
-            products = create_products(layer, row_count, memory, is_bfloat16)
+        products = create_products(layer, row_count, memory, options.bfloat16)
         results = np.array([measure_product(product, flop_count, options) for product in products])
         total_flops += layer.count * flop_count
         total_cost += layer.count * flop_count / results[:, 0]
@@ -221,8 +157,7 @@ def main() -> None:
     parser.add_argument("--rows", type=int, nargs="+", default=[512, 2048])
     parser.add_argument("--models", nargs="+", choices=MODELS, default=list(MODELS))
     parser.add_argument("--seconds", type=float, default=0.1, help="minimum time per product")
-    parser.add_argument("--precision", type=Precision, default=Precision.FLOAT32)
-    parser.add_argument("--unpacked", action="store_true", help="bfloat16 from plain matrices")
+    parser.add_argument("--bfloat16", action="store_true")
     parser.add_argument("--layers", action="store_true", help="print every layer too")
     options = parser.parse_args()
     memory = [create_values(COLD_BYTES // 4) for _ in range(2)]

@@ -18,7 +18,6 @@ import statistics
 import sys
 import threading
 import time
-from collections import Counter
 from dataclasses import dataclass, field
 from itertools import pairwise
 from pathlib import Path
@@ -150,26 +149,6 @@ def describe_generation(plan, rows, cores):
     }
 
 
-def summarize_breakdowns(timelines):
-    """Return the mean seconds of each activity from step 3 on, for the mean and busiest node."""
-    steps = {item.step: item for traced in timelines for item in traced.breakdowns if item.step > 2}
-    rows = {"mean_node": [item.mean_node for item in steps.values()]}
-    rows["busiest_node"] = [item.busiest_node for item in steps.values()]
-    return {
-        node: {name: round(statistics.mean(row[name] for row in values), 2) for name in values[0]}
-        for node, values in rows.items()
-        if values
-    }
-
-
-def summarize_sent_bytes(timelines):
-    """Return the GB that all nodes sent, by kind, in the first traced step after step 1."""
-    totals = Counter()
-    for step in sorted(timelines.keys() - {1})[:1]:
-        totals = sum(map(Counter, timelines[step].sent_bytes), totals)
-    return {kind: round(byte_count / 1e9, 3) for kind, byte_count in totals.most_common()}
-
-
 def build_report(observer, rows, reference_path):
     """Top-level figures are those of the generation with the most steps."""
     status = observer.status
@@ -193,8 +172,6 @@ def build_report(observer, rows, reference_path):
         "digests": compare_digests(rows, reference_path) if reference_path else None,
         "peak_memory_bytes": status.peak_memory_bytes,
         "status_ms": {key: summarize_values(v, 1000) for key, v in observer.latencies.items()},
-        "breakdown": summarize_breakdowns(observer.timelines.values()),
-        "sent_gb": summarize_sent_bytes(observer.timelines),
         "failed_request_count": observer.failed_request_count,
         "start": start,
         "restarts": restarts,

@@ -16,7 +16,7 @@ from random import Random
 
 import psutil
 
-from tests.support.commands import BackgroundCommand, read_json, read_steps, write_job_file
+from tests.support.commands import BackgroundCommand, read_json, write_job_file
 from tests.support.jobs import FAMILY_CONFIGS
 
 STRATEGIES = ("search", "data", "fsdp", "pipeline", "tensor", "3d", "random", "random")
@@ -33,12 +33,10 @@ def draw_config(random: Random, family: str, length: int) -> dict:
         return {"vocab_size": vocabulary_size, "n_positions": length, **sizes}
     kv_head_count = random.choice([2, head_count])
     optional = {"num_key_value_heads": kv_head_count, "sliding_window": 300, "head_dim": 64}
-    optional |= {"moe_intermediate_size": 192, "num_experts": 12, "num_local_experts": 4}
-    width_divisor = {"olmoe": 8, "mixtral": 4}.get(family, 1)
     return {
         "vocab_size": vocabulary_size,
         "hidden_size": 64 * head_count,
-        "intermediate_size": random.choice([128, 176, 256]) * head_count // width_divisor,
+        "intermediate_size": random.choice([128, 176, 256]) * head_count,
         "num_hidden_layers": layer_count,
         "num_attention_heads": head_count,
         **{key: value for key, value in optional.items() if key in FAMILY_CONFIGS[family]},
@@ -51,7 +49,7 @@ def draw_case(seed: int) -> dict:
     return {
         "family": random.choice(["gpt2", "llama", "mistral", "qwen2"]),
         "length": random.choice([256, 1024, 2048, 4096]),
-        "precision": random.choice(["fp32", "bf16", "int8"]),
+        "precision": random.choice(["fp32", "bf16"]),
         "packing": random.choice(["concatenate", "concatenate", "document"]),
         "validates": random.random() < 0.3,
         "nodes": random.choice([2, 2, 3, 4]),
@@ -68,7 +66,7 @@ def write_case(directory: Path, seed: int, case: dict) -> Path:
     return write_job_file(
         directory,
         case["family"],
-        config=draw_config(Random(seed), case["family"], length) | case["overrides"],
+        config=draw_config(Random(seed), case["family"], length),
         token_count=batch_size * length + 1,
         data=data | ({"validation_paths": ["tokens.bin"]} if case["validates"] else {}),
         training={
@@ -89,9 +87,9 @@ def measure_node_bytes(process_id: int) -> int:
     return sum(p.memory_full_info().pss for p in base) + sum(p.memory_info().rss for p in workers)
 
 
-def run_case(seed: int, directory: Path, family: str | None, overrides: dict) -> dict:
+def run_case(seed: int, directory: Path, family: str | None) -> dict:
     """Train case number `seed`, and return its settings with the memory figures."""
-    case = draw_case(seed) | ({"family": family} if family else {}) | {"overrides": overrides}
+    case = draw_case(seed) | ({"family": family} if family else {})
     output = directory / "output"
     arguments = (
         *("train", write_case(directory, seed, case), "--output", output),
@@ -110,7 +108,6 @@ def run_case(seed: int, directory: Path, family: str | None, overrides: dict) ->
         command.wait_for_exit()
     reported_bytes = read_json(output / "summary.json")["peak_memory_bytes"]
     figures = {"predicted": predicted_bytes, "reported": reported_bytes, "sampled": sampled_bytes}
-    figures["max_expert_loads"] = read_steps(output)[0].get("max_expert_loads")
     excess = predicted_bytes / max(reported_bytes, sampled_bytes) - 1
     return {"seed": seed, **case, **figures, "excess": round(excess, 4)}
 
@@ -121,19 +118,11 @@ def main() -> None:
     parser.add_argument("--cases", type=int, default=24)
     parser.add_argument("--first-seed", type=int, default=100, help="tuning used seeds below 100")
     parser.add_argument("--family", choices=FAMILY_CONFIGS, help="instead of a random one")
-    parser.add_argument(
-        "--same-experts",
-        dest="overrides",
-        action="store_const",
-        const={"initializer_range": 1e-30},
-        default={},
-        help="make all router logits zero, so that every token chooses the first experts",
-    )
     arguments = parser.parse_args()
     records = []
     for seed in range(arguments.first_seed, arguments.first_seed + arguments.cases):
         with tempfile.TemporaryDirectory() as directory:
-            records.append(run_case(seed, Path(directory), arguments.family, arguments.overrides))
+            records.append(run_case(seed, Path(directory), arguments.family))
         print(json.dumps(records[-1]), flush=True)
     excesses = [record["excess"] for record in records]
     large = [record["excess"] for record in records if record["reported"] >= LARGE_NODE_BYTES]

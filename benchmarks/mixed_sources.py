@@ -1,4 +1,4 @@
-"""Compare jobs with sources and loss masks to a job with `data.paths`, on the same generated files.
+"""Compare jobs with sources to a job with `data.paths`, on the same generated files.
 
 python -m benchmarks.mixed_sources [--files 100000] [--rounds 3]
 
@@ -11,7 +11,6 @@ import gc
 import statistics
 import tempfile
 import time
-from collections.abc import Callable
 from itertools import pairwise
 from pathlib import Path
 
@@ -23,9 +22,6 @@ from soapstone.data.schedule import SampleSchedule
 from soapstone.jobs.resolve import resolve_job
 from soapstone.planner.planning import plan_job
 from soapstone.runtime.batches import BatchLoader
-from soapstone.runtime.monitor import Monitor
-from soapstone.runtime.peers import Peers
-from soapstone.runtime.span_exchange import SpanExchange
 from soapstone.spec.job import Job
 from tests.support.commands import write_job_file
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
@@ -55,15 +51,8 @@ def write_corpus(directory: Path, file_count: int) -> None:
         path.write_bytes(tokens[index : index + FILE_TOKENS].tobytes())
 
 
-def write_masks(directory: Path) -> None:
-    """Give each token file a loss mask that excludes about half of it, in runs of 64 tokens."""
-    generator = np.random.default_rng(0)
-    for path in sorted(directory.glob("*/*.bin")):
-        (generator.random(FILE_TOKENS // 64) < 0.5).repeat(64).tofile(f"{path}.loss")
-
-
 def build_job(directory: Path, source_count: int) -> Job:
-    """Resolve a job with 1,000 log-normal weights and three phases, or with 0 a plain one."""
+    """Resolve a job with 10 or 1,000 log-normal weights and three phases, or with 0 a plain one."""
     generator = np.random.default_rng(0)
     data = {"paths": ["*/*.bin"], "sequence_length": SEQUENCE_LENGTH}
     phases = []
@@ -83,32 +72,14 @@ def build_job(directory: Path, source_count: int) -> Job:
     return job
 
 
-def build_step_loader(job: Job) -> Callable[[int], object]:
-    """Return a function that reads a step's samples, as a single worker does."""
-    monitor = Monitor()
-    exchange = SpanExchange(Peers(0, monitor), monitor, 1)
-    loader = BatchLoader(job, True, SEQUENCE_LENGTH * job.global_batch_size, 1e3, exchange)
-    get_step = SampleSchedule(job).get_step
-    return lambda step: loader.load_batch(get_step(step), 1, False).request_micro_batch(0).result()
-
-
 def time_first_batch(encoded_job: bytes, step: int) -> float:
     """Return the CPU seconds in which a new worker decodes the job and loads `step`."""
     gc.collect()
     start_time = time.process_time()
     job = msgspec.msgpack.decode(encoded_job, type=Job)
-    build_step_loader(job)(step)
+    loader = BatchLoader(job, True, SEQUENCE_LENGTH * job.global_batch_size, 1e3)
+    loader.load_batch(SampleSchedule(job).get_step(step), 1, {0})
     return time.process_time() - start_time
-
-
-def time_later_batches(job: Job) -> float:
-    """Return the median CPU seconds of loading a step, which vary less than the token rate."""
-    load_step = build_step_loader(job)
-    times = []
-    for step in range(1, 100):
-        load_step(step)
-        times.append(time.process_time())
-    return statistics.median(stop - start for start, stop in pairwise(times))
 
 
 def measure_rate(job: Job, expected: list) -> float:
@@ -131,20 +102,18 @@ def main() -> None:
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:
         write_corpus(Path(directory), arguments.files)
-        jobs = {f"{n} sources": build_job(Path(directory), n) for n in (0, DIRECTORY_COUNT)}
-        write_masks(Path(directory))
-        jobs[f"{DIRECTORY_COUNT} masked sources"] = build_job(Path(directory), DIRECTORY_COUNT)
+        jobs = {count: build_job(Path(directory), count) for count in (0, 10, DIRECTORY_COUNT)}
         short_jobs = {n: replace(job, last_step=TIMED_STEP_COUNT) for n, job in jobs.items()}
-        expected = {name: run_reference(job) for name, job in short_jobs.items()}
+        expected = {count: run_reference(job) for count, job in short_jobs.items()}
         for _ in range(arguments.rounds):
-            for name, job in jobs.items():
+            for count, job in jobs.items():
                 encoded_job = msgspec.msgpack.encode(job)
                 first_seconds = time_first_batch(encoded_job, 1)
                 last_seconds = time_first_batch(encoded_job, LAST_STEP)
                 print(
-                    f"{name}: step 1 loaded in {first_seconds:.2f} s, step {LAST_STEP:,} "
-                    f"in {last_seconds:.2f} s, others in {1e3 * time_later_batches(job):.1f} ms; "
-                    f"{measure_rate(short_jobs[name], expected[name]):,.0f} tokens/s",
+                    f"{count} sources: step 1 loaded in {first_seconds:.2f} s, step {LAST_STEP:,} "
+                    f"in {last_seconds:.2f} s; "
+                    f"{measure_rate(short_jobs[count], expected[count]):,.0f} tokens/s",
                     flush=True,
                 )
 

@@ -9,7 +9,7 @@
 recorded plans again with the present simulator: from the nodes' profiles at join, from the
 speeds that earlier jobs had measured, and from those after the case's second step. Steps 3 to 5 are
 the measurement, and their distance from step 2 shows the noise. `verify` compares digests with the
-reference. `rank` is `run` for one job of 8,192-token samples, whose plans take turns.
+reference.
 """
 
 import argparse
@@ -18,22 +18,20 @@ import sys
 import tempfile
 import time
 from collections import defaultdict
-from itertools import cycle
 from pathlib import Path
 from statistics import mean, median
 
 import msgspec
 
-from benchmarks.prediction_cases import STEP_COUNT, draw_case, list_long_context_cases, write_tokens
+from benchmarks.prediction_cases import STEP_COUNT, draw_case, write_tokens
 from soapstone.cli.connection import create_client
 from soapstone.client import Client
-from soapstone.planner.planning import predict_step_seconds
+from soapstone.planner.planning import simulate_plan
 from soapstone.protocol.api import MeasuredStep
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.reference import ReferenceTrainer
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.job import Job
-from soapstone.spec.plan import Plan
 
 POLL_SECONDS, TIMEOUT_STEPS = 0.2, 40
 
@@ -57,12 +55,13 @@ class Record(msgspec.Struct):
         return mean(row.step_seconds for row in self.rows[2:-1])
 
 
-def run_case(
-    client: Client, seed: int, case: tuple[str, Job, Plan], options: argparse.Namespace
-) -> Record | None:
-    """Run a named job with a given plan. Return None if it fails or restarts."""
-    strategy, job, plan = case
+def run_case(client: Client, seed: int, options: argparse.Namespace) -> Record | None:
+    """Run case number `seed` as a given plan. Return None if it fails or restarts."""
     profile = client.get_cluster()
+    with tempfile.TemporaryDirectory() as directory:
+        strategy, job, plan = draw_case(
+            seed, Path(directory), options.tokens, profile, options.step_seconds, *options.set
+        )
     job_id = client.submit_job(job, plan=plan)
     deadline = time.monotonic() + TIMEOUT_STEPS * options.step_seconds
     first = None
@@ -75,9 +74,7 @@ def run_case(
     rows, traced = client.get_history(job_id), client.get_timeline(job_id)
     client.delete_job(job_id)
     if len(rows) < job.last_step or rows[0].generation != rows[-1].generation or traced is None:
-        steps = " ".join(f"{row.step_seconds:.2f}" for row in rows)
-        reason = status.reason or f"restarted, and ran {steps}"
-        print(f"case {seed} ({strategy}) is {status.state}: {reason}", file=sys.stderr)
+        print(f"case {seed} ({strategy}) is {status.state}: {status.reason}", file=sys.stderr)
         return None
     calibrated = first.calibrated if first and first.step == 2 else None
     peak_bytes = status.peak_memory_bytes
@@ -88,15 +85,8 @@ def run_cases(options: argparse.Namespace) -> None:
     client = create_client(options.address, options.ca_file)
     if not options.tokens.exists():
         write_tokens(options.tokens)
-    with tempfile.TemporaryDirectory() as directory:
-        inputs = Path(directory), options.tokens, client.get_cluster()
-        seeds = range(options.first_seed, options.first_seed + options.cases)
-        cases = (draw_case(seed, *inputs, options.step_seconds, *options.set) for seed in seeds)
-        if options.command == "rank":
-            cases = cycle(list_long_context_cases(*inputs, options.other_planner))
-        for seed, case in zip(seeds, cases, strict=False):
-            if (record := run_case(client, seed, case, options)) is None:
-                continue
+    for seed in range(options.first_seed, options.first_seed + options.cases):
+        if record := run_case(client, seed, options):
             with options.records.open("ab") as file:
                 file.write(msgspec.json.encode(record) + b"\n")
             predicted = record.traced.plan.predicted.step_seconds
@@ -117,7 +107,9 @@ def compute_errors(record: Record) -> dict[str, float]:
         "after step 2": record.after_two_steps or record.traced.cluster,
     }
     for label, cluster in clusters.items():
-        errors[label] = predict_step_seconds(record.job, cluster, plan) / record.step_seconds - 1
+        for suffix, contention in (("", True), (", no contention", False)):
+            simulated = simulate_plan(record.job, cluster, plan, contention)
+            errors[label + suffix] = simulated.simulation.step_seconds / record.step_seconds - 1
     errors["step 2 repeated"] = record.rows[1].step_seconds / record.step_seconds - 1
     return errors | {"memory": plan.predicted.peak_memory_bytes / record.peak_memory_bytes - 1}
 
@@ -158,12 +150,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(
         description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter
     )
-    commands = {
-        "run": run_cases,
-        "rank": run_cases,
-        "report": report_errors,
-        "verify": verify_digests,
-    }
+    commands = {"run": run_cases, "report": report_errors, "verify": verify_digests}
     parser.add_argument("command", choices=commands)
     parser.add_argument("records", type=Path)
     parser.add_argument("--address")
@@ -173,7 +160,6 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=100, help="rates were fitted below 100")
     parser.add_argument("--step-seconds", type=float, default=4.0, help="the longest to aim for")
     parser.add_argument("--steps", type=int, default=STEP_COUNT, help="how many to verify")
-    parser.add_argument("--other-planner", help="for rank: the command of another version")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     options = parser.parse_args()
     commands[options.command](options)

@@ -1,19 +1,14 @@
 """Draws the jobs and plans whose predicted and measured step times are compared."""
 
 import json
-import shlex
-import subprocess
 from pathlib import Path
 from random import Random
 
-import msgspec
 import numpy as np
 
-from benchmarks.planner_cases import build_hand_strategy
 from soapstone.jobs.resolve import resolve_job
-from soapstone.planner.planning import adapt_plan, build_plan, plan_job
+from soapstone.planner.planning import plan_job
 from soapstone.spec.cluster import Cluster
-from soapstone.spec.cluster_file import format_cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 from soapstone.spec.plan import Plan
@@ -32,7 +27,6 @@ MODELS = [
     (1024, 3, 4, 8192, True, 256),
 ]
 SMALL_MODELS = (0, 1, 3)
-LONG_CONTEXT_MODEL = (512, 6, 8, 8192, False, 8192)
 
 
 def write_tokens(path: Path) -> None:
@@ -41,9 +35,9 @@ def write_tokens(path: Path) -> None:
     tokens.astype("<u2").tofile(path)
 
 
-def build_job(directory: Path, tokens: Path, model: tuple, batch_size: int, *settings: str) -> Job:
-    """Return the job of `model`, whose files go to `directory`."""
-    hidden_size, layer_count, group_count, vocabulary_size, is_tied, length = model
+def build_job(directory: Path, tokens: Path, model: int, batch_size: int, *settings: str) -> Job:
+    """Return the job of `MODELS[model]`, whose files go to `directory`."""
+    hidden_size, layer_count, group_count, vocabulary_size, is_tied, length = MODELS[model]
     config = {
         "model_type": "llama",
         "vocab_size": vocabulary_size,
@@ -52,7 +46,6 @@ def build_job(directory: Path, tokens: Path, model: tuple, batch_size: int, *set
         "num_hidden_layers": layer_count,
         "num_attention_heads": hidden_size // 64,
         "num_key_value_heads": group_count,
-        "max_position_embeddings": length,
         "tie_word_embeddings": is_tied,
     }
     (directory / "config.json").write_text(json.dumps(config))
@@ -84,7 +77,7 @@ def draw_case(
         batch_size = max(2, batch_size // 4)
     case = None
     for draw in range(MAX_DRAW_COUNT):
-        job = build_job(directory, tokens, MODELS[model], batch_size, *settings)
+        job = build_job(directory, tokens, model, batch_size, *settings)
         try:
             case = strategy, job, plan_job(job, cluster, strategy, seed + 1000 * (draw // 2))
         except InputError:
@@ -98,22 +91,3 @@ def draw_case(
     if case is None:
         raise SystemExit(f"no {strategy} plan of seed {seed} fits the cluster")
     return case
-
-
-def list_long_context_cases(
-    directory: Path, tokens: Path, cluster: Cluster, other_planner: str | None
-) -> list[tuple[str, Job, Plan]]:
-    """Return the searched plan, baselines, cuts by heads by hand, and `other_planner`'s plan."""
-    job = build_job(directory, tokens, LONG_CONTEXT_MODEL, max(2, len(cluster.nodes) // 3))
-    plans = {name: plan_job(job, cluster, name) for name in ("search", "3d", "pipeline")}
-    for width, group_count in ((2, 2), (2, 3), (4, 3)):
-        strategy = build_hand_strategy(job, cluster, width, group_count, stage_count=6)
-        plans[f"heads{width}x{group_count}"] = build_plan(job, cluster, strategy)
-    if other_planner:
-        lines = [line for line in format_cluster(cluster).splitlines() if "int8" not in line]
-        (directory / "cluster.toml").write_text("\n".join(lines))
-        command = f"{other_planner} plan job.toml --cluster cluster.toml --output plan.json"
-        subprocess.run(shlex.split(command), cwd=directory, check=True)
-        plan = msgspec.json.decode((directory / "plan.json").read_bytes(), type=Plan)
-        plans["other"] = adapt_plan(job, cluster, plan)
-    return [(name, job, plan) for name, plan in plans.items()]

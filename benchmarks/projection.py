@@ -16,6 +16,7 @@ from pathlib import Path
 
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.jobs.resolve import resolve_job
+from soapstone.planner.cost.durability import get_written_bytes_per_element
 from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
 from soapstone.planner.planning import plan_job, simulate_plan
 from soapstone.planner.workload import get_step_tokens
@@ -49,12 +50,12 @@ def time_planner(job, cluster, previous=None):
 
 def describe_commit(result, node):
     """The busiest node is assumed to have a partner that owns as much."""
-    element_bytes = result.problem.written_bytes_per_element
-    owned_bytes = element_bytes * max(result.assembly.ownership.elements)
+    element_bytes = get_written_bytes_per_element(result.plan.snapshot_interval)
+    owned_bytes = element_bytes * max(result.assembly.owned_elements)
     day_bytes = COPY_COUNT * owned_bytes * DAY_SECONDS / result.plan.predicted.step_seconds
     return {
         "snapshot_interval": result.plan.snapshot_interval,
-        "total_bytes": COPY_COUNT * element_bytes * sum(result.assembly.ownership.elements),
+        "total_bytes": COPY_COUNT * element_bytes * sum(result.assembly.owned_elements),
         "link_seconds": 8e-9 * owned_bytes / node.network_gbit_s,
         "disk_seconds": 1e-6 * COPY_COUNT * owned_bytes / node.disk_write_mb_s,
         "drive_writes_per_day": day_bytes / node.disk_bytes,
@@ -68,7 +69,7 @@ def describe_reshard(before, after, node):
     for size, old_owner, new_owner in zip(before.problem.chunk_sizes, old, new, strict=True):
         lost_bytes += STATE_BYTES_PER_ELEMENT * size * (old_owner not in survivors)
         received[new_owner] += STATE_BYTES_PER_ELEMENT * size * (old_owner != new_owner)
-    owned_bytes = STATE_BYTES_PER_ELEMENT * max(before.assembly.ownership.elements)
+    owned_bytes = STATE_BYTES_PER_ELEMENT * max(before.assembly.owned_elements)
     return {
         "lost_owned_bytes": lost_bytes,
         "moved_bytes": received.total(),

@@ -28,9 +28,7 @@ TARGET_SECONDS = {
     "freeze": ("overhead_seconds", 10),
     "failover": ("overhead_seconds", 10),
     "return": ("next_commit_seconds", 10),
-    "outage": ("running_seconds", 20),
 }
-BOOT_GAP_SECONDS = 2.0
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -55,7 +53,6 @@ class RecoveryTimer:
 
     def __init__(self, options: argparse.Namespace, directory: Path, stack: contextlib.ExitStack):
         self._options, self._directory, self._stack = options, directory, stack
-        self._predicted_bytes = 0
         self._node_arguments = (
             *("--cores-per-node", options.cores_per_node),
             *("--memory-per-node", options.memory_per_node),
@@ -99,22 +96,14 @@ class RecoveryTimer:
     def time_return(self) -> dict:
         """Kill a pair of holders, and count from the start of their commands."""
         nodes = sorted(self._wait_until_steady().nodes)
-        return self._restart_nodes([nodes[0], nodes[(len(nodes) + 1) // 2]], 0.0)
-
-    def time_outage(self) -> dict:
-        """Kill all nodes but one, start them one after another, and count from the last start."""
-        return self._restart_nodes(sorted(self._wait_until_steady().nodes)[1:], BOOT_GAP_SECONDS)
-
-    def _restart_nodes(self, names: list[str], gap_seconds: float) -> dict:
+        names = nodes[0], nodes[(len(nodes) + 1) // 2]
         for name in names:
             os.killpg(self._pids[name], signal.SIGSTOP)
         for name in names:
             kill_member({"pid": self._pids[name]})
         wait_until(lambda: self.client.get_status(self.job_id).state == "paused", 60)
-        status = self.client.get_status(self.job_id)
+        status, started_at = self.client.get_status(self.job_id), time.monotonic()
         for name in names:
-            time.sleep(gap_seconds)
-            started_at = time.monotonic()
             self._start_node(name)
         return self._time_recovery(status, started_at)
 
@@ -129,14 +118,7 @@ class RecoveryTimer:
                 first_step = first_steps.setdefault(status.generation, status.step)
                 return status.step >= first_step + 2 and status
 
-        status = wait_until(get_steady_status)
-        self._record_prediction()
-        return status
-
-    def _record_prediction(self) -> None:
-        """A job's measured peak is that of all its plans."""
-        plan = self.client.get_plan(self.job_id)
-        self._predicted_bytes = max(self._predicted_bytes, plan.predicted.peak_memory_bytes)
+        return wait_until(get_steady_status)
 
     def _time_recovery(self, before, started_at: float) -> dict:
         client = Client(self._cluster["address"], self._cluster["token"], timeout_seconds=0.2)
@@ -153,16 +135,11 @@ class RecoveryTimer:
 
         wait_until(get_recovered_status)
         commit_seconds = time.monotonic() - started_at
-        after = self.client.get_status(self.job_id)
-        self._record_prediction()
         return {
-            "running_seconds": round(timeline["running"], 2),
-            "moved_bytes": after.moved_bytes - before.moved_bytes,
-            "peak_over_predicted_memory": round(after.peak_memory_bytes / self._predicted_bytes, 3),
             "overhead_seconds": round(commit_seconds - before.latest.step_seconds, 2),
             "next_commit_seconds": round(commit_seconds, 2),
             "step_seconds": round(before.latest.step_seconds, 2),
-            "computing_node_count": after.latest.node_count,
+            "computing_node_count": self.client.get_status(self.job_id).latest.node_count,
             "timeline": {text[:60]: round(seconds, 2) for text, seconds in timeline.items()},
         }
 

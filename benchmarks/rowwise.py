@@ -5,7 +5,6 @@ set measures the caches. The copy is the limit that the others can reach.
 """
 
 import argparse
-import re
 import time
 from collections.abc import Callable
 
@@ -15,18 +14,18 @@ from soapstone.graph.dimension import build_dimension
 from soapstone.kernels.constants import get_max_packed_bytes
 from soapstone.kernels.integers import add_integers, add_packed_integers, pack_integers
 from soapstone.kernels.rowwise.activation import apply_activation, compute_activation_gradients
-from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw, convert_fixed_point
+from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
 from soapstone.kernels.rowwise.bias import add_bias, compute_bias_gradients
 from soapstone.kernels.rowwise.combine import combine_tree
 from soapstone.kernels.rowwise.dropout import apply_dropout
 from soapstone.kernels.rowwise.elementwise import add_matrices, copy_matrix, scale_matrix
 from soapstone.kernels.rowwise.embedding import accumulate_rows, gather_rows
 from soapstone.kernels.rowwise.head_norm import compute_head_norm_gradients, normalize_heads
-from soapstone.kernels.rowwise.norm import normalize_rows, sum_row_products
-from soapstone.kernels.rowwise.norm_gradients import compute_norm_gradients
+from soapstone.kernels.rowwise.norm import compute_norm_gradients, normalize_rows, sum_row_products
 from soapstone.kernels.rowwise.normal import fill_normal
 from soapstone.kernels.rowwise.rotary import rotate_heads
 from soapstone.kernels.threadpool import pool
+from soapstone.optimizer.adamw import convert_gradients
 
 TOKEN_BLOCK = 256
 LIMIT = 2.0**50
@@ -44,7 +43,6 @@ class BufferSet:
 
     def __init__(self, row_count: int, column_count: int) -> None:
         self.matrices = allocate_array((5, row_count, column_count), np.float32)
-        self.narrow_matrices = allocate_array(self.matrices.shape, np.uint16)
         self.sums = allocate_array((2, row_count, column_count), np.int64)
         self.packed = allocate_array((get_max_packed_bytes(row_count, column_count),), np.uint8)
         self.vector_sums = np.zeros((2, column_count, 1), np.int64)
@@ -52,7 +50,6 @@ class BufferSet:
     def fill_arrays(self, values: np.ndarray, integers: np.ndarray) -> None:
         """Restore the inputs, which kernels may have overwritten."""
         self.matrices[:] = values
-        self.narrow_matrices[:] = values.view(np.uint16)[..., 1::2]
         self.sums[:] = integers
         self.packed_bytes = self.packed[: pack_integers(self.packed, self.sums[1])]
 
@@ -131,7 +128,7 @@ def list_cases(row_count: int, column_count: int) -> dict[str, tuple[int, Callab
         "initialization": (4, lambda _, a, *m: fill_normal(a, 1, 0, 0.0, 1.0)),
         "convert_gradient": (
             20,
-            lambda s, a, *m: convert_fixed_point(a.ravel(), s.sums[0].ravel(), 1e-10),
+            lambda s, a, *m: convert_gradients([(a.ravel(), s.sums[0].ravel())], 9),
         ),
         "adamw": (28, lambda s, *m: apply_adamw(*s.matrices[:4].reshape(4, -1), COEFFICIENTS)),
         "add_integers (int64 input)": (8, lambda s, *m: add_integers(s.sums[1], s.sums[0])),
@@ -144,12 +141,7 @@ def list_cases(row_count: int, column_count: int) -> dict[str, tuple[int, Callab
 
 
 def measure_rates(
-    row_count: int,
-    column_count: int,
-    buffer_set_count: int,
-    round_count: int,
-    only: str,
-    bfloat16: bool,
+    row_count: int, column_count: int, buffer_set_count: int, round_count: int, only: str
 ) -> dict[str, list[float]]:
     """Return each kernel's GB/s in each round. Kernels alternate, so that drift affects all."""
     shape, generator = (row_count, column_count), np.random.default_rng(0)
@@ -158,18 +150,17 @@ def measure_rates(
     magnitudes = 2.0 ** generator.uniform(20, 24, (row_count, 1))
     integers = (generator.standard_normal(shape) * magnitudes).astype(np.int64)
     buffer_sets = [BufferSet(*shape) for _ in range(buffer_set_count)]
-    cases = {n: case for n, case in list_cases(*shape).items() if n == "copy" or re.search(only, n)}
+    cases = {n: case for n, case in list_cases(*shape).items() if n == "copy" or only in n}
     rates: dict[str, list[float]] = {name: [] for name in cases}
     for _ in range(1 + round_count):
         for name, (element_bytes, run) in cases.items():
             for buffers in buffer_sets:
                 buffers.fill_arrays(values, integers)
-            is_narrow = bfloat16 and name != "copy"
             start = time.perf_counter()
             for buffers in buffer_sets:
-                run(buffers, *(buffers.narrow_matrices if is_narrow else buffers.matrices))
+                run(buffers, *buffers.matrices)
             seconds = (time.perf_counter() - start) / buffer_set_count
-            rates[name].append(element_bytes / (1 + is_narrow) * integers.size / seconds / 1e9)
+            rates[name].append(element_bytes * integers.size / seconds / 1e9)
     return {name: samples[1:] for name, samples in rates.items()}  # The first round compiles.
 
 
@@ -181,19 +172,11 @@ def main() -> None:
     parser.add_argument("--threads", type=int, default=1)
     parser.add_argument("--buffer-sets", type=int, default=12)
     parser.add_argument("--rounds", type=int, default=9)
-    parser.add_argument(
-        "--only", default="", help="measure the kernels whose names match this pattern"
-    )
-    parser.add_argument("--bfloat16", action="store_true", help="for the kernels that accept it")
+    parser.add_argument("--only", default="", help="measure the kernels whose name contains this")
     options = parser.parse_args()
     pool.start_threads(options.threads)
     rates = measure_rates(
-        options.rows,
-        options.columns,
-        options.buffer_sets,
-        options.rounds,
-        options.only,
-        options.bfloat16,
+        options.rows, options.columns, options.buffer_sets, options.rounds, options.only
     )
     for name, samples in rates.items():
         ratio = np.median(np.divide(samples, rates["copy"]))

@@ -17,7 +17,6 @@ import numpy as np
 
 from soapstone.data.dataset import freeze_dataset
 from soapstone.graph.graph import Graph
-from soapstone.graph.operator import Operator
 from soapstone.kernels import peak
 from soapstone.kernels.constants import ARITHMETIC_VERSION
 from soapstone.kernels.jit import loading
@@ -25,11 +24,11 @@ from soapstone.kernels.threadpool import pool
 from soapstone.models.build import build_graph
 from soapstone.models.config import get_default_blocks
 from soapstone.models.weights import load_initial_weights
-from soapstone.program.instructions import Combine, Compute
+from soapstone.program.instructions import Compute
 from soapstone.runtime.engine import Engine
-from soapstone.runtime.interpreter import Interpreter
+from soapstone.runtime.executor import Executor
 from soapstone.spec.job import Job, Model
-from soapstone.spec.plan import Plan, Prediction, Schedule, Split, Stage, Strategy
+from soapstone.spec.plan import Phase, Plan, Prediction, Schedule, Split, Stage, Strategy, Task
 from tests.support.mesh import create_mesh_factories
 
 
@@ -42,18 +41,16 @@ class Profile:
     def __init__(self, graph: Graph) -> None:
         self.seconds: dict[str, float] = defaultdict(float)
         self.flops: dict[str, float] = defaultdict(float)
-        self.operator_seconds: dict[Operator, float] = defaultdict(float)
         self._graph = graph
-        self._operator = graph.operators[0]
-        execute = Interpreter._execute
+        execute = Executor._execute
 
-        def execute_timed(interpreter: Interpreter, *arguments: Any) -> None:
+        def execute_timed(executor: Executor, *arguments: Any) -> None:
             start = time.perf_counter()
-            execute(interpreter, *arguments)
-            interpreter._stream.finish_launches()
-            self._record_instruction(arguments[1], time.perf_counter() - start)
+            execute(executor, *arguments)
+            executor._stream.finish_launches()
+            self._record_instruction(arguments[2], time.perf_counter() - start)
 
-        Interpreter._execute = execute_timed
+        Executor._execute = execute_timed
 
     def _record_instruction(self, instruction: Any, seconds: float) -> None:
         kind = type(instruction).__name__
@@ -61,10 +58,7 @@ class Profile:
             operator, work = self._graph.operators[instruction.operator], instruction.work
             kind = f"{type(operator).__name__} {work.phase.name.lower()} {work.cost.kind}"
             self.flops[kind] += work.cost.flops * (work.cost.kind != "rowwise")
-            self._operator = operator
         self.seconds[kind] += seconds
-        if isinstance(instruction, Compute | Combine):
-            self.operator_seconds[self._operator] += seconds
 
 
 def create_job(options: argparse.Namespace, token_path: Path) -> Job:
@@ -94,11 +88,12 @@ def create_job(options: argparse.Namespace, token_path: Path) -> Job:
 def create_engine(job: Job, options: argparse.Namespace) -> Engine:
     """Return a started engine that runs all of `job` on one node."""
     graph, count = build_graph(job), options.micro_batches
+    tasks = tuple(Task(0, index, phase) for index in range(count) for phase in list(Phase)[:2])
     plan = Plan(
         nodes=("node",),
         node_count=1,
         strategy=Strategy((Stage((Split(),) * len(graph.operators), ((0,),)),), options.tokens),
-        schedule=Schedule(count, ((1,),)),
+        schedule=Schedule(((0,) * count,), tasks),
         owners=((len(graph.chunks), 0),),
         predicted=Prediction(0, 0, 0),
         search_seconds=0,
@@ -139,7 +134,7 @@ def add_model_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--tokens", type=int, default=2048, help="per micro-batch")
     parser.add_argument("--micro-batches", type=int, default=2, help="per step")
     parser.add_argument("--steps", type=int, default=2)
-    parser.add_argument("--precision", choices=("fp32", "bf16", "int8"), default="fp32")
+    parser.add_argument("--precision", choices=("fp32", "bf16"), default="fp32")
 
 
 def start_pool() -> None:

@@ -3,8 +3,9 @@
     python -m benchmarks.stragglers job.toml --address ADDRESS --reference steps.jsonl
 
 Run it on the machine of the node that is to be slowed, under `taskset` if nodes share that machine.
-The token is read from SOAPSTONE_TOKEN. A mode is a strategy, or `routed`: a given data-parallel
-plan with small micro-batches. `--loops 0` compares the modes at the machines' own drift.
+The token is read from SOAPSTONE_TOKEN. A mode is a strategy, or a given data-parallel plan with
+small micro-batches, which gets no new schedule: `static` without and `reassign` with reassignment
+within a step. `--loops 0` compares the modes at the machines' own drift.
 """
 
 import argparse
@@ -48,13 +49,14 @@ def occupy_cores(loop_count: int) -> Iterator[list[psutil.Popen]]:
 
 
 def submit_mode(client: Client, job: Job, mode: str, micro_batch_tokens: int) -> str:
-    if mode != "routed":
+    if mode not in ("static", "reassign"):
         return client.submit_job(job, strategy=mode)
     cluster = client.get_cluster()
     strategy = replace(
         plan_job(job, cluster, "data").strategy, micro_batch_tokens=micro_batch_tokens
     )
-    return client.submit_job(job, plan=build_plan(job, cluster, strategy))
+    plan = replace(build_plan(job, cluster, strategy), may_reassign=mode == "reassign")
+    return client.submit_job(job, plan=plan)
 
 
 def wait_for_step(client: Client, job_id: str, step: int) -> None:
@@ -115,7 +117,7 @@ def main() -> None:
     parser.add_argument("--address", required=True)
     parser.add_argument("--ca-file", type=Path)
     parser.add_argument("--reference", type=Path, help="the reference's steps.jsonl")
-    parser.add_argument("--modes", nargs="+", default=["routed", "data", "search"])
+    parser.add_argument("--modes", nargs="+", default=["static", "reassign", "data", "search"])
     parser.add_argument("--phase-steps", type=int, nargs=3, default=[6, 8, 2])
     parser.add_argument("--loops", type=int, default=2, help="for each CPU; see cores_of_the_loops")
     parser.add_argument("--micro-batch-tokens", type=int, default=512)

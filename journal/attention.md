@@ -132,44 +132,3 @@ Samples of 512 tokens reach only 55 to 61% of the peak. In bfloat16 on cold oper
 the time there, copies and transposes 20%, the softmax 12% and the conversions 4%. Diagonal tiles are computed
 whole, which is 12% extra work. A narrower register tile for the diagonal would change no bit; by its cycle
 counts it would save about 5% of attention and 0.4% of a step, so it was not built.
-
-## Several heads in one item
-
-[Integer attention](integer-attention.md) brought back per-group items where they cannot starve a thread. An item takes
-the largest subtree of a group's heads that leaves 4 items and one chain of blocks for each thread. It packs keys once, and
-sums the heads in scratch memory. Core-µs a token, forward + backward, as medians of 7 to 9 alternating runs on 4 threads:
-
-| Samples; 4 x 8 heads of size | Precision | One head per item | Subtrees |
-|---|---|---|---|
-| 8 x 512; 64 | bfloat16 | 21.8 + 53.8 | 21.3 + 43.9 |
-| 2,048; 64 | bfloat16 | 59.0 + 138.3 | 57.2 + 128.7 |
-| 4 x 512; 128 | bfloat16 | 34.4 + 82.4 | 32.9 + 70.4 |
-| 2,048; 128 | bfloat16 | 96.1 + 243.6 | 91.2 + 200.2 |
-| 8 x 512; 64 | float32, two series | 30.0 + 70.5; 26.9 + 63.8 | 30.6 + 67.4; 25.6 + 57.9 |
-| 4 x 512; 128 | float32, two series | 49.0 + 119.5; 52.2 + 127.2 | 56.5 + 117.8; 51.2 + 119.5 |
-| 2,048; 128 | float32 | 134.5 + 363.9 | 145.4 + 362.7 |
-
-float32's change is within the noise, and so is that of 3 x 3 heads.
-
-## Packed documents
-
-The kernels already took sample boundaries, so `document_attention` passes document boundaries instead. A mask inside
-tiles that count from the sample's start would have made a document's bits depend on its offset. Positions restart: RoPE
-would allow either choice, but learned positions do not. Token blocks and dropout keep following samples. The target after a
-document's last token is kept, so that a step's target count needs no read of tokens. A document that starts with a zero
-padding row has the exploding gradient of such a sample, so that rule now follows documents.
-
-## The row-wise kernels around it
-
-Norms, rotary embedding and activations read and write bfloat16 directly, which spares an int8 job its conversion passes.
-Rates as a multiple of a copy's 26 to 31 GB/s, from one run of 3 rounds each on 2,048 x 2,048 matrices and 4 threads:
-
-| Kernel, forward / backward | float32, before | float32 | bfloat16, with half the bytes |
-|---|---|---|---|
-| RMSNorm | 0.97 / 0.57 | 0.96 / 0.71 | 0.66 / 0.69 |
-| Head norm | 1.03 / 0.93 | 1.03 / 0.83 | 0.82 / 0.69 |
-| Rotary | 0.79 | 0.87 | 0.71 |
-| Gated SiLU | 0.85 / 1.19 | 0.94 / 0.92 | 0.96 / 1.07 |
-
-RMSNorm's backward pass gains by summing the weight's gradient in the same pass, where whole token blocks keep 65% of the
-threads busy. That threshold is an estimate. The loss now computes each exponential once; that gain was not measured.

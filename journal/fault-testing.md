@@ -391,23 +391,3 @@ reference's step, after a pause of 1 s whose reason misleadingly begins with the
 
 The third mutant adds received gradients without the accumulator's lock. It passed all 240 strategies, pinned or not.
 `test_engine.py` now checks that the lock is held, for owners and relays. The test of tile locks fails without them.
-
-## Twins, int8 and experts
-
-No campaign had twins, because the planner chooses none on loopback, and none flipped bits at the four newest failpoints.
-`--twins` does both. These seeds ran one at a time on four cores of a loaded machine, on commits from d88006a to 55a1294.
-
-| Seeds | Options |
-|---|---|
-| 7702, 7703 | `--corruption --precision int8 --families qwen3_moe` |
-| 7806, 7998 | The same with `--twins` |
-| 7817, 7818 | `--corruption --twins` |
-| 7810 | `--twins --snapshot-every 3` |
-| 7812 | `--twins --snapshot-every 8 --precision int8 --families mixtral` |
-| 7823 | `--snapshot-every 3 --precision bf16 --families olmoe` |
-| 7901 | `--shared` |
-| 7961, 7962 | `--shared`, in a copy of the source whose planner allows twins on every node |
-| 7950 | `--corruption --twins --precision int8 --families llama`, in that copy with `MIN_TABLE_ELEMENTS = 0`, for rows on demand |
-
-13 seeds injected 422 faults and broke no promise: 69 jobs, 4,432 steps, 226 recoveries and 817 exports. The longest stall was 30 s.
-Neither did 3,530 new simulated schedules from seed 900,000, two thirds of them with twins.

@@ -1,7 +1,5 @@
 # Folded schedules
 
-The search and the step-time model were later replaced: see [layer-search.md](layer-search.md).
-
 All step times are simulated. **VM** is as in [relays.md](relays.md), with a 15% spread of the machines' speeds
 where it says so.
 

@@ -89,19 +89,3 @@ to a 2 MiB huge page. One allocation for each field removed that waste, instead 
 |---|---|---|---|
 | 512 | 4.62 GiB | 4.03 GiB | 4.26 GiB |
 | 2,048 | 6.15 GiB | 5.57 GiB | 5.80 GiB |
-
-## Peaks above the prediction after restarts
-
-Two reports had peaks 7% over the prediction after a restart of all nodes, and 3% over with rare long documents on
-oversubscribed cores.
-
-- **A plan for the first nodes to return.** With the old code, restarting four of five local nodes gave 1.25 times the final
-  prediction. The job had run one step on three nodes. With the [wait for the others](recovery.md#after-a-power-loss) it gave 0.98.
-- **Idle memory belongs to a process, not to a node.** A node that is started alone shares no pages, and on separate machines it
-  varied from 245 to 261 MiB. The stored plan kept the old figure. It now gets a new prediction beyond 8 MiB.
-- **The rotary tables were not counted:** 4 bytes for each position and feature of a head, 8 MB at 16,384 x 128 and 67 MB at
-  131,072. I found that by reading.
-
-I could not reproduce the second report: `benchmarks/long_document.py` with 16 threads on four cores gave 0.95. The likely causes are
-new schedules, which let task memory grow up to the predicted peak and no longer exist, and a change of plan: a job's peak is that of all
-its plans, while `plan.json` is the last one. After a kill and a return on four nodes that alone gives 1.25, with 0.99 for the repaired plan.

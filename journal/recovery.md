@@ -162,39 +162,3 @@ overlaps the second step. It would improve the overhead and lower the goodput.
 | Surviving workers keep their state | About 0.3 s locally, since the lost chunks must still come from one store. Loading took 0.03 to 0.2 s on the machine that was traced among the 128 nodes | Old state and new arena would be in memory together, and state would survive a fault |
 | Copying nothing that the next commit replaces | The copies are 33 to 39 MB on 128 nodes | Two copies were back 2.3 to 3.0 s after a loss (once 6.7 s), against 8 to 13 s until the next commit |
 | No restart for one returning node | | A searched plan already changes only for a gain of 5% or more. The returned node waited as a spare, and the next repair used it |
-
-## After a power loss
-
-When 111 machines lost power, 19 GB of intact state were copied and the next commit came 170 s late. There were four causes:
-
-- A job started as soon as every chunk had one copy, on the nodes that were back, and repairs began 5 s after the loss. Both now
-  wait while the nodes of an outage keep returning. A fixed wait would be too short for real boots or too long for one dead
-  machine, so it follows the spread of the joins. A new controller knows an outage from nodes that join from new processes.
-- Machines do not fail in the same instant, so the plan had often been repaired for the last few. A repair that has stored
-  no step is now dropped when its lost nodes are back.
-- Cache files were renamed without an fsync, so a module's marker could outlive its code.
-- Every node measured its links again, for 5 s. After an outage it keeps its figures until a job's first plan.
-
-On 5 local nodes, with four killed and started 2 s apart (`benchmarks/recovery.py --faults outage`), the old code moved 2.5 GB
-and resumed on three nodes. My first version still moved 0.7 GB there and 3.0 GB on separate machines: a node with more
-idle memory made the plan invalid ([memory.md](memory.md)), and the repair chose other owners. Such a plan now only gets a new prediction.
-
-On twelve two-core machines the final code moved nothing, and computed 20.0 s after the last machine's start (one run): 7.6 s until its
-join, 1.7 s for the plan, and 10.7 s for starting workers with up to 5.2 GB. Three cache files of the old code were empty after a power
-loss, and three of the new code were whole.
-
-Against the release, on four one-core local nodes with a load of 8 to 20 (`--global-batch 4`, three alternating runs), recovery is slower:
-
-| | Step | Kill, overhead | Return, next commit | Of that, until loading starts |
-|---|---|---|---|---|
-| Release | 3.0 to 4.8 s | 7.9, 7.1, 4.7 s | 11.9, 12.5, 14.8 s | 2.0 to 2.2 s |
-| Now | 4.9 to 6.2 s | 8.2, 5.7, 10.9 s | 18.7, 17.3, 18.1 s | 3.4 to 3.8 s |
-
-The new prediction is 0.2 to 0.6 s of that. The rest is in the node's start, the loading and the first step, which I did not profile.
-
-## A repair that arrived too late
-
-`test_node_returns_with_another_disk` failed once: the resumed job never used its fourth node again. That node had returned during
-the 40 ms of a repair, so the workers started with the old plan, and the repair's result then replaced the recorded one. A search
-for the "new" node gave four nodes, no more than were running, so it was declined and not repeated. The pause exposed the
-three-node plan. Selecting the current plan now cancels the pending request.

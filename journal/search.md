@@ -1,7 +1,5 @@
 # The search
 
-The search and the step-time model were later replaced: see [layer-search.md](layer-search.md).
-
 Step times here are simulated. Planning times were measured on a heavily loaded machine.
 
 ## Problem

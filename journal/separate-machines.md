@@ -199,8 +199,3 @@ first step of the 1.1B model.
   of 9 to 24%. A cost of 5% could hide in that.
 - These steps are slower than the 38.5 s of the earlier run, which was a single step on other machines with
   another plan. I cannot tell whether the code or the machines caused it.
-
-## Two more baselines on the 29 machines
-
-At a commit before the first release, one timed step of `3d` took 124 s, which was 1.4 times the searched step. The first step of
-`fsdp` took 414 s, which was 3.7 times the searched first step.

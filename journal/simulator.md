@@ -1,7 +1,5 @@
 # The simulator
 
-The search and the step-time model were later replaced: see [layer-search.md](layer-search.md).
-
 ## Problem
 
 A simulator with ideal links misses what happens at hundreds of nodes, but a 30B step has 150,000

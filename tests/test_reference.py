@@ -18,31 +18,22 @@ from tests.support.jobs import TINY_CONFIGS, build_tiny_job, compute_reference_d
 STORED_DIGESTS = {
     ("gpt2", "fp32"): "597cc3323f14cef7ac2e1a1fad6ba0da",
     ("gpt2", "bf16"): "70fb8fcbcc7f543effe8db4604b98b3c",
-    ("gpt2", "int8"): "b7f8ff9dbb9aa0c933447600d35145d5",
     ("llama", "fp32"): "974e1dbb88c6ffc04e672482cf3bb8f3",
     ("llama", "bf16"): "7d914fea3050934ba5ccbfe2b90e3533",
-    ("llama", "int8"): "8d3312918213cb6151fd59a9e425aa9b",
     ("mistral", "fp32"): "7ab67346f441a2c5b7db2bd944dd6ef0",
     ("mistral", "bf16"): "e6b4cdaabb8ee59538c96f0bab8b8cca",
-    ("mistral", "int8"): "c7d96e25f48af77bf7d0c565d6621cb2",
     ("qwen2", "fp32"): "aa4d34ff6a95004495bac06d4987e40a",
     ("qwen2", "bf16"): "793b3188f56f302a8aa9f4f448253e80",
-    ("qwen2", "int8"): "56a7ed3bd9ac618fbf6f1998d31c9454",
     ("qwen3", "fp32"): "69f8910d83b7a37e511068e43a7e9bb8",
     ("qwen3", "bf16"): "38b25befae0fb442c1fd44101302bad0",
-    ("qwen3", "int8"): "cee35d2899d08e89267638b864217ff1",
     ("smollm3", "fp32"): "27c74393f560937612c3340cc53defb6",
     ("smollm3", "bf16"): "2f5a9c6d58434854816eb00496f879f2",
-    ("smollm3", "int8"): "b3e5c3b004920d11fed280a40050bbb8",
     ("olmo2", "fp32"): "739a672a4b624925531bb7bd511205dc",
     ("olmo2", "bf16"): "afb07c3353de84fbd966066fd567dda3",
-    ("olmo2", "int8"): "919beceb774b9e613abe7aab48dac5e6",
     ("gpt_neox", "fp32"): "aa82a9bae52f9439016d6e09f34cd878",
     ("gpt_neox", "bf16"): "f4f4afc5c40a279521ab5db297398b43",
-    ("gpt_neox", "int8"): "d865adae71ff4960a5cb655ab6acbbdf",
     ("gemma3_text", "fp32"): "a1fdf85ca917995c45a4bfe9d921177a",
     ("gemma3_text", "bf16"): "44298156b9dd82ea6a4a15ddd261b9cf",
-    ("gemma3_text", "int8"): "b70073c28a0b260bde2e8645bb084062",
 }
 """The digests after 4 steps. Once released, they change only with ARITHMETIC_VERSION."""
 
@@ -53,7 +44,7 @@ def stop_threads():
     pool.start_threads(1)
 
 
-@pytest.mark.parametrize("precision", ["fp32", "bf16", "int8"])
+@pytest.mark.parametrize("precision", ["fp32", "bf16"])
 @pytest.mark.parametrize("family", TINY_CONFIGS)
 def test_digests_ignore_threads_and_micro_batches(tmp_path, monkeypatch, family, precision):
     # More than 512 tokens a step, so that the loss runs in several tiles.

@@ -31,8 +31,6 @@ class Trainer:
         shape = (group_count, options.replica_count // group_count, options.stages)
         self.mesh = init_device_mesh("cpu", shape, mesh_dim_names=("group", "replica", "stage"))
         self.stage = Stage(config, self.stage_index, options)
-        if options.compile and options.stages > 1 and not options.sharded:
-            self.compile_stage(config.hidden_size)
         self.model = self.replicate_stage()
         self.optimizer = self.create_optimizer()
         self.tied_group = None
@@ -41,14 +39,6 @@ class Trainer:
             if config.tie_word_embeddings:
                 pairs = self.mesh.mesh.flatten(0, 1)[:, [0, -1]].tolist()
                 self.tied_group, _ = dist.new_subgroups_by_enumeration(pairs)
-
-    def compile_stage(self, hidden_size: int) -> None:
-        """Run one micro-batch, so that the stages compile at once and not one after the other."""
-        options = self.options
-        tokens = torch.zeros(options.micro_batch, options.sequence_length, dtype=torch.int64)
-        hidden = torch.randn(*tokens.shape, hidden_size, requires_grad=True)
-        self.stage(hidden if self.stage_index else tokens, tokens).sum().backward()
-        self.stage.zero_grad()
 
     def replicate_stage(self) -> Any:
         """Wrap the stage for data parallelism."""

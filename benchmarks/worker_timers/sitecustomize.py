@@ -42,7 +42,7 @@ class Timers:
         setattr(owner, method_name, call_timed)
 
 
-def name_instruction(_interpreter, _binding, instruction, *_):
+def name_instruction(_executor, _program, _binding, instruction, *_):
     work = getattr(instruction, "work", None)
     return work.cost.kind if work else type(instruction).__name__
 
@@ -73,14 +73,13 @@ def install_timers(worker_module):
     from check_timers import CheckTimers
 
     from soapstone.runtime.executor import Executor
-    from soapstone.runtime.interpreter import Interpreter
     from soapstone.runtime.monitor import Monitor
 
     timers, engine = Timers(), worker_module.Engine
     check_timers = CheckTimers()
     time_kernels(timers)
-    timers.wrap_method(Interpreter, "_execute", name_instruction)
-    timers.wrap_method(Executor, "_continue_run", lambda *_: "interpreter")
+    timers.wrap_method(Executor, "_execute", name_instruction)
+    timers.wrap_method(Executor, "_run_action", lambda *_: "interpreter")
     timers.wrap_method(Monitor, "wait_until", lambda *_: f"wait in {''.join(timers.names[-1:])}")
     timers.wrap_method(worker_module.AgentLink, "wait_for_commit", lambda *_: "wait for commit")
     timers.wrap_method(engine, "compute_gradients", lambda *_: "gradient conversion")

@@ -12,13 +12,12 @@ from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple, TypeVar
-from urllib.parse import SplitResult, quote, urlencode, urlsplit
+from urllib.parse import SplitResult, quote, urlsplit
 
 import msgspec
 
 from soapstone.protocol import api
 from soapstone.protocol.checkpoint import Address, HistoryRow
-from soapstone.protocol.events import MAX_LISTED_EVENTS, Event
 from soapstone.protocol.identity import hash_token
 from soapstone.protocol.record import Origin
 from soapstone.protocol.registry import Account, Limits, Reservation
@@ -143,7 +142,6 @@ class Client:
         idempotency_key: str | None = None,
         strategy: StrategyName = "search",
         search_seed: int = 0,
-        search_seconds: float | None = None,
         plan: Plan | None = None,
         origin: Origin | None = None,
     ) -> str:
@@ -156,9 +154,7 @@ class Client:
                 f"model.tokenizer = {job.model.tokenizer!r} has changed or cannot be read since "
                 "the job was resolved; resolve it again"
             )
-        specification = api.Specification(
-            job, api.Planning(strategy, search_seed, plan, search_seconds)
-        )
+        specification = api.Specification(job, api.Planning(strategy, search_seed, plan))
         submission = api.Submission(specification, idempotency_key or uuid.uuid4().hex, origin)
         return self._call("POST", "/jobs", api.JobStatus, submission).job_id
 
@@ -253,11 +249,6 @@ class Client:
         """Remove the pin `name`, if it exists."""
         self._call("DELETE", _get_job_path(job_id, "pins", name), api.JobStatus)
 
-    def share_job(self, job_id: str, users: Sequence[str], is_shared: bool = True) -> api.JobStatus:
-        """Allow `users` to export the job and to resume from it, or unless `is_shared`, no more."""
-        change = api.ShareChange(tuple(users), is_shared)
-        return self._call("POST", _get_job_path(job_id, "shares"), api.JobStatus, change)
-
     def pause_job(self, job_id: str) -> api.JobStatus:
         """Stop the job at its last committed step until `resume_job`."""
         return self._call("POST", _get_job_path(job_id, "pause"), api.JobStatus)
@@ -301,18 +292,6 @@ class Client:
     def list_nodes(self) -> list[api.NodeStatus]:
         """Return every node that has ever joined, by name."""
         return self._call("GET", "/nodes", list[api.NodeStatus])
-
-    def list_events(
-        self,
-        job_id: str | None = None,
-        node: str | None = None,
-        after: int | None = None,
-        limit: int = MAX_LISTED_EVENTS,
-    ) -> list[Event]:
-        """Return the first `limit` events whose `sequence` exceeds `after`, or else the last."""
-        values = {"job_id": job_id, "node": node, "after": after, "limit": limit}
-        query = urlencode({name: value for name, value in values.items() if value is not None})
-        return self._call("GET", f"/events?{query}", list[Event])
 
     def get_cluster(self) -> Cluster:
         """Return the nodes that can run jobs now, as the planner sees them."""

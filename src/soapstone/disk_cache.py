@@ -1,7 +1,6 @@
 """Checksummed files in the user's cache directory, safe against concurrent writers and crashes."""
 
 import hashlib
-import os
 import uuid
 from contextlib import suppress
 from pathlib import Path
@@ -27,18 +26,12 @@ def read_cache_file(path: Path) -> bytes | None:
 
 
 def write_cache_file(path: Path, payload: bytes) -> None:
-    """Store `payload` at `path` by an atomic rename, unless the cache is unwritable.
-
-    The content is fsynced first. Otherwise a power loss can leave an empty file with this name.
-    """
+    """Store `payload` at `path` by an atomic rename, unless the cache is unwritable."""
     temporary_path = path.with_name(f"{uuid.uuid4().hex}.tmp")
     with suppress(OSError):
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
         try:
-            with temporary_path.open("wb") as file:
-                file.write(hashlib.sha256(payload).digest() + payload)
-                file.flush()
-                os.fsync(file.fileno())
+            temporary_path.write_bytes(hashlib.sha256(payload).digest() + payload)
             temporary_path.replace(path)
         finally:
             temporary_path.unlink(missing_ok=True)

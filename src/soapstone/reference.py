@@ -11,47 +11,26 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
-from soapstone.data.documents import SampleSpan
-from soapstone.data.job_reader import JobReader, count_targets
+from soapstone.data.job_reader import JobReader
 from soapstone.data.schedule import SampleId, SampleSchedule
-from soapstone.graph.batch import (
-    GradientGrid,
-    MicroBatch,
-    PassContext,
-    PassResults,
-    get_block_limit,
-)
+from soapstone.graph.batch import MicroBatch, PassContext, PassResults, get_block_limit
 from soapstone.graph.dimension import TreePath, count_merges
-from soapstone.graph.encoding import Encoding
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.graph.operator import Access, Matrix, Operator, Pass
 from soapstone.graph.tensor import Parameter, Tensor
-from soapstone.kernels.checksums import track_accumulators
 from soapstone.kernels.constants import LANE_COUNT, SCRATCH_BYTES_PER_THREAD
-from soapstone.kernels.int8.packed_weights import (
-    PackedWeights,
-    Packing,
-    count_weight_bytes,
-    view_packed_weights,
-)
-from soapstone.kernels.int8.packing import WeightRows, pack_weights
-from soapstone.kernels.rowwise.adamw import compute_row_codes
 from soapstone.kernels.rowwise.combine import combine_tree
-from soapstone.kernels.rowwise.narrowing import round_matrix
 from soapstone.kernels.threadpool import pool
 from soapstone.models.build import build_graph
 from soapstone.models.non_finite import PassInspector, build_update_error
 from soapstone.models.weights import load_initial_state
 from soapstone.optimizer import adamw
-from soapstone.optimizer.grid import build_grid, create_row_codes, get_chunk_codes
-from soapstone.optimizer.layer_norms import encode_square_sums
-from soapstone.optimizer.mean_gradient import ChunkSums, convert_gradients
 from soapstone.optimizer.scale import StepScale
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.optimizer.step import StepTotals, build_totals, run_step
 from soapstone.spec.errors import DataChangedError, InputError
 from soapstone.spec.job import Job
-from soapstone.spec.metrics import StepMetrics, TargetCounts
+from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Phase
 from soapstone.spec.step_sizes import apply_planned_size
 from soapstone.spec.units import format_bytes
@@ -82,34 +61,18 @@ def _round_to_pages(byte_count: int) -> int:
     return byte_count if is_small else -(-byte_count // _HUGE_PAGE_BYTES) * _HUGE_PAGE_BYTES
 
 
-def _allocate_parameter_arrays(
-    parameters: Sequence[Parameter], dtype: DTypeLike
-) -> ParameterArrays:
+def _allocate_parameter_arrays(graph: Graph, dtype: DTypeLike) -> ParameterArrays:
     """All arrays share one allocation, because each allocation rounds up to a huge page."""
-    sizes = [-(-p.region.element_count // LANE_COUNT) * LANE_COUNT for p in parameters]
-    parts = np.split(_allocate_zeros((1, sum(sizes)), dtype)[0], np.cumsum(sizes).tolist())[:-1]
+    sizes = [-(-p.region.element_count // LANE_COUNT) * LANE_COUNT for p in graph.parameters]
+    parts = np.split(_allocate_zeros((1, sum(sizes)), dtype)[0], np.cumsum(sizes)[:-1])
     return {
         parameter: part[: parameter.region.element_count].reshape(parameter.rows.size, -1)
-        for parameter, part in zip(parameters, parts, strict=True)
+        for parameter, part in zip(graph.parameters, parts, strict=True)
     }
-
-
-def _allocate_accumulators(graph: Graph, dtype: DTypeLike) -> ParameterArrays:
-    parameters = [p for p in graph.parameters if p.gradient_format.dtype == dtype]
-    return _allocate_parameter_arrays(parameters, dtype)
 
 
 def _get_chunk_view(arrays: ParameterArrays, chunk: Chunk) -> NDArray[Any]:
     return arrays[chunk.parameter][chunk.region.row_start : chunk.region.row_stop].reshape(-1)
-
-
-def _find_packings(graph: Graph) -> dict[Parameter, Packing]:
-    return {
-        shard.parameter: packing
-        for operator in graph.operators
-        for work in operator.list_passes(operator.get_whole_shard(1))
-        for shard, packing in zip(work.weights, work.packings, strict=False)
-    }
 
 
 class _Call(NamedTuple):
@@ -133,16 +96,6 @@ class _GraphWalker:
         self._free_buffers: dict[tuple[int, ...], list[Matrix]] = defaultdict(list)
         # A gradient at a fan-out has one buffer per term until it is read; others have one, at ().
         self._terms: dict[Tensor, dict[TreePath, Matrix]] = defaultdict(dict)
-        self._rounded_tensors: set[Tensor] = set()
-        self._packed_weights: dict[Parameter, PackedWeights] = {}
-
-    def pack_weights(self) -> None:
-        """Update the packed form of the weights of int8 products."""
-        for parameter, packing in _find_packings(self._graph).items():
-            if parameter not in self._packed_weights:
-                (memory,) = _allocate_zeros((1, count_weight_bytes(packing)), np.uint8)
-                self._packed_weights[parameter] = view_packed_weights(memory, packing)
-            pack_weights(self._packed_weights[parameter], WeightRows(self._weights[parameter]))
 
     def run_micro_batch(self, context: PassContext, inspector: PassInspector | None = None) -> None:
         """Add the loss to `context` and, when training, the gradients to the accumulators."""
@@ -176,15 +129,13 @@ class _GraphWalker:
         work, batch = call.work, context.batch
         for read in work.reads:
             self._sum_terms(read.tensor, batch.row_count)
-            self._round_tensor(read.tensor, batch.row_count)
-        weights = self._packed_weights if work.packings else self._weights
         paths = self._graph.list_term_paths(call.operator, work)
         reads = [self._get_view(call, batch, read, ()) for read in work.reads]
         writes = [self._get_view(call, batch, *t) for t in zip(work.writes, paths, strict=True)]
         work.run(
             context,
             *reads,
-            *(weights[shard.parameter] for shard in work.weights),
+            *(self._weights[shard.parameter] for shard in work.weights),
             *writes,
             *(self._accumulators[shard.parameter] for shard in work.accumulators),
         )
@@ -210,19 +161,12 @@ class _GraphWalker:
             self._release_buffers(tensor)
             self._terms[tensor][()] = total
 
-    def _round_tensor(self, tensor: Tensor, row_count: int) -> None:
-        is_narrow = self._graph.get_stored_encoding(tensor) == Encoding.BFLOAT16
-        if is_narrow and tensor not in self._rounded_tensors:
-            self._rounded_tensors.add(tensor)
-            round_matrix(self._terms[tensor][()][:row_count])
-
     def _acquire_buffer(self, tensor: Tensor) -> Matrix:
         shape = (self._max_rows, tensor.features.size)
         buffers = self._free_buffers[shape]
         return buffers.pop() if buffers else _allocate_zeros(shape, np.float32)
 
     def _release_buffers(self, tensor: Tensor) -> None:
-        self._rounded_tensors.discard(tensor)
         for buffer in self._terms.pop(tensor, {}).values():
             self._free_buffers[buffer.shape].append(buffer)
 
@@ -258,7 +202,6 @@ def estimate_memory_bytes(job: Job, graph: Graph, max_rows: int, thread_count: i
     return (
         parameter_count * _PARAMETER_BYTES
         + sum(map(_round_to_pages, meter.used_bytes.values()))
-        + sum(_round_to_pages(count_weight_bytes(p)) for p in _find_packings(graph).values())
         + _PROCESS_BYTES
         + thread_count * SCRATCH_BYTES_PER_THREAD
     )
@@ -303,20 +246,14 @@ class ReferenceTrainer:
         self.graph = graph = build_graph(job)
         self._max_rows = choose_max_rows(job, graph, thread_count, memory_bytes)
         pool.start_threads(thread_count)
-        fields = [
-            _allocate_parameter_arrays(graph.parameters, np.float32) for _ in ChunkState._fields
-        ]
+        fields = [_allocate_parameter_arrays(graph, np.float32) for _ in ChunkState._fields]
         self.states = [
             ChunkState(*(_get_chunk_view(arrays, chunk) for arrays in fields))
             for chunk in graph.chunks
         ]
         self._fill_states(states)
-        gradients = _allocate_parameter_arrays(graph.parameters, np.float32)
-        accumulators = _allocate_accumulators(graph, np.int32)
-        self._added_int32_sum = np.zeros(1, np.int64)
-        self._tracked = [(matrix, self._added_int32_sum) for matrix in accumulators.values()]
-        accumulators |= _allocate_accumulators(graph, np.int64)
-        self._row_codes = create_row_codes(graph, np.zeros(graph.row_code_count, np.uint16))
+        gradients = _allocate_parameter_arrays(graph, np.float32)
+        accumulators = _allocate_parameter_arrays(graph, np.int64)
         self.gradients = [_get_chunk_view(gradients, chunk) for chunk in graph.chunks]
         self._accumulators = [_get_chunk_view(accumulators, chunk) for chunk in graph.chunks]
         self._schedule = SampleSchedule(job)
@@ -330,24 +267,16 @@ class ReferenceTrainer:
         self.gradient_exponent = metrics.next_gradient_exponent
         return metrics, self.compute_digest(step)
 
-    def count_targets(self, step: int) -> TargetCounts:
-        """Count the targets of `step`."""
-        return count_targets(self._reader.find_spans(self._schedule.get_step(step)))
+    def has_samples(self, step: int) -> bool:
+        """Return whether `step` has any sample."""
+        return bool(self._schedule.get_step(step))
 
     def compute_gradients(self, step: int, scale: StepScale) -> StepTotals:
         """Leave the mean gradient of `step` in `gradients`."""
-        sample_ids = self._schedule.get_step(step)
-        grid = self._build_grid(step, scale, self._reader.find_spans(sample_ids))
-        self._added_int32_sum.fill(0)
-        with track_accumulators(self._tracked):
-            target_tokens, results = self._run_batches(step, scale, [sample_ids], grid)
-        checksums = np.zeros((len(self.states), 2), np.int64)
-        chunks = map(ChunkSums, self.graph.chunks, self._accumulators, self.gradients, checksums)
-        added_sum = self._added_int32_sum.item()
-        sums = convert_gradients(chunks, target_tokens, scale.exponent, grid, added_sum)
-        states = dict(enumerate(self.states))
-        digits = encode_square_sums(self.graph, step, states, sums.chunk_square_sums)
-        return build_totals(target_tokens, results, sums, digits)
+        totals = self._run_batches(step, scale, [self._schedule.get_step(step)], training=True)
+        chunks = zip(self.gradients, self._accumulators, strict=True)
+        square_sum = adamw.convert_gradients(chunks, totals.target_tokens, scale.exponent)
+        return totals._replace(square_sum=square_sum)
 
     def apply_update(self, metrics: StepMetrics) -> None:
         """Run AdamW on `states`, unless the step is skipped."""
@@ -362,7 +291,7 @@ class ReferenceTrainer:
     def compute_validation_totals(self, step: int, scale: StepScale, part_index: int) -> StepTotals:
         """Return the totals of one part of `Job.validation`."""
         batches = self._schedule.iterate_validation_batches(part_index)
-        return build_totals(*self._run_batches(step, scale, batches, None))
+        return self._run_batches(step, scale, batches, training=False)
 
     def compute_digest(self, step: int) -> str:
         """Return the digest of `states` as the state after `step`."""
@@ -389,54 +318,28 @@ class ReferenceTrainer:
             for target, values in zip(state, source, strict=True):
                 target[:] = values
 
-    def _build_grid(self, step: int, scale: StepScale, spans: Sequence[SampleSpan]) -> GradientGrid:
-        for chunk, state in zip(self.graph.chunks, self.states, strict=True):
-            compute_row_codes(get_chunk_codes(self._row_codes, chunk), state.second_moment)
-        sizes = (
-            self._count_blocks([span.input_count for span in spans]),
-            count_targets(spans).unmasked,
-        )
-        return build_grid(self._job, step, self._row_codes, *sizes, scale.exponent)
-
-    def _count_blocks(self, lengths: Sequence[int]) -> int:
-        return sum(-(-length // self._job.token_block) for length in lengths)
-
     def _run_batches(
-        self,
-        step: int,
-        scale: StepScale,
-        batches: Iterable[Sequence[SampleId]],
-        grid: GradientGrid | None,
-    ) -> tuple[int, PassResults]:
-        """Return the target tokens and the results of `batches`. Stop at the first overflow.
-
-        Validation has no `grid`.
-        """
-        training = grid is not None
+        self, step: int, scale: StepScale, batches: Iterable[Sequence[SampleId]], training: bool
+    ) -> StepTotals:
+        """Return the totals of `batches`, without `square_sum`. Stop at the first overflow."""
         job = self._job
         reader = self._reader if training else self._validation_reader
         inspector = PassInspector(job, step, scale) if scale.is_inspected else None
         target_tokens = 0
         results = PassResults()
-        self._walker.pack_weights()
         for sample_ids in batches:
-            spans = reader.find_spans(sample_ids)
-            lengths = [span.input_count for span in spans]
-            counts = count_targets(spans)
-            target_tokens += counts.unmasked
-            block_limit = get_block_limit(self._count_blocks(lengths), self.graph.max_use_count)
+            lengths = reader.get_input_counts(sample_ids)
+            target_tokens += sum(lengths)
+            block_count = sum(-(-length // job.token_block) for length in lengths)
+            block_limit = get_block_limit(block_count, self.graph.max_use_count)
             for group in _group_samples(lengths, self._max_rows):
-                samples = reader.read_samples(sample_ids[group], spans[group])
-                document_starts = reader.find_document_starts(sample_ids[group], samples)
-                loss_masks = reader.read_loss_masks(sample_ids[group], spans[group])
-                batch = MicroBatch(samples, job.token_block, document_starts, loss_masks)
-                context = PassContext(batch, job.seed, training, block_limit, scale.factor, grid)
-                context.target_fraction = counts.unmasked_fraction
+                batch = MicroBatch(reader.read_samples(sample_ids[group]), job.token_block)
+                context = PassContext(batch, job.seed, training, block_limit, scale.factor)
                 self._walker.run_micro_batch(context, inspector)
                 results.add_results(context)
                 if context.overflow:
-                    return target_tokens, results
-        return target_tokens, results
+                    return build_totals(target_tokens, results)
+        return build_totals(target_tokens, results)
 
 
 def _group_samples(lengths: Sequence[int], max_rows: int) -> Iterator[slice]:

@@ -44,8 +44,6 @@ def test_listings_are_paged_and_old_jobs_stay_reachable(tmp_path):
         output = run_command("status", "--all", "--json", environment=environment).stdout
         assert len(json.loads(output)) == 1006
         wait_until(lambda: controller.client.get_summary().underreplicated_count == 1005)
-        controller.client.add_user("bob")
-        assert controller.client.share_job(job_ids[4], ["bob"]).shared_with == ("bob",)
         controller.client.delete_job(job_ids[3])
         assert controller.client.get_summary().job_counts == {"finished": 1004, "paused": 1}
         for job_id in (job_ids[3], "job-unknown", "Not an id"):
@@ -68,8 +66,6 @@ def test_an_archived_job_is_exported_and_resumed_from(tmp_path):
         store = SqliteStore(next(tmp_path.rglob("metadata.sqlite")))
         wait_until(lambda: all(store.read_value(get_archived_key(key)) for key in job_ids))
         store.close()
-        session.run("pin", job_ids[0], "--step", 2)
-        assert client.list_checkpoints(job_ids[0])[0].pins == ("kept-2", "pinned-2")
         session.run("export", job_ids[0], "--output", tmp_path / "export")
         resume = ("--resume-from", job_ids[1], "--step", 2)
         session.run("submit", job_path, *resume, "--wait", "--output", tmp_path / "resumed")

@@ -10,15 +10,12 @@ from soapstone.controller.queue.allocation import Demand
 from soapstone.controller.queue.scheduler import Scheduler
 from soapstone.controller.replication import retention
 from soapstone.controller.timeouts import Timeouts
-from soapstone.protocol import checkpoint
 from soapstone.protocol.messages import Heartbeat, Join
-from soapstone.protocol.record import StoredCheckpoint
 from soapstone.protocol.registry import Registry
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec import checkpoint_steps
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import Checkpoint, InputFile, Resources
-from soapstone.spec.metrics import StepMetrics
 from tests.simulation.training import build_job
 from tests.simulation.world import build_node
 
@@ -49,23 +46,10 @@ def test_nodes_that_a_plan_leaves_idle_go_to_the_next_job():
     assert allocate_names(running, Demand("2", Resources())) == ["bd", "ace"]
 
 
-def build_stored_step(step):
-    row = checkpoint.HistoryRow(
-        metrics=StepMetrics(step, 1.0, 1.0, 1.0, 1),
-        digest="",
-        generation=1,
-        node_count=1,
-        committed_at=0.0,
-        step_seconds=1.0,
-    )
-    key = checkpoint.StateKey(step, 1)
-    return StoredCheckpoint(checkpoint.Checkpoint(key=key, chunk_count=1, job_hash="", row=row), "")
-
-
 def list_kept_steps(job, disk_limit_step):
     pins, interval = (), checkpoint_steps.get_kept_interval(job)
     for step in range(interval, job.last_step, interval):
-        stored = build_stored_step(step)
+        stored = SimpleNamespace(step=step)
         pins = retention.keep_checkpoint(job, pins, stored, has_disk=step <= disk_limit_step)
     return [pin.stored.step for pin in pins]
 
@@ -126,7 +110,7 @@ def test_a_cold_start_waits_for_slow_nodes_and_a_failover_does_not_wait_for_dead
 
 
 def test_an_exclusion_doubles_when_the_node_fails_again():
-    clock = SimpleNamespace(now=0.0, get_time=lambda: clock.now, get_unix_time=lambda: clock.now)
+    clock = SimpleNamespace(now=0.0, get_time=lambda: clock.now)
     membership = Membership(clock, Timeouts(exclusion_seconds=10))
     node = build_node("a")
     membership.add_member(Join(versions=VERSIONS, node=node, disk_id="", store_address=("", 1)))

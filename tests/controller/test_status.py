@@ -4,7 +4,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from soapstone.controller import commands
 from soapstone.controller.job.throughput import (
     MAX_WINDOW_STEPS,
     StepTotals,
@@ -44,8 +43,6 @@ def test_the_status_averages_recent_steps():
     status = world.get_status(job_id)
     assert status.tokens_per_second == pytest.approx(5)
     assert status.remaining_seconds == pytest.approx(2 * (1000 - status.step))
-    world.run_command(commands.pause_job, job_id)
-    assert world.wait_for_status(job_id, "paused").tokens_per_second is None
 
 
 def test_the_time_limit_caps_the_remaining_time():

@@ -136,7 +136,7 @@ def test_detects_a_changed_index(tmp_path):
     dataset = freeze_paths(write_datatrove(tmp_path / "a.ds", documents), packing="document")
     write_datatrove(tmp_path / "a.ds", np.array_split(np.concatenate(documents), len(documents)))
     with pytest.raises(DataChangedError, match=r"a\.ds\.index"):
-        SampleReader(dataset).find_span(0)
+        SampleReader(dataset).get_input_counts([0])
 
 
 @pytest.mark.parametrize(

@@ -235,13 +235,3 @@ def test_processes_give_the_same_dataset_and_errors(tmp_path, monkeypatch):
     (tmp_path / "3.bin").write_bytes(b"")
     with pytest.raises(InputError, match=r"3\.bin is truncated"):
         freeze_paths(tmp_path / "*.bin")
-
-
-def test_masks_without_any_target_are_refused(tmp_path):
-    paths = [write_headerless(tmp_path / name, [np.arange(1, 41)]) for name in ("a.bin", "b.bin")]
-    for path in paths:
-        np.zeros(40, np.uint8).tofile(f"{path}.loss")
-    with pytest.raises(InputError, match="have only the byte 0"):
-        freeze_paths(*paths, dtype="uint16")
-    np.ones(40, np.uint8).tofile(f"{paths[1]}.loss")
-    assert freeze_paths(*paths, dtype="uint16").sample_count == 9

@@ -202,12 +202,8 @@ def test_a_stored_job_keeps_files_that_a_new_job_would_not_get(tmp_path, pattern
         tmp_path, config={"vocab_size": 32000}, data={"validation_paths": ["d/val.bin"]}
     )
     urls = [str(tmp_path / name) for name in stored_names]
-    data = freeze_dataset(
-        urls, "uint16", 32, "concatenate", None, 32000, checks_content=False, reads_loss_masks=False
-    )
+    data = freeze_dataset(urls, "uint16", 32, "concatenate", None, 32000, checks_content=False)
     stored = replace(resolve_job(job_path), data=data)
-    paths = json.dumps([pattern])
-    expected = replace(stored, overrides={"data.paths": paths})
-    assert resolve_job(job_path, [f"data.paths={paths}"], stored) == expected
+    assert resolve_job(job_path, [f"data.paths={json.dumps([pattern])}"], stored) == stored
     changed = resolve_job(job_path, ["data.paths=d/a.ds"], stored)
     assert [change.key for change in list_changes(stored, changed)] == ["data.paths"]

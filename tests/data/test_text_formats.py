@@ -1,6 +1,8 @@
 """`tokenize` never takes JSON Lines, compressed or binary input for raw text."""
 
+import bz2
 import gzip
+import lzma
 from pathlib import Path
 
 import numpy as np
@@ -52,8 +54,10 @@ def test_concatenated_files_and_nan_values_are_read():
 @pytest.mark.parametrize(
     ("kind", "convert"),
     [
-        ("ZIP", lambda content: b"PK\3\4" + content),
-        ("tar", lambda content: gzip.compress(bytes(257) + b"ustar\0" + content)),
+        ("gzip", gzip.compress),
+        ("bzip2", bz2.compress),
+        ("xz", lzma.compress),
+        ("Parquet", lambda content: b"PAR1\x15\x04" + content),
         ("Git LFS pointer", lambda _: b"version https://git-lfs.github.com/spec/v1\n"),
     ],
 )

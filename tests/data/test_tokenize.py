@@ -131,7 +131,7 @@ def test_ids_above_65535_are_kept(tmp_path):
         ("b.jsonl", b'{"content": "a"}', r"line 1 has no key 'text'; its keys are \['content'\]"),
         ("b.jsonl", b'{"text": 1}', "line 1 .* with a string at 'text'"),
         ("b.jsonl", b'{"text": "\\ud800"}', "line 1"),
-        ("b.parquet", b"PAR1", r"does not start as a \.parquet file"),
+        ("b.parquet", b"PAR1", "not supported"),
         ("b.txt", b"", "no text"),
     ],
 )

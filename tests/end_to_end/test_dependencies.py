@@ -2,7 +2,6 @@
 
 import json
 
-import pyarrow.parquet
 import pytest
 from tokenizers import Tokenizer, models, pre_tokenizers
 from typer.testing import CliRunner
@@ -41,18 +40,6 @@ def write_tokenized_job(directory):
     arguments = ("--tokenizer", tokenizer_path, "--output", directory / "text.bin")
     run_command("tokenize", directory / "text.txt", *arguments)
     return write_job_file(directory, data={"paths": ["text.bin"]}, model={"tokenizer": "tokenizer"})
-
-
-def test_chats_in_parquet_are_tokenized(tmp_path):
-    write_tokenized_job(tmp_path)
-    template = "{% for message in messages %}{{ message.content }}<eos>{% endfor %}"
-    (tmp_path / "tokenizer/chat_template.jinja").write_text(template)
-    table = pyarrow.table({"prompt": ["same"], "completion": ["bits"]})
-    with pyarrow.CompressedOutputStream(tmp_path / "chats", "zstd") as stream:
-        pyarrow.parquet.write_table(table, stream)
-    arguments = ("--tokenizer", tmp_path / "tokenizer", "--output", tmp_path / "chats.bin")
-    run_command("tokenize", "--chat", tmp_path / "chats", *arguments)
-    assert (tmp_path / "chats.bin.loss").read_bytes() == bytes([0, 0, 1, 1])
 
 
 def test_job_on_etcd_equals_the_reference(tmp_path):

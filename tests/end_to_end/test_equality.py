@@ -14,15 +14,9 @@ CASES = [
     Case("qwen2", 3, "tensor", 1, is_avx2=True),
     Case("gpt2", 2, "fsdp", 3),
     Case("qwen2", 2, "search", 2),
-    Case("qwen3_moe", 2, "pipeline", 1, is_avx2=True),
 ]
 
 
 @pytest.mark.parametrize("case", CASES, ids=str)
 def test_every_digest_equals_the_reference(tmp_path, case):
     check_case(case, prepare_family(tmp_path, case.family), tmp_path / "output")
-
-
-def test_int8_on_avx2_equals_the_reference(tmp_path):
-    case = Case("mistral", 2, "pipeline", 1, is_avx2=True)
-    check_case(case, prepare_family(tmp_path, case.family, "int8"), tmp_path / "output")

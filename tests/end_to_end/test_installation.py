@@ -84,7 +84,7 @@ def test_installation_runs_the_example_without_pytorch(tmp_path, monkeypatch, cr
     tokenize = ("tokenize", "text.txt", "--tokenizer", "bytes", "--output", "tokens.bin")
     run_command(*tokenize, command=command)
     train = ("train", "job.toml", "--output", "output", "--set", "steps=5", "--cores-per-node", 1)
-    run_command(*train, "--set", "optimizer.warmup_steps=5", command=command)
+    run_command(*train, command=command)
     losses = [row["loss"] for row in read_steps("output")]
     assert len(losses) == 5
     assert losses[-1] < losses[0]

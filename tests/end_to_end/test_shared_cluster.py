@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import re
 import time
 from types import SimpleNamespace
 
@@ -12,7 +11,6 @@ from msgspec.structs import replace
 
 from soapstone.client import Client, parse_address, send_request
 from soapstone.jobs.resolve import resolve_job
-from soapstone.outputs.export import PinnedStep
 from soapstone.protocol import api
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.credentials import derive_credential
@@ -102,40 +100,6 @@ def test_a_user_changes_only_its_own_jobs(cluster):
     own_id = bob.submit_job(cluster.job, idempotency_key="key")
     assert own_id != job_id
     assert cluster.operator.cancel_job(own_id).user == "bob"
-
-
-def test_a_shared_job_can_be_read_but_not_changed(cluster):
-    alice, bob, job_id = cluster.alice, cluster.bob, cluster.job_id
-    cluster.operator.add_user("erin")
-    cluster.run("share", job_id, "--user", "bob", "nobody", token=cluster.token, status=2)
-    output = cluster.run("share", job_id, "--user", "bob", "erin", token=cluster.token)
-    assert output == f"{job_id}: shared with bob, erin\n"
-    cluster.run("pin", job_id, "--step", 4, token=cluster.token)
-    with PinnedStep(bob, job_id) as pinned:
-        pinned.write_model(cluster.directory / "shared-model")
-    child = replace(cluster.job, start_step=4, start_position=32, last_step=6)
-    child = replace(child, parent=job_id, origin_digest=pinned.digest)
-    child_id = bob.submit_job(child, origin=Origin(job_id, 4))
-    assert wait_for_end(bob, child_id).state == "finished"
-    assert re.findall(r"step (\d)", cluster.run("logs", child_id)) == list("1234456")
-    url = parse_address(cluster.address)
-    _, body = send_request(url, "GET", f"/jobs/{child_id}/curves", None, 60, token=cluster.token)
-    assert [point["step"] for point in json.loads(body)["points"]] == [1, 2, 3, 4, 5, 6]
-
-    bob.unpin_step(job_id, "pinned-4")
-    assert "pinned-4" in alice.list_checkpoints(job_id)[-1].pins
-    with pytest.raises(InputError, match="only user alice can pin"):
-        bob.pin_step(job_id, "lasting", lifetime_seconds=None)
-    for call in (bob.delete_job, lambda job_id: bob.share_job(job_id, ["erin"])):
-        with pytest.raises(InputError, match="belongs to user alice"):
-            call(job_id)
-    cluster.run("share", job_id, "--user", "bob", "--revoke", token=cluster.token)
-    cluster.operator.remove_user("erin")
-    for client in (bob, Client(cluster.address, cluster.operator.add_user("erin"), 120)):
-        with pytest.raises(InputError, match="belongs to user alice"):
-            client.pin_step(job_id, "pin")
-    cluster.run("unpin", job_id, "--step", 4, token=cluster.token)
-    assert "pinned-4" not in alice.list_checkpoints(job_id)[-1].pins
 
 
 def test_operators_routes_refuse_users(cluster):

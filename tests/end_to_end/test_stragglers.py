@@ -64,7 +64,7 @@ def test_a_slow_node_gets_fewer_micro_batches_without_a_restart(tmp_path):
 
         def has_moved_work():
             measured = client.get_timeline(status.job_id)
-            counts = [sum(bool(span.task) for span in spans) for spans in measured.spans]
+            counts = [len(spans) for spans in measured.spans]
             return 2 * counts.pop(measured.plan.nodes.index(node["name"])) < min(counts)
 
         with throttle_processes(psutil.Process(node["pid"]).children(recursive=True)):

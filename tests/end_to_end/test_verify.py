@@ -49,8 +49,7 @@ def test_verify_names_the_step_that_a_quarantined_node_miscomputed(tmp_path):
     output = tmp_path / "output"
     (tmp_path / "sitecustomize.py").write_text(DEFECTIVE_CORE)
     python_path = os.pathsep.join(filter(None, [str(tmp_path), os.environ.get("PYTHONPATH")]))
-    # In a pipeline, no routing can leave node 0 without a task in step 7.
-    train = ("train", job_path, "--nodes", 2, "--strategy", "pipeline", "--output")
+    train = ("train", job_path, "--nodes", 2, "--strategy", "data", "--output")
     result = run_command(*train, output, environment={"PYTHONPATH": python_path}, status=1)
     assert "quarantined: core 0 gave two results" in result.stdout
     assert "the first wrong step is step 7" in result.stderr

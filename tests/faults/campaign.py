@@ -8,7 +8,6 @@ import time
 from soapstone.spec.job import Checkpoint
 from tests.faults import disks
 from tests.faults.scenario import start_scenario
-from tests.faults.twins import MIN_TWIN_NODE_COUNT, TWIN_STRATEGIES, build_twin_plan, has_twins
 from tests.support.jobs import TINY_CONFIGS, build_tiny_job
 
 JOB_STEP_COUNT = 40
@@ -21,16 +20,7 @@ DATA_LOSS_PROBABILITY, PAUSE_PROBABILITY, LONG_FAULT_PROBABILITY = 0.3, 0.1, 0.0
 LONG_FAULT_SECONDS = 23.0  # Beyond the timeout of disks and connections.
 
 
-def run_campaign(
-    launcher,
-    directory,
-    seed,
-    fault_count,
-    snapshot_interval,
-    precision="fp32",
-    family=None,
-    uses_twins=False,
-):
+def run_campaign(launcher, directory, seed, fault_count, snapshot_interval):
     """Inject at least `fault_count` faults, and raise AssertionError if a promise is broken.
 
     The seed fixes the job, the cluster and the random draws. Timing differs from run to run.
@@ -38,35 +28,26 @@ def run_campaign(
     generator = random.Random(seed)
     job = build_tiny_job(
         directory,
-        family or generator.choice(sorted(TINY_CONFIGS)),
+        generator.choice(sorted(TINY_CONFIGS)),
         packing=generator.choice(("concatenate", "document")),
         last_step=JOB_STEP_COUNT,
-        precision=precision,
         validation_token_count=300,
         validate_every=7,
         checkpoint=Checkpoint(keep_every=10, keep_latest=2),
     )
     strategy, node_count = STRATEGIES[seed % len(STRATEGIES)], generator.randint(3, 6)
-    plan = None
-    if uses_twins:
-        strategy = TWIN_STRATEGIES[seed % len(TWIN_STRATEGIES)]
-        node_count = max(node_count, MIN_TWIN_NODE_COUNT)
-        plan = build_twin_plan(job, node_count, strategy)
     with start_scenario(
         launcher,
         directory,
         snapshot_interval,
         job,
-        "search" if plan else strategy,
-        plan,
+        strategy,
         node_count=node_count,
         controller_count=3,
     ) as scenario:
         campaign = Campaign(scenario, generator)
         while campaign.fault_count < fault_count:
             campaign.run_episode()
-        if uses_twins:
-            scenario.wait_until(lambda: has_twins(scenario))
         scenario.check_promises()
 
 

@@ -17,7 +17,6 @@ from tests.faults.patches import get_disk_fault_path
 from tests.faults.recorder import Recorder
 from tests.faults.scenario import Scenario
 from tests.faults.shared_campaign import build_relay_plan, check_backups
-from tests.faults.twins import TWIN_STRATEGIES, build_twin_plan, has_twins
 from tests.support.etcd import call_until_available, flip_database_byte
 from tests.support.jobs import TINY_CONFIGS, build_tiny_job
 from tests.support.large_gradients import LARGE_CONFIG
@@ -30,7 +29,6 @@ PLAN_KINDS = (*STRATEGIES, "relays")
 LARGE_GRADIENT_PROBABILITY = 0.2
 ISOLATED_FAULTS_PER_EPISODE = 6
 MAX_PROGRESS_WAIT_COUNT = 2
-FEATURE_FLIP_COUNT = 2
 ETCD_PATTERN_BYTES = 16
 # etcd stores revisions and lengths before and after a key, and its log position after this name.
 ETCD_HEADER_BYTES = 19
@@ -40,24 +38,18 @@ REPLACEMENT_PROBABILITY = 0.4
 
 ETCD_ENTRY = "etcd key or value"
 ETCD_STRUCTURE = "etcd structure"
-CORRUPTION_KINDS = (*kinds.ALL_KINDS, kinds.UNREADABLE_DISK, ETCD_ENTRY, ETCD_STRUCTURE)
+CORRUPTION_KINDS = (*kinds.ARMED_KINDS, kinds.UNREADABLE_DISK, ETCD_ENTRY, ETCD_STRUCTURE)
 
 
-def run_corruption_campaign(
-    launcher, directory, seed, fault_count, precision=None, family=None, uses_twins=False
-):
+def run_corruption_campaign(launcher, directory, seed, fault_count):
     """Inject `fault_count` or more of `CORRUPTION_KINDS`, and assert that all promises hold.
 
     28 consecutive seeds have every combination of plan kind, precision and durable format. The
     seed fixes the order of the kinds, but not the times of the flips or their bits.
-    `uses_twins` also adds the `FEATURE_FLIPS`.
     """
     generator = random.Random(seed)
     plan_kind = PLAN_KINDS[seed % len(PLAN_KINDS)]
-    if uses_twins:
-        plan_kind = TWIN_STRATEGIES[seed % len(TWIN_STRATEGIES)]
-    precision = precision or ("fp32", "bf16")[seed % 2]
-    job = _build_job(directory, seed, precision, family, plan_kind, generator)
+    job = _build_job(directory, seed, plan_kind, generator)
     planning = {"strategy": plan_kind}
     if plan_kind == "relays":
         exchange = generator.choice(("host", "rack", "ring"))
@@ -65,8 +57,6 @@ def run_corruption_campaign(
     injector = Injector(directory / "injector")
     injector.install_in_client()
     node_count = generator.randint(RELAY_NODE_COUNT, 5)
-    if uses_twins:
-        planning = {"plan": build_twin_plan(job, node_count, plan_kind)}
     mutations = [injector.install_in_member]
     with (
         Cluster(launcher, directory / "cluster", node_count, 3, mutations) as cluster,
@@ -77,10 +67,6 @@ def run_corruption_campaign(
         campaign = CorruptionCampaign(scenario, generator, injector)
         while campaign.corruption_counts.total() < fault_count:
             campaign.run_episode()
-        if uses_twins:
-            scenario.wait_until(lambda: has_twins(scenario))
-            for kind in [*kinds.FEATURE_FLIPS] * FEATURE_FLIP_COUNT:
-                campaign.inject_isolated(kind)
         campaign.replace_corrupt_member()
         scenario.check_promises()
         check_backups(scenario, recorder, directory / "backups")
@@ -88,16 +74,16 @@ def run_corruption_campaign(
         assert not quarantines, quarantines
 
 
-def _build_job(directory, seed, precision, family, plan_kind, generator):
-    has_large_gradients = not family and generator.random() < LARGE_GRADIENT_PROBABILITY
+def _build_job(directory, seed, plan_kind, generator):
+    has_large_gradients = generator.random() < LARGE_GRADIENT_PROBABILITY
     return build_tiny_job(
         directory,
-        "llama" if has_large_gradients else family or generator.choice(sorted(TINY_CONFIGS)),
+        "llama" if has_large_gradients else generator.choice(sorted(TINY_CONFIGS)),
         config=LARGE_CONFIG if has_large_gradients else None,
         packing=generator.choice(("concatenate", "document")),
         last_step=JOB_STEP_COUNT,
         global_batch_size=2 if plan_kind == "random" else 8,  # Random plans send far more messages.
-        precision=precision,
+        precision=("fp32", "bf16")[seed % 2],
         validation_token_count=300,
         validate_every=7,
         checkpoint=Checkpoint(
@@ -132,7 +118,7 @@ class CorruptionCampaign(Campaign):
         super().run_episode()
         self._record_injected()
         for kind in itertools.islice(self._kinds, ISOLATED_FAULTS_PER_EPISODE):
-            self.inject_isolated(kind)
+            self._inject_isolated(kind)
 
     def replace_corrupt_member(self):
         """Replace the corrupt etcd member, if there is one, as docs/operations.md describes."""
@@ -143,7 +129,7 @@ class CorruptionCampaign(Campaign):
             self._corrupt_member = None
             self._is_replacement_due = False
 
-    def inject_isolated(self, kind):
+    def _inject_isolated(self, kind):
         """Give up after some steps, because not every plan reaches the failpoint of `kind`."""
         scenario = self._scenario
         self._injector.arm_fault(kind)

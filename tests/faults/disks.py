@@ -13,7 +13,6 @@ import numpy as np
 from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
 from soapstone.optimizer.state import format_digest, hash_chunk
 from soapstone.storage.errors import CorruptDataError
-from soapstone.storage.packed_gradient import decode_link
 from soapstone.storage.segment import ChunkEntry, read_index
 from tests.faults.patches import get_fsync_log_path
 
@@ -54,12 +53,7 @@ def replay_states(node, job_id, step, generation) -> dict[int, tuple[Copy, np.nd
             stream = io.BytesIO(data)
             state = None if previous is None else previous[number][1].copy()
             for link in copy.entry.links:
-                if link.update is not None and link.update.is_packed:
-                    pieces = decode_link(state.shape[1], link.byte_count, stream.readinto)
-                    values = np.frombuffer(b"".join(map(bytes, pieces)), np.float32)
-                    values = np.pad(values, (0, state.shape[1] - len(values)))
-                else:
-                    values = np.frombuffer(stream.read(link.byte_count), np.float32).copy()
+                values = np.frombuffer(stream.read(link.byte_count), np.float32).copy()
                 if link.update is None:
                     state = values.reshape(3, -1)
                 else:

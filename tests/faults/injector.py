@@ -75,14 +75,6 @@ FAILPOINT_FLIPS = {
     "NaN activation": FailpointFlip("pass.computed", 0.05, interval=NAN_INTERVAL),
 }
 
-# Only twins, rows on demand, packed weights and packed redo logs reach these.
-FEATURE_FLIPS = {
-    "mirrored gradient": FailpointFlip("mirror.received"),
-    "fetched rows": FailpointFlip("weights.rows"),
-    "packed weights": FailpointFlip("weights.packed"),
-    "packed link": FailpointFlip("gradient.logging"),
-}
-
 # A thread of the worker flips these at random times. The values are keys of the engine's `memory`.
 MEMORY_FLIPS = {
     "owned weights": "weights",
@@ -109,7 +101,6 @@ READ_FLIP = "disk read"
 READ_ERROR = "read error"
 UNREADABLE_DISK = "unreadable disk"
 ARMED_KINDS = (*FAILPOINT_FLIPS, *MEMORY_FLIPS, *ENGINE_FLIPS, EXPORT_FRAME, READ_FLIP, READ_ERROR)
-ALL_KINDS = (*ARMED_KINDS, *FEATURE_FLIPS)
 
 
 class Injector:
@@ -117,13 +108,13 @@ class Injector:
 
     def __init__(self, directory: Path):
         directory.mkdir(parents=True)
-        self._paths = {kind: directory / f"{kind}.armed" for kind in ALL_KINDS}
+        self._paths = {kind: directory / f"{kind}.armed" for kind in ARMED_KINDS}
         self._log_path = directory / "injected.log"
         self._log_path.touch()
         self._line_count = 0
 
     def arm_fault(self, kind):
-        """Ask for one fault of `kind`, which is in `ALL_KINDS`."""
+        """Ask for one fault of `kind`, which is in `ARMED_KINDS`."""
         self._paths[kind].touch()
 
     def is_armed(self, kind) -> bool:
@@ -142,7 +133,7 @@ class Injector:
     def install_in_member(self):
         """Set the failpoints, which a node's workers inherit, and intercept the store's reads."""
         handlers = defaultdict(list, {"engine.loaded": [self._start_memory_thread]})
-        for kind, flip in (FAILPOINT_FLIPS | FEATURE_FLIPS).items():
+        for kind, flip in FAILPOINT_FLIPS.items():
             handlers[flip.failpoint].append(functools.partial(self._flip_arguments, kind, flip))
         for kind, (failpoint, keys) in ENGINE_FLIPS.items():
             handlers[failpoint].append(functools.partial(self._flip_memory, kind, keys))

@@ -20,7 +20,7 @@ def remove_fsync():
 
 
 def commit_on_one_copy():
-    recovery.choose_partners = lambda owners, *_, **__: {node.name: node.name for node in owners}
+    recovery.choose_partners = lambda owners, *_: {node.name: node.name for node in owners}
 
 
 def drop_fencing():

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from soapstone.planner.planning import build_plan, plan_job
 from soapstone.planner.problem import Problem
-from soapstone.planner.search.shapes import set_exchange
+from soapstone.planner.search.moves import SetExchange
 from soapstone.protocol.api import Planning
 from soapstone.spec.job import Checkpoint, Resources
 from tests.faults import checker
@@ -51,10 +51,8 @@ def build_relay_plan(job, node_count, exchange, nodes_per_host=2):
     hosts = [f"host{index // nodes_per_host}" for index in range(node_count)]
     nodes_per_rack = nodes_per_host * max(1, len(set(hosts)) // 2)
     cluster = describe_cluster(node_count, nodes_per_rack=nodes_per_rack, host=hosts)
-    strategy = plan_job(job, cluster, "data").strategy
-    return build_plan(
-        job, cluster, set_exchange(strategy, exchange, Problem(job, cluster).hardware)
-    )
+    move = SetExchange(exchange, Problem(job, cluster).hardware)
+    return build_plan(job, cluster, move.apply(plan_job(job, cluster, "data").strategy))
 
 
 def _build_recorders(directory, cluster, generator):

@@ -58,9 +58,9 @@ def test_a_job_continues_after_read_errors_on_all_holders(create_scenario):
 def log_wrong_coefficients(flag_path):
     """While `flag_path` exists, logs match their checksums and replay to wrong states."""
 
-    def build_update(original, coefficients, *fields):
+    def build_update(original, coefficients, digest):
         divisor = 2 if flag_path.exists() else 1
-        return original(tuple(value / divisor for value in coefficients), *fields)
+        return original(tuple(value / divisor for value in coefficients), digest)
 
     wrap_function(writer, "LoggedUpdate", build_update)
 

@@ -24,7 +24,6 @@ RELEASED_VERSIONS = {
 ROOTS = {
     "Messages": (
         "protocol.api",
-        "protocol.events",
         "protocol.messages",
         "protocol.worker_messages",
         "runtime.peers",
@@ -44,7 +43,6 @@ ROOTS = {
         "protocol.api:Specification",
         "protocol.archive",
         "protocol.checkpoint",
-        "protocol.events:Event",
         "protocol.record",
         "protocol.registry",
         "spec.cluster:Node",

@@ -114,10 +114,10 @@ def write_fixtures(destination: Path):
     write_archive(destination / "plan.tar.xz", "plan.json")
 
 
-def write_precision_fixtures(destination: Path, precision: str):
-    """Write the subdirectory `precision`. One cluster suffices: the stored state is float32."""
+def write_bfloat16_fixtures(destination: Path):
+    """Write the subdirectory `bf16`. One cluster suffices, because the stored state is float32."""
     with tempfile.TemporaryDirectory() as directory, contextlib.chdir(directory):
-        write_clusters(destination / precision, precision, ["redo_log"])
+        write_clusters(destination / "bf16", "bf16", ["redo_log"])
 
 
 def main():
@@ -125,8 +125,7 @@ def main():
     number = 1 + max((int(path.name) for path in fixture_job.FIXTURES_PATH.glob("*")), default=0)
     with tempfile.TemporaryDirectory() as directory, contextlib.chdir(directory):
         write_fixtures(Path("fixtures"))
-        for precision in ("bf16", "int8"):
-            write_precision_fixtures(Path("fixtures").absolute(), precision)
+        write_bfloat16_fixtures(Path("fixtures").absolute())
         print(shutil.copytree("fixtures", fixture_job.FIXTURES_PATH / str(number)))
 
 

@@ -26,6 +26,7 @@ def list_warnings(directory, settings):
         ({"optimizer": {"schedule": "constant", "decay_steps": 4}}, "decay_steps = 4: .*never"),
         ({"optimizer": {"schedule": "constant", "min_learning_rate": 1e-5}}, "min_learning_rate"),
         ({"optimizer": {"decay_steps": 4}}, "steps 5 to 12 have learning rate 0"),
+        ({"optimizer": {"warmup_steps": 48}}, "warmup_steps = 48: .* 25% of learning_rate"),
         ({"checkpoint": {"keep_every": 13}}, "keep_every = 13: .*only the last"),
         ({"checkpoint": {"keep_every": 2, "keep_latest": 0}}, "keep_latest = 0"),
         ({"checkpoint": {"keep_latest": 5}}, "keep_latest = 5: keep_every defaults to 100"),
@@ -69,14 +70,6 @@ def test_ineffective_option_is_refused(tmp_path, monkeypatch, line, expected):
     with pytest.raises(InputError, match=expected):
         CliRunner().invoke(app, line.split(), catch_exceptions=False)
     assert not list(tmp_path.iterdir())
-
-
-def test_only_a_stored_job_may_end_during_its_warm_up(tmp_path):
-    path = write_job_file(tmp_path, steps=12, optimizer={"warmup_steps": 48})
-    with pytest.raises(InputError, match="warmup_steps = 48: the job ends at step 12"):
-        resolve_job(path)
-    with pytest.warns(InputWarning, match=r"warmup_steps = 48: .* 25% of learning_rate"):
-        resolve_job(path, previous=resolve_job(path, ["optimizer.warmup_steps=12"]))
 
 
 def test_plan_says_that_it_ignores_the_address_of_the_environment(tmp_path):

@@ -57,9 +57,9 @@ def test_optimizer_kernels_report_what_they_read_and_write(size, weight_scale):
     assert checksums.tolist() == [integer_sum, compute_expected_checksum(arrays[3])]
     coefficients = Coefficients(0.7, 0.9, 0.1, 0.95, 0.05, weight_scale, 3e-3, 1.1, 1e-8)
     expected = list(map(compute_expected_checksum, arrays))
-    checksums = np.zeros((2, 8), np.int64)
+    checksums = np.zeros((2, 7), np.int64)
     with use_threads(3):
         apply_adamw(*arrays, coefficients, checksums[0], is_dry_run=True)
         apply_adamw(*arrays, coefficients, checksums[1])
-    expected += [*map(compute_expected_checksum, arrays[:3]), 0]
+    expected += map(compute_expected_checksum, arrays[:3])
     assert checksums.tolist() == [expected, expected]

@@ -23,20 +23,18 @@ def embed_matrix(matrix, padding):
     return storage[:, : matrix.shape[1]], storage[:, matrix.shape[1] :]
 
 
-def pack_matrix(matrix, checksum=None):
+def pack_matrix(matrix):
     capacity = get_max_packed_bytes(*matrix.shape)
     packed = np.full(capacity + 64, SENTINEL, np.uint8)
-    byte_count = pack_integers(packed[:capacity], matrix, checksum)
+    byte_count = pack_integers(packed[:capacity], matrix)
     assert (packed[byte_count:] == SENTINEL).all()
     return packed[:byte_count]
 
 
 @pytest.mark.parametrize("padding", [0, 3])
 @pytest.mark.parametrize("shape", SHAPES)
-@pytest.mark.parametrize("dtype", [np.int32, np.int64])
-def test_add_integers(shape, padding, dtype):
-    first = generate_integers(shape, 62).astype(dtype)
-    second = generate_integers(shape, 62, seed=1).astype(dtype)
+def test_add_integers(shape, padding):
+    first, second = generate_integers(shape, 62), generate_integers(shape, 62, seed=1)
     accumulator, margin = embed_matrix(first, padding)
     add_integers(accumulator, second)
     assert np.array_equal(accumulator, first + second)
@@ -45,17 +43,12 @@ def test_add_integers(shape, padding, dtype):
 
 @pytest.mark.parametrize(("source_padding", "target_padding"), [(0, 0), (0, 3), (5, 0), (1, 2)])
 @pytest.mark.parametrize("shape", SHAPES)
-@pytest.mark.parametrize("dtype", [np.int32, np.int64])
-def test_round_trip_for_every_bit_width(shape, source_padding, target_padding, dtype):
-    type_bits = np.iinfo(dtype).bits
-    for bit_width in range(1, type_bits + 1):
-        values = generate_integers(shape, bit_width).astype(dtype)
-        initial = generate_integers(shape, 40, seed=1).astype(dtype)
-        checksum = np.zeros(1, np.int64)
+def test_round_trip_for_every_bit_width(shape, source_padding, target_padding):
+    for bit_width in range(1, 65):
+        values, initial = generate_integers(shape, bit_width), generate_integers(shape, 40, seed=1)
         source, source_margin = embed_matrix(values, source_padding)
         target, target_margin = embed_matrix(initial, target_padding)
-        add_packed_integers(target, pack_matrix(source, checksum))
-        assert (checksum.item() - values.sum().item()) % 2**type_bits == 0
+        add_packed_integers(target, pack_matrix(source))
         assert np.array_equal(target, initial + values)
         assert not source.any()
         assert (source_margin == SENTINEL).all() and (target_margin == SENTINEL).all()

@@ -2,9 +2,6 @@
 
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
-from soapstone.kernels.jit import cache
 from tests.kernels.processes import run_python
 
 COPY_PROGRAM = """
@@ -33,20 +30,6 @@ def test_concurrent_writers_fill_the_cache_and_corrupt_files_are_replaced(tmp_pa
 def test_kernels_run_without_a_usable_cache_directory(tmp_path):
     (tmp_path / "soapstone").write_text("not a directory")
     assert run_python(COPY_PROGRAM, {"XDG_CACHE_HOME": str(tmp_path)}) == "6.0 compiled\n"
-
-
-@pytest.mark.skipif(not cache.has_cpu_feature("avx512bf16"), reason="needs vdpbf16ps")
-def test_timing_selects_the_bfloat16_path_and_its_own_cache():
-    program = """
-from soapstone.kernels.jit import cache
-assert cache.measure_bfloat16_speedup() > 0
-cache.measure_bfloat16_speedup = lambda: {}
-from soapstone.kernels.simd.bfloat16 import HAS_BFLOAT16_PAIRS
-print(HAS_BFLOAT16_PAIRS, cache.get_cache_directory().name)
-"""
-    slow, fast = (run_python(program.format(speedup), {}).split() for speedup in (0.5, 2.0))
-    assert (slow[0], fast[0]) == ("False", "True")
-    assert slow[1] != fast[1]
 
 
 def test_nothing_is_compiled_after_load_kernels():

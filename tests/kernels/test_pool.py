@@ -9,7 +9,6 @@ import pytest
 
 from soapstone.kernels import simd
 from soapstone.kernels.jit.compiler import Float32Array, Int64Matrix
-from soapstone.kernels.rowwise.elements import EncodedMatrix
 from soapstone.kernels.simd import system
 from soapstone.kernels.threadpool import pool
 from soapstone.kernels.threadpool.pool import kernel
@@ -82,16 +81,6 @@ def test_exception_in_an_item_is_reported():
 def test_wrong_arrays_are_rejected(values):
     with pytest.raises(TypeError, match="values must be a 1-D float32 array"):
         halve_values.run(1, values, 2)
-
-
-@pytest.mark.parametrize("matrix", [np.ones((2, 8), np.uint8), (np.ones((2, 8), np.uint8),), None])
-def test_an_encoded_matrix_must_be_a_pair(matrix):
-    @kernel
-    def is_bfloat16(item: int, scratch: int, source: EncodedMatrix):
-        return source[1] == 2
-
-    with pytest.raises(TypeError, match="source must be a tuple of 2 items, got "):
-        is_bfloat16.run(1, matrix)
 
 
 def test_forked_child_starts_its_own_pool():

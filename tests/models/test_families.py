@@ -11,10 +11,8 @@ import transformers
 
 from soapstone.jobs.compare import list_changes
 from soapstone.jobs.resolve import resolve_job
-from soapstone.models.fused_experts import split_experts
 from soapstone.models.registry import FAMILIES, parse_architecture
 from soapstone.models.stored_tensors import list_stored_tensors
-from soapstone.models.tensor_file import FileTensor
 from soapstone.optimizer.scale import StepScale
 from soapstone.planner.planning import plan_job
 from soapstone.reference import ReferenceTrainer
@@ -23,7 +21,7 @@ from soapstone.spec.errors import InputError
 from tests.support.commands import write_job_file
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 from tests.support.finite_differences import check_gradients
-from tests.support.jobs import FAMILY_CONFIGS, SPARSE_FAMILIES, TINY_CONFIGS, build_tiny_job
+from tests.support.jobs import FAMILY_CONFIGS, TINY_CONFIGS, build_tiny_job
 from tests.support.large_gradients import PAD_TOKEN_ID, build_padded_job
 from tests.support.sharding import use_threads
 
@@ -43,9 +41,6 @@ def build_small_job(directory, family, **options):
 @pytest.mark.parametrize("family", FAMILIES)
 def test_each_gradient_equals_a_finite_difference_of_the_loss(tmp_path, family):
     config = {"initializer_range": 0.15, "pad_token_id": None}
-    if family in SPARSE_FAMILIES:  # The loss omits balancing, and jumps where a choice changes.
-        expert_count = parse_architecture(FAMILY_CONFIGS[family]).expert_count
-        config |= {"num_experts_per_tok": expert_count, "router_aux_loss_coef": 0}
     check_gradients(build_tiny_job(tmp_path, family, config=config, global_batch_size=2))
 
 
@@ -54,14 +49,9 @@ def test_a_published_config_has_the_tensors_of_transformers(path):
     with torch.device("meta"):
         config = transformers.AutoConfig.from_pretrained(path)
         model = transformers.AutoModelForCausalLM.from_config(config)
-    architecture = parse_architecture(json.loads(path.read_text()))
-    tensors = list_stored_tensors(architecture)
+    tensors = list_stored_tensors(parse_architecture(json.loads(path.read_text())))
     actual = {tensor.name.replace("embed_out", "lm_head"): tensor.shape for tensor in tensors}
-    fused = (FileTensor(None, name, "F32", p.shape, 0) for name, p in model.named_parameters())
-    parts = (
-        part for tensor in fused for part in split_experts(tensor, architecture.layout.experts)
-    )
-    assert actual == {part.name: part.shape for part in parts}
+    assert actual == {name: parameter.shape for name, parameter in model.named_parameters()}
 
 
 def test_a_parameter_without_a_module_is_not_left_out_of_an_export(monkeypatch):
@@ -98,7 +88,7 @@ def test_bfloat16_follows_float32(tmp_path, family):
 
 
 @pytest.mark.parametrize("strategy", ["pipeline", "tensor"])
-@pytest.mark.parametrize("family", ["olmo2", "gpt_neox", "gemma3_text", "qwen3_moe"])
+@pytest.mark.parametrize("family", ["olmo2", "gpt_neox", "gemma3_text"])
 def test_recomputed_slices_of_every_pass_have_its_bits(tmp_path, monkeypatch, family, strategy):
     generator = random.Random(0)
     seconds = [ratio * slices.SLICE_SECONDS for ratio in (0.5, 0.5, 2, 5)]

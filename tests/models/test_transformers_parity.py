@@ -165,39 +165,10 @@ VARIANTS = {
         },
         {},
     ),
-    "qwen3_moe": ("qwen3_moe", {}, {}),
-    "qwen3_moe-alternating-window-documents": (
-        "qwen3_moe",
-        {
-            "mlp_only_layers": [],
-            "decoder_sparse_step": 2,
-            "num_hidden_layers": 4,
-            "norm_topk_prob": False,
-            "use_sliding_window": True,
-            "sliding_window": 5,
-            "max_window_layers": 2,
-        },
-        {"packing": "document"},
-    ),
-    # A leading padding token has equal logits, and torch.topk breaks ties in no defined order.
-    "olmoe": ("olmoe", {"pad_token_id": None}, {}),
-    "olmoe-18-of-20-unbalanced": (
-        "olmoe",
-        {
-            "num_experts_per_tok": 18,
-            "norm_topk_prob": True,
-            "router_aux_loss_coef": 0.0,
-            "pad_token_id": None,
-        },
-        {},
-    ),
-    "mixtral": ("mixtral", {}, {}),
-    "mixtral-long-window-gelu": ("mixtral", {"sliding_window": 70, "hidden_act": "gelu"}, LONG),
 }
 # At 1e-3, PyTorch's own float32 and float64 runs of the variants with 3e-4 already differ by 5e-6.
 LEARNING_RATES = {"gpt2": 3e-3, "llama": 3e-3, "mistral": 3e-3, "qwen2": 3e-3, "llama-wide": 3e-4}
 LEARNING_RATES |= {"olmo2-tied-biases-z-loss": 3e-4, "gemma3_text-scaled-untied-biases": 3e-4}
-LEARNING_RATES |= {"mixtral-long-window-gelu": 3e-4}
 
 
 def create_pair(directory, family, config, **options):

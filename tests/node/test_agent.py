@@ -320,21 +320,3 @@ def test_nodes_of_a_group_fail_alone_and_stop_together(controller):
     assert not any(map(has_ended, agents[1:]))
     parent.terminate()
     assert parent.wait(TIMEOUT_SECONDS) == 0 and all(map(has_ended, descendants))
-
-
-def test_probes_are_answered_beside_a_worker_that_then_continues(controller, job):
-    _, sessions = start_pair(controller)
-    generation = Generation(sessions, job, 1)
-    generation.run_workers()
-    generation.collect_step()
-    first, second = sessions
-    for device in ("cpu", "disk"):
-        first.send(messages.ProbeDevice(probe_id=1, device=device))
-        assert first.receive(messages.DeviceProbed).rate > 0
-    addresses = (second.join.store_address,)
-    first.send(
-        messages.ProbeLinks(probe_id=2, addresses=addresses, seconds=0.2, pauses_worker=True)
-    )
-    assert len(first.receive(messages.LinksProbed).rates_gbit_s) == 1
-    generation.broadcast(messages.StepCommitted, step=1)
-    assert generation.collect_step()[0].step == 2

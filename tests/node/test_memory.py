@@ -4,7 +4,6 @@ from types import SimpleNamespace
 
 from soapstone.node import memory
 from soapstone.node.supervisor import Supervisor
-from tests.support.system_files import SystemFiles
 
 
 def test_a_new_worker_does_not_report_the_peak_of_the_previous_one():
@@ -18,8 +17,8 @@ def test_a_new_worker_does_not_report_the_peak_of_the_previous_one():
 
 
 def test_a_container_limit_lowers_the_available_memory(tmp_path, monkeypatch):
-    system = SystemFiles(tmp_path, monkeypatch)
-    system.write_files({"proc/self/cgroup": "0::/", "sys/fs/cgroup/memory.max": "max"})
+    monkeypatch.setattr(memory, "_CONTAINER_LIMIT_PATHS", [tmp_path / "max", tmp_path / "absent"])
+    (tmp_path / "max").write_text("max\n")
     assert memory.read_available_bytes() > 1 << 20
-    system.write_files({"sys/fs/cgroup/memory.max": 1 << 20})
+    (tmp_path / "max").write_text("1048576\n")
     assert memory.read_available_bytes() == 1 << 20

@@ -25,6 +25,5 @@ process.close()
 def test_the_zygote_measures_one_core_at_start_and_all_cores_on_request():
     output = subprocess.run([sys.executable, "-c", PROGRAM], capture_output=True, check=True).stdout
     quick, sustained = msgspec.json.decode(output, type=list[ComputeSpeed])
-    assert min(quick.gflops_per_core, quick.bfloat16_speedup, quick.int8_speedup) > 0
-    assert quick.speed_deviation == 0
+    assert min(quick.gflops_per_core, quick.bfloat16_speedup) > 0 == quick.speed_deviation
     assert min(msgspec.structs.astuple(sustained)) > 0

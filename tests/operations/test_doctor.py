@@ -6,17 +6,9 @@ from types import SimpleNamespace
 from msgspec.structs import replace
 
 from soapstone.operations.controller_checks import Probe, judge_controllers
-from soapstone.operations.doctor import (
-    check_ports,
-    judge_disks,
-    judge_kept_steps,
-    judge_nodes,
-    judge_replication,
-    judge_speeds,
-)
+from soapstone.operations.doctor import check_ports, judge_disks, judge_nodes, judge_replication
 from soapstone.operations.etcd_checks import MemberStatus, judge_members
 from soapstone.protocol.api import ControllerStatus, NodeStatus
-from soapstone.protocol.speed import Speed
 from soapstone.protocol.versions import VERSIONS
 from tests.simulation.world import build_node
 
@@ -86,40 +78,4 @@ def test_missing_copies():
         "error: chunks with no reachable copy: job0",
         "error: chunks with one copy: job1",
         "warning: copies not counted yet: jobNone",
-    ]
-
-
-def test_kept_steps_with_missing_copies():
-    jobs = [SimpleNamespace(job_id="job", kept_copy_counts={5: 1, 10: 0})]
-    assert describe_findings(judge_kept_steps(jobs)) == [
-        "error: kept steps with no reachable copy: step 10 of job",
-        "error: kept steps with one copy: step 5 of job",
-    ]
-
-
-def test_one_controller_is_healthy_unless_there_should_be_more():
-    probe = Probe(ControllerStatus("a", True, 1, VERSIONS), 90.0)
-    member = MemberStatus("1", 1, "3.4", 2**20, 2**31, [])
-    findings = judge_controllers({"a": probe}) + judge_members({"a": member})
-    assert {finding.level for finding in findings} == {"ok"}
-    findings = judge_controllers({"a": probe, "b": "timed out"})
-    assert "warning: a has no standby" in describe_findings(findings)
-    assert judge_members({"a": member._replace(member_count=3)})[0].level == "warning"
-
-
-def test_slow_resources_are_named():
-    uplink = Speed(uplink_gbit_s=0.5)
-    speeds = [None, Speed(0.9), Speed(0.22), Speed(disk=0.01), Speed(link=0.1), uplink, uplink]
-    nodes = [
-        NodeStatus(
-            node=build_node(name, rack="r1"), is_connected=True, is_draining=False, speed=speed
-        )
-        for name, speed in zip("abcdefg", speeds, strict=True)
-    ]
-    assert [finding.level for finding in judge_speeds(nodes[:2])] == ["ok"]
-    assert describe_findings(judge_speeds(nodes)) == [
-        "warning: slow cpu: c (0.22 of its normal rate)",
-        "warning: slow disk: d (0.01 of its normal rate)",
-        "warning: slow link: e (0.1 of its normal rate)",
-        "warning: slow uplink: rack r1 (0.5 Gbit/s)",
     ]

@@ -5,11 +5,6 @@ import subprocess
 
 import pytest
 
-from soapstone.transport.certificates import (
-    create_authority,
-    issue_certificate,
-    list_forbidden_names,
-)
 from tests.support.commands import get_refusal, read_tree, run_command
 
 CONTROLLERS = ("--controller", "10.0.0.1", "--controller", "10.0.0.2", "--controller", "10.0.0.3")
@@ -79,35 +74,3 @@ def test_a_lost_secret_is_not_replaced_silently(tmp_path):
     (tmp_path / "secret").unlink()
     arguments = ("--output", tmp_path, *CONTROLLERS, "--data-root", "/srv")
     assert "secret not found" in get_refusal("init", *arguments)
-
-
-@pytest.mark.parametrize(
-    ("permitted_names", "address", "dns_names", "is_valid"),
-    [
-        (["train.example.org"], "10.0.0.9", ["a.Train.example.org"], True),
-        (["train.example.org"], "10.0.0.1", ["retrain.example.org"], False),
-        ([], "10.0.0.1", ["example.org"], False),
-        ([], "10.0.1.1", [], False),
-    ],
-)
-def test_name_constraints(tmp_path, permitted_names, address, dns_names, is_valid):
-    authority = create_authority(["10.0.0.1"], permitted_names)
-    (tmp_path / "ca.crt").write_bytes(authority.certificate)
-    certificate = issue_certificate(authority, address, dns_names).certificate
-    command = ["openssl", "verify", "-x509_strict", "-CAfile", tmp_path / "ca.crt"]
-    result = subprocess.run(command, input=certificate, capture_output=True)
-    assert (result.returncode == 0) == is_valid
-    assert (not list_forbidden_names(authority, [address], dns_names)) == is_valid
-
-
-def test_a_name_outside_of_the_constraints_needs_a_new_authority(tmp_path):
-    run_init(tmp_path)
-    files = read_tree(tmp_path)
-    options = ("--data-root", "/srv/shared", "--dns-name", "example.org")
-    assert "exclude example.org" in get_refusal(
-        "init", "--output", tmp_path, *CONTROLLERS, *options
-    )
-    assert read_tree(tmp_path) == files
-    run_init(tmp_path, "--dns-name", "example.org", "--new-authority")
-    changed = {path.name for path, content in read_tree(tmp_path).items() if files[path] != content}
-    assert changed == {"ca.crt", "ca.key", "host.crt", "host.key"}

@@ -75,10 +75,7 @@ class Servers:
         return wait_until(run_once, timeout_seconds=120)
 
     def wait_for_problems(self, expected):
-        """Return the findings of `doctor` once exactly the `expected` checks are not "ok".
-
-        Like the guide's `wait_for_cluster`, this ignores measured speeds.
-        """
+        """Return the findings of `doctor` once exactly the `expected` checks are not "ok"."""
 
         def run_doctor():
             command, environment = [*COMMAND, "doctor", "--json"], os.environ | self.environment
@@ -86,7 +83,7 @@ class Servers:
             findings = json.loads(result.stdout)
             print(findings)
             assert result.returncode == any(item["level"] == "error" for item in findings)
-            problems = {item["check"] for item in findings if item["level"] != "ok"} - {"speeds"}
+            problems = {item["check"] for item in findings if item["level"] != "ok"}
             return problems == expected and {item["check"]: item["message"] for item in findings}
 
         return wait_until(run_doctor, timeout_seconds=300)

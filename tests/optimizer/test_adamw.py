@@ -15,9 +15,9 @@ from soapstone.optimizer.adamw import (
     SQUARE_SUM_BITS,
     build_metrics,
     build_update,
+    convert_gradients,
     update_chunk,
 )
-from soapstone.optimizer.mean_gradient import ChunkSums, convert_gradients
 from soapstone.optimizer.state import ChunkState
 from soapstone.spec.job import Optimizer
 from tests.support.jobs import build_tiny_job
@@ -39,15 +39,10 @@ def build_states():
     return [ChunkState(generate_matrix(n, (n,)), *np.zeros((2, n), np.float32)) for n in sizes]
 
 
-def convert_pairs(pairs, target_tokens):
-    sums = [ChunkSums(CHUNKS[0], integers, mean, np.zeros(2, np.int64)) for mean, integers in pairs]
-    return convert_gradients(sums, target_tokens).square_sum
-
-
 def apply_step(job, step, states, accumulators):
     gradients = [np.empty(len(accumulator), np.float32) for accumulator in accumulators]
     pairs = zip(gradients, accumulators, strict=True)
-    square_sum = convert_pairs(pairs, TARGET_TOKENS)
+    square_sum = convert_gradients(pairs, TARGET_TOKENS)
     metrics = build_metrics(job, step, 0, square_sum, TARGET_TOKENS)
     for state, gradient, chunk in zip(states, gradients, CHUNKS, strict=True):
         update_chunk(state, gradient, build_update(job, metrics), chunk)
@@ -59,7 +54,7 @@ def apply_step(job, step, states, accumulators):
 def test_convert_gradient(size, scale, target_tokens):
     integers = generate_accumulator(size, size + 1, scale)
     accumulator, gradient = integers.copy(), np.full(size + 1, 9.0, np.float32)
-    square_sum = convert_pairs([(gradient[:size], accumulator[:size])], target_tokens)
+    square_sum = convert_gradients([(gradient[:size], accumulator[:size])], target_tokens)
     expected = integers[:size] / 2.0**FIXED_POINT_BITS / target_tokens
     np.testing.assert_allclose(gradient[:size], expected, rtol=6e-8)
     exact = sum(Fraction(value) ** 2 for value in gradient[:size].tolist()) * 2**SQUARE_SUM_BITS
@@ -132,4 +127,4 @@ def test_bits_do_not_depend_on_the_thread_count(tmp_path):
 
 def test_different_lengths_are_refused():
     with pytest.raises(ValueError, match=r"lengths \[3, 4\]"):
-        convert_pairs([(np.zeros(3, np.float32), np.zeros(4, np.int64))], 1)
+        convert_gradients([(np.zeros(3, np.float32), np.zeros(4, np.int64))], 1)

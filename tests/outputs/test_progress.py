@@ -31,11 +31,11 @@ def show_progress(job, stream):
 
 def test_plain_lines(tmp_path):
     text = show_progress(build_tiny_job(tmp_path), io.StringIO())
-    assert text == "step 1/4  loss 4.2500  gradient norm 1  2,000 tokens/s  ETA 1m 30s\n"
+    assert text == "step 1/4  loss 4.2500  2,000 tokens/s  ETA 1m 30s\n"
 
 
 def test_terminal_bar(tmp_path, monkeypatch):
     monkeypatch.setenv("TERM", "xterm")
     monkeypatch.setenv("COLUMNS", "100")
     text = show_progress(build_tiny_job(tmp_path), Terminal())
-    assert "step 2/4 at  50%  loss 4.2500  gradient norm 1  2,000 tokens/s  ETA 1m 15s" in text
+    assert "step 2/4 at  50%  loss 4.2500  2,000 tokens/s  ETA 1m 15s" in text

@@ -1,7 +1,8 @@
 import numpy as np
 import pytest
 
-from soapstone.planner.cost.drift import compute_expected_rise
+from soapstone.planner.cost.drift import compute_expected_rise, get_reassigned_seconds
+from tests.support.adaptation import simulate_dispatch
 
 
 @pytest.mark.parametrize("deviation", [0.02, 0.1, 0.3])
@@ -15,3 +16,18 @@ def test_the_expected_rise_equals_the_mean_of_random_draws(busy_seconds, deviati
 
 def test_exact_speeds_lose_nothing():
     assert compute_expected_rise(np.array([1.0, 2.0]), 0.0) == 0
+
+
+@pytest.mark.parametrize("share", [4, 16])
+def test_the_reassignment_loss_equals_that_of_the_dispatcher(share):
+    random, previous_seconds, ends = np.random.default_rng(0), {}, []
+    for _ in range(40):
+        speeds = random.lognormal(0, 0.1, 32)
+        seconds = speeds.mean() / speeds
+        ends.append(simulate_dispatch([share] * 32, seconds.__getitem__, previous_seconds)[0])
+    assert get_reassigned_seconds([1.0] * 32, 32 * share) == pytest.approx(np.mean(ends), abs=0.15)
+
+
+def test_reassignment_balances_the_fetch_of_a_costly_node_but_not_its_flush():
+    seconds = get_reassigned_seconds([1.0] * 4, 40, np.array([8.0, 0.0, 0.0, 0.0]))
+    assert seconds == pytest.approx((40 + 4) / 4 + 4)

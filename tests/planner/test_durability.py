@@ -18,7 +18,7 @@ TINY_DISK_BYTES = 600 * 10**6  # Full state needs 563 MB.
 
 @pytest.mark.parametrize(("interval", "written", "disk"), [(1, 12, 48), (4, 6, 60), (8, 5, 76)])
 def test_bytes_per_element(interval, written, disk):
-    assert get_written_bytes_per_element(describe_job(), interval) == written
+    assert get_written_bytes_per_element(interval) == written
     assert get_disk_bytes_per_element(describe_job(), interval) == disk
 
 
@@ -26,7 +26,7 @@ def test_bytes_per_element(interval, written, disk):
     ("job_options", "node_options", "expected_interval"),
     [
         pytest.param({"batch_size": 512}, {}, 1, id="long steps"),
-        pytest.param({"batch_size": 128}, {}, 4, id="shorter steps"),
+        pytest.param({"batch_size": 80}, {}, 4, id="shorter steps"),
         pytest.param({"batch_size": 8}, {}, 8, id="short steps"),
         pytest.param({"batch_size": 8}, {"disk_bytes": GIB}, 4, id="small disks"),
         pytest.param({"batch_size": 8}, {"disk_bytes": 700 * 10**6}, 3, id="smaller disks"),
@@ -35,7 +35,7 @@ def test_bytes_per_element(interval, written, disk):
         ),
         pytest.param({"batch_size": 512}, {"disk_write_mb_s": 4.0}, 4, id="slow disks"),
         pytest.param({"batch_size": 512}, {"network_gbit_s": 0.016}, 4, id="slow links"),
-        pytest.param({"batch_size": 768}, {"network_cpu_seconds_per_gb": 6.0}, 4, id="tunnels"),
+        pytest.param({"batch_size": 512}, {"network_cpu_seconds_per_gb": 6.0}, 4, id="tunnels"),
         pytest.param(
             {"batch_size": 512, "last_step": 10**6}, {"disk_bytes": 200 * GIB}, 4, id="wear"
         ),

@@ -11,7 +11,6 @@ from soapstone.planner.planning import find_plan, plan_job, simulate_plan
 from soapstone.planner.report.explain import explain_plan
 from soapstone.planner.report.rendering import render_explanation
 from soapstone.planner.report.timeline import build_predicted_trace
-from soapstone.spec.job import Checkpoint, Resources
 from tests.support.planning import GIB, describe_cluster, describe_job
 
 
@@ -40,7 +39,7 @@ def test_the_figures_agree_with_the_plan(explained):
 def test_the_time_fractions_show_the_pipeline_bubble(explained):
     fractions = explained[1].time_fractions
     assert all(value >= 0 for value in msgspec.structs.astuple(fractions))
-    assert 2.5 / 27 < fractions.idle < 0.3
+    assert 3 / 27 < fractions.idle < 0.3
     assert 0.6 < fractions.useful < 1 - fractions.idle
 
 
@@ -67,40 +66,8 @@ def test_the_trace_has_each_task_once_without_overlap():
     simulated = find_plan(describe_job(), describe_cluster(3), "pipeline")
     events = json.loads(json.dumps(build_predicted_trace(simulated)))["traceEvents"]
     tasks = [event for event in events if "stage" in event.get("args", {})]
-    assert len(tasks) == 2 * 3 * simulated.plan.schedule.micro_batch_count
+    assert len(tasks) == len(simulated.plan.schedule.order)
     for node in range(3):
         spans = sorted((e["ts"], e["ts"] + e["dur"]) for e in tasks if e["pid"] == node)
         assert all(earlier[1] <= later[0] for earlier, later in pairwise(spans))
         assert spans[-1][1] <= simulated.simulation.step_seconds * 1e6
-
-
-def test_the_report_has_the_bound_the_checkpoints_the_wear_and_the_time_limit():
-    job = describe_job(
-        last_step=10**6,
-        checkpoint=Checkpoint(keep_every=10**5, snapshot_every=1),
-        resources=Resources(time_limit_seconds=3600.0),
-    )
-    cluster = describe_cluster(2, bfloat16_speedup=2.0, int8_speedup=3.0)
-    simulated = find_plan(job, cluster, "data")
-    explanation = explain_plan(simulated)
-    assert explanation.lower_bound_seconds == simulated.plan.predicted.lower_bound_seconds
-    assert 0.7 < explanation.lower_bound_seconds / explanation.step_seconds < 1
-    state_count = 2 + 9
-    disk_bytes = sum(node.disk_bytes for node in explanation.nodes)
-    assert disk_bytes == 2 * 12 * state_count * explanation.parameter_count
-    tokens = explanation.time_limit_tokens
-    assert tokens["fp32"] == pytest.approx(3600 * explanation.tokens_per_second, rel=0.01)
-    assert tokens["fp32"] < tokens["bf16"] < tokens["int8"]
-    assert msgspec.json.encode(explanation)
-    console = Console(width=160, record=True)
-    console.print(render_explanation(explanation))
-    text = console.export_text()
-    for expected in ("from compute", "9 kept checkpoints", "disk wear is", "Recovery", "in int8"):
-        assert expected in text
-
-
-def test_a_slow_disk_is_named_as_the_bottleneck():
-    cluster = describe_cluster(2, disk_write_mb_s=2.0)
-    explanation = explain_plan(find_plan(describe_job(), cluster, "data"))
-    assert explanation.lower_bound_resource == "disks"
-    assert explanation.bottleneck.startswith("disk of host")

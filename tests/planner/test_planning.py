@@ -13,12 +13,13 @@ from soapstone.planner.workload import get_micro_batch_count, list_token_budgets
 from soapstone.program.arena_layout import ArenaLayout
 from soapstone.program.checker import check_schedule, check_strategy
 from soapstone.program.lowering import lower_strategy
-from soapstone.program.task_memory import TaskMemory, list_roles
+from soapstone.program.node_program import Program
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
 from soapstone.spec.plan import Plan
 from tests.support.jobs import build_tiny_job
 from tests.support.planning import GIB, describe_cluster, describe_job
+from tests.support.wait_cycles import find_blocked_nodes
 
 NAMES = ("data", "fsdp", "pipeline", "tensor", "3d", "random", "search")
 
@@ -28,15 +29,13 @@ def check_plan(job, cluster, plan):
     graph, owners = build_graph(job), plan.list_owners()
     check_strategy(job, graph, plan.strategy, len(plan.nodes))
     check_schedule(plan.strategy, plan.schedule)
-    lowering = lower_strategy(job, graph, plan.strategy)
-    roles = list_roles(plan.strategy.stages, len(cluster.nodes))
+    program = Program(lower_strategy(job, graph, plan.strategy), plan.schedule)
+    assert find_blocked_nodes(program, len(plan.nodes)) == []
     assert len(owners) == len(graph.chunks)
     for index, node in enumerate(cluster.nodes):
         owned = [chunk for chunk in graph.chunks if owners[chunk.number] == index]
-        memory = TaskMemory(lowering, plan.schedule, roles[index])
-        arena_bytes = ArenaLayout(
-            graph, memory.templates.values(), memory.size_bytes, owned
-        ).size_bytes
+        templates, task_bytes = program.get_templates(index), program.expand_node(index).task_bytes
+        arena_bytes = ArenaLayout(graph, templates.values(), task_bytes, owned).size_bytes
         assert arena_bytes < min(plan.predicted.peak_memory_bytes, node.memory_bytes)
     assert plan.predicted.peak_memory_bytes <= max(node.memory_bytes for node in cluster.nodes)
 

@@ -1,22 +1,27 @@
-"""Plans after the loss or the arrival of nodes."""
-
 import pytest
 from msgspec.structs import replace
 
-from soapstone.planner.memory.slots import Policy
-from soapstone.planner.planning import build_plan, plan_job, predict_step_seconds, simulate_plan
+from soapstone.planner import planning
+from soapstone.planner.planning import build_plan, plan_job, simulate_plan
+from soapstone.planner.problem import Problem
 from soapstone.planner.replan import repair
-from soapstone.planner.search.search import Search
+from soapstone.planner.replan.regrouping import Regrouper
+from soapstone.planner.search import finalists
+from soapstone.planner.search.enumeration import Enumerator
 from tests.support.planning import describe_cluster, describe_job
 
 
 @pytest.mark.parametrize("name", ["search", "fsdp", "pipeline"])
-def test_the_prediction_of_a_repair_is_its_simulation(name):
-    job = describe_job(batch_size=56)
-    survivors = describe_cluster(7)
-    plan = plan_job(job, survivors, name, previous=plan_job(job, describe_cluster(8), name))
-    assert plan.predicted == simulate_plan(job, survivors, plan).plan.predicted
-    assert plan.predicted.step_seconds == predict_step_seconds(job, survivors, plan)
+def test_a_repair_is_not_simulated_and_its_estimate_is_close(monkeypatch, name):
+    job, survivors = describe_job(batch_size=56), describe_cluster(7)
+    previous = plan_job(job, describe_cluster(8), name)
+    with monkeypatch.context() as patch:
+        for module in (finalists, planning):
+            patch.delattr(module, "simulate_step")
+        plan = plan_job(job, survivors, name, previous=previous)
+    simulated = simulate_plan(job, survivors, plan).plan
+    assert plan.predicted.peak_memory_bytes == simulated.predicted.peak_memory_bytes
+    assert plan.predicted.step_seconds == pytest.approx(simulated.predicted.step_seconds, rel=0.2)
 
 
 def test_a_fixed_strategy_does_not_gather_weights_twice_for_one_extra_sample():
@@ -25,7 +30,7 @@ def test_a_fixed_strategy_does_not_gather_weights_twice_for_one_extra_sample():
     survivors = describe_cluster(7, gflops_per_core=[80.0] * 3 + [100.0] * 4, disk_write_mb_s=20.0)
     plan = plan_job(job, survivors, "fsdp", previous=previous)
     assert plan.strategy.stages[0].replicas == ((3,), (4,), (5,), (6,))
-    assert plan.schedule.micro_batch_count == len(plan.strategy.stages[0].replicas) == 4
+    assert plan.schedule.routes == ((0, 1, 2, 3),)
     assert plan.strategy.micro_batch_tokens == 2 * previous.strategy.micro_batch_tokens
     assert set(plan.list_owners()) == set(range(7))
 
@@ -53,36 +58,36 @@ def test_a_spare_node_takes_the_role_of_a_lost_one():
     assert list_replica_names(plan) == [["node1", "node8"], list_replica_names(previous)[1]]
 
 
-def test_slower_measured_rates_cause_no_search(monkeypatch):
-    job = describe_job(batch_size=56)
+def test_a_low_prediction_of_the_previous_plan_causes_no_reshape(monkeypatch):
+    job, cluster = describe_job(batch_size=56), describe_cluster(9)
     previous = plan_job(job, describe_cluster(8), "data")
-    cluster = describe_cluster(9, gflops_per_core=20.0)
-    monkeypatch.delattr(Search, "run")
+    previous = replace(previous, predicted=replace(previous.predicted, step_seconds=1e-3))
+    monkeypatch.delattr(Enumerator, "list_regular")
     assert plan_job(job, cluster.select_nodes(cluster.nodes[1:]), previous=previous).node_count == 8
 
 
-def test_a_group_that_loses_its_only_replica_gets_one_from_another_group(monkeypatch):
-    job = describe_job(1024, 12, batch_size=48)
-    cluster = describe_cluster(8, network_gbit_s=0.5)
+def test_a_group_that_loses_its_only_replica_gets_one_from_another_group():
+    job, cluster = describe_job(batch_size=48), describe_cluster(8)
     previous = build_two_groups(job, cluster, 1)
-    monkeypatch.setattr(repair, "_TOLERATED_SLOWDOWN", 10)
-    plan = plan_job(job, cluster.select_nodes(cluster.nodes[1:]), previous=previous)
-    assert list(map(len, list_replica_names(plan))) == [1, 6]
+    indices = {node: node - 1 for node in range(1, 8)}
+    enumerator = Enumerator(Problem(job, cluster.select_nodes(cluster.nodes[1:])))
+    groupings = Regrouper(enumerator, previous.strategy, indices).list_groupings()
+    assert [[len(group) for group in groups.values()] for groups in groupings] == [[0, 7], [1, 6]]
 
 
 def test_a_large_cluster_chooses_new_owners_for_a_new_shape(monkeypatch):
     job = describe_job(batch_size=48)
     previous, cluster = plan_job(job, describe_cluster(8), "tensor"), describe_cluster(7)
-    monkeypatch.setattr(repair, "LARGE_NODE_COUNT", 6)
+    monkeypatch.setattr(repair, "_LARGE_NODE_COUNT", 6)
     plan = plan_job(job, cluster, previous=previous)
     assert plan.owners == build_plan(job, cluster, plan.strategy).owners
 
 
-def test_a_repair_gives_no_chunk_to_slow_disks_that_had_none(monkeypatch):
-    job = describe_job(batch_size=16)
-    cluster = describe_cluster(8, disk_write_mb_s=[2000.0] * 4 + [5.0] * 4)
-    strategy = build_two_groups(job, cluster, 4).strategy
-    previous = build_plan(job, cluster, strategy, Policy(has_weak_owners=False))
-    monkeypatch.setattr(repair, "_TOLERATED_SLOWDOWN", float("inf"))
-    plan = plan_job(job, cluster.select_nodes(cluster.nodes[1:]), previous=previous)
-    assert {plan.nodes[owner] for owner in plan.list_owners()} == {"node1", "node2", "node3"}
+def test_repairs_of_a_searched_plan_inherit_its_correction_of_the_estimate():
+    job = describe_job(batch_size=4)
+    cluster = describe_cluster(12, network_gbit_s=1.0, network_cpu_seconds_per_gb=5.0)
+    searched = plan = plan_job(job, cluster)
+    assert searched.estimate_scale != pytest.approx(1)
+    for _ in range(2):
+        plan = plan_job(job, cluster, previous=plan)
+        assert plan.predicted.step_seconds == pytest.approx(searched.predicted.step_seconds)

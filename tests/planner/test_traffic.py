@@ -4,9 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.planner.cost import rates
-from soapstone.planner.cost.hardware import Resource
 from soapstone.planner.planning import build_plan, find_plan, plan_job, simulate_plan
-from soapstone.planner.search.shapes import set_exchange
+from soapstone.planner.search.moves import SetExchange
 from tests.support.planning import FULL_STATE, describe_cluster, describe_job
 
 SLOW_NETWORK = {"network_gbit_s": 1.0, "network_cpu_seconds_per_gb": 4.0}
@@ -15,11 +14,9 @@ HOSTS = [f"host{index // 4}" for index in range(12)]
 
 def count_exchanged_bytes(job, cluster, strategy):
     """Return the bytes that leave all hosts in a step, without the second copy of the state."""
-    nodes = (replace(node, network_cpu_seconds_per_gb=0.1) for node in cluster.nodes)  # No twins.
-    cluster = replace(cluster, nodes=tuple(nodes))
     _, problem, _, simulation = simulate_plan(job, cluster, build_plan(job, cluster, strategy))
-    hosts = (node.host for node in cluster.nodes)
-    seconds = sum(dict(zip(hosts, simulation.busy_seconds[Resource.NIC_OUT], strict=True)).values())
+    busy = zip(problem.hardware.resources, simulation.busy_seconds, strict=True)
+    seconds = sum(value for resource, value in busy if resource.kind == "NIC out")
     return seconds / problem.hardware.nic_byte_seconds[0] - 12 * problem.graph.parameter_count
 
 
@@ -31,14 +28,14 @@ def test_host_relays_send_each_chunk_once_to_each_other_host():
     plan, problem, *_ = find_plan(job, cluster, "data")
     copy_bytes = problem.graph.parameter_count * (4 + rates.PACKED_GRADIENT_BYTES)
     for name, copy_count in [("direct", 8), ("host", 2)]:
-        strategy = set_exchange(plan.strategy, name, problem.hardware)
+        strategy = SetExchange(name, problem.hardware).apply(plan.strategy)
         byte_count = count_exchanged_bytes(job, cluster, strategy)
         assert byte_count == pytest.approx(copy_count * copy_bytes, rel=0.01)
 
 
 @pytest.mark.parametrize("is_packed", [True, False])
 def test_bfloat16_halves_the_weights_of_products(is_packed):
-    job, cluster = describe_job(vocabulary_size=1024, checkpoint=FULL_STATE), describe_cluster(2)
+    job, cluster = describe_job(checkpoint=FULL_STATE), describe_cluster(2)
     plan, problem, *_ = find_plan(job, cluster, "data")
     strategy = replace(plan.strategy, pack_gradients=is_packed)
     full, halved = (

@@ -3,12 +3,13 @@ import pytest
 
 from soapstone.models.build import build_graph
 from soapstone.program.checker import check_schedule, check_strategy
-from soapstone.program.instructions import Compute, Pool, Send
+from soapstone.program.instructions import Compute, Pool, Send, Wait
 from soapstone.program.lowering import lower_strategy
-from soapstone.program.task_memory import TaskMemory, list_roles
+from soapstone.program.node_program import Program
 from soapstone.spec.errors import InputError
-from soapstone.spec.plan import Phase, Schedule, Split, Stage, Strategy
+from soapstone.spec.plan import Phase, Schedule, Split, Stage, Strategy, Task
 from tests.support.jobs import build_tiny_job
+from tests.support.wait_cycles import find_blocked_nodes
 
 TOKENS, HIDDEN_SIZE = 64, 48
 
@@ -27,6 +28,15 @@ def build_pipeline(graph):
     cut = next(i for i, op in enumerate(graph.operators) if op.name.startswith("layers.1."))
     counts = (cut, len(graph.operators) - cut)
     return Strategy(tuple(Stage((Split(),) * n, ((i,),)) for i, n in enumerate(counts)), TOKENS)
+
+
+def build_schedule(forward_first, micro_batch_count=4):
+    forward = [[Task(s, m, Phase.FORWARD) for s in (0, 1)] for m in range(micro_batch_count)]
+    backward = [
+        [Task(s, m, Phase.INPUT_GRADIENT) for s in (1, 0)] for m in range(micro_batch_count)
+    ]
+    groups = forward + backward if forward_first else map(list.__add__, forward, backward)
+    return Schedule(((0,) * micro_batch_count,) * 2, tuple(t for group in groups for t in group))
 
 
 def list_instructions(template, kind):
@@ -60,19 +70,36 @@ def test_recomputation_trades_passes_for_saved_memory(job, graph):
     assert len(list_instructions(recomputed, Compute)) > len(list_instructions(saved, Compute))
 
 
-def test_task_memory_follows_the_slot_count(job, graph):
+def test_task_memory_follows_the_micro_batches_in_flight(job, graph):
     lowering = lower_strategy(job, graph, build_pipeline(graph))
-    roles = list_roles(lowering.strategy.stages, 2)[1]
-    one, four = (TaskMemory(lowering, Schedule(4, ((1,), (n,))), roles).size_bytes for n in (1, 4))
+    one, four = (
+        Program(lowering, build_schedule(f)).expand_node(1).task_bytes for f in (False, True)
+    )
     frame_bytes = lowering.templates[1][0].pool_bytes[Pool.FRAME]
     assert 3 * frame_bytes <= four - one < 4 * frame_bytes
 
 
-@pytest.mark.parametrize("slot_counts", [(), ((1,),), ((1,), ()), ((1,), (1, 1)), ((1,), (0,))])
-def test_invalid_slot_counts_are_refused(graph, slot_counts):
-    check_schedule(build_pipeline(graph), Schedule(4, ((2,), (1,))))
-    with pytest.raises(InputError, match="slot_counts"):
-        check_schedule(build_pipeline(graph), Schedule(4, slot_counts))
+def test_the_checker_finds_a_wait_cycle(job, graph):
+    lowering = lower_strategy(job, graph, build_pipeline(graph))
+    assert find_blocked_nodes(Program(lowering, build_schedule(False)), 2) == []
+    template = lowering.templates[0][0]
+    template.phases[Phase.FORWARD].insert(0, Wait(template.inbox[Phase.INPUT_GRADIENT][0]))
+    assert find_blocked_nodes(Program(lowering, build_schedule(False)), 2) == [0, 1]
+
+
+@pytest.mark.parametrize(
+    ("change", "message"),
+    [
+        (lambda order: order[::-1], "before"),
+        (lambda order: order[1:], "each of the 16 tasks once"),
+        (lambda order: (order[1], *order[1:]), "each of the 16 tasks once"),
+    ],
+)
+def test_an_invalid_order_is_refused(graph, change, message):
+    schedule = build_schedule(False)
+    check_schedule(build_pipeline(graph), schedule)
+    with pytest.raises(InputError, match=message):
+        check_schedule(build_pipeline(graph), Schedule(schedule.routes, change(schedule.order)))
 
 
 @pytest.mark.parametrize(

@@ -67,25 +67,13 @@ def test_flip_in_owned_weights_during_the_last_validation_is_detected(tmp_path):
         run_engines(*build_case(tmp_path, node_count=1))
 
 
-@pytest.mark.parametrize("precision", ["fp32", "bf16", "int8"])
+@pytest.mark.parametrize("precision", ["fp32", "bf16"])
 @pytest.mark.parametrize(("strategy", "kind"), [("data", "resident"), ("fsdp", "gathered")])
 @pytest.mark.parametrize("step", [1, 2])
 def test_flip_in_a_copy_of_weights_is_detected(tmp_path, step, strategy, kind, precision):
     flip_once(f"weights.{kind}", bit=0, step=step)
     with pytest.raises(CorruptionError, match=f"a {kind} copy of"):
         run_engines(*build_case(tmp_path, strategy, precision))
-
-
-@pytest.mark.parametrize(("strategy", "kind"), [("data", "resident"), ("fsdp", "gathered")])
-@pytest.mark.parametrize("is_packed", [False, True])
-def test_flip_before_or_after_packing_is_detected(tmp_path, strategy, kind, is_packed):
-    def flip_bit(arrays, step):
-        if is_packed or arrays[0].itemsize == 2:
-            flip_random_bit(arrays, random.Random(step), 0)
-
-    set_failpoint("weights.packed" if is_packed else f"weights.{kind}", flip_bit)
-    with pytest.raises(CorruptionError, match=f"a {kind} copy of layers"):
-        run_engines(*build_case(tmp_path, strategy, "int8"))
 
 
 def test_flip_in_rounded_weights_before_their_frame_is_hashed_is_detected(tmp_path):

@@ -75,7 +75,7 @@ def test_a_sample_that_is_counted_twice_stops_the_step(tmp_path, monkeypatch):
     monkeypatch.setattr(
         BatchLoader,
         "_read_micro_batch",
-        lambda self, ids, spans: read_micro_batch(self, [SampleId(0, 0, 0)] * len(ids), spans),
+        lambda self, ids: read_micro_batch(self, [SampleId(0, 0, 0)] * len(ids)),
     )
     job = build_tiny_job(tmp_path)
     with pytest.raises(RuntimeError, match=r"chunk \d+ of step 1 has Coverage"):

@@ -5,7 +5,6 @@ from collections import Counter
 from itertools import chain, product
 
 import pytest
-from msgspec.structs import replace
 
 from soapstone.models.build import build_graph
 from soapstone.planner.planning import plan_job
@@ -13,15 +12,13 @@ from soapstone.program.checker import check_schedule, check_strategy
 from soapstone.program.exchange_routes import ExchangeRoutes
 from soapstone.program.instructions import Gather, Pool, Send
 from soapstone.program.lowering import lower_strategy
+from soapstone.program.node_program import Program
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 from tests.support.jobs import build_tiny_job
-from tests.support.mesh import create_mesh_factories
-from tests.support.routing import draw_schedule
 from tests.support.sharding import use_threads
-from tests.support.shuffled_mesh import ShuffledNetwork
+from tests.support.wait_cycles import find_blocked_nodes
 
 CASE_COUNT, GROUP_COUNT = 240, 24
-INT8_CASE_COUNT = 24
 
 
 def draw_config(generator, family):
@@ -45,7 +42,7 @@ def draw_config(generator, family):
     }
 
 
-def draw_case(directory, seed, precisions=("fp32", "fp32", "bf16")):
+def draw_case(directory, seed):
     generator = random.Random(seed)
     family = generator.choice(["gpt2", "llama", "mistral", "qwen2"])
     batch_size = generator.randint(1, 9)
@@ -63,10 +60,9 @@ def draw_case(directory, seed, precisions=("fp32", "fp32", "bf16")):
         stop_position=generator.randint(2 * batch_size + 1, 3 * batch_size),
         token_block=generator.choice([5, 8, 16]),
         feature_block=generator.choice([8, 16]),
-        precision=generator.choice(precisions),
+        precision=generator.choice(["fp32", "fp32", "bf16"]),
     )
-    plan = plan_job(job, build_cluster(generator.randint(2, 7)), "random", seed)
-    return job, replace(plan, schedule=draw_schedule(generator, plan))
+    return job, plan_job(job, build_cluster(generator.randint(2, 7)), "random", seed)
 
 
 @pytest.mark.parametrize("group", range(GROUP_COUNT))
@@ -76,23 +72,11 @@ def test_random_strategies_equal_the_reference(tmp_path, group):
         graph = build_graph(job)
         check_strategy(job, graph, plan.strategy, len(plan.nodes))
         check_schedule(plan.strategy, plan.schedule)
-        create_factories = (
-            ShuffledNetwork(seed).create_factories if group % 3 else create_mesh_factories
-        )
+        program = Program(lower_strategy(job, graph, plan.strategy), plan.schedule)
+        assert find_blocked_nodes(program, len(plan.nodes)) == [], f"seed {seed}"
         # With threads, launches are asynchronous.
         with use_threads(4) if group % 4 == 0 else use_one_cpu():
-            results = run_engines(job, plan, create_factories=create_factories)
-        assert results == run_reference(job), f"seed {seed}"
-
-
-@pytest.mark.parametrize("group", range(4))
-def test_random_int8_strategies_equal_the_reference(tmp_path, group):
-    for seed in range(CASE_COUNT + group, CASE_COUNT + INT8_CASE_COUNT, 4):
-        job, plan = draw_case(tmp_path, seed, ["int8"])
-        with use_one_cpu() if group else use_threads(4):
-            results = run_engines(
-                job, plan, create_factories=ShuffledNetwork(seed).create_factories
-            )
+            results = run_engines(job, plan)
         assert results == run_reference(job), f"seed {seed}"
 
 

@@ -1,7 +1,5 @@
 """Simulated agents and workers, which follow the protocol of `soapstone.protocol.messages`."""
 
-from itertools import product
-
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import decompress_value
@@ -26,7 +24,6 @@ class Agent(Process):
         self.store = Store(world, self, disk)
         self.session = self.worker = None
         self._heard_at = 0.0
-        self._is_new_process = True
         self.schedule(self.queue.draw_delay(0.05), self._run_timer)
 
     def kill(self, is_silent=False):
@@ -80,8 +77,6 @@ class Agent(Process):
                         partial_digest=digest,
                     )
                 )
-            case messages.ProbeLinks() | messages.ProbeDevice():
-                self.schedule(1.2, self.send, self.world.hardware.answer_probe(self.name, message))
             case messages.Retain():
                 self.store.retain(message)
             case messages.StoreManifest():
@@ -152,7 +147,7 @@ class Agent(Process):
         else:
             heartbeat = messages.Heartbeat(
                 worker=self.worker and self.worker.describe_progress(),
-                free_disk_bytes=self.world.get_free_disk_bytes(self.node),
+                free_disk_bytes=self.node.disk_bytes,
                 store_progress_count=self.store.progress_count,
                 store_error="the disk is failing" if self.store.disk.is_failing else None,
             )
@@ -177,9 +172,7 @@ class Agent(Process):
                 job_ids=tuple(self.store.disk.records),
                 draining=self.draining,
                 registry=self.store.disk.registry,
-                is_new_process=self._is_new_process,
             )
-            self._is_new_process = False
             self.send(join)
 
 
@@ -194,7 +187,6 @@ class Worker(Process):
         self._job = decompress_value(start.job, Job)
         self._peers, owners = decompress_value(start.plan, tuple[list[str], list[int]])
         self._values = {c: c for c, owner in enumerate(owners) if owner == start.node_index}
-        self._mirrored = {c: c for c, owner in enumerate(owners) if owner == start.mirrored_index}
         self._key = start.source.key if start.source else StateKey(start.step, start.generation)
         self._computed_step = self._committed_step = start.step
         self._received_types = set()
@@ -224,7 +216,6 @@ class Worker(Process):
             progress_count=self._computed_step + self._world.count_slow_progress(),
             step=self._computed_step + 1,
             is_waiting=True,
-            work=self._world.hardware.describe_work(self.name),
             silent_seconds=0.0 if self.is_responsive else self.queue.now - self._frozen_at,
         )
 
@@ -248,42 +239,24 @@ class Worker(Process):
             return
         if self._start.source is not None:
             self._values = self._agent.read_chunks(self._start.source)
-        if self._start.mirrored_source is not None:
-            self._mirrored = self._agent.read_chunks(self._start.mirrored_source)
-        if self._values is None or self._mirrored is None:
+        if self._values is None:
             self.fail("load")
             return
-        start = self._start
-        self.applied_step = start.step
-        self._snapshots = self._schedule_snapshots(self._values, start.source, start.twin_index)
-        self._mirrored_snapshots = self._schedule_snapshots(
-            self._mirrored, start.mirrored_source, start.mirrored_index
-        )
-        self._report(messages.WorkerLoaded, **self._compute_digests(self.applied_step))
-
-    def _schedule_snapshots(self, values, source, peer):
-        counts = {c: self._agent.store.count_links(self.job_id, self._key, c) for c in values}
-        holders = set(self._start.holders) if peer is None else {self.name, self._peers[peer]}
-        return SnapshotSchedule(
+        self.applied_step = self._start.step
+        counts = {c: self._agent.store.count_links(self.job_id, self._key, c) for c in self._values}
+        self._snapshots = SnapshotSchedule(
             self._job,
             self.applied_step + 1,
             self._world.snapshot_interval,
-            dict.fromkeys(values, 1),
-            select_extensible_chains(self.job_id, source, holders, counts),
+            dict.fromkeys(self._values, 1),
+            select_extensible_chains(self._start, counts),
         )
-
-    def _compute_digests(self, step):
-        mirrored_digest = training.compute_digest(self._mirrored, step)
-        return {
-            "partial_digest": training.compute_digest(self._values, step),
-            "mirrored_digest": mirrored_digest if self._mirrored else None,
-        }
+        digest = training.compute_digest(self._values, self.applied_step)
+        self._report(messages.WorkerLoaded, partial_digest=digest)
 
     def _start_computing(self):
         if self.applied_step < self._job.last_step:
             seconds = self._world.slow_seconds + self.queue.random.uniform(0.2, COMPUTE_SECONDS)
-            hardware = self._world.hardware
-            seconds += hardware.compute_step_seconds(self.name, self._peers, self._start.holders)
             self.schedule(seconds, self._finish_computing)
 
     def _finish_computing(self):
@@ -314,35 +287,34 @@ class Worker(Process):
         if self.applied_step != step - 1 or self._committed_step < step - 1:
             return
         error = self._world.miscompute(self.name, step)
-        for values in (self._values, self._mirrored):
-            for chunk, value in values.items():
-                values[chunk] = training.update_value(value, self._job, step) + error
+        self._values = {
+            chunk: training.update_value(value, self._job, step) + error
+            for chunk, value in self._values.items()
+        }
         self.applied_step = step
         gradient = Gradient(training.compute_gradient(self._job, step), self._key)
         self._key = StateKey(step, self.generation)
-        schedules = (self._snapshots, self._mirrored_snapshots)
-        logged = {n: gradient for schedule in schedules for n in schedule.list_logged_chunks(step)}
-        self._store_step(step, self._values | self._mirrored | logged)
+        logged = dict.fromkeys(self._snapshots.list_logged_chunks(step), gradient)
+        self._store_step(step, self._values | logged)
         self._start_computing()
 
-    def list_mirrored_writes(self, links):
-        return [(self.name, group) for group in _group_links(self._mirrored_snapshots, links)]
-
     def _store_step(self, step, links):
-        groups = _group_links(self._snapshots, links)
-        writes = [*product(self._start.holders, groups), *self.list_mirrored_writes(links)]
-        self._awaited_holders, self._broken_chunks = [name for name, _ in writes], set()
+        groups = [{n: links[n] for n in group if n in links} for group in self._snapshots.groups]
+        groups = list(filter(None, groups)) or [links]
+        self._awaited_holders, self._broken_chunks = list(self._start.holders) * len(groups), set()
         key = StateKey(step, self.generation)
-        for name, group in writes:
+        for name in self._start.holders:
             if (store := self._world.find_store(self.name, name)) is None:
                 self.fail("store", peer=name)
                 return
 
-            def receive_result(is_stored, name=name, store=store, group=group):
-                self._broken_chunks |= store.find_unavailable(self.job_id, key, group)
-                self.schedule(0.01, self._handle_acknowledgement, step, name, is_stored)
+            for group in groups:
 
-            store.write(self.job_id, self.generation, key, group, receive_result)
+                def receive_result(is_stored, name=name, store=store, group=group):
+                    self._broken_chunks |= store.find_unavailable(self.job_id, key, group)
+                    self.schedule(0.01, self._handle_acknowledgement, step, name, is_stored)
+
+                store.write(self.job_id, self.generation, key, group, receive_result)
         if not self._start.holders:
             self._report_step(step)
 
@@ -354,22 +326,15 @@ class Worker(Process):
         if self._awaited_holders:
             return
         if self._broken_chunks:
-            values = self._values | self._mirrored
-            self._store_step(step, {chunk: values[chunk] for chunk in self._broken_chunks})
+            self._store_step(step, {chunk: self._values[chunk] for chunk in self._broken_chunks})
         else:
             self._report_step(step)
 
     def _report_step(self, step):
         self._report(
             messages.StepStored,
-            metrics=StepMetrics(step, self._world.compute_loss(step), 1.0, 0.001, 32),
-            **self._compute_digests(step),
-            mirrored_holders=(self.name,) if self._mirrored else (),
+            metrics=StepMetrics(step, 1 / step, 1.0, 0.001, 32),
+            partial_digest=training.compute_digest(self._values, step),
             holders=tuple(self._start.holders),
-            work=self._world.work.get(self.name, self._world.hardware.describe_work(self.name)),
+            work=self._world.work.get(self.name, messages.StepWork()),
         )
-
-
-def _group_links(snapshots, links):
-    groups = ({n: links[n] for n in group if n in links} for group in snapshots.groups)
-    return list(filter(None, groups))

@@ -2,6 +2,7 @@
 
 from soapstone.controller.archive.takeover import add_stored_jobs
 from soapstone.controller.coordinator import Coordinator
+from soapstone.controller.environment import Rebalance
 from soapstone.controller.listing import JobListing
 from soapstone.controller.membership import Membership
 from soapstone.controller.metadata.archive import ArchiveStore
@@ -159,7 +160,7 @@ class SimulatedController(Process):
         self.schedule(self.queue.draw_delay(0.03), self._attempt_archive_access, request)
 
     def request_plan(self, request):
-        result = training.plan_job(request, self.queue.random, self._world.has_twins)
+        result = training.plan_job(request, self.queue.random)
         self.schedule(
             self._world.plan_seconds + self.queue.draw_delay(0.1),
             self._deliver_plan,
@@ -170,6 +171,11 @@ class SimulatedController(Process):
     def request_history(self, request):
         rows = self.metadata.read_history(request.job_id, request.steps[0] - 1, len(request.steps))
         self.schedule(self.queue.draw_delay(0.3), self.coordinator.handle_history, request, rows)
+
+    def request_rebalance(self, request):
+        result = Rebalance(b"", self.queue.random.random())
+        delay = self.queue.draw_delay(0.5)
+        self.schedule(delay, self.coordinator.handle_rebalance, request, result)
 
     def _is_valid_join(self, session, message):
         is_new = isinstance(message, messages.Join) and session not in self._ended_sessions

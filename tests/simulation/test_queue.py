@@ -194,14 +194,3 @@ def test_a_jump_of_the_controllers_clock_is_not_charged_as_usage(jump_seconds):
         world.wait_for_status(job_id, "running", world.get_status(job_id).step + 1, seconds=120)
     usages = world.coordinator.queue.scheduler.usages.values()
     assert sum(usage.total for usage in usages) <= 4 * world.queue.now
-
-
-def test_a_job_with_a_given_plan_lends_one_node_and_takes_it_back():
-    world = World(0, node_count=6)
-    sizing = Sizing(6, 6, state_bytes=0, step_node_seconds=1.0, min_repair_nodes=2)
-    large = submit_job(world, "ada", last_step=10_000, sizing=sizing)
-    wait_for_node_count(world, large, 6)
-    small = submit_job(world, "bob", last_step=20, resources=Resources(max_nodes=1))
-    wait_for_node_count(world, large, 5)
-    world.wait_for_status(small, "finished")
-    wait_for_node_count(world, large, 6)

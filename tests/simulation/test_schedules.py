@@ -14,7 +14,6 @@ from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.protocol.messages import Retain
 from soapstone.storage.ledger import Ledger
 from soapstone.storage.snapshots import SnapshotSchedule
-from tests.simulation.agent import Worker
 from tests.simulation.controller import MemoryStore, SimulatedController
 from tests.simulation.disk import Store
 from tests.simulation.events import ViolationError
@@ -33,28 +32,6 @@ def test_random_schedules_keep_the_promises(first_seed, snapshot_interval):
         except Exception as error:
             error.add_note(f"Schedule({seed}, {snapshot_interval}).run() repeats this failure")
             raise
-
-
-def run_with_twins(seed):
-    schedule = Schedule(seed, 4 if seed % 7 < 4 else 1)
-    schedule.world.has_twins = True
-    schedule.run()
-
-
-@pytest.mark.parametrize("first_seed", range(0, 3 * BATCH_SIZE, BATCH_SIZE))
-def test_random_schedules_with_twins_keep_the_promises(first_seed):
-    for seed in range(first_seed, first_seed + BATCH_SIZE):
-        try:
-            run_with_twins(seed)
-        except Exception as error:
-            error.add_note(f"run_with_twins({seed}) repeats this failure")
-            raise
-
-
-def test_the_simulator_catches_a_twin_that_stores_nothing(monkeypatch):
-    monkeypatch.setattr(Worker, "list_mirrored_writes", lambda worker, links: [])
-    with pytest.raises(ViolationError, match=r"P1: chunk .* was fsynced on \['host.'\]"):
-        list(map(run_with_twins, range(BATCH_SIZE)))
 
 
 def test_a_schedule_is_a_function_of_its_seed():

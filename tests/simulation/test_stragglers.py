@@ -1,30 +1,31 @@
-"""Fault schedules keep every promise while stragglers cause probes and evictions."""
+"""Fault schedules keep every promise while stragglers cause new schedules and evictions."""
 
 from collections import Counter
 
 from soapstone.controller.job.plans import PlanSelector
-from soapstone.controller.stragglers import search_timers
-from soapstone.controller.stragglers.diagnosis import Diagnosis
+from soapstone.controller.stragglers import adaptation
 from soapstone.protocol import messages
 from tests.simulation.schedules import Schedule
 
 
 def test_schedules_with_stragglers_keep_the_promises(monkeypatch):
     counts = Counter()
-    set_current, handle_answer = PlanSelector.set_current, Diagnosis.handle_answer
+    switch, handle = PlanSelector.switch_to_candidate, adaptation.Rebalancer.handle_rebalance
 
-    def count_evictions(plans, plan):
-        counts["evictions"] += len(plan.outline.nodes) < len(plan.offer)
-        set_current(plans, plan)
+    def count_evictions(plans, *arguments):
+        has_switched = switch(plans, *arguments)
+        plan = plans.current
+        counts["evictions"] += has_switched and len(plan.outline.nodes) < len(plan.offer)
+        return has_switched
 
-    def count_probes(*arguments):
-        counts["probes"] += 1
-        handle_answer(*arguments)
+    def count_rebalances(*arguments):
+        counts["rebalances"] += 1
+        handle(*arguments)
 
-    monkeypatch.setattr(PlanSelector, "set_current", count_evictions)
-    monkeypatch.setattr(Diagnosis, "handle_answer", count_probes)
-    monkeypatch.setattr(search_timers, "MIN_INTERVAL_SECONDS", 0.5)
-    monkeypatch.setattr(search_timers, "INTERVAL_START_MULTIPLE", 0)
+    monkeypatch.setattr(PlanSelector, "switch_to_candidate", count_evictions)
+    monkeypatch.setattr(adaptation.Rebalancer, "handle_rebalance", count_rebalances)
+    monkeypatch.setattr(adaptation, "MIN_SEARCH_INTERVAL_SECONDS", 0.5)
+    monkeypatch.setattr(adaptation, "SEARCH_INTERVAL_STARTS", 0)
     for seed in range(300):
         schedule = Schedule(seed)
         schedule.world.work = {
@@ -36,4 +37,4 @@ def test_schedules_with_stragglers_keep_the_promises(monkeypatch):
         except Exception as error:
             error.add_note(f"with seed {seed}")
             raise
-    assert min(counts["evictions"], counts["probes"]) >= 30, counts
+    assert min(counts["evictions"], counts["rebalances"]) >= 30, counts

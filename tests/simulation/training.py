@@ -55,7 +55,7 @@ def compute_reference_digest(seed, step):
     return compute_digest(values, step)
 
 
-def plan_job(request, generator, has_twins=False):
+def plan_job(request, generator):
     """Give the chunks to random owners among all offered nodes, or all but the stragglers."""
     job = decompress_value(request.specification, Specification).job
     names = tuple(node.name for node in request.cluster.nodes)
@@ -66,7 +66,6 @@ def plan_job(request, generator, has_twins=False):
     is_eviction = request.running and job.model.config["min_plan_nodes"] <= len(fast) < len(names)
     names = fast if is_eviction else names
     owners = [generator.randrange(len(names)) for _ in range(CHUNK_COUNT)]
-    indices = tuple(range(len(names) * has_twins))
     return PlanOutline(
         plan=compress_value((names, owners)),
         nodes=names,
@@ -77,7 +76,6 @@ def plan_job(request, generator, has_twins=False):
         ),
         chunk_count=CHUNK_COUNT,
         state_bytes=1000,
-        twin_groups=tuple(indices[start : start + 4] for start in indices[::4]),
         log_bytes=job.model.config.get("log_bytes", 0),
         step_seconds=4 / len(names),
         running_step_seconds=100.0 if is_eviction else None,

@@ -14,7 +14,6 @@ from tests.simulation.checker import Checker
 from tests.simulation.controller import MemoryStore, SimulatedController
 from tests.simulation.disk import Disk
 from tests.simulation.events import EventQueue, Network, require
-from tests.simulation.hardware import Hardware
 
 TIMEOUTS = Timeouts(
     heartbeat_seconds=0.8, silence_seconds=3, stall_seconds=4, exclusion_seconds=5, repair_seconds=2
@@ -53,10 +52,8 @@ class World:
     ):
         self.stores_registry = stores_registry
         self.snapshot_interval = snapshot_interval
-        self.has_twins = False
         self.queue = EventQueue(seed)
         self.network = Network(self.queue)
-        self.hardware = Hardware(self)
         self.timeouts = TIMEOUTS
         self.checker = Checker(self)
         self.store = MemoryStore(self.queue, self.checker.check_transaction)
@@ -68,8 +65,6 @@ class World:
         self.step_errors, self.work = {}, {}
         self.node_errors = {}
         self.miscompute = lambda name, step: 0
-        self.compute_loss = lambda step: 1 / step
-        self.get_free_disk_bytes = lambda node: node.disk_bytes
         self.slow_seconds = self.plan_seconds = 0.0
         for index in range(node_count):
             host = index // nodes_per_host
@@ -97,7 +92,7 @@ class World:
         return agent.store if is_reachable else None
 
     def count_slow_progress(self):
-        return int(self.queue.now) if self.slow_seconds or self.hardware.work_seconds else 0
+        return int(self.queue.now) if self.slow_seconds else 0
 
     def take_over(self):
         """Begin a term, whether or not the last one's controller is alive."""

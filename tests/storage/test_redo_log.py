@@ -267,20 +267,6 @@ def test_a_failed_write_leaves_the_chain_as_it_was(
     training.assert_readable([open_store("a")], key)
 
 
-@pytest.mark.parametrize("offset", [0, 4, 5, 6], ids=["length", "width", "exponent", "plane"])
-def test_a_packed_chain_is_smaller_and_is_repaired_after_a_flip(open_store, states, offset):
-    training = LoggedTraining(states, is_packed=True)
-    first, second = stores = [open_store("a", 1), open_store("b", 1)]
-    key = training.write_chains(stores, 3)
-    snapshot, link, _ = first.list_files()
-    assert link.stat().st_size < snapshot.stat().st_size / 9
-    flip_bit(link, offset)
-    training.assert_readable(stores, key)
-    assert first.get_holdings()[key] == ALL_CHUNKS[1:]
-    copy_state(first, [second], key)
-    training.assert_readable([open_store("a")], key)
-
-
 def test_a_fenced_store_refuses_a_gradient(open_store, training):
     store = open_store("a", 1)
     training.write_chains([store], 2)

@@ -8,7 +8,6 @@ from soapstone.graph.operators.attention import Attention
 from soapstone.graph.operators.cross_entropy import LinearCrossEntropy
 from soapstone.graph.operators.rotary import Rotary, RotarySettings
 from soapstone.graph.tensor import Parameter, Tensor
-from soapstone.spec.precision import Precision
 from tests.support.rowwise import generate_matrix
 from tests.support.sharding import build_batch, hash_arrays, run_shards
 
@@ -22,7 +21,7 @@ class Case:
     window: int | None = None
     dropout: float = 0.0
     magnitude: float = 2.0
-    precision: Precision = Precision.FLOAT32
+    bfloat16: bool = False
 
     def generate_inputs(self):
         """Return the query, key, value and output gradient."""
@@ -44,7 +43,7 @@ class Case:
             dropout=self.dropout,
             scale=self.head_size**-0.5,
             mean_sample_tokens=100,
-            precision=self.precision,
+            bfloat16=self.bfloat16,
         )
         sources = (*tensors, operator.output.gradient)
         values = dict(zip(sources, inputs or self.generate_inputs(), strict=True))
@@ -95,8 +94,7 @@ def run_loss(inputs, token_cuts=(), degree=1, *, training=True, limit=2.0**55, b
     source = Tensor("source", build_dimension("hidden", HIDDEN_SIZE, 64))
     vocabulary = build_dimension("vocabulary", len(inputs[1]), 64)
     weight = Parameter("weight", vocabulary, source.features, 0.0, 1.0)
-    precision = Precision.BFLOAT16 if bfloat16 else Precision.FLOAT32
-    operator = LinearCrossEntropy("a", source, weight, token_block=TOKEN_BLOCK, precision=precision)
+    operator = LinearCrossEntropy("a", source, weight, token_block=TOKEN_BLOCK, bfloat16=bfloat16)
     context = PassContext(
         build_batch(LOSS_LENGTHS, TOKEN_BLOCK, vocabulary.size), 0, training, limit
     )
@@ -105,18 +103,13 @@ def run_loss(inputs, token_cuts=(), degree=1, *, training=True, limit=2.0**55, b
     return context, arrays.get(source.gradient), arrays[weight]
 
 
-def compute_precision_digest(precision):
-    """Return the digest of all attention cases in `precision`."""
-    cases = [replace(case, precision=precision) for case in (*CASES.values(), DROPOUT_CASE)]
-    return hash_arrays([array for case in cases for array in case.run()])
-
-
 def compute_digests():
     """Return the digest of the results of each case."""
     digests = {name: hash_arrays(case.run()) for name, case in CASES.items()}
     digests["dropout"] = hash_arrays(DROPOUT_CASE.run())
-    for precision in (Precision.BFLOAT16, Precision.INT8):
-        digests[precision.name.lower()] = compute_precision_digest(precision)
+    cases = [*CASES.values(), DROPOUT_CASE]
+    results = [array for case in cases for array in replace(case, bfloat16=True).run()]
+    digests["bfloat16"] = hash_arrays(results)
     llama3 = RotarySettings(5e5, 5000, "llama3", 32.0, 1.0, 4.0, 1024)
     digests["rotary"] = hash_arrays(run_rotary(80, llama3))
     context, *gradients = run_loss(generate_loss_inputs())

@@ -22,8 +22,6 @@ MACHINE_INDEPENDENT_KEYS = (
     "validation_loss",
     "validation_losses",
     "gradient_norm",
-    "gradient_norms",
-    "weight_norms",
     "learning_rate",
     "target_tokens",
     "samples",

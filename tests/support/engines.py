@@ -11,7 +11,6 @@ from soapstone.models.weights import load_initial_weights
 from soapstone.optimizer.state import format_digest, hash_chunk
 from soapstone.reference import ReferenceTrainer
 from soapstone.runtime.engine import Engine
-from soapstone.runtime.mirror import Twins
 from tests.support.mesh import create_mesh_factories
 from tests.support.planning import describe_cluster
 
@@ -46,26 +45,10 @@ def use_one_cpu():
         os.sched_setaffinity(0, cpu_ids)
 
 
-def run_engines(
-    job,
-    plan,
-    timeout_seconds=300,
-    before_step=lambda index, engine, step: None,
-    twins=None,
-    create_factories=create_mesh_factories,
-):
-    """Return (metrics, digest) for each step of `plan`, on which all nodes must agree.
-
-    `twins` has the index of the node that mirrors each owner's chunks.
-    """
-    if twins is None:
-        twins = {}
-    factories = create_factories(len(plan.nodes))
-    mirrored = {twin: owner for owner, twin in twins.items()}
-    engines = [
-        Engine(job, plan, index, factory, twins=Twins(twins.get(index), mirrored.get(index)))
-        for index, factory in enumerate(factories)
-    ]
+def run_engines(job, plan, timeout_seconds=300, before_step=lambda index, engine, step: None):
+    """Return (metrics, digest) for each step of `plan`, on which all nodes must agree."""
+    factories = create_mesh_factories(len(plan.nodes))
+    engines = [Engine(job, plan, index, factory) for index, factory in enumerate(factories)]
     with ThreadPoolExecutor(len(engines)) as threads:
         try:
             futures = [
@@ -81,23 +64,18 @@ def run_engines(
                 engine.close()
     steps = []
     for reports in zip(*(future.result() for future in futures), strict=True):
-        metrics, hash_sums, mirrored_sums = zip(*reports, strict=True)
-        assert len(set(metrics)) == 1
-        assert all(mirrored_sums[twin] == hash_sums[owner] for owner, twin in twins.items())
-        steps.append((metrics[0], format_digest(sum(hash_sums))))
+        assert len({metrics for metrics, _ in reports}) == 1
+        steps.append((reports[0][0], format_digest(sum(hash_sum for _, hash_sum in reports))))
     return steps
 
 
 def _train(job, engine, before_step):
-    states = engine.states | engine.mirror.states
+    states = engine.states
     load_initial_weights(job, engine.graph, {n: state.weights for n, state in states.items()})
     engine.start(0)
     reports = []
     for step in range(1, job.last_step + 1):
         before_step(engine, step)
         metrics = engine.run_step(step)
-        engine.mirror.wait_until_updated()
-        shares = (engine.states, engine.mirror.states)
-        hash_sums = (sum(hash_chunk(n, step, states[n]) for n in share) for share in shares)
-        reports.append((metrics, *hash_sums))
+        reports.append((metrics, sum(hash_chunk(n, step, state) for n, state in states.items())))
     return reports

@@ -29,17 +29,10 @@ class Case(NamedTuple):
         return f"{self.family}-{self.strategy}-{self.node_count}x{self.thread_count}-{target}"
 
 
-def prepare_family(directory: Path, family: str, precision: str = "fp32") -> Path:
+def prepare_family(directory: Path, family: str) -> Path:
     """Write the family's job and run its reference. mistral has samples of skewed lengths."""
     data = {"packing": "document", "eos_token_id": 0} if family == "mistral" else {}
-    job_path = write_job_file(
-        directory,
-        family,
-        steps=STEP_COUNT,
-        token_count=40_000,
-        data=data,
-        training={"precision": precision},
-    )
+    job_path = write_job_file(directory, family, steps=STEP_COUNT, token_count=40_000, data=data)
     rows = read_steps(run_reference(job_path))
     assert len(rows) == STEP_COUNT
     assert rows[-1]["loss"] < rows[0]["loss"] / 2

@@ -65,34 +65,8 @@ FAMILY_CONFIGS = TINY_CONFIGS | {
         "sliding_window": 11,
         "sliding_window_pattern": 2,
     },
-    "qwen3_moe": {
-        "model_type": "qwen3_moe",
-        **_LLAMA_LIKE,
-        "num_experts": 7,
-        "num_experts_per_tok": 3,
-        "moe_intermediate_size": 20,
-        "norm_topk_prob": True,
-        "mlp_only_layers": [1],
-        "router_aux_loss_coef": 0.05,
-    },
-    "olmoe": {
-        "model_type": "olmoe",
-        **_LLAMA_LIKE,
-        "intermediate_size": 8,
-        "num_experts": 20,
-        "num_experts_per_tok": 4,
-    },
-    "mixtral": {
-        "model_type": "mixtral",
-        **_LLAMA_LIKE,
-        "intermediate_size": 68,
-        "num_local_experts": 6,
-        "router_aux_loss_coef": 0.02,
-    },
 }
 """A tiny config of every family, with each kind of layer that the family has."""
-
-SPARSE_FAMILIES = ("qwen3_moe", "olmoe", "mixtral")
 
 
 def generate_tokens(token_count: int, vocabulary_size: int, seed: int = 0) -> np.ndarray:

@@ -133,8 +133,7 @@ def wait_until(condition):
 class LoggedTraining:
     """Random AdamW steps on a copy of `states`. `history[step]` is the state after that step."""
 
-    def __init__(self, states, is_packed=False):
-        self._is_packed = is_packed
+    def __init__(self, states):
         self.history = [copy.deepcopy(states)]
 
     def write_step(self, stores, snapshots=(), generation=1, **options):
@@ -144,11 +143,9 @@ class LoggedTraining:
         coefficients = Coefficients(0.7, 0.9, 0.1, 0.95, 0.05, 0.999, 0.01 / step, 1.1, 1e-8)
         for number, state in states.items():
             values = generator.standard_normal(len(state.weights), np.float32)
-            if self._is_packed:
-                values = (100 * values).astype(np.int32).astype(np.float32) / 128
             apply_adamw(*state, values, coefficients)
             if number not in snapshots:
-                gradients[number] = AppliedGradient(values, coefficients, self._is_packed)
+                gradients[number] = AppliedGradient(values, coefficients)
         key = StateKey(step, generation)
         digest, _ = write_states(stores, key, states, gradients=gradients, **options)
         assert digest == compute_digest(states, step)

@@ -45,12 +45,9 @@ def write_datatrove(path, documents, dtype="uint16"):
     return write_headerless(path, documents, dtype)
 
 
-def write_megatron(path, documents, dtype="uint16", max_length=7):
-    """Write a `.bin` file and its `.idx`, with up to `max_length` tokens in each sequence."""
-    sequences = [
-        [min(max_length, len(d) - start) for start in range(0, len(d), max_length)]
-        for d in documents
-    ]
+def write_megatron(path, documents, dtype="uint16"):
+    """Write a `.bin` file and its `.idx`, with up to 7 tokens in each sequence."""
+    sequences = [[len(d[start : start + 7]) for start in range(0, len(d), 7)] for d in documents]
     lengths = np.array([length for document in sequences for length in document], np.int64)
     offsets = (np.cumsum(lengths) - lengths) * np.dtype(dtype).itemsize
     boundaries = np.cumsum([0, *map(len, sequences)])
@@ -78,9 +75,7 @@ def read_samples(dataset):
     """Return every sample of `dataset` as a list, and check the reader's input counts."""
     reader, indices = SampleReader(dataset), range(dataset.sample_count)
     samples = [reader.read_tokens(index).tolist() for index in indices]
-    assert [reader.find_span(index).input_count for index in indices] == [
-        len(sample) - 1 for sample in samples
-    ]
+    assert reader.get_input_counts(indices) == [len(sample) - 1 for sample in samples]
     return samples
 
 

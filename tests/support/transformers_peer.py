@@ -5,6 +5,7 @@ import math
 
 import torch
 import transformers
+from safetensors.torch import load_file
 
 from soapstone.data.reader import SampleReader
 from soapstone.models.export import write_model
@@ -31,7 +32,7 @@ def create_peer_model(directory, config):
 def compute_peer_loss(model, samples, z_loss=0.0):
     """Return the mean loss over the targets of `samples`. Padding follows them and is ignored.
 
-    `z_loss` and the balancing loss change only its gradient.
+    `z_loss` changes only its gradient.
     """
     tokens = [torch.from_numpy(sample) for sample in samples]
     inputs = torch.nn.utils.rnn.pad_sequence([t[:-1] for t in tokens], batch_first=True)
@@ -41,17 +42,7 @@ def compute_peer_loss(model, samples, z_loss=0.0):
     if z_loss:
         penalty = z_loss * logits.logsumexp(-1)[targets >= 0].square().mean()
         loss = loss + (penalty - penalty.detach())
-    if coefficient := getattr(model.config, "router_aux_loss_coef", 0):
-        penalty = coefficient * compute_balancing_loss(model, samples)
-        loss = loss + (penalty - penalty.detach())
     return loss
-
-
-def compute_balancing_loss(model, samples):
-    """Return the mean, weighted by length, of Transformers' balancing loss of each sample."""
-    inputs = [torch.from_numpy(sample[None, :-1]) for sample in samples]
-    total = sum(model(ids, output_router_logits=True).aux_loss * ids.numel() for ids in inputs)
-    return total / sum(ids.numel() for ids in inputs)
 
 
 def read_step_samples(job, step):
@@ -81,12 +72,9 @@ def train_peer(model, job):
 def export_tensors(job, graph, arrays, directory):
     """Return the flat `arrays`, one for each chunk, as tensors under Transformers' names."""
     write_model(job, graph, lambda chunk: arrays[chunk.number], directory)
-    # Transformers 5 renames the head of GPT-NeoX, and fuses experts, when it loads a checkpoint.
-    model, report = transformers.AutoModelForCausalLM.from_pretrained(
-        directory, output_loading_info=True
-    )
-    assert not any(report.values()), report
-    return {name: parameter.detach() for name, parameter in model.named_parameters()}
+    tensors = load_file(directory / "model.safetensors")
+    # Transformers 5 renames the head of GPT-NeoX when it loads a checkpoint.
+    return {name.replace("embed_out.", "lm_head."): tensor for name, tensor in tensors.items()}
 
 
 def compute_relative_error(actual, expected):

@@ -15,7 +15,7 @@ from soapstone.cli.connection import create_client, is_train_directory, open_job
 from soapstone.client import Client
 from soapstone.jobs.compare import format_changes, list_changes
 from soapstone.outputs.directory import OutputDirectory
-from soapstone.protocol.api import JobStatus, Specification
+from soapstone.protocol.api import JobStatus, Planning, Specification
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError, prefix_errors, warn_user
 from soapstone.spec.job import Job
@@ -28,7 +28,6 @@ def run_submit(
     overrides: options.Overrides = None,
     strategy: options.Strategy = None,
     search_seed: options.SearchSeed = 0,
-    search_seconds: options.SearchSeconds = None,
     plan_path: options.PlanPath = None,
     resume_from: options.ResumeFrom = None,
     step: options.Step = None,
@@ -52,14 +51,13 @@ def run_submit(
             f"--resume-from {resume_from}: the cluster cannot read a directory of `train`; pass "
             f"the result of `soapstone export {resume_from} --full-state --output DIR`"
         )
-    planning = options.build_planning(strategy, search_seed, plan_path, search_seconds)
-    origin_options = OriginOptions(resume_from, step, address, ca_file)
+    planning = options.build_planning(strategy, search_seed, plan_path)
     with contextlib.ExitStack() as stack:
-        with origin_options.open_origin(is_submission=True) as source:
+        with OriginOptions(resume_from, step, address, ca_file).open_origin(
+            is_submission=True
+        ) as source:
             start = None if source is None else (source.job, source.step)
-            job = resolve_job(job_path, overrides or (), origin=start)
-            job = replace(job, parent=origin_options.get_parent())
-            origin = None
+            job, origin = resolve_job(job_path, overrides or (), origin=start), None
             if isinstance(source, Backup):
                 job = replace(job, initial_state=source.state)
             elif source is not None:
@@ -75,7 +73,6 @@ def run_submit(
                 idempotency_key=idempotency_key,
                 strategy=planning.strategy,
                 search_seed=planning.search_seed,
-                search_seconds=planning.search_seconds,
                 plan=planning.plan,
                 origin=origin,
             )
@@ -111,22 +108,7 @@ def run_logs(
         with _open_output(output, job, {}) as directory:
             if directory is not None:
                 _record_job(directory, job)
-            if not as_json:
-                _print_ancestors(client, job)
-            _mirror_job(
-                client, job_id, job, directory, sys.stdout, follow, True, as_json, reference
-            )
-
-
-def _print_ancestors(client: Client, job: Job) -> None:
-    from soapstone.outputs.ancestors import read_ancestors
-    from soapstone.outputs.progress import format_losses
-
-    for ancestor in read_ancestors(client, job):
-        for line in ancestor.lines:
-            print(f"parent step {line.step}{format_losses(line)}")
-        suffix = "" if ancestor.lines else ", whose history is not available"
-        print(f"resumed from step {ancestor.step} of {ancestor.reference!r}{suffix}")
+            _mirror_job(client, job_id, job, directory, sys.stdout, follow, True, as_json)
 
 
 def run_pause(
@@ -194,9 +176,7 @@ def run_update(
     def change_specification(old: Specification) -> Specification:
         method = given if strategy or plan_path else old.planning
         seed = old.planning.search_seed if search_seed is None else search_seed
-        planning = replace(
-            old.planning, strategy=method.strategy, search_seed=seed, plan=method.plan
-        )
+        planning = Planning(method.strategy, seed, method.plan)
         return replace(old, job=update_settings(old.job, overrides or ()), planning=planning)
 
     _print_state(create_client(address, ca_file).modify_job(job_id, change_specification))
@@ -245,14 +225,13 @@ def _mirror_job(
     follow: bool,
     list_steps: bool,
     as_json: bool = False,
-    reference: str | None = None,
 ) -> None:
     from soapstone.outputs.export import PinnedStep
     from soapstone.outputs.follow import JobFollower, check_backup, check_finished
     from soapstone.outputs.progress import JsonDisplay, ProgressDisplay
 
     display = JsonDisplay(job) if as_json else ProgressDisplay(job, stream, list_steps)
-    with JobFollower(client, job_id, job, directory, display, reference=reference) as follower:
+    with JobFollower(client, job_id, job, directory, display) as follower:
         status = follower.follow() if follow else follower.poll()
     if follow:
         check_finished(status)

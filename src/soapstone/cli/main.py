@@ -13,14 +13,11 @@ from typing import Annotated
 import typer
 
 from soapstone.cli import (
-    evaluate,
-    events,
     export,
     jobs,
     members,
     operations,
     operators,
-    pins,
     plan,
     queue,
     recomputation,
@@ -53,7 +50,6 @@ COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
         "queue": queue.run_queue,
         "usage": queue.run_usage,
         "logs": jobs.run_logs,
-        "events": events.run_events,
         "samples": samples.run_samples,
         "pause": jobs.run_pause,
         "resume": jobs.run_resume,
@@ -61,10 +57,6 @@ COMMANDS: dict[str, dict[str, Callable[..., None]]] = {
         "update": jobs.run_update,
         "delete": jobs.run_delete,
         "checkpoints": reports.run_checkpoints,
-        "eval": evaluate.run_eval,
-        "pin": pins.run_pin,
-        "unpin": pins.run_unpin,
-        "share": pins.run_share,
         "export": export.run_export,
         "verify": recomputation.run_verify,
     },

@@ -191,13 +191,9 @@ def run_node(
         str | None, typer.Option(metavar="ID", help="Copies go to different racks, if possible.")
     ] = None,
     count: Annotated[
-        int | None,
-        typer.Option(
-            min=1,
-            max=options.MAX_NODE_COUNT,
-            help="Nodes on this host, in DIR/node0... Default: one for each socket.",
-        ),
-    ] = None,
+        int,
+        typer.Option(min=1, max=options.MAX_NODE_COUNT, help="Nodes on this host, in DIR/node0..."),
+    ] = 1,
     core_count: options.CoresPerNode = None,
     memory_bytes: options.MemoryPerNode = None,
     bind: Annotated[
@@ -213,13 +209,12 @@ def run_node(
 ) -> None:
     """Run one node of a real cluster, or several that share this host."""
     from soapstone.local import roles
-    from soapstone.local.machine import count_server_nodes, divide_machine
+    from soapstone.local.machine import divide_machine
     from soapstone.node import agent
     from soapstone.node.processes import describe_exit
 
     if not address:
         raise InputError("no cluster given: pass --address or set SOAPSTONE_ADDRESS")
-    count = count or (1 if core_count or memory_bytes else count_server_nodes(directory))
     _check_port_range(port, count)
     node_options = NodeOptions(
         directory=str(directory.absolute()),

@@ -45,9 +45,6 @@ def run_init(
     etcd_executable: Annotated[Path, typer.Option(help="On the servers.")] = Site.etcd_executable,
     config_directory: Annotated[Path, typer.Option(help="On the servers.")] = Site.config_directory,
     state_directory: Annotated[Path, typer.Option(help="On the servers.")] = Site.state_directory,
-    replaces_authority: Annotated[
-        bool, typer.Option("--new-authority", help="Replace ca.crt and ca.key in a rerun.")
-    ] = False,
 ) -> None:
     """Write a cluster's secrets, certificates, config and systemd units. A rerun keeps secrets."""
     from soapstone.operations.bundles import write_bundles
@@ -63,7 +60,7 @@ def run_init(
         config_directory=config_directory,
         state_directory=state_directory,
     )
-    write_bundles(site, output, replaces_authority)
+    write_bundles(site, output)
     for address in controllers:
         print(f"copy {output}/controller-{address}/* to {config_directory} on {address}")
     print(f"copy {output}/node/* to {config_directory} on every node")

@@ -12,7 +12,7 @@ import typer
 from soapstone.protocol.api import Planning
 from soapstone.protocol.identity import JOB_ID_PREFIX
 from soapstone.spec.errors import InputError, refuse_unwritable, warn_user
-from soapstone.spec.plan import MAX_SEARCH_SECONDS, Plan, StrategyName
+from soapstone.spec.plan import Plan, StrategyName
 from soapstone.spec.settings import read_text_file
 from soapstone.spec.units import parse_bytes
 
@@ -83,10 +83,6 @@ Strategy = Annotated[
 SearchSeed = Annotated[
     int, typer.Option("--search-seed", min=0, max=MAX_INTEGER, help="The seed of the search.")
 ]
-SearchSeconds = Annotated[
-    float | None,
-    typer.Option("--search-seconds", help="The search's budget. Default: 0.1 to 30, by the job."),
-]
 PlanPath = Annotated[
     Path | None, typer.Option("--plan", metavar="PLAN.json", help="Use a plan that `plan` wrote.")
 ]
@@ -145,20 +141,13 @@ CaFile = Annotated[
 
 
 def build_planning(
-    strategy: StrategyName | None,
-    search_seed: int,
-    plan_path: Path | None,
-    search_seconds: float | None = None,
+    strategy: StrategyName | None, search_seed: int, plan_path: Path | None
 ) -> Planning:
-    """Return the planning options of `--strategy`, `--plan` and the search."""
+    """Return the planning options of `--strategy`, `--search-seed` and `--plan`."""
     if search_seed and (plan_path or strategy not in (None, "search", "random")):
         warn_user(f"--search-seed {search_seed} affects only --strategy search and random")
-    if search_seconds is not None and not 0 <= search_seconds <= MAX_SEARCH_SECONDS:
-        raise InputError(f"--search-seconds {search_seconds:g}: expected 0 to {MAX_SEARCH_SECONDS}")
-    if search_seconds is not None and (plan_path or strategy not in (None, "search")):
-        warn_user(f"--search-seconds {search_seconds:g} affects only --strategy search")
     if plan_path is None:
-        return Planning(strategy or "search", search_seed, search_seconds=search_seconds)
+        return Planning(strategy or "search", search_seed)
     if strategy is not None:
         raise InputError(f"--plan {plan_path} and --strategy {strategy} exclude each other")
     try:

@@ -54,12 +54,6 @@ class OriginOptions:
             ):
                 yield pinned
 
-    def get_parent(self) -> str | None:
-        """Return the `Job.parent` of a job that starts from this origin."""
-        if self.reference is None or self._is_job_id(self.reference):
-            return self.reference
-        return get_absolute_url(self.reference)
-
     def record_origin(self, directory: OutputDirectory) -> None:
         """Note in the locked `directory` what its new job starts from."""
         directory.create_state_directory()
@@ -126,7 +120,8 @@ class OriginOptions:
         return rows[0].digest if rows else None
 
     def _encode_reference(self) -> bytes:
-        return os.fsencode(str(self.get_parent()))
+        reference = str(self.reference)
+        return os.fsencode(reference if self._is_job_id(reference) else get_absolute_url(reference))
 
     @staticmethod
     def _is_backup(reference: str) -> bool:

@@ -46,7 +46,6 @@ def run_plan(
     overrides: options.Overrides = None,
     strategy: options.Strategy = None,
     search_seed: options.SearchSeed = 0,
-    search_seconds: options.SearchSeconds = None,
     plan_path: options.PlanPath = None,
     as_json: options.AsJson = False,
     address: options.Address = None,
@@ -72,7 +71,7 @@ def run_plan(
         raise InputError(
             f"{flags[0]} excludes {flags[1]}, which describes other hardware; {_NODE_LIMIT_HINT}"
         )
-    planning = options.build_planning(strategy, search_seed, plan_path, search_seconds)
+    planning = options.build_planning(strategy, search_seed, plan_path)
     job = resolve_job(job_path, overrides or (), reads_data=not without_data, reads_tokenizer=False)
     check_text_outputs(
         {"--output": output, "--timeline": timeline, "--picture": picture},
@@ -95,9 +94,7 @@ def run_plan(
     with prefix_errors(job_path):
         cluster = select_allowed_nodes(job, cluster)
         if planning.plan is None:
-            simulated = find_plan(
-                job, cluster, planning.strategy, planning.search_seed, None, planning.search_seconds
-            )
+            simulated = find_plan(job, cluster, planning.strategy, planning.search_seed)
         else:
             simulated = simulate_plan(job, cluster, adapt_plan(job, cluster, planning.plan))
     if output is not None:

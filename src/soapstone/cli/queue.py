@@ -5,7 +5,7 @@ from collections.abc import Sequence
 
 from soapstone.cli import options
 from soapstone.cli.connection import create_client
-from soapstone.cli.reports import format_overrides, print_table
+from soapstone.cli.reports import print_table
 from soapstone.protocol.api import QueueEntry, UserUsage
 from soapstone.spec.units import format_bytes, format_seconds
 
@@ -18,8 +18,8 @@ def run_queue(
     if as_json:
         options.print_json(entries)
         return
-    header = ("JOB", "NAME", "USER", "PRIORITY", "STATE", "STEP", "NODES", "START")
-    print_table((*header, "OVERRIDES", "REASON"), map(_format_entry, entries), ["OVERRIDES"])
+    header = ("JOB", "NAME", "USER", "PRIORITY", "STATE", "STEP", "NODES", "START", "REASON")
+    print_table(header, map(_format_entry, entries))
 
 
 def run_usage(
@@ -49,7 +49,6 @@ def _format_entry(entry: QueueEntry) -> Sequence[str]:
         f"{entry.step}/{entry.last_step}",
         str(len(entry.nodes)),
         start,
-        format_overrides(entry),
         entry.reason or "",
     )
 

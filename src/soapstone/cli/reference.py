@@ -1,6 +1,7 @@
 """`soapstone reference`: training in one process, which every cluster run must equal."""
 
 import contextlib
+import os
 import shutil
 import sys
 import tempfile
@@ -64,7 +65,6 @@ def _prepare_job(
         if origin is None:
             return resolve_job(job_path, overrides)
         job = resolve_job(job_path, overrides, origin=(origin.job, origin.step))
-        job = replace(job, parent=origin_options.get_parent())
         print(describe_resume(job, origin.job), flush=True)
         if isinstance(origin, Backup):
             return replace(job, initial_state=origin.state)
@@ -95,7 +95,6 @@ def _train_and_export(
 ) -> None:
     from soapstone.atomic_files import write_json
     from soapstone.node.memory import read_available_bytes
-    from soapstone.node.topology import count_usable_cores
     from soapstone.outputs.progress import ProgressDisplay
     from soapstone.outputs.protection import check_output_directory
     from soapstone.outputs.step_log import StepLog
@@ -115,7 +114,7 @@ def _train_and_export(
     from soapstone.models.export import write_model
     from soapstone.reference import ReferenceTrainer
 
-    thread_count = thread_count or count_usable_cores()
+    thread_count = thread_count or len(os.sched_getaffinity(0))
     with prefix_errors(str(job_path)):
         trainer = ReferenceTrainer(job, thread_count, memory_bytes=memory_bytes)
     with directory, _stage_logs(directory) as log_directory:

@@ -13,10 +13,8 @@ from soapstone.cli.connection import create_client, open_job
 from soapstone.client import Client
 from soapstone.protocol.api import MAX_ENDED_JOBS, JobStatus, NodeStatus
 from soapstone.protocol.checkpoint import HistoryRow
-from soapstone.protocol.record import LossSpike
 from soapstone.protocol.speed import Speed
 from soapstone.protocol.storage_notes import (
-    describe_loss_spike,
     describe_lost_steps,
     describe_missing_backups,
     describe_quarantines,
@@ -149,17 +147,8 @@ def _list_jobs(client: Client, limit: int | None) -> list[JobStatus]:
 
 
 def _print_jobs(statuses: Iterable[JobStatus]) -> None:
-    header = ("JOB", "NAME", "STATE", "STEP", "LOSS", "VALIDATION", "TOKENS/S", "ETA", "NODES")
-    print_table(
-        (*header, "PARENT", "OVERRIDES", "REASON"),
-        map(_format_job, statuses),
-        optional_columns=("VALIDATION", "PARENT", "OVERRIDES"),
-    )
-
-
-def format_overrides(status: JobStatus) -> str:
-    """Return the values of the job's `--set` options."""
-    return " ".join(map("=".join, status.overrides.items()))
+    header = ("JOB", "NAME", "STATE", "STEP", "LOSS", "TOKENS/S", "ETA", "NODES", "REASON")
+    print_table(header, map(_format_job, statuses))
 
 
 def _format_job(status: JobStatus) -> Sequence[str]:
@@ -172,12 +161,9 @@ def _format_job(status: JobStatus) -> Sequence[str]:
         status.state,
         f"{status.step}/{status.last_step}",
         "" if status.loss is None else f"{status.loss:.4f}",
-        "" if status.validation_loss is None else f"{status.validation_loss:.4f}",
         "" if status.tokens_per_second is None else f"{status.tokens_per_second:,.0f}",
         eta,
         str(len(status.nodes)),
-        "" if status.parent is None else f"{status.parent}@{status.start_step}",
-        format_overrides(status),
         "; ".join(
             filter(
                 None,
@@ -187,17 +173,10 @@ def _format_job(status: JobStatus) -> Sequence[str]:
                     describe_missing_backups(status),
                     describe_lost_steps(status),
                     describe_quarantines(status),
-                    *(describe_loss_spike(status, spike) for spike in _list_shown_spikes(status)),
                 ],
             )
         ),
     )
-
-
-def _list_shown_spikes(status: JobStatus) -> Sequence[LossSpike]:
-    """Return the first spike without a recovery, or else the last one."""
-    unrecovered = [spike for spike in status.loss_spikes if spike.recovery_step is None]
-    return unrecovered[:1] or status.loss_spikes[-1:]
 
 
 def _describe_backup(status: JobStatus) -> str | None:
@@ -229,24 +208,15 @@ def _format_node(status: NodeStatus) -> Sequence[str]:
 
 def _format_speed(speed: Speed) -> str:
     slow = [("link", speed.link), ("disk", speed.disk)]
-    parts = [f"{speed.cpu:.0%}", *(f"{key} {rate:.1%}" for key, rate in slow if rate < 1)]
-    if speed.uplink_gbit_s is not None:
-        parts.append(f"uplink {speed.uplink_gbit_s:.2g} Gb/s")
-    return ", ".join(parts)
+    return ", ".join([f"{speed.cpu:.0%}", *(f"{key} {rate:.0%}" for key, rate in slow if rate < 1)])
 
 
-def print_table(
-    header: Sequence[str], rows: Iterable[Sequence[str]], optional_columns: Sequence[str] = ()
-) -> None:
-    """Print one unwrapped line per row. Other users' job names cannot control the terminal.
-
-    Those of `optional_columns` that are empty in every row are left out.
-    """
+def print_table(header: Sequence[str], rows: Iterable[Sequence[str]]) -> None:
+    """Print one unwrapped line per row. Other users' job names cannot control the terminal."""
     lines = [
         header,
         *([repr(cell)[1:-1] if not cell.isprintable() else cell for cell in row] for row in rows),
     ]
-    columns = [c for c in zip(*lines, strict=True) if c[0] not in optional_columns or any(c[1:])]
-    widths = [max(map(len, column)) for column in columns]
-    for line in zip(*columns, strict=True):
+    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
+    for line in lines:
         print("  ".join(map(str.ljust, line, widths)).rstrip())

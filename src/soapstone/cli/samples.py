@@ -1,7 +1,6 @@
 """`soapstone samples`: the text and location of the samples of one step."""
 
 from collections.abc import Callable
-from itertools import groupby
 from typing import Annotated
 
 import msgspec
@@ -42,28 +41,14 @@ def run_samples(
         url, offset = reader.locate_sample(sample)
         tokens = reader.read_samples([sample])[0][2].tolist()
         text = decode_tokens(tokens)
-        masks = reader.read_loss_masks([sample], reader.find_spans([sample]))
-        loss_mask = [0, *map(int, masks[0])] if masks else []  # The first token is no target.
         if as_json:
             label = {"epoch": epoch, "index": index, "source": next(iter(names), None)}
             content = {"file": url, "offset": offset, "tokens": tokens, "text": text}
-            mask = {"loss_mask": loss_mask} if loss_mask else {}
-            print(msgspec.json.encode(label | content | mask).decode())
+            print(msgspec.json.encode(label | content).decode())
         else:
             source = "".join(f" of {name}" for name in names)
             print(f"sample {index} of epoch {epoch}{source}, from token {offset} of {url}")
-            for prefix, run in _split_by_mask(tokens, loss_mask):
-                text = decode_tokens(run)
-                # repr escapes control characters.
-                print(f"  {prefix}{run if text is None else text!r}")
-
-
-def _split_by_mask(tokens: list[int], loss_mask: list[int]) -> list[tuple[str, list[int]]]:
-    """Return each run of `tokens` with equal flags in `loss_mask`, after a label for the flag."""
-    if not loss_mask:
-        return [("", tokens)]
-    runs = groupby(range(len(tokens)), loss_mask.__getitem__)
-    return [("trained " if flag else "masked  ", [tokens[i] for i in run]) for flag, run in runs]
+            print(f"  {tokens if text is None else text!r}")  # repr escapes control characters.
 
 
 def _build_decoder(pipeline: bytes | None) -> Callable[[list[int]], str | None]:

@@ -12,10 +12,7 @@ from soapstone.cli import options
 def run_tokenize(
     patterns: Annotated[
         list[str],
-        typer.Argument(
-            metavar="TEXT...",
-            help="Text, JSON Lines, Parquet or Arrow files, also compressed; globs, URLs or `-`.",
-        ),
+        typer.Argument(metavar="TEXT...", help="Text or JSON Lines files, globs or URLs."),
     ],
     tokenizer: Annotated[
         str, typer.Option(metavar="NAME", help="A directory, a hub id, or `bytes`.")
@@ -24,11 +21,10 @@ def run_tokenize(
         Path, typer.Option(metavar="FILE", help="The token file. Its .idx is written beside it.")
     ],
     text_key: Annotated[
-        str | None,
-        typer.Option(help="The key of the text in a record. Default: text, or messages."),
+        str | None, typer.Option(help="The key of the text in JSON Lines. Default: text.")
     ] = None,
     text_format: Annotated[
-        Literal["text", "jsonl", "parquet", "arrow"] | None,
+        Literal["text", "jsonl"] | None,
         typer.Option("--format", help="The format of all inputs. Default: by name and content."),
     ] = None,
     adds_bos: Annotated[
@@ -40,15 +36,9 @@ def run_tokenize(
     skips_invalid: Annotated[
         bool, typer.Option("--skip-invalid", help="Count invalid documents instead of stopping.")
     ] = False,
-    is_chat: Annotated[
-        bool, typer.Option("--chat", help="Render chats, and mask all but the assistant's tokens.")
-    ] = False,
-    shard_tokens: Annotated[
-        int | None, typer.Option(metavar="N", help="Write numbered files of about N tokens each.")
-    ] = None,
     as_json: options.AsJson = False,
 ) -> None:
-    """Write a corpus as token files with document indexes. An interrupted run is resumed."""
+    """Write text or JSON Lines as a token file with a document index."""
     from rich.console import Console
     from rich.progress import Progress
 
@@ -67,22 +57,14 @@ def run_tokenize(
             text_format=text_format,
             adds_bos=adds_bos,
             skips_invalid=skips_invalid,
-            is_chat=is_chat,
-            shard_tokens=shard_tokens,
-            report_progress=lambda done, total: progress.update(
-                task, completed=done, total=total or None
-            ),
+            report_progress=lambda done, total: progress.update(task, completed=done, total=total),
         )
     if as_json:
         options.print_json(result)
     else:
         skipped = f"; skipped {result.skipped_count:,} invalid" if skips_invalid else ""
-        masked = f"; {result.masked_token_count:,} tokens are masked" if is_chat else ""
-        shards = f"; {len(result.paths):,} shard(s)" if shard_tokens else ""
         print(
             f"{result.path}: {result.token_count:,} {result.dtype} tokens in "
             f"{result.document_count:,} document(s), vocabulary of {result.vocabulary_size:,}"
-            + masked
-            + shards
             + skipped
         )

@@ -101,7 +101,7 @@ class Training:
             print(describe_resume(job, origin.job), flush=True)
             origin_options.record_origin(self.directory)
             backup = origin if isinstance(origin, Backup) else self._copy_origin(origin)
-            return replace(job, initial_state=backup.state, parent=origin_options.get_parent())
+            return replace(job, initial_state=backup.state)
 
     def _copy_origin(self, origin: PinnedStep) -> Backup:
         self.directory.create_state_directory()
@@ -147,13 +147,7 @@ class Training:
         polling_client = cluster.create_client(POLL_TIMEOUT_SECONDS)
         display = ProgressDisplay(specification.job, sys.stdout)
         with JobFollower(
-            polling_client,
-            status.job_id,
-            specification.job,
-            self.directory,
-            display,
-            status.step,
-            str(self.directory.path),
+            polling_client, status.job_id, specification.job, self.directory, display, status.step
         ) as follower:
             status = follower.follow(monitor.check_cluster)
         check_finished(status)
@@ -186,7 +180,6 @@ class Training:
             specification.job,
             strategy=planning.strategy,
             search_seed=planning.search_seed,
-            search_seconds=planning.search_seconds,
             plan=planning.plan,
         )
         return client.get_status(job_id)

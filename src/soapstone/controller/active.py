@@ -7,7 +7,6 @@ from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
 from typing import Any
-from weakref import WeakKeyDictionary
 
 from msgspec.structs import replace
 
@@ -20,10 +19,9 @@ from soapstone.controller.environment import (
     HistoryRequest,
     PlanFailure,
     PlanRequest,
+    RebalanceRequest,
     RecordWrite,
 )
-from soapstone.controller.events.log import EventLog
-from soapstone.controller.events.writer import EventWriter
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.listing import JobListing
 from soapstone.controller.listing_cache import ListingCache
@@ -81,7 +79,6 @@ class ActiveController:
         self._planners = planners
         self._term = term
         self._channels: dict[str, Channel] = {}
-        self._sent_jobs: WeakKeyDictionary[Channel, bytes | None] = WeakKeyDictionary()
         self._outbox = Outbox()
         self._logged_generations: dict[tuple[str, messages.FailureKind], int] = {}
         self._tasks: set[asyncio.Task[None]] = set()
@@ -107,10 +104,6 @@ class ActiveController:
         )
         network = Cluster((), options.rack_uplink_gbit_s, options.round_trip_ms)
         membership.may_start_workers = not options.awaits_client
-        membership.events.add_event("controller_active", f"{term.controller}, term {term.number}")
-        self.event_writer = EventWriter(
-            EventLog(metadata, term), membership, self._threads, options.is_embedded
-        )
         self.coordinator = Coordinator(
             term.controller,
             self,
@@ -155,7 +148,6 @@ class ActiveController:
         self._start_task(self._store_registry_forever())
         self._start_task(self.block_mirror.synchronize_forever())
         self._start_task(self._pulse_forever())
-        self._start_task(self.event_writer.write_forever(self.wait_for_advance))
         self._start_task(self.estimates.size_deferred_jobs_forever())
         self._start_task(self._store_rollbacks_forever())
         for loop in self._maintenance.list_loops():
@@ -238,12 +230,6 @@ class ActiveController:
         ):
             send_message = partial(self._send_with_blocks, channels, message, block_ids)
             self._start_job_task(message.job_id, send_message)
-        elif isinstance(message, messages.StartWorker):
-            for channel in channels:
-                is_known = self._sent_jobs.get(channel) == message.job
-                self._sent_jobs[channel] = message.job
-                start = replace(message, job=None) if is_known else message
-                self._outbox.add_message([channel], start)
         else:
             self._outbox.add_message(channels, message)
 
@@ -268,6 +254,9 @@ class ActiveController:
 
     def request_history(self, request: HistoryRequest) -> None:
         self._start_job_task(request.job_id, partial(self._read_history, request))
+
+    def request_rebalance(self, request: RebalanceRequest) -> None:
+        self._start_job_task(request.job_id, partial(self._rebalance, request))
 
     async def _receive_messages(self, name: str, channel: Channel) -> None:
         while True:
@@ -370,6 +359,14 @@ class ActiveController:
         rows = await self._repeat_call(self.metadata.read_history, *arguments)
         self.coordinator.handle_history(request, rows)
         self._has_event.set()
+
+    async def _rebalance(self, request: RebalanceRequest) -> None:
+        result = await self._planners.rebalance(request)
+        if isinstance(result, PlanFailure):
+            logger.warning("job %s has no new schedule: %s", request.job_id, result.reason)
+        else:
+            logger.info("job %s: rebalancing gains %.3f", request.job_id, result.relative_gain)
+        self.coordinator.handle_rebalance(request, result)
 
     async def _pulse_forever(self) -> None:
         """Keep the term. A controller without metadata releases its nodes to one that has it."""

@@ -9,6 +9,8 @@ from soapstone.controller.environment import (
     PlanFailure,
     PlanOutline,
     PlanRequest,
+    Rebalance,
+    RebalanceRequest,
 )
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.machine import JobMachine
@@ -146,7 +148,6 @@ class Coordinator:
         if name in self._departed:
             self._rejoined.add(name)
         self.membership.add_member(join)
-        self.membership.events.add_node_event("node_joined", "connected", name)
         if self.queue.registry.cluster_id is None and join.cluster_id is not None:
             self.queue.update_registry(cluster_id=join.cluster_id)
         welcome = messages.Welcome(
@@ -173,8 +174,6 @@ class Coordinator:
         self._departed.add(name)
         self.membership.remove_member(name)
         self.archive.audit.forget_node(name)
-        if not any(name in job.events.used_nodes for job in self.jobs.values()):
-            self.membership.events.add_node_event("node_lost", "disconnected", name)
         for job in self.jobs.values():
             with job.isolate_errors():
                 job.handle_disconnect(name)
@@ -193,9 +192,6 @@ class Coordinator:
                         job.run.handle_heartbeat(name, message)
         elif isinstance(message, messages.LinksMeasured):
             self.membership.record_links(name, message)
-        elif isinstance(message, messages.LinksProbed | messages.DeviceProbed):
-            for job in self.jobs.values():
-                job.plans.slow_resources.diagnosis.handle_answer(name, message)
         elif isinstance(message, messages.Inventories):
             self.archive.audit.handle_inventories(name, message)
         elif isinstance(message, messages.Inventory) and message.generation == PROBE_GENERATION:
@@ -251,6 +247,13 @@ class Coordinator:
         if (job := self.jobs.get(request.job_id)) is not None:
             job.recomputer.digests.handle_history(request, rows)
 
+    def handle_rebalance(self, request: RebalanceRequest, result: Rebalance | PlanFailure) -> None:
+        """Pass the planner's `result` to the job that asked for it, if it is still running."""
+        job = self.jobs.get(request.job_id)
+        if job is not None and job.plans.rebalancer and job.plans.rebalancer.run is job.run:
+            with job.isolate_errors():
+                job.plans.rebalancer.handle_rebalance(request, result)
+
     def advance(self) -> None:
         """Apply timeouts, divide the nodes among the jobs, and let the jobs proceed."""
         for name in self.membership.find_silent_members():
@@ -281,12 +284,7 @@ class Coordinator:
         return record.origin is None or not may_load or self.archive.load_job(record.origin.job_id)
 
     def _release_origins(self, parent: JobMachine) -> None:
-        """Unpin the steps that other jobs started from, once these have a step of their own.
-
-        A change of a record that is behind the stores would outrank their later settings.
-        """
-        if not parent.replicas.is_verified:
-            return
+        """Unpin the steps that other jobs started from, once these have a step of their own."""
         pins = tuple(
             pin
             for pin in parent.record.pins

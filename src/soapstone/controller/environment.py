@@ -34,8 +34,7 @@ class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     """Plan the compressed `Specification` for `cluster`, by repair if there is a `previous` plan.
 
     A request in the background must not delay the others. It is to replace the `running` plan.
-    `speeds` correct the profiles in `cluster`. `search_seconds` replaces the job's search budget.
-    If the job `has_started`, a plan that its user gave may be repaired.
+    `speeds` correct the profiles in `cluster`.
     """
 
     job_id: str
@@ -45,8 +44,24 @@ class PlanRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     is_background: bool
     speeds: Speeds = {}
     running: bytes | None = None
-    search_seconds: float | None = None
-    has_started: bool = False
+
+
+class RebalanceRequest(msgspec.Struct, frozen=True, kw_only=True, tag=True):
+    """Find a schedule at `speeds` for the workers of `plan`, which run `schedule` or its own."""
+
+    job_id: str
+    specification: bytes
+    cluster: Cluster
+    speeds: Speeds
+    plan: bytes
+    schedule: bytes | None
+
+
+class Rebalance(msgspec.Struct, frozen=True, tag=True):
+    """A compressed `Schedule`, and the part of the running one's step time that it saves."""
+
+    schedule: bytes
+    relative_gain: float
 
 
 class SizingRequest(msgspec.Struct, frozen=True, tag=True):
@@ -56,7 +71,7 @@ class SizingRequest(msgspec.Struct, frozen=True, tag=True):
     cluster: Cluster
 
 
-Request = PlanRequest | SizingRequest
+Request = PlanRequest | RebalanceRequest | SizingRequest
 
 
 class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
@@ -64,7 +79,8 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
 
     `owned_chunks` is indexed like `nodes`. `state_bytes` is the size of one copy of one step, to
     which the redo log adds at most `log_bytes`. `running_step_seconds` is that of the request's
-    `running` plan at the same speeds.
+    `running` plan, rebalanced for the same speeds, and `unbalanced_step_seconds` is that of the
+    same plan with its first schedule.
     """
 
     plan: bytes
@@ -74,9 +90,9 @@ class PlanOutline(msgspec.Struct, frozen=True, kw_only=True, tag=True):
     chunk_count: int
     state_bytes: int
     log_bytes: int = 0
-    twin_groups: tuple[tuple[int, ...], ...] = ()
     step_seconds: float
     running_step_seconds: float | None = None
+    unbalanced_step_seconds: float | None = None
 
 
 class PlanFailure(msgspec.Struct, frozen=True, tag=True):
@@ -122,3 +138,6 @@ class Environment(Protocol):
 
     def request_history(self, request: HistoryRequest) -> None:
         """Start reading, and later call `handle_history` with `request` and at least its rows."""
+
+    def request_rebalance(self, request: RebalanceRequest) -> None:
+        """Start planning, and later call `handle_rebalance` with `request` and its result."""

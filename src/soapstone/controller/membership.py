@@ -8,9 +8,7 @@ from msgspec.structs import replace
 
 from soapstone.controller.check_ledger import CheckLedger
 from soapstone.controller.environment import Environment
-from soapstone.controller.events.buffer import EventBuffer
 from soapstone.controller.node_identity import unify_hosts
-from soapstone.controller.outage import OutageTracker
 from soapstone.controller.stragglers.speeds import SpeedTracker
 from soapstone.controller.timeouts import Timeouts
 from soapstone.protocol.checkpoint import Address
@@ -31,28 +29,15 @@ def abbreviate_list(items: list[str]) -> str:
     return f"{text} and {surplus_count} more" if surplus_count > 0 else text
 
 
-def _keep_link_figures(join: Join, previous: Node) -> Join:
-    """Return `join` with the measured links of `previous`, so that no job waits for new ones."""
-    is_same_node = (join.node.rack, join.node.cores) == (previous.rack, previous.cores)
-    if not (join.needs_link_measurement and is_same_node and previous.round_trip_ms):
-        return join
-    figures = {name: getattr(previous, name) for name in LinksMeasured.__struct_fields__}
-    return replace(join, node=replace(join.node, **figures), needs_link_measurement=False)
-
-
 @dataclass
 class Member:
-    """One session of a node. `job_ids` are the jobs that its store may have state for.
-
-    The node's disk and link were last measured at `probed_at`.
-    """
+    """One session of a node. `job_ids` are the jobs that its store may have state for."""
 
     join: Join
     joined_at: float
     heard_at: float
     job_ids: set[str]
     heartbeat: Heartbeat = field(default_factory=Heartbeat)
-    probed_at: float = -inf
     links_due_at: float | None = None
     is_drained: bool = False
     has_pooled_links: bool = False
@@ -115,10 +100,8 @@ class Membership:
         self.quarantines: dict[str, Quarantine] = {}
         self.checks = CheckLedger()
         self.speeds = SpeedTracker()
-        self.events = EventBuffer(environment)
         self.version = 0
         self.may_start_workers = True
-        self.has_disk_shortage = False  # Whether a queued job waits for disk space.
         self._environment = environment
         self._timeouts = timeouts
         self._expected_node_count = expected_node_count
@@ -131,7 +114,6 @@ class Membership:
         self._writable: tuple[int, list[Member]] = (self.version, [])
         self._has_started = False
         self._departed_at = -inf
-        self._outage = OutageTracker(timeouts, self.known)
         self.start_timers()
 
     def start_timers(self) -> None:
@@ -146,12 +128,8 @@ class Membership:
         if now - self._last_join_at >= self._timeouts.settle_seconds:
             self._first_join_at = now
         self._last_join_at = now
-        probed_at = now
-        if self._outage.record_join(join.node.name, join.is_new_process, len(self.members), now):
-            join = _keep_link_figures(join, self.known[join.node.name])
-            probed_at = -inf
         self.members[join.node.name] = Member(
-            join, now, now, set(join.job_ids), probed_at=probed_at, block_ids=set(join.block_ids)
+            join, now, now, set(join.job_ids), block_ids=set(join.block_ids)
         )
         self.members[join.node.name].is_drained = join.node.name in self.drained
         self.known[join.node.name] = join.node
@@ -180,23 +158,15 @@ class Membership:
         now = self._environment.get_time()
         if now - self._departed_at >= 2 * self._timeouts.repair_seconds:
             self._departed_at = now
-        self._outage.record_departure(name, len(self.members), now)
         self.version += 1
 
     def is_awaiting_return(self) -> bool:
         """Return whether repairs should wait, because a node has left and may only be restarting.
 
-        Departures of a minority cause this at most half of the time, so a crash loop blocks no
-        repair.
+        Departures cause this at most half of the time, so a crash loop blocks no repair.
         """
-        now = self._environment.get_time()
-        is_recent = now - max(self.started_at, self._departed_at) <= self._timeouts.repair_seconds
-        return is_recent or self._outage.is_delaying_repairs(now)
-
-    def are_nodes_returning(self) -> bool:
-        """Return whether jobs should wait for the other nodes of an outage, and move no state."""
-        is_complete = len(self.members) >= self._expected_node_count > 0
-        return not is_complete and self._outage.are_nodes_returning(self._environment.get_time())
+        waiting_since = max(self.started_at, self._departed_at)
+        return self._environment.get_time() - waiting_since <= self._timeouts.repair_seconds
 
     def record_heartbeat(self, name: str, heartbeat: Heartbeat) -> None:
         """Keep `heartbeat` as the last one of node `name`."""
@@ -232,7 +202,6 @@ class Membership:
         seconds = self._timeouts.exclusion_seconds * 2**fault_count
         self._exclusions[name] = Exclusion(reason, now, now + seconds, fault_count)
         self._excluded.add(name)
-        self.events.add_node_event("node_excluded", f"no work for {seconds:g} s: {reason}", name)
         self.version += 1
 
     def add_suspicion(self, name: str, user: str, reason: str) -> None:
@@ -353,8 +322,6 @@ class Membership:
         """Return whether the nodes that are joining at about the same time have all joined."""
         if len(self.members) >= self._expected_node_count > 0:
             return True
-        if self.are_nodes_returning():
-            return False
         now, seconds = self._environment.get_time(), self._timeouts.settle_seconds
         return (
             now - self._last_join_at >= seconds

@@ -27,8 +27,6 @@ def quarantine_node(coordinator: "Coordinator", name: str, reason: str) -> None:
     for item in suspect_steps:
         coordinator.archive.load_job(item.job_id)
         if (machine := coordinator.jobs.get(item.job_id)) is not None:
-            message = f"steps {item.first_step} to {item.last_step} are suspect: {reason}"
-            machine.context.add_event("node_quarantined", message, [name])
             record_suspect_steps(machine)
             machine.writer.flush()
 

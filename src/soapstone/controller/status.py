@@ -9,7 +9,6 @@ from soapstone.controller.job.throughput import StepTotals, estimate_remaining_s
 from soapstone.controller.replication.backup_schedule import list_missing_steps
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.controller.replication.retention import find_backup_pin
-from soapstone.controller.replication.rollback_steps import find_rollback_step
 from soapstone.protocol import api
 from soapstone.protocol.record import FINAL_STATES, JobRecord
 from soapstone.protocol.registry import Quarantine
@@ -39,24 +38,18 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     """
     row = record.latest.checkpoint.row if record.latest else None
     run, survey, latest = machine.run, machine.replicas.survey, machine.record.latest
-    recent = StepTotals(1, row.step_seconds, row.metrics.input_tokens) if row else StepTotals()
+    recent = StepTotals(1, row.step_seconds, row.metrics.target_tokens) if row else StepTotals()
     backup_pin = find_backup_pin(record.pins)
     previous = record.recomputation.previous if record.recomputation else None
     priority = 0
-    parent = None
-    overrides = {}
     remaining_seconds = None
-    tokens_per_second = None
     with machine.isolate_errors():
         priority = machine.job.resources.priority
-        parent = machine.job.parent
-        overrides = machine.job.overrides
         if row is not None and (previous or record).state == "running":
             if run is not None:
                 interval = machine.job.validate_every if machine.job.validation else None
                 recent = run.throughput.sum_recent_steps(interval or 1) or recent
             remaining_seconds = estimate_remaining_seconds(machine.job, record, recent)
-            tokens_per_second = recent.target_tokens / recent.seconds if recent.seconds else None
     return api.JobStatus(
         job_id=record.job_id,
         name=record.name,
@@ -73,19 +66,9 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         step_fraction=run.get_step_fraction(record.step + 1) if run else 0.0,
         latest=row,
         loss=row.metrics.loss if row else None,
-        tokens_per_second=tokens_per_second,
+        tokens_per_second=recent.target_tokens / recent.seconds if recent.seconds > 0 else None,
         remaining_seconds=remaining_seconds,
         plan_id=record.plan_id,
-        shared_with=tuple(owner.partition("#")[0] for owner in record.shared_with),
-        parent=record.origin.job_id if record.origin else parent,
-        overrides=overrides,
-        validation_loss=(row.metrics.validation_loss if row else None) or record.validation_loss,
-        loss_spikes=record.loss_spikes,
-        rollback_steps={
-            spike.step: stored.step
-            for spike in record.loss_spikes
-            if (stored := find_rollback_step(record, spike))
-        },
         nodes=run.outline.nodes if run else (),
         pending_backup_step=backup_pin.stored.step if backup_pin else None,
         backup_error=machine.backups.error,
@@ -161,7 +144,7 @@ def list_nodes(coordinator: "Coordinator") -> list[api.NodeStatus]:
         for name in job.run.outline.nodes
     }
     compute_times = compare_compute_times(coordinator)
-    speeds = membership.speeds.get_recent_speeds(membership.members)
+    speeds = membership.speeds.get_recent(membership.members)
     drained = set(coordinator.queue.registry.drained_nodes)
     statuses = []
     for name, node in sorted(membership.known.items()):

@@ -21,7 +21,7 @@ from soapstone.data.files import (
     refuse_unreadable_files,
 )
 from soapstone.data.fingerprints import Check, choose_check, freeze_file, get_check_time
-from soapstone.data.formats import TOKEN_DTYPES, attach_loss_mask, freeze_token_file
+from soapstone.data.formats import TOKEN_DTYPES, freeze_token_file
 from soapstone.data.parallel import map_files
 from soapstone.data.selection import format_urls
 from soapstone.data.token_source import TokenSource
@@ -64,18 +64,14 @@ def freeze_dataset(
     vocabulary_size: int,
     full_hash: bool = False,
     checks_content: bool = True,
-    reads_loss_masks: bool = True,
 ) -> Dataset:
     """Return the dataset of the files at `urls`, which are absolute paths or URLs.
 
     With `full_hash`, every byte is hashed whatever the size of the corpus. With `checks_content`,
-    files that are known not to hold tokens are refused. Without `reads_loss_masks`, all targets
-    count in the loss.
+    files that are known not to hold tokens are refused.
     """
     sources = [SourceFiles("", urls, dtype, packing, eos_token_id)]
-    dataset = freeze_sources(
-        sources, sequence_length, vocabulary_size, full_hash, checks_content, reads_loss_masks
-    )
+    dataset = freeze_sources(sources, sequence_length, vocabulary_size, full_hash, checks_content)
     return dataset.apply_layout(dataset.parts[0])
 
 
@@ -85,7 +81,6 @@ def freeze_sources(
     vocabulary_size: int,
     full_hash: bool = False,
     checks_content: bool = True,
-    reads_loss_masks: bool = True,
 ) -> Dataset:
     """Return the dataset with one part for each of `sources`, as `freeze_dataset` checks them.
 
@@ -109,15 +104,11 @@ def freeze_sources(
         def freeze_source_file(source: SourceFiles) -> TokenFile:
             with source.name_errors():
                 token_file = describe(source.urls[0], source.dtype)
-                if reads_loss_masks:
-                    token_file = attach_loss_mask(token_file, freeze_part)
                 _check_tokens(token_file, vocabulary_size, check)
             return token_file
 
         read_bytes = total_bytes if check is Check.VERSION_OR_HASH else 0
         files = map_files(freeze_source_file, file_sources, urls, read_bytes)
-        if is_small:
-            _check_targets(files, vocabulary_size)
         checked_at_ns = get_check_time((file.file for file in files), start_time_ns)
         pairs = zip(file_sources, files, strict=True)
         packed_files = [pair for pair in pairs if pair[0].packing == "document"]
@@ -128,11 +119,7 @@ def freeze_sources(
         own_files = files[start : start + len(source.urls)]
         own_summaries = list(islice(summaries, len(own_files) * (source.packing == "document")))
         for index, summary in enumerate(own_summaries, start):
-            files[index] = replace(
-                files[index],
-                segments=summary.segments,
-                has_document_lengths=summary.has_document_lengths,
-            )
+            files[index] = replace(files[index], segments=summary.segments)
         with source.name_errors():
             parts.append(_build_part(source, start, own_files, own_summaries, sequence_length))
     sample_counts = [part.sample_count for part in parts]
@@ -198,29 +185,18 @@ def _build_part(
 
 
 def _check_tokens(token_file: TokenFile, vocabulary_size: int, check: Check) -> None:
-    """Check all ids and mask bytes of `token_file` (`Check.FULL`), or the first ids."""
+    """Check all ids of `token_file` (`Check.FULL`), or the first ones."""
     url = token_file.file.url
     _check_dtype(token_file, vocabulary_size)
     if is_http_url(url) and (size_bytes := token_file.file.size_bytes):
         read_range(url, size_bytes - 1, size_bytes)  # It fails if the server ignores ranges.
     source = TokenSource(token_file, vocabulary_size)
     if check is Check.FULL:
-        for offset, tokens in source.scan_tokens(0, token_file.token_count):
-            source.read_loss_mask(offset, offset + len(tokens))
+        for _ in source.scan_tokens(0, token_file.token_count):
+            pass
     else:
         stop = min(token_file.header_bytes + _PROBE_BYTES, token_file.file.size_bytes)
         source.decode_tokens(read_range(url, token_file.header_bytes, stop), 0)
-
-
-def _check_targets(files: list[TokenFile], vocabulary_size: int) -> None:
-    """Refuse `files` if their loss masks leave no target, so that every step would be skipped."""
-    mask_urls = [file.loss_mask.url for file in files if file.loss_mask]
-    masks = (TokenSource(f, vocabulary_size).read_loss_mask(0, f.token_count) for f in files)
-    if mask_urls and len(mask_urls) == len(files) and not any(mask.any() for mask in masks):
-        raise InputError(
-            f"the loss masks {format_urls(mask_urls)} have only the byte 0, so no token is a "
-            "target; mark the targets with 1, or delete the masks to use every token"
-        )
 
 
 def _check_dtype(token_file: TokenFile, vocabulary_size: int) -> None:

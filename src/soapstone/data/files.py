@@ -26,7 +26,6 @@ _read_count = 0
 MAX_SMALL_FILE_BYTES = 1 << 28
 """The limit for a file that is read whole: a config, an index of weights or a tokenizer."""
 
-_STREAM_TIMEOUT_SECONDS = 300
 _PERCENT_ESCAPE = re.compile(r"%[0-9A-Fa-f]{2}")
 _INVALID_URL_CHARACTER = re.compile(r'%(?![0-9A-Fa-f]{2})|[^!-~]|["<>]')
 _REMOTE_VERSION_KEYS = ("ETag", "etag", "Last-Modified", "last_modified", "mtime")
@@ -90,12 +89,12 @@ def find_filesystem(url: str) -> tuple[Any, str]:
         raise InputError(f"{url}: {error}") from error
 
 
-def _find_http_filesystem(url: str, **client_options: Any) -> tuple[Any, str]:
+def _find_http_filesystem(url: str) -> tuple[Any, str]:
     """Use the proxy variables, and send percent escapes unchanged: a signature covers them."""
     import fsspec
 
     configured = fsspec.config.conf.get("http", {}) | fsspec.config.conf.get("https", {})
-    client_options |= {"trust_env": True, "requote_redirect_url": False}
+    client_options = {"trust_env": True, "requote_redirect_url": False}
     is_encoded = _PERCENT_ESCAPE.search(url) is not None
     if is_encoded:
         url = _INVALID_URL_CHARACTER.sub(lambda match: quote(match[0]), url)
@@ -231,24 +230,6 @@ def read_file(url: str) -> bytes:
         f"{url} is larger than {format_bytes(MAX_SMALL_FILE_BYTES)}, the limit for a config, an "
         "index of weights or a tokenizer file"
     )
-
-
-@contextmanager
-def open_stream(url: str) -> Iterator[Any]:
-    """Yield `url` as a binary file to read in order. It may be a pipe, and HTTP needs no ranges."""
-    with _open_filesystem(url) as (filesystem, path):
-        if is_http_url(url):
-            from aiohttp import ClientTimeout
-
-            # The default timeout is for the whole download.
-            timeout = ClientTimeout(
-                connect=_STREAM_TIMEOUT_SECONDS, sock_read=_STREAM_TIMEOUT_SECONDS
-            )
-            file = _find_http_filesystem(url, timeout=timeout)[0].open(path, "rb", block_size=0)
-        else:
-            file = filesystem.open(path, "rb") if is_url(url) else Path(path).open("rb")  # noqa: SIM115
-        with file:
-            yield file
 
 
 def read_json_object(url: str) -> dict[str, Any]:

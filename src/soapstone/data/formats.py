@@ -7,11 +7,10 @@ import tokenize
 from collections.abc import Callable
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from soapstone.data.content_types import describe_non_token_file
-from soapstone.data.files import exists, read_range, remove_query
+from soapstone.data.files import exists, read_range
 from soapstone.data.fingerprints import FrozenFile
 from soapstone.data.indexes import DatatroveIndex, MegatronIndex, get_megatron_index_url
 from soapstone.spec.errors import InputError
@@ -51,25 +50,6 @@ def freeze_token_file(
             f"{token_file.token_count} {token_file.dtype} tokens, or {expected_bytes} bytes"
         )
     return token_file
-
-
-def get_loss_mask_url(token_url: str) -> str:
-    """Return where the loss mask of a token file is, in datatrove's convention."""
-    return token_url + ".loss"
-
-
-def attach_loss_mask(token_file: TokenFile, freeze_file: Callable[[str], FrozenFile]) -> TokenFile:
-    """Return `token_file` with the loss mask that is beside it, if there is one."""
-    url = token_file.file.url
-    if remove_query(url) != url or not exists(get_loss_mask_url(url)):
-        return token_file
-    mask = freeze_file(get_loss_mask_url(url)).frozen
-    if mask.size_bytes != token_file.token_count:
-        raise InputError(
-            f"the loss mask {mask.url} has {mask.size_bytes} bytes, but needs one for each of the "
-            f"{token_file.token_count} tokens of {url}"
-        )
-    return replace(token_file, loss_mask=mask)
 
 
 def _describe_datatrove(file: InputFile, index_file: FrozenFile, dtype: str | None) -> TokenFile:

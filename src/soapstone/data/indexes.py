@@ -1,6 +1,5 @@
 """Document indexes of token files: Megatron's `.idx` and datatrove's `.index`."""
 
-import itertools
 import struct
 from typing import NoReturn
 
@@ -15,8 +14,6 @@ Offsets = NDArray[np.int64]
 MEGATRON_MAGIC = b"MMIDIDX\0\0"
 MEGATRON_HEADER = struct.Struct("<9sQBQQ")
 MEGATRON_DTYPES = {1: "uint8", 2: "int8", 3: "int16", 4: "int32", 5: "int64", 8: "uint16"}
-
-_SEARCH_DOCUMENT_COUNT = 512
 
 
 def get_megatron_index_url(token_url: str) -> str:
@@ -38,10 +35,7 @@ def _check_ascending(file: FrozenFile, values: Offsets, limit: int, description:
 
 
 class MegatronIndex:
-    """Sequence lengths, byte offsets, and document boundaries counted in sequences.
-
-    `is_one_to_one` is true while every document that was read has had exactly one sequence.
-    """
+    """Sequence lengths, byte offsets, and document boundaries counted in sequences."""
 
     def __init__(self, file: FrozenFile) -> None:
         self._file = file
@@ -62,7 +56,6 @@ class MegatronIndex:
             _refuse_index(file, f"it has {file.size_bytes} bytes, expected {expected_bytes}")
         self.document_count: int = boundary_count - 1
         self.token_count = self._read_token_count()
-        self.is_one_to_one = True
 
     def _read_token_count(self) -> int:
         if not self._sequence_count:
@@ -71,11 +64,6 @@ class MegatronIndex:
         offset_bytes = self._file.read(self._boundaries_start - 8, self._boundaries_start)
         last_offset = int.from_bytes(offset_bytes, "little")
         return last_offset // self._token_bytes + int.from_bytes(length_bytes, "little")
-
-    def read_sequence_lengths(self, start: int, stop: int) -> NDArray[np.int32]:
-        """Return the token counts of the sequences from `start` to `stop`."""
-        content = self._file.read(MEGATRON_HEADER.size + 4 * start, MEGATRON_HEADER.size + 4 * stop)
-        return np.frombuffer(content, "<i4")
 
     def read_boundaries(self, start: int, stop: int) -> Offsets:
         """Return the token offsets that delimit the documents from `start` to `stop`."""
@@ -87,13 +75,12 @@ class MegatronIndex:
         end_offset = self.token_count * self._token_bytes
         offsets = np.append(offsets, end_offset) if last == self._sequence_count else offsets
         _check_ascending(self._file, offsets, end_offset, "byte offsets")
-        lengths = self.read_sequence_lengths(first, last)
-        expected = np.multiply(lengths, self._token_bytes, dtype=np.int64)
+        content = self._file.read(MEGATRON_HEADER.size + 4 * first, MEGATRON_HEADER.size + 4 * last)
+        expected = np.multiply(np.frombuffer(content, "<i4"), self._token_bytes, dtype=np.int64)
         expected += offsets[:-1]
         if (expected != offsets[1:]).any():
             _refuse_index(self._file, "its sequence lengths do not match its byte offsets")
         is_one_to_one = last - first == stop - start and (sequences[1:] > sequences[:-1]).all()
-        self.is_one_to_one &= bool(is_one_to_one) and first == start
         boundaries = offsets if is_one_to_one else offsets[sequences - first]
         return boundaries >> (self._token_bytes.bit_length() - 1)
 
@@ -120,32 +107,3 @@ class DatatroveIndex:
 def open_index(file: FrozenFile) -> MegatronIndex | DatatroveIndex:
     """Parse the header of an index, in the format that its extension names."""
     return MegatronIndex(file) if file.url.endswith(".idx") else DatatroveIndex(file)
-
-
-def find_boundaries(index: MegatronIndex | DatatroveIndex, start: int, stop: int) -> Offsets:
-    """Return the document boundaries above the token offset `start`, up to and including `stop`.
-
-    The search interpolates, which takes about 3 reads of the index. Every third read bisects,
-    which bounds their number for any document lengths.
-    """
-    documents = range(index.document_count)
-    tokens = range(index.token_count)
-    for attempt in itertools.count(1):
-        fraction = (start - tokens.start) / max(len(tokens), 1) if attempt % 3 else 0.5
-        skipped_count = max(0, int(fraction * len(documents)) - _SEARCH_DOCUMENT_COUNT // 2)
-        window = documents[skipped_count:][:_SEARCH_DOCUMENT_COUNT]
-        boundaries = index.read_boundaries(window.start, window.stop)
-        if start < boundaries[0] and window.start > documents.start:
-            documents = range(documents.start, window.start)
-            tokens = range(tokens.start, boundaries[0])
-        elif start >= boundaries[-1] and window.stop < documents.stop:
-            documents = range(window.stop, documents.stop)
-            tokens = range(boundaries[-1], tokens.stop)
-        else:
-            break
-    for first in range(window.stop, index.document_count, _SEARCH_DOCUMENT_COUNT):
-        if boundaries[-1] >= stop:
-            break
-        last = min(first + _SEARCH_DOCUMENT_COUNT, index.document_count)
-        boundaries = np.append(boundaries, index.read_boundaries(first, last))
-    return np.unique(boundaries[(boundaries > start) & (boundaries <= stop)])

@@ -2,23 +2,16 @@
 
 from bisect import bisect_right
 from collections import OrderedDict
-from collections.abc import Callable, Hashable, Iterator
+from collections.abc import Callable, Hashable, Iterable
 from itertools import accumulate
 from threading import Lock
 
 import numpy as np
 
-from soapstone.data.documents import (
-    SampleSpan,
-    count_inputs,
-    count_samples,
-    get_sample_span,
-    refuse_changed_documents,
-    search_index,
-)
+from soapstone.data.documents import count_inputs, count_samples
 from soapstone.data.indexes import Offsets
-from soapstone.data.token_source import LossMask, Tokens, TokenSource
-from soapstone.spec.errors import InputError
+from soapstone.data.token_source import Tokens, TokenSource
+from soapstone.spec.errors import DataChangedError, InputError
 from soapstone.spec.job import Dataset, Segment
 
 MAX_CACHE_BYTES = 1 << 24
@@ -32,9 +25,8 @@ def estimate_reader_bytes(dataset: Dataset) -> int:
     segment_count = sum(len(file.segments) for file in dataset.files)
     cache_bytes = min(MAX_CACHE_BYTES, dataset.sample_count * _CACHED_DOCUMENT_BYTES)
     files = dataset.list_input_files()
-    mask_count = sum(file.loss_mask is not None for file in dataset.files)
     return (
-        (len(dataset.files) + mask_count + 2 * len(dataset.parts)) * _FILE_BYTES
+        (len(dataset.files) + 2 * len(dataset.parts)) * _FILE_BYTES
         + sum(len(file.blocks.checksums) for file in files if file.blocks)
         + segment_count * _SEGMENT_BYTES
         + (cache_bytes if segment_count else 0)
@@ -42,11 +34,9 @@ def estimate_reader_bytes(dataset: Dataset) -> int:
 
 
 class SegmentCache:
-    """The tables of recently used segments. The readers of all sources of `dataset` share one."""
+    """The tables of recently used segments. The readers of all sources of a job share one."""
 
-    def __init__(self, dataset: Dataset) -> None:
-        sample_count = sum(s.sample_count for file in dataset.files for s in file.segments)
-        self.is_too_small = sample_count * _CACHED_DOCUMENT_BYTES > MAX_CACHE_BYTES
+    def __init__(self) -> None:
         self._tables: OrderedDict[Hashable, Offsets] = OrderedDict()
         self._byte_count = 0
         self._lock = Lock()
@@ -85,88 +75,53 @@ class SampleReader:
                 start = segment.stop
         sample_counts = (segment.sample_count for _, _, segment in self._segments)
         self._segment_starts = list(accumulate(sample_counts, initial=0))
-        self._cache = cache or SegmentCache(dataset)
-        self._has_loss_masks = dataset.has_loss_masks
+        self._cache = cache or SegmentCache()
 
-    def find_span(self, index: int) -> SampleSpan:
-        """Return where sample `index` is: in its file with document packing, else in all files."""
-        span = self._find_tokens(index)
-        if not self._has_loss_masks:
-            return span
-        return span._replace(masked_count=int(np.count_nonzero(~self.read_loss_mask(index, span))))
+    def get_input_counts(self, indices: Iterable[int]) -> list[int]:
+        """Return the number of inputs of each sample, which is also its number of targets."""
+        if self._dataset.packing == "concatenate":
+            return [self._dataset.sequence_length for _ in indices]
+        return [stop - start - 1 for _, start, stop in map(self._locate_document_sample, indices)]
 
-    def _find_tokens(self, index: int) -> SampleSpan:
+    def read_tokens(self, index: int) -> Tokens:
+        """Return the inputs of sample `index`, followed by its last target."""
         if not 0 <= index < self._dataset.sample_count:
             raise IndexError(f"index={index} is not in range({self._dataset.sample_count})")
-        length = self._dataset.sequence_length
-        if self._dataset.packing == "concatenate":
-            return SampleSpan(index * length, length)
-        number = self._find_segment(index)
-        sample = index - self._segment_starts[number]
-        source, start, segment = self._segments[number]
-        if self._cache.is_too_small and source.index is not None:
-            return search_index(source, start, segment, sample, length)
-        boundaries, first_samples = self._get_segment_table(number)
-        document = np.searchsorted(first_samples, sample, side="right") - 1
-        return get_sample_span(boundaries[document:], int(sample - first_samples[document]), length)
-
-    def read_tokens(self, index: int, span: SampleSpan | None = None) -> Tokens:
-        """Return the inputs of sample `index` and its last target. `span` saves finding it."""
-        start, input_count, _ = span or self._find_tokens(index)
         if self._dataset.packing == "document":
-            source = self._segments[self._find_segment(index)][0]
-            return source.read_tokens(start, start + input_count + 1).astype(np.int64)
-        parts = [source.read_tokens(*ends) for source, *ends in self._list_file_spans(index)]
-        return np.concatenate([part.astype(np.int64) for part in parts])
-
-    def read_loss_mask(self, index: int, span: SampleSpan) -> LossMask:
-        """Return whether each target of sample `index`, which is at `span`, counts in the loss."""
-        if self._dataset.packing == "document":
-            source = self._segments[self._find_segment(index)][0]
-            return source.read_loss_mask(span.start + 1, span.start + 1 + span.input_count)
-        parts = [source.read_loss_mask(*ends) for source, *ends in self._list_file_spans(index)]
-        return np.concatenate(parts)[1:]
-
-    def find_document_starts(self, index: int, tokens: Tokens) -> Offsets:
-        """Return the input positions above 0 at which a document starts in the sample `index`.
-
-        `tokens` are those of the sample. With document packing, it has one document.
-        """
-        starts = np.zeros(0, np.int64)
-        if self._dataset.packing == "document":
-            return starts
-        position = 0
-        for source, start, stop in self._list_file_spans(index):
-            part = tokens[position : position + stop - start]
-            ends = source.find_document_ends(start, part, self._dataset.eos_token_id)
-            starts = np.append(starts, position + ends)
-            position += len(part)
-        return starts[starts < len(tokens) - 1]
-
-    def _list_file_spans(self, index: int) -> Iterator[tuple[TokenSource, int, int]]:
-        """Yield each file of a concatenated sample, and the offsets of its tokens in that file."""
+            source, start, stop = self._locate_document_sample(index)
+            return source.read_tokens(start, stop).astype(np.int64)
         start = index * self._dataset.sequence_length
         stop = start + self._dataset.sequence_length + 1
         self._check_covered(stop <= self._file_starts[-1])
+        parts = []
         while start < stop:
             number = bisect_right(self._file_starts, start) - 1
             file_start = self._file_starts[number]
             part_stop = min(stop, self._file_starts[number + 1])
-            yield self._sources[number], start - file_start, part_stop - file_start
+            part = self._sources[number].read_tokens(start - file_start, part_stop - file_start)
+            parts.append(part.astype(np.int64))
             start = part_stop
+        return np.concatenate(parts)
 
     def locate_sample(self, index: int) -> tuple[str, int]:
         """Return the URL of the file in which sample `index` starts, and its token offset there."""
         if self._dataset.packing == "document":
-            source = self._segments[self._find_segment(index)][0]
-            return source.token_file.file.url, self._find_tokens(index).start
+            source, start, _ = self._locate_document_sample(index)
+            return source.token_file.file.url, start
         start = index * self._dataset.sequence_length
         number = bisect_right(self._file_starts, start) - 1
         return self._dataset.files[number].file.url, start - self._file_starts[number]
 
-    def _find_segment(self, index: int) -> int:
+    def _locate_document_sample(self, index: int) -> tuple[TokenSource, int, int]:
+        """Return the file of a sample, and the offsets of its tokens in that file."""
         self._check_covered(index < self._segment_starts[-1])
-        return bisect_right(self._segment_starts, index) - 1
+        number = bisect_right(self._segment_starts, index) - 1
+        boundaries, first_samples = self._get_segment_table(number)
+        sample, length = index - self._segment_starts[number], self._dataset.sequence_length
+        document = np.searchsorted(first_samples, sample, side="right") - 1
+        start = int(boundaries[document] + (sample - first_samples[document]) * length)
+        stop = min(start + length + 1, int(boundaries[document + 1]))
+        return self._segments[number][0], start, stop
 
     def _check_covered(self, is_in_files: bool) -> None:
         if not is_in_files:
@@ -184,5 +139,7 @@ class SampleReader:
         boundaries = source.read_boundaries(start, segment.stop, self._dataset.eos_token_id)
         sample_counts = count_samples(count_inputs(boundaries), self._dataset.sequence_length)
         if sample_counts.sum() != segment.sample_count:
-            refuse_changed_documents(source)
+            raise DataChangedError(
+                f"the documents of {source.token_file.file.url} have changed since submission"
+            )
         return np.stack([boundaries, np.append(0, np.cumsum(sample_counts))])

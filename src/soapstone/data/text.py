@@ -1,150 +1,146 @@
-"""Stream the documents of an input of `tokenize`, in blocks of bounded size."""
+"""Stream the documents of text and JSON Lines files, in blocks of bounded size."""
 
 import codecs
 import io
-import tempfile
+import json
 from collections import deque
 from collections.abc import Callable, Iterator
+from contextlib import suppress
 from functools import partial
 from typing import NamedTuple
 
-from soapstone.data.records import ParsedBlock, RecordBlock, RecordConverter
+import msgspec
+
+from soapstone.data.files import read_range, read_status
 from soapstone.data.text_formats import TextFormat, choose_format, detect_encoding
 from soapstone.data.text_pieces import BoundaryCheck, Piece, split_piece
-from soapstone.data.text_streams import PeekedStream, TextInput
 from soapstone.spec.errors import InputError, warn_user
 
-_READ_BYTES = 1 << 18
+DEFAULT_TEXT_KEY = "text"
+
+_READ_BYTES = 1 << 20
+
+
+class ParsedBlock(NamedTuple):
+    """The valid documents in a block, whole or in pieces, and why each other one was skipped."""
+
+    pieces: list[Piece]
+    skip_reasons: list[str]
 
 
 class TextBlock(NamedTuple):
-    """About `size_bytes` of uncompressed input. Any process can call `parse`."""
+    """The text of `input_bytes` of a file. Any process can call `parse`."""
 
-    size_bytes: int
-    parse: Callable[[RecordConverter], ParsedBlock]
+    input_bytes: int
+    parse: Callable[[], ParsedBlock]
 
 
 class TextOptions(NamedTuple):
-    """The values of `--format`, `--text-key`, `--chat` and `--skip-invalid`. None: not given."""
+    """The values of `--format`, `--text-key` and `--skip-invalid`. None: not given."""
 
     text_format: TextFormat | None
     text_key: str | None
-    is_chat: bool
     skips_invalid: bool
-
-    @property
-    def keys(self) -> list[str]:
-        """The keys of a record that are used, starting with that of the text or the messages."""
-        if not self.is_chat:
-            return [self.text_key or "text"]
-        return [
-            self.text_key or "messages",
-            "prompt",
-            "completion",
-            "tools",
-            "chat_template_kwargs",
-        ]
 
 
 def read_text_blocks(
-    source: TextInput, options: TextOptions, is_token_boundary: BoundaryCheck
+    url: str, options: TextOptions, is_token_boundary: BoundaryCheck
 ) -> Iterator[TextBlock]:
-    """Yield the non-empty documents of `source`. Equal content gives equal blocks."""
-    expects_records = options.text_key is not None or options.is_chat
-    text_format = choose_format(source, options.text_format, expects_records)
-    if text_format == "jsonl":
-        return _read_json_lines(source, options.skips_invalid)
-    if text_format != "text":
-        return _read_table(source, text_format == "parquet", options)
-    if options.is_chat:
-        raise InputError(f"--chat needs records, but {source.url} is plain text; see --format")
+    """Yield the non-empty documents of `url`."""
+    if choose_format(url, options.text_format, options.text_key is not None) == "jsonl":
+        return _read_json_lines(url, options.text_key or DEFAULT_TEXT_KEY, options.skips_invalid)
     if options.text_key is not None:
         warn_user(f"--text-key {options.text_key} has no effect on plain text; see --format")
-    read_text = _read_text_if_valid if options.skips_invalid else _read_plain_text
-    return read_text(source, options.text_format == "text", is_token_boundary)
+    allows_nul = options.text_format == "text"
+    if options.skips_invalid:
+        try:  # The file is one document, so it is checked before any of it is written.
+            deque(_decode_blocks(url, "strict", allows_nul), maxlen=0)
+        except InputError as error:
+            return iter([TextBlock(read_status(url).size_bytes, partial(_skip_file, str(error)))])
+    return _read_plain_text(url, allows_nul, is_token_boundary)
 
 
-def _decode_blocks(
-    source: TextInput, errors: str, allows_nul: bool
-) -> Iterator[tuple[str, int, bool]]:
+def _decode_blocks(url: str, errors: str, allows_nul: bool) -> Iterator[tuple[str, int, bool]]:
     """Yield (text, its input bytes, whether it is the last), with newlines as LF and no BOM."""
-    bytes_decoder = codecs.getincrementaldecoder(detect_encoding(source.content.head))(errors)
+    size = read_status(url).size_bytes
+    encoding = detect_encoding(read_range(url, 0, min(size, 4)))
+    bytes_decoder = codecs.getincrementaldecoder(encoding)(errors)
     decoder = io.IncrementalNewlineDecoder(bytes_decoder, translate=True)
-    stop = 0
-    next_content = source.content.read(_READ_BYTES)
-    while content := next_content:
-        next_content = source.content.read(_READ_BYTES)
-        stop += len(content)
+    for start in range(0, size, _READ_BYTES):
+        stop = min(start + _READ_BYTES, size)
         try:
-            text = decoder.decode(content, not next_content)
+            text = decoder.decode(read_range(url, start, stop), stop == size)
         except UnicodeDecodeError as error:
             offset = stop - len(error.object) + error.start
-            encoding = error.encoding.upper()
             raise InputError(
-                f"{source.url} is not {encoding} text: {error.reason} at byte {offset}"
+                f"{url} is not {error.encoding.upper()} text: {error.reason} at byte {offset}"
             ) from error
         if not allows_nul and "\0" in text:
             raise InputError(
-                f"{source.url} has a NUL character, so it is binary, or UTF-16 without a "
-                "byte-order mark; convert it to UTF-8, or pass --format text if it is text"
+                f"{url} has a NUL character, so it is binary, or UTF-16 without a byte-order mark; "
+                "convert it to UTF-8, or pass --format text if it is text"
             )
-        yield text, len(content), not next_content
+        yield text, stop - start, stop == size
 
 
 def _read_plain_text(
-    source: TextInput, allows_nul: bool, is_token_boundary: BoundaryCheck
+    url: str, allows_nul: bool, is_token_boundary: BoundaryCheck
 ) -> Iterator[TextBlock]:
     remainder = Piece("", "", ends_document=False)
-    for text, size_bytes, is_last in _decode_blocks(source, "strict", allows_nul):
+    for text, input_bytes, is_last in _decode_blocks(url, "strict", allows_nul):
         extended = Piece(remainder.context, remainder.text + text, is_last)
         *pieces, remainder = split_piece(extended, is_token_boundary)
         if is_last and remainder.text:
             pieces.append(remainder)
-        yield TextBlock(size_bytes, partial(_get_parsed_block, ParsedBlock(pieces, [])))
+        yield TextBlock(input_bytes, partial(ParsedBlock, pieces, []))
 
 
-def _read_text_if_valid(
-    source: TextInput, allows_nul: bool, is_token_boundary: BoundaryCheck
-) -> Iterator[TextBlock]:
-    """The file is one document, so a copy of it is checked before any of it is written."""
-    with tempfile.SpooledTemporaryFile(_READ_BYTES) as copy:
-        source.content.copy_to(copy)
-
-        def reopen_copy() -> TextInput:
-            copy.seek(0)
-            return source._replace(content=PeekedStream(copy))
-
-        try:
-            deque(_decode_blocks(reopen_copy(), "strict", allows_nul), maxlen=0)
-        except InputError as error:
-            yield TextBlock(copy.tell(), partial(_get_parsed_block, ParsedBlock([], [str(error)])))
-        else:
-            yield from _read_plain_text(reopen_copy(), allows_nul, is_token_boundary)
-
-
-def _get_parsed_block(parsed: ParsedBlock, _: RecordConverter) -> ParsedBlock:
-    return parsed
-
-
-def _read_json_lines(source: TextInput, skips_invalid: bool) -> Iterator[TextBlock]:
+def _read_json_lines(url: str, text_key: str, skips_invalid: bool) -> Iterator[TextBlock]:
     line_parts: list[str] = []
     line_number = 1
-    for text, size_bytes, is_last in _decode_blocks(source, "surrogateescape", allows_nul=True):
+    errors = "surrogateescape" if skips_invalid else "strict"  # The JSON parser refuses the line.
+    for text, input_bytes, is_last in _decode_blocks(url, errors, allows_nul=True):
         lines, newline, remainder = (text + "\n" if is_last else text).rpartition("\n")
         if newline:
             lines = "".join([*line_parts, lines, newline])
             line_parts = []
         line_parts.append(remainder)
-        records = RecordBlock(lines, source.url, line_number, skips_invalid)
-        yield TextBlock(size_bytes, records.parse_records)
+        parse = partial(_parse_lines, lines, text_key, url, line_number, skips_invalid)
+        yield TextBlock(input_bytes, parse)
         line_number += lines.count("\n")
 
 
-def _read_table(source: TextInput, is_parquet: bool, options: TextOptions) -> Iterator[TextBlock]:
-    from soapstone.data.tables import read_rows  # Other formats need not wait for this import.
+def _skip_file(reason: str) -> ParsedBlock:
+    return ParsedBlock([], [reason])
 
-    row_number = 1
-    for rows, size_bytes in read_rows(source, is_parquet, options.keys, _READ_BYTES):
-        records = RecordBlock(rows, source.url, row_number, options.skips_invalid)
-        yield TextBlock(size_bytes, records.parse_records)
-        row_number += len(rows)
+
+def _parse_lines(
+    lines: str, text_key: str, url: str, first_line_number: int, skips_invalid: bool
+) -> ParsedBlock:
+    parsed = ParsedBlock([], [])
+    for number, line in enumerate(lines.split("\n"), first_line_number):
+        line = line.removeprefix("\ufeff")  # Concatenated files keep their byte-order marks.
+        try:
+            document = line.strip() and _parse_line(line, text_key, f"{url}, line {number}")
+        except InputError as error:
+            if not skips_invalid:
+                raise InputError(f"{error}; see --text-key, --format and --skip-invalid") from None
+            parsed.skip_reasons.append(str(error))
+            continue
+        if document:
+            parsed.pieces.append(Piece("", document, ends_document=True))
+    return parsed
+
+
+def _parse_line(line: str, text_key: str, location: str) -> str:
+    try:
+        record = msgspec.json.decode(line, type=dict[str, msgspec.Raw])
+        if text_key not in record:
+            raise InputError(f"{location} has no key {text_key!r}; its keys are {list(record)}")
+        return msgspec.json.decode(record[text_key], type=str)
+    except (msgspec.DecodeError, RecursionError, UnicodeError) as error:
+        with suppress(ValueError, RecursionError, LookupError, TypeError, AttributeError):
+            return json.loads(line)[text_key].encode().decode()  # Python writes NaN, unlike JSON.
+        raise InputError(
+            f"{location} is not a JSON object with a string at {text_key!r}: {error}"
+        ) from error

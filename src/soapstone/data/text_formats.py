@@ -1,28 +1,31 @@
-"""Tell the formats of the inputs of `tokenize` apart, by name and by their first bytes."""
+"""Tell plain text, JSON Lines and binary files apart, by name and by their first bytes."""
 
 import codecs
 import re
 from pathlib import PurePosixPath
 from typing import Literal
 
-from soapstone.data.files import remove_query
-from soapstone.data.text_streams import TextInput
+from soapstone.data.files import read_range, read_status
+from soapstone.data.roots import is_url
 from soapstone.spec.errors import InputError, warn_user
 
-TextFormat = Literal["text", "jsonl", "parquet", "arrow"]
+TextFormat = Literal["text", "jsonl"]
 
+_HEAD_BYTES = 4096
 _JSON_NAME = re.compile(r"\.json(?:$|[-_.](?:part|shard)?[-_.]?\d)|\.(?:jsonl|ndjson)")
 _JSON_START = re.compile(r'\s*(?:\[\s*)?\{\s*"')
 _TEXT_SUFFIXES = (".txt", ".text", ".md")
-_COMPRESSION_SUFFIXES = (".gz", ".zst", ".zstd", ".bz2", ".xz", ".lz4")
-_BINARY_SUFFIXES = (*_COMPRESSION_SUFFIXES, ".zip", ".parquet", ".arrow")
-_TABLE_SIGNATURES: dict[TextFormat, bytes] = {
-    "parquet": rb"PAR1[\x00-\x08\x0e-\x1f]",
-    "arrow": rb"ARROW1\x00|\xff\xff\xff\xff",
-}
-_UNSUPPORTED_SIGNATURES = {
+_BINARY_SUFFIXES = (".gz", ".zst", ".bz2", ".xz", ".zip", ".parquet", ".arrow")
+_SIGNATURES = {
+    "gzip": rb"\x1f\x8b",
+    "Zstandard": rb"\x28\xb5\x2f\xfd",
+    "bzip2": rb"BZh\d1AY&SY",
+    "xz": rb"\xfd7zXZ",
+    "LZ4": rb"\x04\x22\x4d\x18",
     "ZIP": rb"PK\x03\x04",
     "tar": rb"(?s:.{257})ustar(?:\x00|  \x00)",
+    "Parquet": rb"PAR1[\x00-\x08\x0e-\x1f]",
+    "Arrow": rb"ARROW1\x00|\xff\xff\xff\xff",
     "PDF": rb"%PDF-\d",
     "Git LFS pointer": rb"version https://git-lfs",
 }
@@ -35,28 +38,14 @@ def detect_encoding(head: bytes) -> str:
     return "utf-16" if head.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) else "utf-8-sig"
 
 
-def choose_format(
-    source: TextInput, given_format: TextFormat | None, has_text_key: bool
-) -> TextFormat:
-    """Return the format of `source`. The signature of a binary format overrides `given_format`."""
-    url = source.url
-    head = source.content.head
-    path = PurePosixPath(remove_query(url).lower())
-    if source.content is not source.stored and path.suffix in _COMPRESSION_SUFFIXES:
-        path = path.with_suffix("")
-    for kind, signature in _UNSUPPORTED_SIGNATURES.items():
-        if re.match(signature, head):
-            raise InputError(
-                f"{url}: {kind} files are not supported; convert to text or JSON Lines"
-            )
-    for table_format, signature in _TABLE_SIGNATURES.items():
-        if re.match(signature, head):
-            return table_format
-    if given_format is None and path.suffix in _BINARY_SUFFIXES:
-        raise InputError(
-            f"{url} does not start as a {path.suffix} file does, but with {head[:8]!r}; if only "
-            "its name is wrong, pass --format"
-        )
+def choose_format(url: str, given_format: TextFormat | None, has_text_key: bool) -> TextFormat:
+    """Return the format of `url`. Refuse a compressed or binary file, even with `given_format`."""
+    path = PurePosixPath((url.partition("?")[0] if is_url(url) else url).lower())
+    head = read_range(url, 0, min(read_status(url).size_bytes, _HEAD_BYTES))
+    kinds = [kind for kind, signature in _SIGNATURES.items() if re.match(signature, head)]
+    if kinds or (given_format is None and path.suffix in _BINARY_SUFFIXES):
+        kind = kinds[0] if kinds else path.suffix
+        raise InputError(f"{url}: {kind} files are not supported; convert to text or JSON Lines")
     if given_format is not None:
         return given_format
     if _JSON_NAME.search(path.name):

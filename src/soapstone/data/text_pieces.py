@@ -25,14 +25,12 @@ BoundaryCheck = Callable[[str, str], bool]
 class Piece(msgspec.Struct, frozen=True):
     """Consecutive characters of one document, and the `context` that precedes them.
 
-    The ids of `text` are those of `context + text` after those of `context`. A chat is never
-    cut, and `target_spans` has the start and stop in `text` of each of the assistant's turns.
+    The ids of `text` are those of `context + text` after those of `context`.
     """
 
     context: str
     text: str
     ends_document: bool
-    target_spans: tuple[tuple[int, int], ...] = ()
 
     @property
     def starts_document(self) -> bool:

@@ -8,18 +8,11 @@ from numpy.typing import NDArray
 
 from soapstone.data.files import BLOCK_BYTES
 from soapstone.data.fingerprints import FrozenFile
-from soapstone.data.indexes import (
-    DatatroveIndex,
-    MegatronIndex,
-    Offsets,
-    find_boundaries,
-    open_index,
-)
+from soapstone.data.indexes import DatatroveIndex, MegatronIndex, Offsets, open_index
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile, TokenFile
 
 Tokens = NDArray[np.integer]
-LossMask = NDArray[np.bool_]
 
 
 class TokenSource:
@@ -39,24 +32,6 @@ class TokenSource:
         """The document index, if the file has one."""
         index_file = self.token_file.index
         return None if index_file is None else open_index(self._open_file(index_file))
-
-    @cached_property
-    def _mask_file(self) -> FrozenFile | None:
-        mask_file = self.token_file.loss_mask
-        return None if mask_file is None else self._open_file(mask_file)
-
-    def read_loss_mask(self, start: int, stop: int) -> LossMask:
-        """Return whether predicting each token from `start` to `stop` counts in the loss."""
-        if self._mask_file is None:
-            return np.ones(stop - start, np.bool_)
-        flags = np.frombuffer(self._mask_file.read(start, stop), np.uint8)
-        if flags.max(initial=0) > 1:
-            offset = int(np.argmax(flags > 1))
-            raise InputError(
-                f"{self._mask_file.url}: a loss mask has only the bytes 0 and 1, but the byte at "
-                f"offset {start + offset} is {flags[offset]}"
-            )
-        return flags.view(np.bool_)
 
     def read_tokens(self, start: int, stop: int) -> Tokens:
         """Return the tokens at the offsets from `start` to `stop`."""
@@ -97,14 +72,6 @@ class TokenSource:
             for offset, tokens in self.scan_tokens(start, stop - 1)
         ]
         return np.concatenate([[start], *ends, [stop]])
-
-    def find_document_ends(self, start: int, tokens: Tokens, eos_token_id: int | None) -> Offsets:
-        """Return the ends of the documents in `tokens`, relative to their token offset `start`."""
-        if self.index is not None:
-            return find_boundaries(self.index, start, start + len(tokens)) - start
-        is_last = tokens == eos_token_id
-        is_last[-1] |= start + len(tokens) == self.token_file.token_count
-        return np.flatnonzero(is_last) + 1
 
     def _open_file(self, file: InputFile) -> FrozenFile:
         return FrozenFile(file, checked_at_ns=self._checked_at_ns)

@@ -1,13 +1,11 @@
 """Turn text into the ids that Transformers gives, and prepare tokenizers for exports."""
 
 import functools
-import hashlib
 import json
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any, NamedTuple
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -33,23 +31,10 @@ _CONVENTIONAL_EOS_TOKENS = ("<|endoftext|>", "</s>")
 _VOCABULARY_FILES = (PIPELINE_NAME, "vocab.json", "vocab.txt")
 
 
-class ChatSettings(NamedTuple):
-    """A tokenizer's chat `templates` by name, their `variables`, and all its `special_tokens`.
-
-    `encode_with_offsets` returns the tokenizers library's `Encoding` of each text.
-    """
-
-    templates: dict[str, str]
-    variables: dict[str, Any]
-    special_tokens: list[str]
-    encode_with_offsets: Callable[[Sequence[str]], list[Any]]
-
-
 class TextEncoder(NamedTuple):
     """Encoding adds no special tokens. `start_ids` and `end_ids` enclose each document.
 
-    `encode_text` starts no thread, so a process may fork after it. `fingerprint` identifies the
-    tokenizer.
+    `encode_text` starts no thread, so a process may fork after it.
     """
 
     encode_texts: Callable[[Sequence[str]], list[NDArray[np.integer]]]
@@ -57,8 +42,6 @@ class TextEncoder(NamedTuple):
     vocabulary_size: int
     start_ids: tuple[int, ...]
     end_ids: tuple[int, ...]
-    fingerprint: str
-    chat: ChatSettings | None = None
 
     def is_token_boundary(self, left: str, right: str) -> bool:
         """Return whether `left` keeps its ids when `right` is appended."""
@@ -117,7 +100,6 @@ def load_encoder(directory: str, adds_bos: bool | None = None) -> TextEncoder:
             BYTES_VOCABULARY_SIZE,
             (),
             (BYTES_EOS_TOKEN_ID,),
-            BYTES_TOKENIZER,
         )
     from tokenizers import Tokenizer
 
@@ -139,27 +121,14 @@ def load_encoder(directory: str, adds_bos: bool | None = None) -> TextEncoder:
         with _refuse_unencodable_text(directory):
             return list(tokenizer.encode(text, add_special_tokens=False).ids)
 
-    def encode_with_offsets(texts: Sequence[str]) -> list[Any]:
-        with _refuse_unencodable_text(directory):
-            return list(tokenizer.encode_batch(texts, add_special_tokens=False))
-
     start_ids, end_ids = _find_enclosing_ids(tokenizer, loaded)
-    tokenizer.post_processor = None  # It would trim whitespace from the offsets.
     if adds_bos and not start_ids:
         if loaded.bos_token_id is None:
             raise InputError(f"--bos: the tokenizer {directory} has no bos_token")
         start_ids = (loaded.bos_token_id,)
     start_ids = () if adds_bos is False else start_ids
     vocabulary_size = max(loaded.vocabulary_size - 1, 0, *start_ids, *end_ids) + 1
-    added_tokens = tokenizer.get_added_tokens_decoder().values()
-    special_tokens = [token.content for token in added_tokens if token.special]
-    chat = ChatSettings(
-        loaded.chat_templates, loaded.special_tokens, special_tokens, encode_with_offsets
-    )
-    fingerprint = hashlib.sha256(msgspec.msgpack.encode(loaded)).hexdigest()
-    return TextEncoder(
-        encode_texts, encode_text, vocabulary_size, start_ids, end_ids, fingerprint, chat
-    )
+    return TextEncoder(encode_texts, encode_text, vocabulary_size, start_ids, end_ids)
 
 
 @contextmanager

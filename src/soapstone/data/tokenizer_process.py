@@ -51,7 +51,6 @@ class LoadedTokenizer(msgspec.Struct, frozen=True):
     eos_token_id: int | None
     special_tokens: dict[str, Any]
     splits_special_tokens: bool
-    chat_templates: dict[str, str] = {}
     export_files: Files | None = None
 
 
@@ -121,7 +120,6 @@ def _load_files(files: Files) -> LoadedTokenizer:
     backend = tokenizer.backend_tokenizer
     backend.no_truncation()
     backend.no_padding()
-    templates = tokenizer.chat_template or {}
     return LoadedTokenizer(
         backend.to_str(),
         max(backend.get_vocab().values(), default=0) + 1,
@@ -129,7 +127,6 @@ def _load_files(files: Files) -> LoadedTokenizer:
         tokenizer.eos_token_id,
         tokenizer.special_tokens_map,
         bool(tokenizer.split_special_tokens),
-        {"default": templates} if isinstance(templates, str) else dict(templates),
     )
 
 

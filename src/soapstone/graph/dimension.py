@@ -7,7 +7,6 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.kernels.int8.layout import SumTree, build_sum_tree
 from soapstone.spec.errors import InputError
 
 MAX_LEAF_COUNT = 1 << 18
@@ -47,11 +46,6 @@ class Subtree:
         """For each leaf, how many additions follow it when the tree is evaluated on a stack."""
         depth = len(self.path)
         return np.array([count_merges(leaf.path[depth:]) for leaf in self.leaves], np.int64)
-
-    @cached_property
-    def sum_tree(self) -> SumTree:
-        """`boundaries` and `merge_counts`, as the int8 kernels take them."""
-        return build_sum_tree(self.boundaries, self.merge_counts)
 
     def walk(self) -> "Iterator[Subtree]":
         """Yield this subtree and all subtrees below it, parents first."""
@@ -136,26 +130,6 @@ def build_head_dimension(
         return next((unit for unit in (group_size, head_size) if count > unit), None)
 
     return Dimension(name, _build_tree(0, kv_head_count * group_size, (), get_unit))
-
-
-def stack_dimension(name: str, part: Dimension, count: int) -> Dimension:
-    """Return `count` copies of `part` in a row: halved by copy, and then as `part` is."""
-    _check_leaf_count(f"the number of blocks of {name}", count * part.max_degree)
-
-    def copy_tree(source: Subtree, offset: int, path: TreePath) -> Subtree:
-        children = source.children and (
-            copy_tree(source.children[0], offset, (*path, 0)),
-            copy_tree(source.children[1], offset, (*path, 1)),
-        )
-        return Subtree(offset + source.start, offset + source.stop, path, children)
-
-    def extend_leaves(tree: Subtree) -> Subtree:
-        if tree.children is None:
-            return copy_tree(part.root, tree.start, tree.path)
-        left, right = map(extend_leaves, tree.children)
-        return Subtree(tree.start, tree.stop, tree.path, (left, right))
-
-    return Dimension(name, extend_leaves(build_head_dimension(name, count, 1, part.size).root))
 
 
 def build_uncut_dimension(name: str, size: int) -> Dimension:

@@ -7,10 +7,8 @@ from itertools import pairwise
 from typing import NamedTuple
 
 from soapstone.graph.dimension import Subtree, TreePath
-from soapstone.graph.encoding import Encoding
 from soapstone.graph.operator import Operator, Pass
 from soapstone.graph.tensor import Parameter, Region, Tensor
-from soapstone.spec.precision import Precision
 
 
 class Chunk(NamedTuple):
@@ -24,19 +22,13 @@ class Chunk(NamedTuple):
 class Graph:
     """Operators in topological order, which is also the order in which fan-out gradients add."""
 
-    def __init__(
-        self, operators: Sequence[Operator], precision: Precision = Precision.FLOAT32
-    ) -> None:
-        self._encodings = _assign_encodings(operators) if precision == Precision.INT8 else {}
+    def __init__(self, operators: Sequence[Operator]) -> None:
         self.operators = tuple(operators)
         self.use_counts = Counter(p for operator in operators for p in operator.parameters)
         self.max_use_count = max(self.use_counts.values(), default=1)
         self.term_counts: Counter[Parameter] = Counter()
         self.parameters = tuple(self.use_counts)
         self.parameter_count = sum(p.region.element_count for p in self.parameters)
-        self.row_code_count = sum(
-            p.rows.size for p in self.parameters if p.gradient_format.is_dithered
-        )
         self._consumers: dict[Tensor, list[Operator]] = defaultdict(list)
         for operator in operators:
             if len(set(operator.parameters)) < len(operator.parameters):
@@ -69,20 +61,9 @@ class Graph:
             rounded -= reads.difference(operator.rounded_values)
         return rounded
 
-    def get_stored_encoding(self, tensor: Tensor) -> Encoding:
-        """Return the encoding to which a complete `tensor` is rounded before any pass reads it."""
-        is_narrow = self._encodings.get(tensor) == Encoding.BFLOAT16
-        return Encoding.BFLOAT16 if is_narrow else Encoding.FLOAT32
-
-    def get_sent_encoding(self, value: Tensor | Parameter) -> Encoding:
-        """Return the encoding in which a complete `value` travels between nodes."""
-        if value in self.rounded_values:
-            return Encoding.BFLOAT16
-        return self._encodings.get(value, Encoding.FLOAT32)
-
     def get_sent_bytes(self, value: Tensor | Parameter) -> int:
         """Return the bytes in which one element of a complete `value` travels between nodes."""
-        return self.get_sent_encoding(value).element_bytes
+        return 2 if value in self.rounded_values else 4
 
     @cached_property
     def chunks(self) -> tuple[Chunk, ...]:
@@ -109,15 +90,6 @@ class Graph:
         for chunk in self.chunks:
             chunks[chunk.parameter].append(chunk)
         return chunks
-
-
-def _assign_encodings(operators: Sequence[Operator]) -> dict[Tensor | Parameter, Encoding]:
-    encodings: dict[Tensor | Parameter, Encoding] = {}
-    for operator in operators:
-        if operator.output:
-            encodings[operator.output] = operator.narrow_encoding
-            encodings[operator.output.gradient] = operator.narrow_gradient_encoding
-    return encodings
 
 
 def _cut_rows(rows: Subtree, max_rows: int) -> Iterator[tuple[int, int]]:

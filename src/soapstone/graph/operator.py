@@ -1,27 +1,19 @@
 """What an operator declares: its dimensions, and the passes of any shard of it."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from dataclasses import dataclass
-from random import Random
-from typing import TYPE_CHECKING, Literal, NamedTuple
+from typing import Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.graph.dimension import Dimension, Subtree, TreePath
-from soapstone.graph.encoding import Encoding
 from soapstone.graph.tensor import Parameter, Region, Tensor
-from soapstone.kernels.int8.packed_weights import Packing
 from soapstone.spec.plan import Phase
-
-if TYPE_CHECKING:
-    from soapstone.graph.batch import PassContext
 
 Matrix = NDArray[np.float32]
 Accumulator = NDArray[np.int64]
-MergedCall = tuple["PassContext", Sequence[Matrix]]
-"""The context and the reads of one micro-batch."""
 
 
 class Shard(NamedTuple):
@@ -76,14 +68,7 @@ class Pass:
     `phase` is when the pass runs. Passes with `is_gradient` are left out of validation; all passes
     outside the forward phase have it.
 
-    A pass with `packings`, one for each of its `weights`, gets them as `PackedWeights`. With
-    `optional_packings` it takes either form, and is faster with that one.
-
     `term_count` is this pass's part of `Operator.term_count`.
-
-    A pass that only adds to one accumulator may have two more functions. `run_merged` equals `run`
-    on each of several micro-batches, with less memory traffic, and reports to the first context.
-    `choose_part` returns the same pass for a small random region, which integrity checks repeat.
     """
 
     phase: Phase
@@ -97,10 +82,6 @@ class Pass:
     allows_in_place: bool = False
     is_identity: bool = False
     term_count: int = 1
-    packings: tuple[Packing, ...] = ()
-    optional_packings: tuple[Packing, ...] = ()
-    run_merged: Callable[[Sequence[MergedCall], Accumulator], None] | None = None
-    choose_part: "Callable[[Random], Pass] | None" = None
 
 
 def build_access(tensor: Tensor, tokens: range, features: Subtree | None = None) -> Access:
@@ -120,10 +101,6 @@ class Operator(ABC):
     The operator reads `rounded_values` only after rounding them to bfloat16. A tensor or parameter
     that all its readers round travels between nodes in 2 bytes an element.
 
-    In an int8 job, the complete output has `narrow_encoding`, and its complete gradient has
-    `narrow_gradient_encoding`. With `accepts_bfloat16`, passes may get any input, output or
-    gradient as bfloat16. Otherwise they get float32 arrays, which programs convert.
-
     Each token block adds `term_count` fixed-point terms to each element of an accumulator, over all
     shards. If there are several, each may reach only that fraction of the block limit.
     """
@@ -136,9 +113,6 @@ class Operator(ABC):
     tile_tokens: int | None = None
     term_count: int = 1
     rounded_values: tuple[Tensor | Parameter, ...] = ()
-    narrow_encoding: Encoding = Encoding.BFLOAT16
-    narrow_gradient_encoding: Encoding = Encoding.BFLOAT16
-    accepts_bfloat16: bool = False
 
     @abstractmethod
     def list_passes(self, shard: Shard) -> list[Pass]:

@@ -1,12 +1,10 @@
 """Activations, parameters and rectangular regions of them."""
 
 from dataclasses import dataclass
-from enum import Enum
 from functools import cached_property
 from typing import Literal, NamedTuple
 
 from soapstone.graph.dimension import Dimension
-from soapstone.graph.encoding import Encoding
 
 Reduction = Literal["sum", "max"]
 
@@ -65,24 +63,6 @@ class Tensor:
         return Tensor(f"{self.name}.gradient", self.features)
 
 
-class GradientFormat(Enum):
-    """The integers in which a parameter's gradient is summed over token blocks.
-
-    Fixed point has one unit for all elements. The dithered formats of int8 jobs have a coarser unit
-    for each row (`optimizer/grid.py`).
-    """
-
-    FIXED_POINT = Encoding.INT64, False
-    DITHERED_INT32 = Encoding.INT32, True
-    DITHERED_INT64 = Encoding.INT64, True
-
-    def __init__(self, encoding: Encoding, is_dithered: bool) -> None:
-        self.encoding = encoding
-        self.dtype = encoding.dtype
-        self.element_bytes = encoding.element_bytes
-        self.is_dithered = is_dithered
-
-
 @dataclass(frozen=True, eq=False)
 class Parameter:
     """A float32 matrix, or a vector stored as one column if `columns` is None.
@@ -97,7 +77,6 @@ class Parameter:
     columns: Dimension | None
     initial_mean: float
     initial_deviation: float
-    gradient_format: GradientFormat = GradientFormat.FIXED_POINT
 
     @cached_property
     def region(self) -> Region:

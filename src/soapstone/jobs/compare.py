@@ -100,7 +100,6 @@ def _get_training_values(job: Job) -> dict[str, object]:
         "training.global_batch_size": job.global_batch_size,
         "training.precision": job.precision,
         "training.z_loss": job.z_loss,
-        "data.document_attention": job.document_attention,
         "training.token_block": job.token_block,
         "training.validate_every": job.validate_every,
         "training.validation_samples": job.validation_samples,
@@ -130,8 +129,6 @@ def _get_source_values(job: Job) -> dict[str, object]:
         if data is not None:
             for part in data.list_parts():
                 values |= _get_part_values(data, part, paths_key)
-                if job.document_attention:
-                    values[f"{part.table_key}.eos_token_id"] = part.eos_token_id
     phases = list_phase_settings(job)
     if phases:
         values |= {f"data.sources.{n}.weight": weight for n, weight in phases[0].weights.items()}

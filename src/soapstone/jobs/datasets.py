@@ -21,14 +21,10 @@ def resolve_datasets(
 ) -> tuple[Dataset, Dataset | None]:
     """Return the training and validation data of `table`, whose paths are relative to `directory`.
 
-    `previous` is an earlier resolution of the same job. If it started without loss masks, as all
-    jobs of metadata version 1 did, it continues without them.
+    `previous` is an earlier resolution of the same job.
     """
-    reads_loss_masks = previous is None or any(
-        data and data.has_loss_masks for data in (previous.data, previous.validation)
-    )
     if table.sources:
-        return _resolve_sources(directory, table, vocabulary_size, reads_loss_masks)
+        return _resolve_sources(directory, table, vocabulary_size)
     patterns = _resolve_patterns(directory, table)
     stored = find_stored_files(*patterns, previous) if previous else None
     selection = stored or select_files(*patterns)
@@ -44,7 +40,6 @@ def resolve_datasets(
                 vocabulary_size,
                 table.full_hash,
                 checks_content=not selection.is_stored,
-                reads_loss_masks=reads_loss_masks,
             )
 
     data = freeze_urls("data.paths", table.paths, selection.training)
@@ -54,7 +49,7 @@ def resolve_datasets(
 
 
 def _resolve_sources(
-    directory: Path, table: DataTable, vocabulary_size: int, reads_loss_masks: bool
+    directory: Path, table: DataTable, vocabulary_size: int
 ) -> tuple[Dataset, Dataset | None]:
     sources = {f"data.sources.{source.name}": source for source in table.sources}
     sources["data"] = SourceTable("", [], validation_paths=table.validation_paths)
@@ -75,13 +70,7 @@ def _resolve_sources(
             if source_urls
         ]
         with prefix_errors("data.sources"):
-            return freeze_sources(
-                files,
-                table.sequence_length,
-                vocabulary_size,
-                table.full_hash,
-                reads_loss_masks=reads_loss_masks,
-            )
+            return freeze_sources(files, table.sequence_length, vocabulary_size, table.full_hash)
 
     data = freeze_urls([selection.training for selection in selections.values()])
     validation_urls = [selection.validation for selection in selections.values()]
@@ -98,12 +87,12 @@ def _resolve_patterns(
 ) -> tuple[list[str], list[str]]:
     """Return the absolute training and validation patterns of `table`."""
     return (
-        [resolve_pattern(directory, pattern) for pattern in table.paths],
-        [resolve_pattern(directory, pattern) for pattern in table.validation_paths],
+        [_resolve_pattern(directory, pattern) for pattern in table.paths],
+        [_resolve_pattern(directory, pattern) for pattern in table.validation_paths],
     )
 
 
-def resolve_pattern(directory: Path, pattern: str) -> str:
+def _resolve_pattern(directory: Path, pattern: str) -> str:
     """Characters such as `[` in the name of `directory` are not part of the pattern."""
     if is_url(pattern):
         return pattern

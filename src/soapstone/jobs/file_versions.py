@@ -76,10 +76,7 @@ def _accept_dataset_versions(dataset: Dataset) -> Dataset:
     start_time_ns = time.time_ns()
     files = tuple(
         replace(
-            item,
-            file=accept_version(item.file),
-            index=item.index and accept_version(item.index),
-            loss_mask=item.loss_mask and accept_version(item.loss_mask),
+            item, file=accept_version(item.file), index=item.index and accept_version(item.index)
         )
         for item in dataset.files
     )

@@ -113,16 +113,11 @@ def _check_data(job: Job) -> Iterator[_Finding]:
         for part in data.list_parts()
         if part.eos_token_id is not None
     ]
-    divided_files = [
-        file
-        for part, files in parts
-        if part.packing == "document" or job.document_attention
-        for file in files
-    ]
-    if not parts or not all(file.index for file in divided_files):
+    packed_files = [file for part, files in parts if part.packing == "document" for file in files]
+    if not parts or not all(file.index for file in packed_files):
         return
     effect = 'samples cross document boundaries, because packing = "concatenate"'
-    if divided_files:
+    if packed_files:
         effect = "the files' indexes define the documents"
     yield "data.eos_token_id", parts[0][0].eos_token_id, effect
 

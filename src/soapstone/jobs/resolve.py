@@ -14,12 +14,10 @@ from soapstone.jobs.ineffective_keys import warn_of_ineffective_keys
 from soapstone.jobs.length import apply_length
 from soapstone.jobs.model_sources import resolve_model
 from soapstone.jobs.phases import apply_phases
-from soapstone.jobs.update import record_overrides
 from soapstone.kernels.constants import ARITHMETIC_VERSION
 from soapstone.models.config import get_default_blocks, get_vocabulary_size
 from soapstone.spec.errors import InputError, prefix_errors, refuse_invalid_unicode
 from soapstone.spec.job import Dataset, Job, Model
-from soapstone.spec.job_checks import check_document_boundaries
 from soapstone.spec.job_file import JobFile, normalize_skip_steps, read_job_file
 
 
@@ -50,7 +48,6 @@ def resolve_job(
         model = resolve_model(path.absolute().parent, file, pinned_model, reads_tokenizer)
     job = _build_job(path, file, model, pinned, previous, reads_data)
     with prefix_errors(path):
-        check_document_boundaries(job)
         if previous is not None:
             check_same_files(previous, job, accepts_timestamps)
             job = _restore_start(job, file, previous)
@@ -58,13 +55,8 @@ def resolve_job(
             job = apply_length(_continue_from(job, file, *origin), file)
         else:
             job = apply_length(apply_phases(job, file.list_phases()), file)
-        if previous is None and job.optimizer.warmup_steps > job.last_step:
-            raise InputError(
-                f"optimizer.warmup_steps = {job.optimizer.warmup_steps}: the job ends at step "
-                f"{job.last_step}, during the warm-up; expected at most {job.last_step}"
-            )
     warn_of_ineffective_keys(job)
-    return record_overrides(job, overrides)
+    return job
 
 
 def _build_job(
@@ -107,12 +99,10 @@ def _build_job(
         feature_block=file.training.feature_block or feature_block,
         precision=file.training.precision,
         z_loss=file.training.z_loss,
-        document_attention=file.data.document_attention,
         arithmetic_version=ARITHMETIC_VERSION,
         optimizer=file.optimizer,
         checkpoint=replace(file.checkpoint, backup_url=backup_url),
         resources=file.resources.build_resources(),
-        plan=file.plan,
     )
 
 
@@ -129,7 +119,6 @@ def _restore_start(job: Job, file: JobFile, previous: Job) -> Job:
         start_step=previous.start_step,
         start_position=previous.start_position,
         initial_state=previous.initial_state,
-        parent=previous.parent,
         mixture=previous.mixture,
         # The mixture refers to the stored files, and `list_changes` reports other ones.
         data=previous.data if previous.mixture else job.data,

@@ -8,13 +8,7 @@ from msgspec.structs import asdict, replace
 from soapstone.data.files import get_absolute_url
 from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import (
-    MAX_OVERRIDE_COUNT,
-    MAX_OVERRIDE_LENGTH,
-    Checkpoint,
-    Job,
-    PlanConstraints,
-)
+from soapstone.spec.job import Checkpoint, Job
 from soapstone.spec.job_file import (
     JobFile,
     JobName,
@@ -34,10 +28,9 @@ class _Settings(msgspec.Struct, frozen=True):
     training: _TrainingSettings
     checkpoint: Checkpoint
     resources: ResourcesTable
-    plan: PlanConstraints
 
 
-_FIXED_KEYS = set(JobFile.__struct_fields__) - {"name", "checkpoint", "resources", "plan"}
+_FIXED_KEYS = set(JobFile.__struct_fields__) - {"name", "checkpoint", "resources"}
 
 
 def update_settings(job: Job, overrides: Sequence[str]) -> Job:
@@ -47,8 +40,7 @@ def update_settings(job: Job, overrides: Sequence[str]) -> Job:
         if key.partition(".")[0] in _FIXED_KEYS and key != "training.skip_steps":
             raise InputError(
                 f"--set {override}: only name, resources.* and checkpoint.* can change, and "
-                "training.skip_steps and plan.*; "
-                "`submit --resume-from` starts a new job with other settings"
+                "training.skip_steps; `submit --resume-from` starts a new job with other settings"
             )
     resources = asdict(job.resources)
     if (seconds := resources.pop("time_limit_seconds")) is not None:
@@ -62,13 +54,12 @@ def update_settings(job: Job, overrides: Sequence[str]) -> Job:
         "training": training,
         "checkpoint": checkpoint,
         "resources": resources,
-        "plan": msgspec.to_builtins(job.plan),
     }
     settings = convert_settings("update", table, _Settings, overrides)
     check_scheduling_keys("update", settings.checkpoint, settings.resources)
     backup_url = settings.checkpoint.backup_url
     return replace(
-        record_overrides(job, overrides),
+        job,
         name=settings.name,
         skip_steps=normalize_skip_steps(settings.training.skip_steps),
         checkpoint=replace(
@@ -76,17 +67,3 @@ def update_settings(job: Job, overrides: Sequence[str]) -> Job:
         ),
         resources=settings.resources.build_resources(),
     )
-
-
-def record_overrides(job: Job, overrides: Sequence[str]) -> Job:
-    """Return `job` with the `key=value` `overrides` added to those that listings show."""
-    texts = dict(job.overrides)
-    for override in overrides:
-        key, _, text = (_shorten_text(part.strip()) for part in override.partition("="))
-        if key != "name":
-            texts[key] = text
-    return replace(job, overrides=dict(list(texts.items())[-MAX_OVERRIDE_COUNT:]))
-
-
-def _shorten_text(text: str) -> str:
-    return text if len(text) <= MAX_OVERRIDE_LENGTH else f"{text[: MAX_OVERRIDE_LENGTH - 3]}..."

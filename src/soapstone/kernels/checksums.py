@@ -2,8 +2,7 @@
 
 That of an accumulator is the sum of its integers, so the checksum of a sum is the sum of the
 checksums. That of float32 values is the sum of `bits[i] * (2 * i + 1)` in row-major order, which
-any one or two flipped bits change. Both are int64s that wrap. An int32 sum may itself wrap, so only
-the low 32 bits of its checksum count.
+any one or two flipped bits change. Both are int64s that wrap.
 """
 
 from collections.abc import Iterator, Sequence
@@ -19,12 +18,9 @@ from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matri
 from soapstone.kernels.rowwise.rows import load_columns
 from soapstone.kernels.simd import system
 from soapstone.kernels.simd.bfloat16 import round_to_bfloat16
-from soapstone.kernels.simd.lanes import multiply_and_fold
 from soapstone.kernels.threadpool.pool import kernel
 
 _ITEM_ELEMENTS = 16384
-_PREFETCH_BYTES = 4096
-_UNTRACKED_CHECKSUM = np.zeros(1, np.int64)
 
 TrackedAccumulators = Sequence[tuple[Int64Matrix, Int64Array]]
 _tracked: ContextVar[TrackedAccumulators] = ContextVar("tracked_accumulators", default=())
@@ -46,9 +42,9 @@ def track_accumulators(pairs: TrackedAccumulators) -> Iterator[None]:
 def get_accumulator_checksum(accumulator: Int64Matrix) -> Int64Array:
     """Return the checksum that a kernel must update when it adds to `accumulator`."""
     for matrix, checksum in _tracked.get():
-        if matrix is accumulator or np.may_share_memory(matrix, accumulator):
+        if np.may_share_memory(matrix, accumulator):
             return checksum
-    return _UNTRACKED_CHECKSUM
+    return np.zeros(1, np.int64)
 
 
 def compute_integer_checksum(accumulator: Int64Matrix) -> int:
@@ -61,7 +57,7 @@ def get_checksum_terms(values: Any, index: int, count: int) -> Any:
     """Return the int64 terms of the first `count` float32 `values`, from element `index` on."""
     lanes = simd.get_lane_indices(np.uint32)
     factors = simd.select(lanes < count, lanes * 2 + (2 * index + 1), 0)
-    return multiply_and_fold(simd.bitcast(np.uint32, values), factors)
+    return simd.convert(np.int64, simd.bitcast(np.uint32, values)) * simd.convert(np.int64, factors)
 
 
 @inline_function
@@ -82,7 +78,6 @@ def _add_elements(
         address = simd.get_row_address(matrix, row)
         column_stop = min(stop - row * width, width)
         for column in range(max(start - row * width, 0), column_stop, LANE_COUNT):
-            simd.prefetch(address + 4 * column + _PREFETCH_BYTES)
             values = load_columns(address, column, column_stop)
             if is_rounded:
                 values = round_to_bfloat16(values)

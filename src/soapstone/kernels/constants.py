@@ -18,12 +18,6 @@ LANE_COUNT = 16
 SCRATCH_BYTES_PER_THREAD = 4 * 2**20
 """Scratch memory of each thread that runs kernels. Kernels allocate nothing else."""
 
-SLOT_ALIGNMENT = 32
-"""The row of one token and expert is padded to a multiple of this many values."""
-
-MAX_GRADIENT_BLOCK_ROWS = 512
-"""The most rows of one expert whose weight gradient is summed in float32."""
-
 PACKED_BLOCK_SIZE = 64
 """Consecutive integers that `integers.pack_integers` stores with one bit width."""
 

@@ -33,7 +33,6 @@ _LN_2_FLOAT64 = (LN_2, 2.3190468138462996e-17)
 _HALF_PI = (1.5707963267948966, 6.123233995736766e-17, -1.4973849048591698e-33)
 
 _EXP2 = (0.0001532931, 0.001339097, 0.009618499, 0.055503596, 0.24022648, 0.6931472, 1.0)
-_SHORT_EXP2 = (0.05500903, 0.24221125, 0.69328295, 1.0)
 _EXP = (0.0013820743, 0.008368676, 0.041668266, 0.16666521, 0.49999994, 1.0, 1.0)
 _ERF = (7.920368e-05, -0.00080307614, 0.005190734, -0.026855126, 0.11283618, -0.3761263, 0.12837917)
 _LOG2_ERFC = (
@@ -58,23 +57,12 @@ def evaluate_polynomial(coefficients: tuple[float, ...], x: Any) -> Any:
 
 
 @inline_function
-def _compute_exp2(coefficients: tuple[float, ...], x: Any) -> Any:
+def exp2(x: Any) -> Any:
+    """Return 2 ** x for x up to 127; the result is exactly 1 at 0, and +0 below -126.5."""
     clamped = maximum(-127.0, x)
     shifted = clamped + _EXPONENT_SHIFTER
     power = bitcast(np.float32, bitcast(np.int32, shifted) << 23)
-    return evaluate_polynomial(coefficients, clamped - (shifted - _EXPONENT_SHIFTER)) * power
-
-
-@inline_function
-def exp2(x: Any) -> Any:
-    """Return 2 ** x for x up to 127; the result is exactly 1 at 0, and +0 below -126.5."""
-    return _compute_exp2(_EXP2, x)
-
-
-@inline_function
-def approximate_exp2(x: Any) -> Any:
-    """Like `exp2`, with a relative error of up to 1.02e-4."""
-    return _compute_exp2(_SHORT_EXP2, x)
+    return evaluate_polynomial(_EXP2, clamped - (shifted - _EXPONENT_SHIFTER)) * power
 
 
 @inline_function

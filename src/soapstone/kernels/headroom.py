@@ -24,14 +24,9 @@ def update_peaks(peaks: Any, values: Any) -> Any:
 
 
 @inline_function
-def compute_peak_mask(peak_bits: Any, bound: float) -> int:
-    """Return the headroom mask of one lane of `update_peaks`, which overflows at `bound`."""
-    peak = np.float64(simd.bitcast(np.float32, peak_bits))
-    headroom = -((simd.bitcast(np.int64, peak) - simd.bitcast(np.int64, bound)) >> 52)
-    return 1 << min(max(headroom, 0), MAX_HEADROOM_BITS)
-
-
-@inline_function
 def compute_headroom_mask(peaks: Any, limit: float) -> int:
     """Return the headroom mask of the result of `update_peaks` for the fixed-point `limit`."""
-    return compute_peak_mask(simd.max_lanes(peaks), min(limit, 2.0**63) * 0.5**FIXED_POINT_BITS)
+    peak = np.float64(simd.bitcast(np.float32, simd.max_lanes(peaks)))
+    bound = min(limit, 2.0**63) * 0.5**FIXED_POINT_BITS
+    headroom = -((simd.bitcast(np.int64, peak) - simd.bitcast(np.int64, bound)) >> 52)
+    return 1 << min(max(headroom, 0), MAX_HEADROOM_BITS)

@@ -1,214 +1,139 @@
-"""Sums and lossless packing of int32 and int64 accumulators. All run on the calling thread.
+"""Sums and lossless packing of fixed-point accumulators. All run on the calling thread.
 
 The packed format covers the elements in row-major order, in blocks of 64; zeros pad the last block.
-Each record starts with one byte h. For h >= 64 it stands for h - 63 blocks of zeros. Otherwise the
-planes (`bit_planes.py`) of one block follow, whose zigzag codes have at most h + 1 bits.
-
-The kernels see either type as int32 words, and `is_wide` says that an element has two.
+Each record starts with one byte h. For h >= 64 it stands for h - 63 blocks of zeros. Otherwise one
+block follows, whose zigzag-coded values have at most h + 1 bits: a plane of 64 bytes for each whole
+byte of that width, then a plane of 8 bytes for each remaining bit, least significant first.
 """
 
 from typing import Any
 
 import numpy as np
 from numba.cpython.unsafe.numbers import leading_zeros
-from numpy.typing import NDArray
 
 from soapstone.kernels import simd
-from soapstone.kernels.bit_planes import (
-    PREFETCH_BYTES,
-    decode_zigzag,
-    encode_zigzag,
-    read_planes,
-    write_planes,
-)
 from soapstone.kernels.constants import LANE_COUNT, PACKED_BLOCK_SIZE, get_max_packed_bytes
-from soapstone.kernels.jit.compiler import Int32Matrix, Int64Array, UInt8Array, inline_function
+from soapstone.kernels.jit.compiler import Int64Array, Int64Matrix, UInt8Array, inline_function
 from soapstone.kernels.threadpool.pool import kernel
 
 _FIRST_RUN_HEADER = 64
 _LAST_RUN_HEADER = 255
 
 
-@inline_function
-def _add_row(dtype: Any, element_bytes: int, target: int, source: int, count: int) -> None:
-    vector_stop = count - count % LANE_COUNT
-    for offset in range(0, element_bytes * vector_stop, element_bytes * LANE_COUNT):
-        total = simd.load(dtype, target + offset) + simd.load(dtype, source + offset)
-        simd.store(target + offset, total)
-    offset = element_bytes * vector_stop
-    total = simd.load_masked(dtype, target + offset, count - vector_stop)
-    total += simd.load_masked(dtype, source + offset, count - vector_stop)
-    simd.store_masked(target + offset, total, count - vector_stop)
-
-
 @kernel
-def _add_integers(
-    item: int, scratch: int, words: Int32Matrix, addend: Int32Matrix, is_wide: bool
-) -> None:
-    for row in range(words.shape[0]):
-        target = simd.get_row_address(words, row)
-        source = simd.get_row_address(addend, row)
-        if is_wide:
-            _add_row(np.int64, 8, target, source, words.shape[1] >> 1)
-        else:
-            _add_row(np.int32, 4, target, source, words.shape[1])
+def _add_integers(item: int, scratch: int, accumulator: Int64Matrix, addend: Int64Matrix) -> None:
+    width = accumulator.shape[1]
+    vector_stop = width - width % LANE_COUNT
+    for row in range(accumulator.shape[0]):
+        target, source = simd.get_row_address(accumulator, row), simd.get_row_address(addend, row)
+        for offset in range(0, 8 * vector_stop, 8 * LANE_COUNT):
+            total = simd.load(np.int64, target + offset) + simd.load(np.int64, source + offset)
+            simd.store(target + offset, total)
+        offset, count = 8 * vector_stop, width - vector_stop
+        total = simd.load_masked(np.int64, target + offset, count)
+        total += simd.load_masked(np.int64, source + offset, count)
+        simd.store_masked(target + offset, total, count)
 
 
-def _is_wide(accumulator: NDArray[Any]) -> bool:
-    if accumulator.dtype not in (np.int32, np.int64):
-        raise TypeError(f"an accumulator must be int32 or int64, got {accumulator.dtype}")
-    return bool(accumulator.dtype == np.int64)
-
-
-def add_integers(accumulator: NDArray[Any], addend: NDArray[Any]) -> None:
+def add_integers(accumulator: Int64Matrix, addend: Int64Matrix) -> None:
     """Add `addend` to `accumulator`."""
-    if (accumulator.shape, accumulator.dtype) != (addend.shape, addend.dtype):
-        raise ValueError(
-            f"accumulator is {accumulator.dtype} with shape {accumulator.shape}, but addend is "
-            f"{addend.dtype} with shape {addend.shape}"
-        )
+    if accumulator.shape != addend.shape:
+        raise ValueError(f"accumulator has shape {accumulator.shape}, addend {addend.shape}")
     if accumulator.flags.c_contiguous and addend.flags.c_contiguous:
-        accumulator = accumulator.reshape(1, -1)
-        addend = addend.reshape(1, -1)
-    is_wide = _is_wide(accumulator)
-    _add_integers.run_serial(1, accumulator.view(np.int32), addend.view(np.int32), is_wide)
+        accumulator, addend = accumulator.reshape(1, -1), addend.reshape(1, -1)
+    _add_integers.run_serial(1, accumulator, addend)
 
 
 @inline_function
-def _locate_block(words: Int32Matrix, first: int, block_words: int, buffer: int) -> int:
-    """Return the address of the block at word `first`, or `buffer` with a copy if it spans rows."""
-    row = 0 if words.shape[0] == 1 else first // words.shape[1]
-    column = first - row * words.shape[1]
-    if column + block_words <= words.shape[1]:
-        return simd.get_row_address(words, row) + 4 * column
-    for offset in range(0, 4 * block_words, 4 * LANE_COUNT):
-        simd.store(buffer + offset, simd.broadcast(np.int32, 0))
-    _copy_block(words, first, block_words, buffer, True)
+def _locate_block(matrix: Int64Matrix, first: int, buffer: int) -> int:
+    """Return the address of the block at element `first` if one row holds it, else `buffer`."""
+    row = 0 if matrix.shape[0] == 1 else first // matrix.shape[1]
+    column = first - row * matrix.shape[1]
+    if column + PACKED_BLOCK_SIZE <= matrix.shape[1]:
+        return simd.get_row_address(matrix, row) + 8 * column
     return buffer
 
 
 @inline_function
-def _copy_block(
-    words: Int32Matrix, first: int, block_words: int, buffer: int, is_into_buffer: bool
-) -> None:
-    """Copy the block at word `first` to `buffer`, or the reverse."""
-    index = first
-    stop = min(first + block_words, words.size)
-    while index < stop:
-        row, column = divmod(index, words.shape[1])
-        count = min(LANE_COUNT, words.shape[1] - column, stop - index)
-        source = buffer + 4 * (index - first)
-        target = simd.get_row_address(words, row) + 4 * column
+def _move_block(matrix: Int64Matrix, first: int, buffer: int, is_into_buffer: bool) -> None:
+    """Add the block at element `first` to `buffer`, or the reverse, and zero what was read."""
+    row, column = divmod(first, matrix.shape[1])
+    for index in range(min(PACKED_BLOCK_SIZE, matrix.size - first)):
+        source, target = buffer + 8 * index, simd.get_row_address(matrix, row) + 8 * column
         if is_into_buffer:
             source, target = target, source
-        simd.store_masked(target, simd.load_masked(np.int32, source, count), count)
-        index += count
+        simd.store(target, simd.load_scalar(np.int64, target) + simd.load_scalar(np.int64, source))
+        simd.store(source, np.int64(0))
+        column += 1
+        if column == matrix.shape[1]:
+            row, column = row + 1, 0
 
 
 @inline_function
-def _take_vector(dtype: Any, vector_bytes: int, address: int) -> Any:
-    """Load a vector, and leave zeros."""
-    for offset in range(0, vector_bytes, 64):
-        simd.prefetch_for_write(address + PREFETCH_BYTES + offset)
-    integers = simd.load(dtype, address)
-    simd.store(address, simd.broadcast(dtype, 0))
-    return integers
+def _clear_block(block: int) -> None:
+    for first in range(0, PACKED_BLOCK_SIZE, LANE_COUNT):
+        simd.store(block + 8 * first, simd.broadcast(np.int64, 0))
 
 
 @inline_function
-def _take_block(dtype: Any, vector_bytes: int, block: int) -> Any:
-    return (
-        _take_vector(dtype, vector_bytes, block),
-        _take_vector(dtype, vector_bytes, block + vector_bytes),
-        _take_vector(dtype, vector_bytes, block + 2 * vector_bytes),
-        _take_vector(dtype, vector_bytes, block + 3 * vector_bytes),
-    )
+def _load_zigzag(address: int) -> Any:
+    values = simd.load(np.int64, address)
+    return simd.bitcast(np.uint64, (values << 1) ^ (values >> 63))
 
 
 @inline_function
-def _find_bit_width(codes: Any) -> Any:
-    largest = simd.max_lanes(codes[0] | codes[1] | codes[2] | codes[3])
-    return 64 - np.int64(leading_zeros(np.uint64(largest)))
+def _get_bit_width(block: int) -> Any:
+    bits = simd.broadcast(np.uint64, 0)
+    for first in range(0, PACKED_BLOCK_SIZE, LANE_COUNT):
+        bits |= _load_zigzag(block + 8 * first)
+    return 64 - np.int64(leading_zeros(simd.max_lanes(bits)))
 
 
 @inline_function
-def _pack_narrow_block(planes: int, block: int) -> tuple[int, Any]:
-    """Move an int32 block to `planes`. Return its bit width, and lane sums modulo 2 ** 32."""
-    first, second, third, fourth = _take_block(np.int32, 64, block)
-    codes = encode_zigzag(first), encode_zigzag(second), encode_zigzag(third), encode_zigzag(fourth)
-    bit_width = _find_bit_width(codes)
-    write_planes(planes, codes, bit_width)
-    return bit_width, simd.convert(np.int64, first + second + third + fourth)
+def _write_planes(planes: int, block: int, bit_width: int) -> None:
+    bit_planes = planes + PACKED_BLOCK_SIZE * (bit_width >> 3)
+    for first in range(0, PACKED_BLOCK_SIZE, LANE_COUNT):
+        codes = _load_zigzag(block + 8 * first)
+        for plane in range(bit_width >> 3):
+            simd.store(planes + PACKED_BLOCK_SIZE * plane + first, simd.convert(np.uint8, codes))
+            codes >>= 8
+        top_bytes = simd.convert(np.uint8, codes)
+        for bit in range(bit_width & 7):
+            mask = (top_bytes & (1 << bit)) != 0
+            simd.store(bit_planes + 8 * bit + (first >> 3), simd.pack_mask(mask))
 
 
 @inline_function
-def _encode_wide(integers: Any) -> Any:
-    return simd.bitcast(np.uint64, (integers << 1) ^ (integers >> 63))
-
-
-@inline_function
-def _get_words(codes: Any, shift: int) -> Any:
-    return (
-        simd.convert(np.uint32, codes[0] >> shift),
-        simd.convert(np.uint32, codes[1] >> shift),
-        simd.convert(np.uint32, codes[2] >> shift),
-        simd.convert(np.uint32, codes[3] >> shift),
-    )
-
-
-@inline_function
-def _pack_wide_block(planes: int, block: int) -> tuple[int, Any]:
-    """Move an int64 block to `planes`. Return its bit width and its lane sums."""
-    first, second, third, fourth = _take_block(np.int64, 128, block)
-    codes = _encode_wide(first), _encode_wide(second), _encode_wide(third), _encode_wide(fourth)
-    bit_width = _find_bit_width(codes)
-    for shift in range(0, bit_width, 32):
-        write_planes(planes + 8 * shift, _get_words(codes, shift), min(bit_width - shift, 32))
-    return bit_width, first + second + third + fourth
-
-
-@inline_function
-def _add_planes(block: int, planes: int, bit_width: int, is_wide: bool) -> None:
-    low_words = read_planes(planes, min(bit_width, 32))
-    high_words = read_planes(planes + 8 * 32, max(bit_width - 32, 0))
-    for index in range(4):
-        if is_wide:
-            address = block + 128 * index
-            codes = simd.convert(np.uint64, high_words[index]) << 32
-            codes |= simd.convert(np.uint64, low_words[index])
-            simd.store(address, simd.load(np.uint64, address) + decode_zigzag(codes))
-            simd.prefetch_for_write(address + PREFETCH_BYTES + 64)
-        else:
-            address = block + 64 * index
-            simd.store(address, simd.load(np.uint32, address) + decode_zigzag(low_words[index]))
-        simd.prefetch_for_write(address + PREFETCH_BYTES)
+def _add_planes(block: int, planes: int, bit_width: int) -> None:
+    bit_planes = planes + PACKED_BLOCK_SIZE * (bit_width >> 3)
+    for first in range(0, PACKED_BLOCK_SIZE, LANE_COUNT):
+        top_bytes = simd.broadcast(np.uint8, 0)
+        for bit in range(bit_width & 7):
+            bits = simd.load_scalar(np.uint16, bit_planes + 8 * bit + (first >> 3))
+            top_bytes = simd.select(simd.unpack_mask(bits), top_bytes | (1 << bit), top_bytes)
+        codes = simd.convert(np.uint64, top_bytes)
+        for plane in range((bit_width >> 3) - 1, -1, -1):
+            plane_bytes = simd.load(np.uint8, planes + PACKED_BLOCK_SIZE * plane + first)
+            codes = (codes << 8) | simd.convert(np.uint64, plane_bytes)
+        values = simd.bitcast(np.int64, (codes >> 1) ^ -(codes & 1))
+        simd.store(block + 8 * first, simd.load(np.int64, block + 8 * first) + values)
 
 
 @kernel
 def _pack_blocks(
-    item: int,
-    scratch: int,
-    packed: UInt8Array,
-    words: Int32Matrix,
-    is_wide: bool,
-    checksum: Int64Array,
-) -> int:
-    offset = 0
-    is_run_open = False
-    lane_sums = simd.broadcast(np.int64, 0)
-    block_words = PACKED_BLOCK_SIZE << is_wide
-    for first in range(0, words.size, block_words):
-        block = _locate_block(words, first, block_words, scratch)
-        planes = simd.get_address(packed) + offset + 1
-        if is_wide:
-            bit_width, block_sums = _pack_wide_block(planes, block)
-        else:
-            bit_width, block_sums = _pack_narrow_block(planes, block)
-        lane_sums += block_sums
+    item: int, scratch: int, packed: UInt8Array, accumulator: Int64Matrix, byte_count: Int64Array
+) -> None:
+    offset, is_run_open = 0, False
+    _clear_block(scratch)
+    for first in range(0, accumulator.size, PACKED_BLOCK_SIZE):
+        block = _locate_block(accumulator, first, scratch)
         if block == scratch:
-            _copy_block(words, first, block_words, scratch, False)
+            _move_block(accumulator, first, scratch, True)
+        bit_width = _get_bit_width(block)
         if bit_width:
             packed[offset] = bit_width - 1
+            _write_planes(simd.get_address(packed) + offset + 1, block, bit_width)
+            _clear_block(block)
             offset += 1 + 8 * bit_width
         elif is_run_open and packed[offset - 1] != _LAST_RUN_HEADER:
             packed[offset - 1] += 1
@@ -216,65 +141,54 @@ def _pack_blocks(
             packed[offset] = _FIRST_RUN_HEADER
             offset += 1
         is_run_open = bit_width == 0
-    checksum[0] += simd.sum_lanes(lane_sums)
-    return offset
+    byte_count[0] = offset
 
 
 @kernel
-def _add_blocks(
-    item: int, scratch: int, packed: UInt8Array, words: Int32Matrix, is_wide: bool
-) -> bool:
+def _add_blocks(item: int, scratch: int, accumulator: Int64Matrix, packed: UInt8Array) -> bool:
     """Return whether `packed` is malformed."""
-    offset = 0
-    first = 0
-    block_words = PACKED_BLOCK_SIZE << is_wide
-    while first < words.size and offset < len(packed):
+    offset = first = 0
+    _clear_block(scratch)
+    while first < accumulator.size and offset < len(packed):
         header: Any = np.int64(packed[offset])
         offset += 1
         if header >= _FIRST_RUN_HEADER:
-            first += block_words * (header - _FIRST_RUN_HEADER + 1)
+            first += PACKED_BLOCK_SIZE * (header - _FIRST_RUN_HEADER + 1)
             continue
         bit_width = header + 1
-        if offset + 8 * bit_width > len(packed) or bit_width > 32 << is_wide:
+        if offset + 8 * bit_width > len(packed):
             return True
-        block = _locate_block(words, first, block_words, scratch)
-        _add_planes(block, simd.get_address(packed) + offset, bit_width, is_wide)
+        block = _locate_block(accumulator, first, scratch)
+        _add_planes(block, simd.get_address(packed) + offset, bit_width)
         if block == scratch:
-            _copy_block(words, first, block_words, scratch, False)
+            _move_block(accumulator, first, scratch, False)
         offset += 8 * bit_width
-        first += block_words
-    return offset != len(packed) or not 0 <= first - words.size < block_words
+        first += PACKED_BLOCK_SIZE
+    return offset != len(packed) or not 0 <= first - accumulator.size < PACKED_BLOCK_SIZE
 
 
-def _view_words(accumulator: NDArray[Any]) -> tuple[Int32Matrix, bool]:
-    """Return the kernel arguments `words` and `is_wide`, with one row if that is possible."""
-    is_wide = _is_wide(accumulator)
-    matrix = accumulator.reshape(1, -1) if accumulator.flags.c_contiguous else accumulator
-    return matrix.view(np.int32), is_wide
+def _merge_rows(matrix: Int64Matrix) -> Int64Matrix:
+    return matrix.reshape(1, -1) if matrix.flags.c_contiguous else matrix
 
 
-def pack_integers(
-    packed: UInt8Array, accumulator: NDArray[Any], checksum: Int64Array | None = None
-) -> int:
-    """Write `accumulator` to the start of `packed`, zero it, and return the bytes written.
-
-    The checksum of the integers that were read is added to `checksum[0]`.
-    """
+def pack_integers(packed: UInt8Array, accumulator: Int64Matrix) -> int:
+    """Write `accumulator` to the start of `packed`, zero it, and return the bytes written."""
     required_bytes = get_max_packed_bytes(*accumulator.shape)
     if len(packed) < required_bytes:
         raise ValueError(
             f"packed has {len(packed)} bytes, shape {accumulator.shape} needs {required_bytes}"
         )
-    checksum = np.zeros(1, np.int64) if checksum is None else checksum
-    return _pack_blocks.run_serial(1, packed, *_view_words(accumulator), checksum)
+    byte_count = np.empty(1, np.int64)
+    _pack_blocks.run_serial(1, packed, _merge_rows(accumulator), byte_count)
+    return int(byte_count[0])
 
 
-def add_packed_integers(accumulator: NDArray[Any], packed: UInt8Array) -> None:
+def add_packed_integers(accumulator: Int64Matrix, packed: UInt8Array) -> None:
     """Add exactly the bytes that `pack_integers` wrote for the same shape to `accumulator`.
 
     Raise ValueError if they are malformed. `accumulator` may then hold a part of the sum.
     """
-    if _add_blocks.run_serial(1, packed, *_view_words(accumulator)):
+    if _add_blocks.run_serial(1, _merge_rows(accumulator), packed):
         raise ValueError(
             f"{len(packed)} packed bytes do not encode a matrix of shape {accumulator.shape}"
         )

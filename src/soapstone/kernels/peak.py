@@ -2,20 +2,15 @@
 
 import time
 from collections.abc import Callable
-from functools import partial
 
 import numpy as np
 
 from soapstone.kernels import simd
-from soapstone.kernels.int8.layout import build_sum_tree
-from soapstone.kernels.int8.multiplication import multiply_packed
-from soapstone.kernels.int8.packed_weights import Packing, count_weight_bytes, view_packed_weights
 from soapstone.kernels.matmul.products import multiply
 from soapstone.kernels.simd import tile as tiles
 from soapstone.kernels.simd.bfloat16 import HAS_BFLOAT16_PAIRS
 from soapstone.kernels.threadpool import pool
 from soapstone.kernels.threadpool.pool import kernel
-from soapstone.spec.precision import Precision
 
 _ITEM_REPEATS = 2**12
 _ITEMS_PER_THREAD = 64
@@ -54,21 +49,15 @@ def measure_fma_peak(seconds: float, *, bfloat16: bool = False) -> float:
     )
 
 
-def measure_matmul_gflops(seconds: float, precision: Precision = Precision.FLOAT32) -> float:
-    """Return the rate of a forward product that is wide enough for all pool threads."""
+def measure_matmul_gflops(seconds: float, *, bfloat16: bool = False) -> float:
+    """Return the rate of `multiply` on a linear layer that is wide enough for all pool threads."""
     row_count, sum_length, column_count = 510, 1024, 256 * min(pool.get_thread_count(), 32)
     left = np.full((row_count, sum_length), 0.5, np.float32)
     right = np.full((column_count, sum_length), 0.25, np.float32)
     output = np.empty((row_count, column_count), np.float32)
     tree = np.array([0, sum_length // 2, sum_length]), np.array([0, 1])
-    if precision == Precision.INT8:
-        rows = build_sum_tree(np.array([0, column_count]), np.array([0]))
-        packing = Packing(rows, build_sum_tree(*tree), forward_sums_rows=False)
-        memory = pool.allocate_huge_pages(count_weight_bytes(packing))
-        memory.fill(1)
-        weights = view_packed_weights(memory, packing)
-        run = partial(multiply_packed, output, left, weights.summed_columns, packing.columns)
-    else:
-        bfloat16 = precision == Precision.BFLOAT16
-        run = partial(multiply, output, left, right, *tree, transpose_right=True, bfloat16=bfloat16)
-    return _measure_gflops(run, 2 * row_count * sum_length * column_count, seconds)
+    return _measure_gflops(
+        lambda: multiply(output, left, right, *tree, transpose_right=True, bfloat16=bfloat16),
+        2 * row_count * sum_length * column_count,
+        seconds,
+    )

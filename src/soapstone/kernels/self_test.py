@@ -5,20 +5,9 @@ from collections.abc import Callable
 import numpy as np
 import xxhash
 
-from soapstone.kernels import dithering, gradient_packing, integers
+from soapstone.kernels import integers
 from soapstone.kernels.attention import causal as attention
-from soapstone.kernels.attention.blocks import AttentionProblem
 from soapstone.kernels.constants import get_max_packed_bytes
-from soapstone.kernels.experts.known_answers import OPERAND_SHAPE, run_experts, run_routing
-from soapstone.kernels.gradient_rounding import ROW_CODE_COUNT, GradientRounding
-from soapstone.kernels.int8.accumulation import (
-    accumulate_paired_product,
-    accumulate_quantized_product,
-)
-from soapstone.kernels.int8.layout import build_sum_tree
-from soapstone.kernels.int8.multiplication import multiply_packed
-from soapstone.kernels.int8.packed_weights import Packing, count_weight_bytes, view_packed_weights
-from soapstone.kernels.int8.packing import WeightRows, pack_weights
 from soapstone.kernels.matmul import products as matmul
 from soapstone.kernels.rowwise import (
     activation,
@@ -30,14 +19,9 @@ from soapstone.kernels.rowwise import (
     embedding,
     head_norm,
     norm,
-    norm_gradients,
     normal,
     rotary,
 )
-from soapstone.kernels.rowwise.dithered_embedding import accumulate_dithered_rows
-from soapstone.kernels.rowwise.dithered_sums import convert_dithered_sums
-from soapstone.kernels.simd.bfloat16 import HAS_BFLOAT16_PAIRS
-from soapstone.spec.precision import Precision
 
 _LIMIT = 2.0**50
 _BLOCKS = np.array([0, 3, 40])
@@ -57,16 +41,11 @@ def _create_matrix(seed: int, row_count: int, column_count: int) -> np.ndarray:
     return values.reshape(row_count, column_count)
 
 
-def _create_matmul_operands() -> tuple[np.ndarray, ...]:
+def _run_matmul(bfloat16: bool) -> list[np.ndarray]:
     left, right = _create_matrix(1, 55, 701), _create_matrix(2, 701, 150)
     left[:4] *= 2.0**-62  # Products near the smallest normal value check flush-to-zero.
     right[:, :4] *= 2.0**-62
     boundaries, merge_counts = np.array([0, 5, 350, 701]), np.array([0, 0, 2])
-    return left, right, boundaries, merge_counts
-
-
-def _run_matmul(bfloat16: bool) -> list[np.ndarray]:
-    left, right, boundaries, merge_counts = _create_matmul_operands()
     outputs = np.empty((2, 55, 150), np.float32)
     for output, operand in zip(outputs, (right, right.T.copy()), strict=True):
         is_transposed = operand is not right
@@ -81,56 +60,22 @@ def _run_matmul(bfloat16: bool) -> list[np.ndarray]:
     return [outputs, accumulator]
 
 
-def _run_packed_bfloat16_matmul() -> list[np.ndarray]:
-    if not HAS_BFLOAT16_PAIRS:  # Such a CPU packs no bfloat16 weights.
-        return _run_matmul(bfloat16=True)
-    left, right, boundaries, merge_counts = _create_matmul_operands()
-    columns = build_sum_tree(np.array([0, 150]), np.array([0]))
-    packing = Packing(build_sum_tree(boundaries, merge_counts), columns, True, term_bytes=2)
-    packed = view_packed_weights(np.empty(count_weight_bytes(packing), np.uint8), packing)
-    pack_weights(packed, WeightRows(right))
-    output = np.empty((55, 150), np.float32)
-    multiply_packed(output, left, packed.summed_rows, packing.rows)
-    accumulator = np.zeros((55, 150), np.int64)
-    accumulate_paired_product(accumulator, left.T.copy(), right, boundaries, _LIMIT)
-    return [output, output, accumulator]
-
-
-def _run_int8_matmul() -> list[np.ndarray]:
-    left = _create_matrix(1, 55, 701)
-    left[:4] *= 2.0**-110
-    weights = _create_matrix(2, 75, 701)
-    columns = build_sum_tree(np.array([0, 5, 189, 701]), np.array([0, 0, 2]))
-    packing = Packing(build_sum_tree(*_TREE), columns, forward_sums_rows=False)
-    packed = view_packed_weights(np.empty(count_weight_bytes(packing), np.uint8), packing)
-    pack_weights(packed, WeightRows(weights))
-    output = np.empty((55, 75), np.uint16)
-    multiply_packed(output, left, packed.summed_columns, columns, np.array([3, 40]))
-    left_gradient = np.empty_like(left)
-    multiply_packed(left_gradient, output, packed.summed_rows, packing.rows)
-    sums = np.zeros(weights.shape, np.int32)
-    scales = np.full(ROW_CODE_COUNT, 1024, np.float32)
-    rounding = GradientRounding(np.zeros(len(sums), np.uint16), scales, 3, 5, 6789, _LIMIT)
-    accumulate_quantized_product(sums, output, left, np.array([0, 5, 55]), np.arange(55), rounding)
-    return [output, left_gradient, sums]
-
-
-def _run_attention(precision: Precision) -> list[np.ndarray]:
+def _run_attention(*, bfloat16: bool) -> list[np.ndarray]:
     query, gradient = _create_matrix(1, 150, 48), _create_matrix(2, 150, 48)
     key, value = _create_matrix(3, 150, 24), _create_matrix(4, 150, 24)
     output, query_gradient = np.zeros((2, 150, 48), np.float32)
     key_gradient, value_gradient = np.zeros((2, 150, 24), np.float32)
     log_sums, deltas = np.zeros((2, 150, 2), np.float32)
-    problem = AttentionProblem(
-        np.array([0, 9, 150]), range(150), 24, 0.25, 100, precision=precision
+    problem = attention.AttentionProblem(
+        np.array([0, 9, 150]), range(150), 24, 0.25, 100, bfloat16=bfloat16
     )
     attention.compute_attention(problem, query, key, value, output, log_sums)
-    attention.compute_deltas(output, gradient, deltas, precision)
+    attention.compute_deltas(output, gradient, deltas, bfloat16=bfloat16)
     gradients = query_gradient, key_gradient, value_gradient
     inputs = query, key, value, gradient, log_sums, deltas
-    work_arrays = np.zeros((3, 150, 48), np.float32)
+    head_terms = np.zeros((2, 150, 48), np.float32)
     attention.compute_attention_gradients(
-        problem, np.array([0, 1]), *inputs, *gradients, *work_arrays
+        problem, np.array([0, 1]), *inputs, *gradients, *head_terms
     )
     return [output, *gradients]
 
@@ -162,7 +107,7 @@ def _run_norm() -> list[np.ndarray]:
         output, source_gradient = np.zeros((2, 40, 75), np.float32)
         sums = list(np.zeros((parameter_count, 75, 1), np.int64))
         norm.normalize_rows(output, source, parameters[:parameter_count], _TREE, 1e-5)
-        norm_gradients.compute_norm_gradients(
+        norm.compute_norm_gradients(
             source_gradient, sums, gradient, source, parameters[0], _TREE, 1e-5, _BLOCKS, _LIMIT
         )
         results += [output, source_gradient, *sums]
@@ -223,41 +168,11 @@ def _run_adamw() -> list[np.ndarray]:
     return [square_sums, weights, first_moment, second_moment]
 
 
-def _run_dithering(dtype: type[np.signedinteger]) -> list[np.ndarray]:
-    row_codes = np.zeros(9, np.uint16)
-    adamw.compute_row_codes(row_codes, _create_matrix(1, 9, 2).ravel() ** 2)
-    scales = np.arange(ROW_CODE_COUNT, dtype=np.float32)
-    sums, received = np.zeros((2, 9, 75), dtype)
-    target = dithering.build_target(sums, GradientRounding(row_codes, scales, 3, 5, 6789, _LIMIT))
-    tokens = np.arange(40)
-    accumulate_dithered_rows(target, _create_matrix(2, 40, 75), tokens % 7, range(9), tokens // 16)
-    packed = np.zeros(get_max_packed_bytes(*sums.shape), np.uint8)
-    integers.add_packed_integers(received, packed[: integers.pack_integers(packed, sums)])
-    gradient, unpacked = np.zeros((2, sums.size), np.float32)
-    square_sums, _ = convert_dithered_sums(
-        gradient, received, row_codes, scales, 2, 12345, np.zeros(2, np.int64)
-    )
-    logged = packed[: gradient_packing.pack_gradient(packed, gradient)]
-    gradient_packing.unpack_gradient(unpacked, logged)
-    return [row_codes, square_sums, logged, unpacked]
-
-
-def _run_experts(precision: Precision) -> list[np.ndarray]:
-    return run_experts(_create_matrix(1, *OPERAND_SHAPE), precision)
-
-
 _KNOWN_ANSWERS: dict[str, tuple[Callable[[], list[np.ndarray]], str]] = {
     "matmul": (lambda: _run_matmul(bfloat16=False), "fb05343e94c6f597"),
     "matmul in bfloat16": (lambda: _run_matmul(bfloat16=True), "017f9b708c20487b"),
-    "packed matmul in bfloat16": (_run_packed_bfloat16_matmul, "017f9b708c20487b"),
-    "matmul in int8": (_run_int8_matmul, "09495cd5845ffb93"),
-    "attention": (lambda: _run_attention(Precision.FLOAT32), "c52e8a5c447e78da"),
-    "attention in bfloat16": (lambda: _run_attention(Precision.BFLOAT16), "1a7757545279cadb"),
-    "attention in int8": (lambda: _run_attention(Precision.INT8), "e7c17c930d61ccc5"),
-    "routing": (lambda: run_routing(_create_matrix(1, *OPERAND_SHAPE)), "db261f2c38e407ef"),
-    "experts": (lambda: _run_experts(Precision.FLOAT32), "9ca2b4aaac87730a"),
-    "experts in bfloat16": (lambda: _run_experts(Precision.BFLOAT16), "b583accfb91a1e1e"),
-    "experts in int8": (lambda: _run_experts(Precision.INT8), "3c7c673bd79af58e"),
+    "attention": (lambda: _run_attention(bfloat16=False), "c52e8a5c447e78da"),
+    "attention in bfloat16": (lambda: _run_attention(bfloat16=True), "1a7757545279cadb"),
     "rotary": (lambda: _run_rotary(24), "855fdf787ac45f00"),
     "partial rotary": (lambda: _run_rotary(48), "1157ca2c9bc3d497"),
     "cross-entropy": (lambda: _run_cross_entropy(0.0), "0b70b58d5c8d392d"),
@@ -267,8 +182,6 @@ _KNOWN_ANSWERS: dict[str, tuple[Callable[[], list[np.ndarray]], str]] = {
     "activation": (_run_activation, "a1ea2c05ec63764d"),
     "initialization and dropout": (_run_random, "e9d4d71ab407d1fb"),
     "embedding, tree and integer sums": (_run_sums, "cbbd72399796b6f2"),
-    "dithered int32 sums": (lambda: _run_dithering(np.int32), "22c3aa28c3d54ea8"),
-    "dithered int64 sums": (lambda: _run_dithering(np.int64), "22c3aa28c3d54ea8"),
     "AdamW": (_run_adamw, "820f2b940eca7570"),
 }
 

@@ -3,10 +3,7 @@
 import math
 import os
 import shutil
-from collections import Counter
 from dataclasses import dataclass
-from functools import cached_property
-from itertools import chain
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -15,7 +12,6 @@ from soapstone.local.roles import LocalNode
 from soapstone.node.memory import read_available_bytes, read_total_bytes
 from soapstone.node.options import NodeOptions
 from soapstone.node.profiler import LOOPBACK_GBIT_S
-from soapstone.node.topology import count_usable_cores, list_cores
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.units import format_bytes
 
@@ -24,9 +20,6 @@ USABLE_FRACTION = 0.9
 # Kernels were measured to scale to 16 threads, and each node adds traffic (journal/step-time.md).
 MIN_CHOSEN_NODE_CORES = 10
 MIN_CHOSEN_NODE_BYTES = 4 << 30
-
-MIN_SOCKET_CORES = 8
-"""Some hypervisors present each virtual CPU as a socket."""
 
 # With more threads on each CPU than these, workers lower their priority so that agents and
 # controllers still run, and timeouts grow (journal/scaling.md).
@@ -58,27 +51,18 @@ class MachineShares:
         """How many times longer than usual a sound process may have to wait for a CPU."""
         return max(1.0, self.threads_per_cpu / MAX_NORMAL_TIMEOUT_THREADS)
 
-    @cached_property
-    def _thread_cpu_ids(self) -> list[tuple[int, ...]]:
-        """The CPUs for each possible thread: whole cores if they suffice, else single siblings."""
-        cores = [core.cpu_ids for core in list_cores()]
-        if self.node_count * self.core_count <= len(cores):
-            return cores
-        return [(cpu_id,) for cpu_id in chain(*cores)]
-
     def build_node(self, index: int, options: NodeOptions) -> LocalNode:
         """Return node `index`: `options` with its share of the machine.
 
-        With enough CPUs, each node gets a disjoint range of neighboring cores. Threads are pinned
-        if they fill that range; otherwise the scheduler can move them away from other programs.
+        With enough CPUs, each node gets a disjoint range of them. Threads are pinned if they fill
+        that range; otherwise the scheduler can move them away from other programs.
         """
-        groups = self._thread_cpu_ids
-        range_size = len(groups) // self.node_count
+        cpu_ids = tuple(sorted(os.sched_getaffinity(0)))
+        range_size = len(cpu_ids) // self.node_count
         is_disjoint = range_size >= self.core_count and index < self.node_count
         if is_disjoint:
-            groups = groups[index * range_size : (index + 1) * range_size]
-        is_pinned = is_disjoint and range_size == self.core_count
-        cores = tuple(cpu_ids[0] for cpu_ids in groups) if is_pinned else self.core_count
+            cpu_ids = cpu_ids[index * range_size : (index + 1) * range_size]
+        cores = cpu_ids if is_disjoint and range_size == self.core_count else self.core_count
         excess = max(1.0, self.threads_per_cpu / MAX_NORMAL_PRIORITY_THREADS)
         options = replace(
             options,
@@ -88,7 +72,7 @@ class MachineShares:
             worker_niceness=round(math.log(excess, NICENESS_WEIGHT_RATIO)),
             io_timeout_seconds=options.io_timeout_seconds * self.timeout_factor,
         )
-        return LocalNode(options, tuple(chain(*groups)))
+        return LocalNode(options, cpu_ids)
 
     def describe(self) -> str:
         """Return text such as `4 nodes with 2 core(s) and 8.0 GiB each`."""
@@ -120,21 +104,6 @@ def choose_node_count(cpu_count: int, memory_bytes: int) -> int:
     return 1 << max(0, max_count.bit_length() - 1)
 
 
-def count_server_nodes(directory: Path) -> int:
-    """Return how many nodes a server runs by default: one for each of its equal sockets.
-
-    A `directory` that nodes have used keeps its count, so that all its chunks stay available.
-    """
-    if (directory / "identity.json").exists():
-        return 1
-    names = [path.parent.name for path in directory.glob("node*/identity.json")]
-    if indices := [int(name[4:]) for name in names if name[4:].isdecimal()]:
-        return max(2, max(indices) + 1)
-    socket_sizes = Counter(core.socket_id for core in list_cores())
-    is_whole = len(socket_sizes) * max(socket_sizes.values()) == count_usable_cores()
-    return len(socket_sizes) if is_whole and min(socket_sizes.values()) >= MIN_SOCKET_CORES else 1
-
-
 def divide_machine(
     state_directory: Path | None,
     node_count: int | None,
@@ -147,7 +116,7 @@ def divide_machine(
     The nodes' disk is the free space at `state_directory` plus what they already store there.
     The default `node_count` is at least `required_count`, up to 2 or one node for each CPU.
     """
-    cpu_count = count_usable_cores()
+    cpu_count = len(os.sched_getaffinity(0))
     if node_count is None:
         has_given_share = core_count or memory_bytes
         default_count = 2 if has_given_share else choose_node_count(cpu_count, read_total_bytes())

@@ -1,27 +1,13 @@
 """What each model family provides: the settings of a config, its operators and its tensor names."""
 
 from abc import ABC, abstractmethod
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import Any, ClassVar, NamedTuple
 
 from soapstone.graph.operator import Operator
 from soapstone.graph.tensor import Tensor
 from soapstone.models.builder import BuildOptions, GraphBuilder
 from soapstone.models.config_keys import ConfigKeys
-
-
-class ExpertLayout(NamedTuple):
-    """The modules of an expert's matrices, within `<layer>.<block>.experts.<index>`."""
-
-    block: str = "mlp"
-    gate: str = "gate_proj"
-    up: str = "up_proj"
-    down: str = "down_proj"
-
-    def list_names(self, layer: str, expert_count: int, modules: Sequence[str]) -> list[str]:
-        """Return the tensor names of `modules`, for one expert after the other."""
-        prefixes = (f"{layer}.{self.block}.experts.{index}" for index in range(expert_count))
-        return [f"{prefix}.{module}.weight" for prefix in prefixes for module in modules]
 
 
 class CheckpointLayout(NamedTuple):
@@ -43,7 +29,6 @@ class CheckpointLayout(NamedTuple):
     interleaves_heads: bool = False
     stores_inputs_first: bool = False
     buffer_suffixes: tuple[str, ...] = (".rotary_emb.inv_freq",)
-    experts: ExpertLayout | None = None
 
     def add_layer_modules(self, modules: dict[str, str]) -> "CheckpointLayout":
         """Return this layout with further or replaced `layer_modules`."""
@@ -85,22 +70,13 @@ class Architecture(ABC):
 
     def list_operators(self, options: BuildOptions) -> list[Operator]:
         """Return the operators from the token embedding to the loss, in execution order."""
-        builder = self.create_builder(options)
+        builder = GraphBuilder(self, options)
         stream = builder.add_token_embedding(self.padding_index)
         stream = self.complete_embedding(builder, stream)
         for index in range(self.layer_count):
             stream = self.add_layer(builder, f"layers.{index}", stream, index)
-        stream = self.complete_layers(builder, stream)
         builder.add_loss(self.add_norm(builder, "final_norm", stream), self.is_tied)
         return builder.operators
-
-    def create_builder(self, options: BuildOptions) -> GraphBuilder:
-        """Return an empty builder."""
-        return GraphBuilder(self, options)
-
-    def complete_layers(self, builder: GraphBuilder, stream: Tensor) -> Tensor:
-        """Return the final norm's input, given the last layer's output."""
-        return stream
 
     def complete_embedding(self, builder: GraphBuilder, tokens: Tensor) -> Tensor:
         """Return the first layer's input, given the token look-ups."""

@@ -5,7 +5,6 @@ from soapstone.models.builder import BuildOptions
 from soapstone.models.config import check_sequence_length
 from soapstone.models.registry import parse_architecture
 from soapstone.spec.job import Job
-from soapstone.spec.precision import Precision
 
 
 def build_graph(job: Job) -> Graph:
@@ -17,8 +16,7 @@ def build_graph(job: Job) -> Graph:
         token_block=job.token_block,
         sequence_length=job.data.sequence_length,
         mean_sample_tokens=job.data.mean_sample_tokens,
-        precision=Precision(job.precision),
+        bfloat16=job.precision == "bf16",
         z_loss=job.z_loss,
-        has_equal_samples=job.data.packing == "concatenate",
     )
-    return Graph(model.list_operators(options), options.precision)
+    return Graph(model.list_operators(options))

@@ -22,8 +22,7 @@ from soapstone.graph.operators.head_norm import HeadRmsNorm
 from soapstone.graph.operators.linear import Linear
 from soapstone.graph.operators.norm import LayerNorm, RmsNorm
 from soapstone.graph.operators.rotary import Rotary, RotarySettings
-from soapstone.graph.tensor import GradientFormat, Parameter, Tensor
-from soapstone.spec.precision import Precision
+from soapstone.graph.tensor import Parameter, Tensor
 
 
 class BuildOptions(NamedTuple):
@@ -33,9 +32,8 @@ class BuildOptions(NamedTuple):
     token_block: int = 1
     sequence_length: int = 1
     mean_sample_tokens: float = 1.0
-    precision: Precision = Precision.FLOAT32
+    bfloat16: bool = False
     z_loss: float = 0.0
-    has_equal_samples: bool = False
 
 
 class ModelSizes(Protocol):
@@ -74,22 +72,11 @@ class GraphBuilder:
         return build_dimension(name, size, self._options.feature_block)
 
     def create_matrix(
-        self,
-        name: str,
-        rows: Dimension,
-        deviation: float | None = None,
-        *,
-        int8_format: GradientFormat = GradientFormat.DITHERED_INT32,
+        self, name: str, rows: Dimension, deviation: float | None = None
     ) -> Parameter:
         """Return the weight of the operator `name`, whose columns are the hidden dimension."""
         deviation = self._initial_deviation if deviation is None else deviation
-        is_int8 = self._options.precision == Precision.INT8
-        gradient_format = int8_format if is_int8 else GradientFormat.FIXED_POINT
-        return Parameter(f"{name}.weight", rows, self.hidden, 0.0, deviation, gradient_format)
-
-    def _create_table(self, name: str, rows: Dimension) -> Parameter:
-        """The gradients of a table's frequent rows need more bits than a layer's."""
-        return self.create_matrix(name, rows, int8_format=GradientFormat.DITHERED_INT64)
+        return Parameter(f"{name}.weight", rows, self.hidden, 0.0, deviation)
 
     def add_operator(self, operator: Operator) -> Tensor:
         """Append any operator that has an output."""
@@ -102,17 +89,16 @@ class GraphBuilder:
         name = "embedding.tokens"
         embedding = Embedding(
             name,
-            self._create_table(name, self._vocabulary),
+            self.create_matrix(name, self._vocabulary),
             lookup="inputs",
             token_block=self._options.token_block,
             padding_index=padding_index,
-            precision=self._options.precision,
         )
         return self.add_operator(embedding)
 
     def add_position_embedding(self, name: str, position_count: int) -> Tensor:
         """Append the look-up of learned positions."""
-        weight = self._create_table(name, self.create_dimension("positions", position_count))
+        weight = self.create_matrix(name, self.create_dimension("positions", position_count))
         return self.add_operator(
             Embedding(name, weight, lookup="positions", token_block=self._options.token_block)
         )
@@ -123,9 +109,9 @@ class GraphBuilder:
         loss = LinearCrossEntropy(
             "head",
             source,
-            table if is_tied else self._create_table("head", self._vocabulary),
+            table if is_tied else self.create_matrix("head", self._vocabulary),
             token_block=self._options.token_block,
-            precision=self._options.precision,
+            bfloat16=self._options.bfloat16,
             z_loss=self._options.z_loss,
         )
         self.operators.append(loss)
@@ -142,7 +128,7 @@ class GraphBuilder:
         return self._add_linear(name, source, weight, has_bias)
 
     def _add_linear(self, name: str, source: Tensor, weight: Parameter, has_bias: bool) -> Tensor:
-        product = self.add_operator(Linear(name, source, weight, self._options.precision))
+        product = self.add_operator(Linear(name, source, weight, self._options.bfloat16))
         if not has_bias:
             return product
         return self.add_operator(Bias(f"{name}_bias", product, _create_bias(name, product)))
@@ -191,7 +177,7 @@ class GraphBuilder:
             dropout=dropout,
             scale=scale,
             mean_sample_tokens=self._options.mean_sample_tokens,
-            precision=self._options.precision,
+            bfloat16=self._options.bfloat16,
         )
         return self.add_operator(attention)
 
@@ -246,8 +232,7 @@ class GraphBuilder:
     ) -> Tensor:
         """Add a block's result `branch`, after `dropout`, to the residual `stream`."""
         branch = self.add_dropout(f"{block_name}.dropout", branch, dropout)
-        is_mixed = self._options.precision == Precision.INT8
-        return self.add_operator(Add(f"{block_name}.residual", stream, branch, is_mixed=is_mixed))
+        return self.add_operator(Add(f"{block_name}.residual", stream, branch))
 
 
 def _create_bias(name: str, source: Tensor) -> Parameter:

@@ -40,7 +40,6 @@ NEUTRAL_VALUES: Mapping[str, Any] = {
     "partial_rotary_factor": 1,
     "pruned_heads": {},
     "rope_interleaved": False,
-    "router_jitter_noise": 0,
     "tie_encoder_decoder": False,
     "use_bidirectional_attention": False,
     "use_mrope": False,
@@ -135,13 +134,6 @@ class ConfigKeys:
         value = self.get_value(key, default)
         if type(value) not in (int, float) or not 0 < value < math.inf:
             self.refuse(key, "must be a positive number")
-        return float(value)
-
-    def get_non_negative(self, key: str, default: float) -> float:
-        """Return a finite number of at least 0."""
-        value = self.get_value(key, default)
-        if type(value) not in (int, float) or not 0 <= value < math.inf:
-            self.refuse(key, "must be a number of at least 0")
         return float(value)
 
     def get_probability(self, key: str, default: float) -> float:

@@ -34,12 +34,10 @@ class PassInspector:
         writes: Sequence[Matrix],
     ) -> None:
         """Raise GradientOverflowError if the result of `work` on `tokens` ends the step."""
-        reads = list(map(_widen_matrix, reads))
-        writes = list(map(_widen_matrix, writes))
-        if work.weights and not work.is_gradient and not np.isfinite(writes[0]).all():
+        if work.weights and not work.is_gradient and not all(np.isfinite(w).all() for w in writes):
             name = _get_stored_name(self._job, work.weights[0].parameter)
             problem = f"the activations after parameter {name} are not finite"
-            row = _find_largest_row(writes[:1])
+            row = _find_largest_row(writes)
         elif context.has_non_finite_loss:
             problem = "the loss is not finite"
             row = _find_largest_row(reads)
@@ -62,7 +60,7 @@ class PassInspector:
             f"{_describe_skip(self._job, self._step)} If later steps fail too, training has "
             "diverged: resume from an earlier step with a lower optimizer.learning_rate"
         )
-        first_token = batch.inputs[row - batch.document_positions[row]]
+        first_token = batch.inputs[row - batch.positions[row]]
         if first_token == parse_architecture(self._job.model.config).padding_index:
             message += (
                 f". The sample starts with pad_token_id = {first_token}, whose embedding starts at "
@@ -112,14 +110,9 @@ def _describe_skip(job: Job, step: int) -> str:
 
 
 def _get_stored_name(job: Job, parameter: Parameter) -> str:
-    """Return the name that Transformers gives `parameter`, unless that stacks many experts."""
+    """Return the name that Transformers gives `parameter`."""
     tensors = list_stored_tensors(parse_architecture(job.model.config))
-    names = [tensor.name for tensor in tensors if parameter.name in tensor.parameters]
-    return names[0] if len(names) == 1 else parameter.name
-
-
-def _widen_matrix(matrix: Matrix) -> Matrix:
-    return (matrix.astype(np.uint32) << 16).view(np.float32) if matrix.itemsize == 2 else matrix
+    return next((t.name for t in tensors if parameter.name in t.parameters), parameter.name)
 
 
 def _find_largest_row(matrices: Sequence[Matrix]) -> int:

@@ -18,7 +18,6 @@ _ALIAS_PAIRS = {
     "num_hidden_layers": "n_layer",
     "num_attention_heads": "n_head",
     "max_position_embeddings": "n_positions",
-    "num_experts": "num_local_experts",
     "rope_theta": "rotary_emb_base",
 }
 _ALIASES = _ALIAS_PAIRS | {alias: key for key, alias in _ALIAS_PAIRS.items()}

@@ -10,12 +10,9 @@ from soapstone.models.families.gpt2 import Gpt2
 from soapstone.models.families.gpt_neox import GptNeoX
 from soapstone.models.families.llama import Llama
 from soapstone.models.families.mistral import Mistral
-from soapstone.models.families.mixtral import Mixtral
 from soapstone.models.families.olmo2 import Olmo2
-from soapstone.models.families.olmoe import Olmoe
 from soapstone.models.families.qwen2 import Qwen2
 from soapstone.models.families.qwen3 import Qwen3
-from soapstone.models.families.qwen3_moe import Qwen3Moe
 from soapstone.models.families.smollm3 import SmolLm3
 from soapstone.spec.nesting import check_nested_values
 
@@ -27,12 +24,9 @@ FAMILIES: Mapping[str, type[Architecture]] = {
     "gpt_neox": GptNeoX,
     "llama": Llama,
     "mistral": Mistral,
-    "mixtral": Mixtral,
     "olmo2": Olmo2,
-    "olmoe": Olmoe,
     "qwen2": Qwen2,
     "qwen3": Qwen3,
-    "qwen3_moe": Qwen3Moe,
     "smollm3": SmolLm3,
 }
 

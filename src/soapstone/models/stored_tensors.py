@@ -1,22 +1,20 @@
 """How Transformers names, fuses and orients each of the graph's parameters."""
 
-from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from soapstone.graph.graph import Chunk
-from soapstone.graph.operators.experts import Experts
 from soapstone.graph.operators.linear import Linear
 from soapstone.graph.tensor import Parameter
-from soapstone.models.architecture import Architecture, CheckpointLayout
+from soapstone.models.architecture import Architecture
 from soapstone.models.builder import BuildOptions
 
 
 class StoredTensor(NamedTuple):
     """A checkpoint tensor: the graph's `parameters` stacked by rows, then perhaps transposed.
 
-    The stack takes `run_row_count` rows of each parameter in turn, from its `first_row` on.
+    The stack takes `run_row_count` rows of each parameter in turn.
     """
 
     name: str
@@ -24,39 +22,22 @@ class StoredTensor(NamedTuple):
     stacked_shape: tuple[int, ...]
     run_row_count: int
     is_transposed: bool
-    first_row: int = 0
-
-    @property
-    def stop_row(self) -> int:
-        """The end of the rows that it has of each parameter."""
-        return self.first_row + self.stacked_shape[0] // len(self.parameters)
 
     @property
     def shape(self) -> tuple[int, ...]:
         """The shape in the checkpoint."""
         return self.stacked_shape[::-1] if self.is_transposed else self.stacked_shape
 
-    def select_chunks(self, chunks: Mapping[str, Sequence[Chunk]]) -> list[Chunk]:
-        """Return the chunks with any of its rows, given all `chunks` by parameter name."""
-        selected: list[Chunk] = []
-        for name in self.parameters:
-            start = bisect_right(chunks[name], self.first_row, key=lambda c: c.region.row_stop)
-            stop = bisect_left(chunks[name], self.stop_row, key=lambda c: c.region.row_start)
-            selected += chunks[name][start:stop]
-        return selected
-
     def list_runs(self, chunk: Chunk) -> list[tuple[slice, slice]]:
         """Return the (rows of the stack, rows of the chunk) of each part of `chunk`."""
-        origin = chunk.region.row_start - self.first_row
-        start = max(origin, 0)
-        stop = min(chunk.region.row_stop, self.stop_row) - self.first_row
+        start, stop = chunk.region[:2]
         index = self.parameters.index(chunk.parameter.name)
         runs = []
         for run_start in range(start - start % self.run_row_count, stop, self.run_row_count):
             offset = run_start * (len(self.parameters) - 1) + index * self.run_row_count
             first = max(start, run_start)
             end = min(stop, run_start + self.run_row_count)
-            runs.append((slice(first + offset, end + offset), slice(first - origin, end - origin)))
+            runs.append((slice(first + offset, end + offset), slice(first - start, end - start)))
         return runs
 
 
@@ -64,7 +45,7 @@ def list_stored_tensors(model: Architecture) -> list[StoredTensor]:
     """Return the tensors that Transformers saves for `model`, the token embedding first."""
     layout = model.layout
     operators = model.list_operators(BuildOptions())
-    unnamed = {p.name: p for op in operators if not isinstance(op, Experts) for p in op.parameters}
+    unnamed = {parameter.name: parameter for op in operators for parameter in op.parameters}
     transposed = {
         op.parameters[0]
         for op in operators
@@ -94,26 +75,7 @@ def list_stored_tensors(model: Architecture) -> list[StoredTensor]:
                 first in transposed,
             )
         )
-    for operator in operators:
-        if isinstance(operator, Experts):
-            tensors += _iterate_expert_tensors(layout, operator)
     return tensors
-
-
-def _iterate_expert_tensors(layout: CheckpointLayout, operator: Experts) -> Iterator[StoredTensor]:
-    """Yield the matrix of each expert and projection, in the order of the parameters' rows."""
-    assert layout.experts is not None
-    layer = f"{layout.base_prefix}{layout.layer_list}.{operator.name.split('.')[1]}"
-    gate_up, down = operator.parameters
-    modules = {gate_up: [layout.experts.gate, layout.experts.up], down: [layout.experts.down]}
-    for parameter in operator.parameters:
-        names = layout.experts.list_names(layer, operator.dimensions[0].size, modules[parameter])
-        row_count = parameter.rows.size // len(names)
-        shape = row_count, parameter.region.column_count
-        for index, name in enumerate(names):
-            yield StoredTensor(
-                name, (parameter.name,), shape, row_count, parameter is down, index * row_count
-            )
 
 
 def _iterate_modules(model: Architecture) -> Iterator[tuple[str, str]]:

@@ -1,10 +1,9 @@
 """Stream chunks into a safetensors file, while threads read and convert the next ones."""
 
 import os
-import threading
 from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from functools import cache, lru_cache, partial
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -22,8 +21,6 @@ WeightReader = Callable[[Chunk], NDArray[np.float32]]
 _Task = Callable[[], NDArray[Any] | None]
 """Returns the next elements of the file, or None if it only fills part of a later task's array."""
 
-_RowReader = Callable[[slice], NDArray[Any]]
-
 _TRANSPOSE_ROWS = 16
 _WRITEBACK_BYTES = 1 << 26
 
@@ -38,7 +35,6 @@ class TensorWriter:
         self._chunks = {p.name: chunks for p, chunks in graph.chunks_by_parameter.items()}
         self._read_weights = read_weights
         self._dtype_code, self._thread_count = dtype_code, thread_count
-        self._share_chunk = lru_cache(maxsize=1)(self._create_row_reader)
 
     def write_file(self, path: Path, tensors: Sequence[StoredTensor]) -> None:
         """Write `tensors` in order. The caller must fsync the file."""
@@ -57,28 +53,15 @@ class TensorWriter:
                     flushed_bytes += new_bytes
 
     def _iterate_tasks(self, tensor: StoredTensor) -> Iterator[_Task]:
-        chunks = tensor.select_chunks(self._chunks)
+        chunks = [chunk for parameter in tensor.parameters for chunk in self._chunks[parameter]]
         if not tensor.is_transposed and len(tensor.parameters) == 1:
-            for chunk in chunks:
-                ((_, rows),) = tensor.list_runs(chunk)
-                yield partial(self._share_chunk(chunk), rows)
+            yield from (partial(self._convert_chunk, chunk) for chunk in chunks)
             return
         values = np.empty(tensor.shape, self.dtype)
         stack = values.T if tensor.is_transposed else values.reshape(len(values), -1)
         for chunk in chunks:
-            yield partial(_copy_runs, self._share_chunk(chunk), tensor.list_runs(chunk), stack)
+            yield partial(self._copy_runs, chunk, tensor.list_runs(chunk), stack)
         yield lambda: values
-
-    def _create_row_reader(self, chunk: Chunk) -> _RowReader:
-        """Return a reader that converts `chunk` once, for all experts' tensors in it."""
-        lock = threading.Lock()
-        convert_chunk = cache(partial(self._convert_chunk, chunk))
-
-        def read_rows(rows: slice) -> NDArray[Any]:
-            with lock:
-                return convert_chunk().reshape(chunk.region.row_count, -1)[rows]
-
-        return read_rows
 
     def _convert_chunk(self, chunk: Chunk) -> NDArray[Any]:
         values = self._read_weights(chunk)
@@ -91,10 +74,12 @@ class TensorWriter:
                 f"{self.dtype} cannot hold; export as bfloat16 or float32"
             ) from None
 
-
-def _copy_runs(read_rows: _RowReader, runs: list[tuple[slice, slice]], stack: NDArray[Any]) -> None:
-    for stack_rows, rows in runs:
-        source = read_rows(rows)
-        target = stack[stack_rows]
-        for start in range(0, len(source), _TRANSPOSE_ROWS):  # A few rows stay in the cache.
-            target[start : start + _TRANSPOSE_ROWS] = source[start : start + _TRANSPOSE_ROWS]
+    def _copy_runs(
+        self, chunk: Chunk, runs: list[tuple[slice, slice]], stack: NDArray[Any]
+    ) -> None:
+        band = self._convert_chunk(chunk).reshape(chunk.region.row_count, -1)
+        for stack_rows, rows in runs:
+            source = band[rows]
+            target = stack[stack_rows]
+            for start in range(0, len(source), _TRANSPOSE_ROWS):  # A few rows stay in the cache.
+                target[start : start + _TRANSPOSE_ROWS] = source[start : start + _TRANSPOSE_ROWS]

@@ -12,7 +12,6 @@ from soapstone.data.fingerprints import FrozenFile
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.graph.tensor import Region
 from soapstone.models.architecture import Architecture
-from soapstone.models.fused_experts import split_experts
 from soapstone.models.registry import parse_architecture
 from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors
 from soapstone.models.tensor_file import ELEMENT_BYTES, FileTensor, list_file_tensors
@@ -82,7 +81,7 @@ class _ChunkReader:
     ) -> None:
         """Fill `targets`, which are `field` of the states, by chunk number."""
         for stored, source in _match_tensors(self._model, files)[0]:
-            chunks = stored.select_chunks(self._chunks)
+            chunks = [chunk for name in stored.parameters for chunk in self._chunks[name]]
             matrices = {
                 chunk: targets[chunk.number].reshape(chunk.region.row_count, -1)
                 for chunk in chunks
@@ -105,9 +104,7 @@ class _ChunkReader:
     ) -> None:
         """Read this node's rows of `source`. Each of them is a column of all `chunks`."""
         own_rows = self._select_rows(chunks, source.shape[0])
-        runs = (rows for chunk in matrices for _, rows in stored.list_runs(chunk))
-        own_column_count = sum(rows.stop - rows.start for rows in runs)
-        self.missing_count += (source.shape[0] - len(own_rows)) * own_column_count
+        self.missing_count += (source.shape[0] - len(own_rows)) * sum(map(len, matrices.values()))
         for start, stop in _list_row_blocks(source, own_rows):
             columns = _read_finite_rows(source, start, stop).T
             for chunk in chunks:
@@ -191,8 +188,7 @@ def _match_tensors(
     expected = list_stored_tensors(model)
     found: dict[str, FileTensor] = {}
     for file in files:
-        tensors = list_file_tensors(FrozenFile(file))
-        for tensor in (part for t in tensors for part in split_experts(t, model.layout.experts)):
+        for tensor in list_file_tensors(FrozenFile(file)):
             name = head_name if tensor.name == _HEAD_ALIAS else tensor.name.removeprefix(prefix)
             if found.setdefault(name, tensor) is not tensor:
                 raise InputError(f"{file.url}: the checkpoint holds {tensor.name} twice")

@@ -20,7 +20,6 @@ from soapstone.node.profiler import get_core_count, profile_node
 from soapstone.node.session import Session
 from soapstone.node.speed_probe import ComputeSpeed
 from soapstone.node.supervisor import Supervisor
-from soapstone.node.topology import confine_process, interleave_memory
 from soapstone.node.zygote import Zygote
 from soapstone.protocol import messages
 from soapstone.protocol.versions import VERSIONS
@@ -51,8 +50,7 @@ def run_node(options: NodeOptions) -> None:
                 f"cores {list(options.cores)} are not among the available CPUs"
                 f" {sorted(os.sched_getaffinity(0))}"
             )
-        confine_process(options.cores)
-    interleave_memory()
+        os.sched_setaffinity(0, options.cores)
     if get_core_count(options) >= _MIN_BATCH_POLICY_CORES:
         with suppress(OSError):  # Some sandboxes have only the default policy.
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
@@ -125,7 +123,6 @@ class _Agent:
                 has_other_secret=self._cluster_file.has_other_secret,
                 boot_id=host.boot_id,
                 is_container=host.is_container,
-                is_new_process=self._session is None,
                 draining=options.store_only,
                 needs_link_measurement=not (
                     node.loopback or node.round_trip_ms or options.network_gbit_s

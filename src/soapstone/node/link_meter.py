@@ -1,7 +1,6 @@
 """Measures a host's network under load, because nominal speeds can be ten times too high."""
 
 import os
-import threading
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +10,7 @@ from typing import NamedTuple
 import psutil
 from msgspec.structs import replace
 
-from soapstone.protocol.messages import LinksMeasured, LinksProbed, MeasureLinks, ProbeLinks
+from soapstone.protocol.messages import LinksMeasured, MeasureLinks
 from soapstone.spec.cluster import BACKGROUND_COST_RATIO, DEFAULT_NETWORK_CPU_SECONDS_PER_GB
 from soapstone.storage import messages
 from soapstone.storage.segment import PIECE_BYTES
@@ -21,9 +20,6 @@ from soapstone.transport.connection import Connection, open_connection
 ROUND_TRIP_COUNT = 3
 MARGIN_FRACTION = 0.2
 """The first and the last part of the load are not measured: peers start at different times."""
-
-PROBE_WINDOW = (0.4, 0.9)
-"""The measured part of a probe. Before it, connections open and the job's sockets drain."""
 
 SATURATED_FRACTION = 0.8
 UPLINK_LIMIT_FRACTION = 0.65
@@ -82,28 +78,6 @@ def measure_links(request: MeasureLinks, secret: str) -> LinksMeasured | None:
             network_cpu_seconds_per_gb=cpu_seconds_per_gb,
         )
     return None
-
-
-def probe_links(request: ProbeLinks, secret: str) -> LinksProbed:
-    """Download from each address at once. Return after `request.seconds`, whatever the peers do."""
-    start_time = time.monotonic()
-    stop_time = start_time + request.seconds
-    first_time, last_time = (start_time + part * request.seconds for part in PROBE_WINDOW)
-    byte_counts = [0] * len(request.addresses)
-
-    def count_download(index: int) -> None:
-        buffer = bytearray(PIECE_BYTES)
-        with suppress(OSError), closing(_connect(request.addresses[index], secret)) as connection:
-            connection.send(messages.ReadZeros(messages.MAX_ZERO_BYTES))
-            while time.monotonic() < stop_time and (count := connection.socket.recv_into(buffer)):
-                if first_time <= time.monotonic() < last_time:
-                    byte_counts[index] += count
-
-    for index in range(len(byte_counts)):
-        threading.Thread(target=count_download, args=[index], daemon=True).start()
-    time.sleep(max(0.0, stop_time - time.monotonic()))
-    rates = tuple(8e-9 * count / (last_time - first_time) for count in byte_counts)
-    return LinksProbed(probe_id=request.probe_id, rates_gbit_s=rates)
 
 
 def _get_cpu_seconds_per_gb(load: _Counters) -> float:

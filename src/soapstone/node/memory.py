@@ -9,23 +9,26 @@ from pathlib import Path
 
 import psutil
 
-from soapstone.node.cgroups import read_memory_limit
-
 # The kernel walks a process's page tables to compute its proportional size.
 _BASE_INTERVAL_SECONDS = 10.0
 
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD = -1, -3
 _LARGE_BLOCK_BYTES = 1 << 20
 
+_CONTAINER_LIMIT_PATHS = (
+    Path("/sys/fs/cgroup/memory.max"),
+    Path("/sys/fs/cgroup/memory/memory.limit_in_bytes"),
+)
+
 
 def read_available_bytes() -> int:
-    """Return the machine's available memory, or the control groups' limit if that is lower."""
-    return int(min(psutil.virtual_memory().available, read_memory_limit()))
+    """Return the machine's available memory, or the container's limit if that is lower."""
+    return _apply_container_limit(psutil.virtual_memory().available)
 
 
 def read_total_bytes() -> int:
-    """Return the machine's memory, or the control groups' limit if that is lower."""
-    return int(min(psutil.virtual_memory().total, read_memory_limit()))
+    """Return the machine's memory, or the container's limit if that is lower."""
+    return _apply_container_limit(psutil.virtual_memory().total)
 
 
 def release_large_blocks_on_free() -> None:
@@ -37,6 +40,11 @@ def release_large_blocks_on_free() -> None:
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         mallopt(_M_MMAP_THRESHOLD, _LARGE_BLOCK_BYTES)
         mallopt(_M_TRIM_THRESHOLD, _LARGE_BLOCK_BYTES)
+
+
+def _apply_container_limit(byte_count: int) -> int:
+    limits = [path.read_text().strip() for path in _CONTAINER_LIMIT_PATHS if path.exists()]
+    return min([byte_count, *(int(n) for n in limits if n.isdigit())])
 
 
 class MemoryMeter:

@@ -23,8 +23,7 @@ DEFAULT_MEMORY_FRACTION = 0.9
 LOOPBACK_GBIT_S = 20.0
 UNKNOWN_LINK_GBIT_S = 1.0
 FAILED_DISK_MB_S = 100.0
-DISK_WRITE_COUNT = 8
-DISK_PROBE_SECONDS = 0.3
+DISK_WRITE_COUNT, DISK_PROBE_SECONDS = 4, 0.1
 
 
 def get_core_count(options: NodeOptions) -> int:
@@ -35,26 +34,22 @@ def get_core_count(options: NodeOptions) -> int:
 
 
 def measure_disk_write(disk: Disk) -> float:
-    """Return the MB/s of a few direct writes of a buffer, each with its fsync.
-
-    The faster of the last two counts: the first allocates the file, and a rate limit lets a burst
-    pass.
-    """
+    """Return the MB/s of the fastest of a few direct writes of a buffer, each with its fsync."""
     path = disk.directory / "profile"
     with suppress(DiskError), disk.track_write(), disk.borrow_buffer() as buffer:
         buffer[:] = random.randbytes(BLOCK_BYTES) * (len(buffer) // BLOCK_BYTES)
         descriptor = open_direct(path, os.O_WRONLY | os.O_CREAT)
         try:
             durations: list[float] = []
-            while len(durations) < DISK_WRITE_COUNT and sum(durations[:-1]) < DISK_PROBE_SECONDS:
+            while len(durations) < DISK_WRITE_COUNT and sum(durations) < DISK_PROBE_SECONDS:
                 start_time = time.perf_counter()
                 write_all(descriptor, buffer, 0)
                 os.fsync(descriptor)
                 durations.append(time.perf_counter() - start_time)
-            return len(buffer) / min(durations[-2:]) / 1e6
+            return len(buffer) / min(durations) / 1e6
         finally:
             os.close(descriptor)
-            path.unlink(missing_ok=True)
+            path.unlink()
     return FAILED_DISK_MB_S
 
 

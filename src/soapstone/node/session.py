@@ -5,13 +5,12 @@ import logging
 from contextlib import suppress
 from dataclasses import dataclass
 
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 
 from soapstone.data.roots import restrict_process
 from soapstone.node.backup_service import BackupService
-from soapstone.node.link_meter import measure_links, probe_links
+from soapstone.node.link_meter import measure_links
 from soapstone.node.memory import MemoryMeter
-from soapstone.node.profiler import measure_disk_write
 from soapstone.node.supervisor import Supervisor
 from soapstone.protocol import messages
 from soapstone.protocol.worker_messages import WorkerSettings
@@ -24,7 +23,6 @@ from soapstone.transport.channel import Channel
 logger = logging.getLogger(__name__)
 
 JOIN_TIMEOUT_SECONDS = 10.0
-MAX_MISSED_REPORTS = 4
 
 
 @dataclass
@@ -46,9 +44,6 @@ class Session:
     def __post_init__(self) -> None:
         self._loop = asyncio.get_running_loop()
         self._has_stored_step = False
-        self._job: bytes | None = None
-        self._is_probing_disk = False
-        self._probes: set[asyncio.Task[None]] = set()
         self.node = self.join.node
 
     async def run_until_disconnected(self) -> None:
@@ -104,10 +99,6 @@ class Session:
                 pass  # Nothing may read or change another cluster's directory.
             case _ if isinstance(message, messages.ToWorker):
                 self.supervisor.forward_message(message)
-            case messages.ProbeLinks() | messages.ProbeDevice():
-                probe = asyncio.create_task(self._run_probe(message))
-                self._probes.add(probe)
-                probe.add_done_callback(self._probes.discard)
             case messages.Ping():
                 self.service.set_controller_time(message.unix_time)
             case (
@@ -135,8 +126,6 @@ class Session:
                 self.service.start_discard(message, self.send_from_thread)
             case messages.StartWorker():
                 self._has_stored_step = False
-                self._job = message.job or self._job
-                message = replace(message, job=self._job)
                 self.supervisor.start_worker(message, self.worker_settings, self._send_report)
             case messages.StopWorker(is_restarting=True):
                 self.supervisor.start_standby(message, self.worker_settings)
@@ -147,25 +136,6 @@ class Session:
         if links := measure_links(request, self.worker_settings.secret):
             self.node = links.update_node(self.node)
             self.send_from_thread(links)
-
-    async def _run_probe(self, request: messages.ProbeLinks | messages.ProbeDevice) -> None:
-        settings = self.worker_settings
-        if isinstance(request, messages.ProbeLinks):
-            if request.pauses_worker:
-                max_silent_seconds = MAX_MISSED_REPORTS * settings.progress_interval_seconds
-                self.supervisor.pause_worker(request.seconds, max_silent_seconds)
-            self.channel.send(await asyncio.to_thread(probe_links, request, settings.secret))
-        elif request.device == "cpu":
-            rate = await self.supervisor.measure_gflops_per_core(settings.thread_count)
-            self.channel.send(messages.DeviceProbed(**asdict(request), rate=rate))
-        elif not self._is_probing_disk:  # To the controller, no answer means a slow disk.
-            self._is_probing_disk = True
-            start_daemon("disk-probe", lambda: self._probe_disk(request))
-
-    def _probe_disk(self, request: messages.ProbeDevice) -> None:
-        rate = measure_disk_write(self.service.store.disk)
-        self._is_probing_disk = False
-        self.send_from_thread(messages.DeviceProbed(**asdict(request), rate=rate))
 
     def _send_report(self, report: messages.FromWorker) -> None:
         if isinstance(report, messages.StepStored) and not self._has_stored_step:

@@ -1,4 +1,4 @@
-"""Measures a node's compute speed. Only the zygote and its children import kernels."""
+"""Measures a node's compute speed at join. Only the zygote and its children import kernels."""
 
 import os
 import socket
@@ -7,12 +7,9 @@ from statistics import fmean, pstdev
 import msgspec
 
 from soapstone.node.processes import fork_child
-from soapstone.spec.precision import Precision
 
 QUICK_WINDOW_SECONDS, QUICK_WINDOW_COUNT = 0.002, 5
-WINDOW_SECONDS = 0.1
-JOIN_WINDOW_COUNT = 20
-PROBE_WINDOW_COUNT = 3
+WINDOW_SECONDS, WINDOW_COUNT = 0.1, 20
 LATER_DEVIATION_RATIO = 1.4
 """The error of this measurement minutes later, over the deviation of its windows."""
 
@@ -24,7 +21,6 @@ class ComputeSpeed(msgspec.Struct, frozen=True):
 
     gflops_per_core: float = 0.0
     bfloat16_speedup: float = 1.0
-    int8_speedup: float = 1.0
     speed_deviation: float = 0.0
 
 
@@ -33,14 +29,14 @@ def measure_quickly() -> ComputeSpeed:
     from soapstone.kernels import peak
 
     windows = [
-        [peak.measure_matmul_gflops(QUICK_WINDOW_SECONDS, precision) for precision in Precision]
+        [peak.measure_matmul_gflops(QUICK_WINDOW_SECONDS, bfloat16=flag) for flag in (False, True)]
         for _ in range(QUICK_WINDOW_COUNT)
     ]
-    gflops, bfloat16_gflops, int8_gflops = map(max, zip(*windows, strict=True))
-    return ComputeSpeed(gflops, bfloat16_gflops / gflops, int8_gflops / gflops)
+    gflops, bfloat16_gflops = map(max, zip(*windows, strict=True))
+    return ComputeSpeed(gflops, bfloat16_gflops / gflops)
 
 
-def measure_sustained(thread_count: int, window_count: int) -> ComputeSpeed:
+def measure_sustained(thread_count: int) -> ComputeSpeed:
     """Measure `thread_count` threads by the clock, in a child, so that this process can fork.
 
     That includes what a short probe of one core misses: shared execution units, lower clock rates
@@ -50,27 +46,23 @@ def measure_sustained(thread_count: int, window_count: int) -> ComputeSpeed:
     with reader:
         with writer:
             child_id = fork_child(
-                lambda: writer.send(
-                    msgspec.msgpack.encode(_measure_windows(thread_count, window_count))
-                )
+                lambda: writer.send(msgspec.msgpack.encode(_measure_windows(thread_count)))
             )
         reply = reader.recv(_MAX_REPLY_BYTES)
     os.waitpid(child_id, 0)
     return msgspec.msgpack.decode(reply, type=ComputeSpeed)
 
 
-def _measure_windows(thread_count: int, window_count: int) -> ComputeSpeed:
+def _measure_windows(thread_count: int) -> ComputeSpeed:
     from soapstone.kernels import peak
     from soapstone.kernels.threadpool import pool
 
     pool.start_threads(thread_count)
-    rates = []
-    speedups: dict[Precision, list[float]] = {Precision.BFLOAT16: [], Precision.INT8: []}
-    for window in range(window_count):
+    rates, speedups = [], []
+    for window in range(WINDOW_COUNT):
         rates.append(peak.measure_matmul_gflops(WINDOW_SECONDS) / thread_count)
-        for precision, ratios in () if window % 4 else speedups.items():
-            gflops = peak.measure_matmul_gflops(WINDOW_SECONDS / 4, precision)
-            ratios.append(gflops / thread_count / rates[-1])
+        if window % 4 == 0:
+            gflops = peak.measure_matmul_gflops(WINDOW_SECONDS / 2, bfloat16=True)
+            speedups.append(gflops / thread_count / rates[-1])
     deviation = LATER_DEVIATION_RATIO * pstdev(rates) / fmean(rates)
-    bfloat16_speedup, int8_speedup = map(fmean, speedups.values())
-    return ComputeSpeed(fmean(rates), bfloat16_speedup, int8_speedup, deviation)
+    return ComputeSpeed(fmean(rates), fmean(speedups), deviation)

@@ -13,7 +13,6 @@ import msgspec
 
 from soapstone.node.memory import MemoryMeter
 from soapstone.node.processes import describe_exit
-from soapstone.node.speed_probe import PROBE_WINDOW_COUNT
 from soapstone.node.zygote import Zygote
 from soapstone.protocol import messages
 from soapstone.protocol.worker_messages import (
@@ -41,7 +40,6 @@ class _Worker:
     def __init__(self, job_id: str, generation: int) -> None:
         self.job_id, self.generation = job_id, generation
         self.arena_bytes = 0
-        self.resume_time = 0.0
         self.start: messages.StartWorker | None = None
         self.process_id: int | None = None
         self.channel: Channel | None = None
@@ -58,14 +56,11 @@ class _Worker:
         if self.start is not None and self.channel is not None:
             self.channel.send(self.start)
 
-    def send_signal(self, signal_number: int) -> None:
+    def kill_process(self) -> None:
         if self.process_id is not None:
             with suppress(ProcessLookupError):  # It is reaped early only if the zygote has ended.
-                os.kill(self.process_id, signal_number)
-
-    def kill_process(self) -> None:
-        self.send_signal(signal.SIGKILL)
-        self.process_id = None
+                os.kill(self.process_id, signal.SIGKILL)
+            self.process_id = None
 
 
 class Supervisor:
@@ -122,23 +117,6 @@ class Supervisor:
         if max_generation is None or worker.generation <= max_generation:
             self.stop_worker()
 
-    def pause_worker(self, seconds: float, max_silent_seconds: float) -> None:
-        """Stop the current worker for `seconds`, which do not count as its silence.
-
-        A worker that is silent for over `max_silent_seconds` may be frozen, and is left alone.
-        """
-        worker = self._worker
-        progress = self.get_progress()
-        if worker is not None and progress and progress.silent_seconds <= max_silent_seconds:
-            worker.resume_time = time.monotonic() + seconds
-            worker.send_signal(signal.SIGSTOP)
-            asyncio.get_running_loop().call_later(seconds, worker.send_signal, signal.SIGCONT)
-
-    async def measure_gflops_per_core(self, thread_count: int) -> float:
-        """Return the present speed of `thread_count` threads. The node must have a zygote."""
-        assert self._zygote is not None
-        return (await self._zygote.measure_speed(thread_count, PROBE_WINDOW_COUNT)).gflops_per_core
-
     def forward_message(self, message: messages.ToWorker) -> None:
         """Pass `message` to the worker of its job and generation, or drop it."""
         if (worker := self._get_worker(message)) and worker.start and worker.channel:
@@ -148,8 +126,7 @@ class Supervisor:
         """Return the current worker's last report."""
         if self._worker is None or self._worker.start is None:
             return None
-        heard_time = max(self._worker.progress_time, self._worker.resume_time)
-        silent_seconds = max(0.0, time.monotonic() - heard_time)
+        silent_seconds = time.monotonic() - self._worker.progress_time
         return msgspec.structs.replace(self._worker.progress, silent_seconds=silent_seconds)
 
     def enforce_memory_limit(self, limit_bytes: int) -> None:

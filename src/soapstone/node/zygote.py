@@ -16,12 +16,7 @@ from typing import Any
 import msgspec
 
 from soapstone.node.processes import fork_child
-from soapstone.node.speed_probe import (
-    JOIN_WINDOW_COUNT,
-    ComputeSpeed,
-    measure_quickly,
-    measure_sustained,
-)
+from soapstone.node.speed_probe import ComputeSpeed, measure_quickly, measure_sustained
 from soapstone.spec.errors import SoapstoneError
 
 _MAX_REPLY_BYTES = 1 << 16
@@ -62,7 +57,6 @@ class Zygote:
             self.process_id = fork_child(run_child)
         self._socket.setblocking(False)
         self._replies: asyncio.Queue[Any] = asyncio.Queue()
-        self._request_lock = asyncio.Lock()
 
     async def receive_replies(self) -> None:
         """Feed the other coroutines. Raises SoapstoneError when the zygote fails or ends."""
@@ -79,31 +73,29 @@ class Zygote:
         """Return the result of `prepare_kernels`."""
         return ComputeSpeed(**await self._replies.get())
 
-    async def measure_speed(
-        self, thread_count: int, window_count: int = JOIN_WINDOW_COUNT
-    ) -> ComputeSpeed:
-        """Return the result of `measure_sustained`."""
-        return ComputeSpeed(**await self._send_request(("measure", thread_count, window_count), []))
+    async def measure_speed(self, thread_count: int) -> ComputeSpeed:
+        """Return the result of `measure_sustained`. Call this before the first worker starts."""
+        with suppress(ConnectionError):
+            self._socket.send(str(thread_count).encode())
+        return ComputeSpeed(**await self._replies.get())
 
     async def fork_worker(self, worker_socket: socket.socket) -> int:
         """Start a worker that talks to the agent over `worker_socket`, and return its id."""
-        return int(await self._send_request(("fork",), [worker_socket.fileno()]))
+        with suppress(ConnectionError):  # `receive_replies` reports it.
+            socket.send_fds(self._socket, [b"fork"], [worker_socket.fileno()])
+        return int(await self._replies.get())
 
     async def reap_worker(self) -> int:
         """Wait for the worker to end, and return its exit code."""
-        return int(await self._send_request(("reap",), []))
+        with suppress(ConnectionError):
+            self._socket.send(b"reap")
+        return int(await self._replies.get())
 
     def close(self) -> None:
         """Kill the zygote, and with it the worker."""
         os.kill(self.process_id, signal.SIGKILL)
         os.waitpid(self.process_id, 0)
         self._socket.close()
-
-    async def _send_request(self, request: tuple[str | int, ...], descriptors: list[int]) -> Any:
-        async with self._request_lock:
-            with suppress(ConnectionError):  # `receive_replies` reports it.
-                socket.send_fds(self._socket, [msgspec.msgpack.encode(request)], descriptors)
-            return await self._replies.get()
 
 
 def _run_zygote(agent_socket: socket.socket) -> None:
@@ -123,18 +115,16 @@ def _run_zygote(agent_socket: socket.socket) -> None:
         return
     while True:
         request, descriptors, *_ = socket.recv_fds(agent_socket, _MAX_REPLY_BYTES, 1)
-        if not request:
+        if request.isdigit():
+            send_reply(measure_sustained(int(request)))
+            continue
+        if not descriptors:
             return
-        match msgspec.msgpack.decode(request):
-            case ["measure", thread_count, window_count]:
-                send_reply(measure_sustained(thread_count, window_count))
-            case ["fork"]:
-                with socket.socket(fileno=descriptors[0]) as worker_socket:
-                    run_worker = functools.partial(_run_worker, agent_socket, worker_socket)
-                    worker_id = fork_child(run_worker)
-                send_reply(worker_id)
-            case ["reap"]:
-                send_reply(os.waitstatus_to_exitcode(os.waitpid(worker_id, 0)[1]))
+        with socket.socket(fileno=descriptors[0]) as worker_socket:
+            worker_id = fork_child(functools.partial(_run_worker, agent_socket, worker_socket))
+        send_reply(worker_id)
+        if agent_socket.recv(_MAX_REPLY_BYTES):
+            send_reply(os.waitstatus_to_exitcode(os.waitpid(worker_id, 0)[1]))
 
 
 def _run_worker(zygote_socket: socket.socket, worker_socket: socket.socket) -> None:

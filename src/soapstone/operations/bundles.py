@@ -9,43 +9,26 @@ from soapstone.atomic_files import write_atomically
 from soapstone.operations import units
 from soapstone.operations.site import Site
 from soapstone.spec.errors import InputError
-from soapstone.transport.certificates import (
-    KeyPair,
-    create_authority,
-    issue_certificate,
-    list_forbidden_names,
-)
+from soapstone.transport.certificates import KeyPair, create_authority, issue_certificate
 
 SECRET_BYTES = 32
 PUBLIC_SUFFIXES = (".crt", ".service")
 PERMANENT_FILES = ("ca.crt", "ca.key", "secret", "token")
 
 
-def write_bundles(site: Site, directory: Path, replaces_authority: bool = False) -> None:
+def write_bundles(site: Site, directory: Path) -> None:
     """Write every file of `site` under `directory`, with new host certificates.
 
-    An earlier call's secret and token are kept, and its authority unless `replaces_authority`.
+    The authority, the secret and the token of an earlier call are kept.
     """
-    permanent = _load_permanent_files(site, directory)
-    if replaces_authority:
-        permanent |= _create_authority_files(site)
-        _write_files(directory, permanent)
+    permanent = _load_permanent_files(directory)
     authority = KeyPair(permanent["ca.crt"], permanent["ca.key"])
-    try:
-        forbidden = list_forbidden_names(authority, site.controllers, site.dns_names)
-        pairs = {
-            address: issue_certificate(authority, address, site.dns_names)
-            for address in site.controllers
-        }
-    except (ValueError, TypeError) as error:
-        raise InputError(f"{directory}: cannot use ca.crt and ca.key: {error}") from None
-    if forbidden:
-        raise InputError(
-            f"{directory}: the name constraints of ca.crt exclude {', '.join(forbidden)}; pass "
-            "--new-authority, and give the new ca.crt to all servers and users"
-        )
     shared = {name: permanent[name] for name in ("ca.crt", "secret")}
-    for address, (certificate, key) in pairs.items():
+    for address in site.controllers:
+        try:
+            certificate, key = issue_certificate(authority, address, site.dns_names)
+        except (ValueError, TypeError) as error:
+            raise InputError(f"{directory}: cannot use ca.crt and ca.key: {error}") from None
         credentials = {"token": permanent["token"], "host.crt": certificate, "host.key": key}
         bundle = directory / f"controller-{address}"
         _write_files(bundle, shared | credentials)
@@ -55,12 +38,7 @@ def write_bundles(site: Site, directory: Path, replaces_authority: bool = False)
     _write_files(directory, {"operator.sh": _build_operator_script(site, directory.absolute())})
 
 
-def _create_authority_files(site: Site) -> dict[str, bytes]:
-    authority = create_authority(site.controllers, site.dns_names)
-    return {"ca.crt": authority.certificate, "ca.key": authority.key}
-
-
-def _load_permanent_files(site: Site, directory: Path) -> dict[str, bytes]:
+def _load_permanent_files(directory: Path) -> dict[str, bytes]:
     missing = [name for name in PERMANENT_FILES if not (directory / name).exists()]
     if not missing:
         return {name: (directory / name).read_bytes() for name in PERMANENT_FILES}
@@ -69,9 +47,8 @@ def _load_permanent_files(site: Site, directory: Path) -> dict[str, bytes]:
             f"--output {directory}: expected an empty directory or one that `init` wrote, "
             f"but {', '.join(missing)} not found"
         )
-    files = _create_authority_files(site)
-    for name in ("secret", "token"):
-        files[name] = f"{secrets.token_hex(SECRET_BYTES)}\n".encode()
+    tokens = (f"{secrets.token_hex(SECRET_BYTES)}\n".encode() for _ in range(2))
+    files = dict(zip(PERMANENT_FILES, (*create_authority(), *tokens), strict=True))
     _write_files(directory, files)
     return files
 

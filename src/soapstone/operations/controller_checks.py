@@ -36,14 +36,14 @@ def probe_controllers(addresses: Sequence[str], ca_file: Path | None) -> dict[st
 
 
 def judge_controllers(results: dict[str, Probe | str]) -> list[Finding]:
-    """Check that all controllers answer, and that exactly one is active."""
+    """Check that all controllers answer, that one is active, and that it has a standby."""
     probes = {name: result for name, result in results.items() if isinstance(result, Probe)}
     failures = [f"{name} ({result})" for name, result in results.items() if name not in probes]
     findings = report_items("controllers", "error", "no answer", failures)
     active = [name for name, probe in probes.items() if probe.status.is_active]
     if len(active) != 1:
         findings.append(Finding("controllers", "error", f"{len(active)} are active, expected 1"))
-    elif failures and len(probes) == 1:
+    elif len(probes) == 1:
         findings.append(Finding("controllers", "warning", f"{active[0]} has no standby"))
     expiring = [
         f"{name} (in {probe.certificate_days:.0f} days)"

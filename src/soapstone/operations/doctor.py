@@ -1,7 +1,6 @@
 """Checks a cluster from the outside, and changes nothing."""
 
 import socket
-from collections import defaultdict
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -13,7 +12,6 @@ from soapstone.operations.etcd_checks import check_etcd, judge_metadata
 from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, report_items
 from soapstone.protocol.api import JobStatus, JobSummary, NodeStatus
 from soapstone.protocol.checkpoint import Address
-from soapstone.protocol.speed import Resource, Speed
 from soapstone.spec.units import format_bytes
 
 MIN_FREE_DISK_FRACTION = 0.1
@@ -47,7 +45,7 @@ def examine_cluster(
     findings += judge_nodes(nodes) + check_ports(listeners)
     replication = judge_replication(jobs) + judge_kept_steps(jobs) + judge_archive(summary, jobs)
     problems = [finding for finding in replication if finding.level != "ok"]
-    return findings + judge_disks(nodes) + judge_speeds(nodes) + (problems or replication)
+    return findings + judge_disks(nodes) + (problems or replication)
 
 
 def judge_nodes(nodes: Sequence[NodeStatus]) -> list[Finding]:
@@ -97,23 +95,6 @@ def judge_disks(nodes: Sequence[NodeStatus]) -> list[Finding]:
     return [Finding("disks", "ok", message)] if connected else []
 
 
-def judge_speeds(nodes: Sequence[NodeStatus]) -> list[Finding]:
-    """Report the CPUs, disks, links and rack uplinks whose last measurement was slow."""
-    descriptions: dict[Resource, set[str]] = defaultdict(set)
-    for status in nodes:
-        speed = status.speed or Speed()
-        for resource in speed.list_slow_resources():
-            descriptions[resource].add(
-                f"rack {status.node.rack} ({speed.uplink_gbit_s:.2g} Gbit/s)"
-                if resource == "uplink"
-                else f"{status.node.name} ({getattr(speed, resource):.2g} of its normal rate)"
-            )
-    findings = []
-    for resource, items in sorted(descriptions.items()):
-        findings += report_items("speeds", "warning", f"slow {resource}", sorted(items))
-    return findings or [Finding("speeds", "ok", "no job has measured a slow CPU, disk or link")]
-
-
 def judge_kept_steps(jobs: Sequence[JobStatus]) -> list[Finding]:
     """Report the kept and pinned steps that have fewer than two copies."""
     findings = []
@@ -152,5 +133,5 @@ def judge_replication(jobs: Sequence[JobStatus]) -> list[Finding]:
         *report_items("replication", "warning", "copies not counted yet", list_jobs(None)),
         *report_items("replication", "warning", "failing backups", backups),
     ]
-    message = f"for every latest or kept step, there are two copies of it (jobs: {len(stored)})"
+    message = f"every job with a committed step has two copies of it (jobs: {len(stored)})"
     return findings or [Finding("replication", "ok", message)]

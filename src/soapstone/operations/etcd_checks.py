@@ -16,6 +16,7 @@ from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, report
 from soapstone.protocol.api import MetadataHealth
 from soapstone.spec.units import format_bytes
 
+MIN_MEMBER_COUNT = 3
 MAX_QUOTA_FRACTION = 0.7
 MAX_COMPARISON_SECONDS = 5.0
 """The controllers compare the rest of a larger database in the background."""
@@ -100,9 +101,9 @@ def judge_members(results: dict[str, MemberStatus | str]) -> list[Finding]:
     usage = f"{format_bytes(fullest.size_bytes)} of {format_bytes(fullest.quota_bytes)} used"
     if fullest.size_bytes > MAX_QUOTA_FRACTION * fullest.quota_bytes:
         findings.append(Finding("etcd", "warning", f"{usage}: delete old jobs and defragment"))
-    if fullest.member_count % 2 == 0 or fullest.member_count != len(results):
+    if fullest.member_count < MIN_MEMBER_COUNT or fullest.member_count != len(results):
         counts = f"members: {fullest.member_count}, endpoints given: {len(results)}"
-        findings.append(Finding("etcd", "warning", f"{counts}; expected 1, 3 or 5 of both"))
+        findings.append(Finding("etcd", "warning", f"{counts}; expected 3 or 5 of both"))
     versions = ", ".join(sorted({member.version for member in members.values()}))
     return findings or [Finding("etcd", "ok", f"{len(members)} members of {versions}; {usage}")]
 

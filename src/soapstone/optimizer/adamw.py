@@ -1,7 +1,8 @@
-"""One optimizer step: the gradient norm, clipping and AdamW, chunk by chunk."""
+"""One optimizer step: the mean gradient, its norm, clipping and AdamW, chunk by chunk."""
 
 import math
-from typing import NamedTuple
+from collections.abc import Iterable
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,7 +10,8 @@ from numpy.typing import NDArray
 from soapstone.graph.graph import Chunk
 from soapstone.kernels.constants import FIXED_POINT_BITS
 from soapstone.kernels.elementary import compute_power
-from soapstone.kernels.rowwise.adamw import NO_ROW_CODES, Coefficients, apply_adamw
+from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw, convert_fixed_point
+from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.optimizer.schedule import get_learning_rate
 from soapstone.optimizer.state import ChunkState
 from soapstone.spec.job import Job
@@ -34,6 +36,27 @@ class Update(NamedTuple):
     def get_coefficients(self, chunk: Chunk) -> Coefficients:
         """Return the scalars that apply to `chunk`."""
         return self.vector if chunk.parameter.columns is None else self.matrix
+
+
+def convert_gradients(
+    chunks: Iterable[tuple[NDArray[Any], ...]],
+    target_tokens: int,
+    exponent: int = 0,
+) -> int:
+    """For each (gradient, accumulator) of `chunks`, write the mean gradient and zero the latter.
+
+    The accumulators are scaled by 2 ** -`exponent`. Return the gradients' scaled sum of squares,
+    which is a term of the `square_sum` of `build_metrics`. A third element of a chunk receives
+    the checksums of `convert_fixed_point`.
+    """
+    scale = (1 << exponent) / (target_tokens << FIXED_POINT_BITS)
+    stream = LaunchStream()
+    sums = []
+    for gradient, accumulator, *checksums in chunks:
+        with stream.capture_launches():
+            sums.append(convert_fixed_point(gradient, accumulator, scale, *checksums))
+    stream.finish_launches()
+    return sum(int(math.ldexp(math.fsum(terms.tolist()), SQUARE_SUM_BITS)) for terms in sums)
 
 
 def get_mean_loss(loss_sum: int, target_tokens: int) -> float:
@@ -67,8 +90,8 @@ def build_update(job: Job, metrics: StepMetrics) -> Update:
         second_decay=second_beta,
         second_rate=1.0 - second_beta,
         weight_scale=1.0,
-        step_size=learning_rate / get_bias_correction(first_beta, metrics.step),
-        root_scale=1.0 / math.sqrt(get_bias_correction(second_beta, metrics.step)),
+        step_size=learning_rate / _get_bias_correction(first_beta, metrics.step),
+        root_scale=1.0 / math.sqrt(_get_bias_correction(second_beta, metrics.step)),
         # A smaller epsilon would be flushed to zero, and a zero gradient would then give NaN.
         epsilon=max(settings.epsilon, _MIN_NORMAL_FLOAT32),
     )
@@ -76,8 +99,7 @@ def build_update(job: Job, metrics: StepMetrics) -> Update:
     return Update(matrix, vector)
 
 
-def get_bias_correction(beta: float, step: int) -> float:
-    """Return the total weight of the gradients in a moment with decay `beta`, after `step`."""
+def _get_bias_correction(beta: float, step: int) -> float:
     return 1.0 - float(compute_power(float(beta), float(step)))
 
 
@@ -87,11 +109,9 @@ def update_chunk(
     update: Update,
     chunk: Chunk,
     checksums: NDArray[np.int64] | None = None,
-    row_codes: NDArray[np.uint16] = NO_ROW_CODES,
 ) -> int:
     """Apply the step to `state`, given the mean `gradient` from `convert_gradients`.
 
-    Return 1 if the new state is not finite, and otherwise 0. `checksums` and `row_codes` are as in
-    `apply_adamw`.
+    Return 1 if the new state is not finite, and otherwise 0. `checksums` is as in `apply_adamw`.
     """
-    return apply_adamw(*state, gradient, update.get_coefficients(chunk), checksums, row_codes)
+    return apply_adamw(*state, gradient, update.get_coefficients(chunk), checksums)

@@ -7,25 +7,10 @@ has the measurements behind the constants.
 
 from typing import NamedTuple
 
-from soapstone.spec.job import EXPONENT_INCREMENT, Job
-from soapstone.spec.precision import Precision
+from soapstone.spec.job import EXPONENT_INCREMENT
 
-
-class ScalePolicy(NamedTuple):
-    """The exponent falls only as far as leaves more headroom than `margin_bits`.
-
-    A step whose exponent could fall by more than `max_excess_bits` is repeated.
-    """
-
-    margin_bits: int
-    max_excess_bits: int
-
-
-def get_scale_policy(job: Job) -> ScalePolicy:
-    """Return the policy of `job`. Dithered gradients have no spare bits for a high exponent."""
-    if job.precision == Precision.INT8:
-        return ScalePolicy(margin_bits=0, max_excess_bits=0)
-    return ScalePolicy(margin_bits=6, max_excess_bits=EXPONENT_INCREMENT)
+MARGIN_BITS = 6
+"""The exponent falls only as far as leaves more headroom than this."""
 
 
 class StepScale(NamedTuple):

@@ -7,18 +7,13 @@ from typing import Self
 
 from soapstone.atomic_files import write_json
 from soapstone.client import Client, ClusterUnavailableError
-from soapstone.outputs.ancestors import read_ancestors
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.progress import ProgressDisplay
 from soapstone.outputs.step_log import StepLog
 from soapstone.outputs.summary import RunTotals, build_summary
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.checkpoint import HistoryRow
-from soapstone.protocol.storage_notes import (
-    describe_loss_spike,
-    describe_missing_backups,
-    describe_quarantines,
-)
+from soapstone.protocol.storage_notes import describe_missing_backups, describe_quarantines
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import Job
 from soapstone.spec.units import format_bytes, format_seconds
@@ -34,7 +29,7 @@ class JobFollower:
     """A context manager that mirrors one job to `display` and to the locked `directory`, if any.
 
     Steps up to `shown_step` are written to the files but not shown, and are left out of the
-    summary if later ones follow. Messages name the job by `reference`, or else by its id.
+    summary if later ones follow.
     """
 
     def __init__(
@@ -45,11 +40,9 @@ class JobFollower:
         directory: OutputDirectory | None,
         display: ProgressDisplay,
         shown_step: int = 0,
-        reference: str | None = None,
     ) -> None:
         self._client = client
         self._job_id = job_id
-        self._reference = reference
         self._directory = directory
         self._first_step = shown_step + 1
         self._job = job
@@ -61,10 +54,7 @@ class JobFollower:
         self._traced_step: int | None = None
         self._timeline_due_at = time.monotonic() + TIMELINE_INTERVAL_SECONDS
         self._cleanup = contextlib.ExitStack()
-        self._log = None
-        if directory is not None:
-            lines = (line for ancestor in read_ancestors(client, job) for line in ancestor.lines)
-            self._log = self._cleanup.enter_context(StepLog(directory, job, lines))
+        self._log = self._cleanup.enter_context(StepLog(directory, job)) if directory else None
 
     def __enter__(self) -> Self:
         self._cleanup.enter_context(self._display)
@@ -120,17 +110,9 @@ class JobFollower:
         note = describe_quarantines(status)
         if note not in ("", previous and describe_quarantines(previous)):
             self._display.show_message(note)
-        self._show_loss_spikes(status, previous)
         self._display.show_position(status.step, status.step_fraction)
         self._status = status
         return status
-
-    def _show_loss_spikes(self, status: JobStatus, previous: JobStatus | None) -> None:
-        """Show each spike when it begins, and again when it ends."""
-        shown = {(s.step, s.recovery_step) for s in previous.loss_spikes} if previous else set()
-        for spike in status.loss_spikes:
-            if (spike.step, spike.recovery_step) not in shown:
-                self._display.show_message(describe_loss_spike(status, spike, self._reference))
 
     def _record_plan(self) -> None:
         plan = self._client.get_plan(self._job_id)

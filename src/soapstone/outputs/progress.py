@@ -10,29 +10,16 @@ import msgspec
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
 
-from soapstone.outputs.step_log import StepLine, build_step_lines, name_validation_losses
+from soapstone.outputs.step_log import build_step_lines, name_validation_losses
 from soapstone.outputs.summary import RunTotals
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.job import Job
-from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.step_sizes import estimate_tokens
 from soapstone.spec.units import format_seconds
 
 RECENT_STEP_COUNT = 20
 PLAIN_REPORT_SECONDS = 30.0
 MAX_SHOWN_SOURCES = 8
-
-
-def format_losses(metrics: StepMetrics | StepLine) -> str:
-    """Return a step's losses and gradient norm, each after two spaces."""
-    text = "  skipped"
-    if metrics.loss is not None:
-        text = f"  loss {metrics.loss:.4f}  gradient norm {metrics.gradient_norm:.3g}"
-    if metrics.gradient_exponent:
-        text += f"  gradient scale 2^-{metrics.gradient_exponent}"
-    if metrics.validation_loss is not None:
-        text += f"  validation loss {metrics.validation_loss:.4f}"
-    return text
 
 
 class ProgressDisplay:
@@ -102,7 +89,11 @@ class ProgressDisplay:
         if not self._recent_rows:
             return ""
         metrics = self._recent_rows[-1].metrics
-        text = format_losses(metrics)
+        text = "  skipped" if metrics.is_skipped else f"  loss {metrics.loss:.4f}"
+        if metrics.gradient_exponent:
+            text += f"  gradient scale 2^-{metrics.gradient_exponent}"
+        if metrics.validation_loss is not None:
+            text += f"  validation loss {metrics.validation_loss:.4f}"
         if 0 < len(losses := name_validation_losses(self._job, metrics)) <= MAX_SHOWN_SOURCES:
             text += f" ({', '.join(f'{name} {loss:.4f}' for name, loss in losses.items())})"
         totals = RunTotals(self._recent_rows)

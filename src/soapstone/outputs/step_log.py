@@ -1,6 +1,6 @@
 """`steps.jsonl` and the TensorBoard events: one entry per committed step, without repeats."""
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from typing import IO, Self
 
 import msgspec
@@ -18,12 +18,10 @@ _GROUP_SAMPLES = 1 << 12
 SCALAR_NAMES = (
     "loss",
     "validation_loss",
-    "balancing_loss",
     "gradient_norm",
     "learning_rate",
     "target_tokens",
     "node_count",
-    "tokens_per_second",
 )
 
 
@@ -34,29 +32,22 @@ class StepLine(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
     loss: float | None
     validation_loss: float | None = None
     validation_losses: dict[str, float] = {}
-    balancing_loss: float | None = None
-    max_expert_loads: tuple[float, ...] = ()
-    min_expert_loads: tuple[float, ...] = ()
     gradient_norm: float | None
-    gradient_norms: dict[str, float] = {}
-    weight_norms: dict[str, float] = {}
     gradient_exponent: int = 0
     next_gradient_exponent: int = 0
     learning_rate: float
     target_tokens: int
-    masked_tokens: int = 0
     samples: list[tuple[int | str, ...]]
     digest: str
     node_count: int
     committed_at: float
-    tokens_per_second: float | None = None
 
 
 def name_validation_losses(job: Job, metrics: StepMetrics) -> dict[str, float]:
     """Return the validation loss of each source, by name."""
     parts = job.validation.parts if job.validation else ()
     losses = zip(parts, metrics.validation_losses, strict=False)
-    return {part.name: loss for part, loss in losses if part.name and loss is not None}
+    return {part.name: loss for part, loss in losses if part.name}
 
 
 def build_step_lines(job: Job, rows: Sequence[HistoryRow]) -> Iterator[StepLine]:
@@ -67,25 +58,15 @@ def build_step_lines(job: Job, rows: Sequence[HistoryRow]) -> Iterator[StepLine]
     for group in (rows[start : start + group_size] for start in range(0, len(rows), group_size)):
         step_samples = schedule.get_steps(row.metrics.step for row in group)
         for row, samples in zip(group, step_samples, strict=True):
-            yield build_step_line(job, row, list(schedule.list_labels(samples)))
-
-
-def build_step_line(job: Job, row: HistoryRow, samples: list[tuple[int | str, ...]]) -> StepLine:
-    """Return the line of `row`, with the labels of its `samples`."""
-    metrics = msgspec.structs.asdict(row.metrics)
-    metrics["validation_losses"] = name_validation_losses(job, row.metrics)
-    layer_norms = metrics.pop("layer_norms")
-    has_rate = row.step_seconds > 0 and not row.metrics.is_skipped
-    return StepLine(
-        **metrics,
-        gradient_norms={norms.layer: norms.gradient_norm for norms in layer_norms},
-        weight_norms={norms.layer: norms.weight_norm for norms in layer_norms},
-        samples=samples,
-        digest=row.digest,
-        node_count=row.node_count,
-        committed_at=row.committed_at,
-        tokens_per_second=row.metrics.input_tokens / row.step_seconds if has_rate else None,
-    )
+            metrics = msgspec.structs.asdict(row.metrics)
+            metrics["validation_losses"] = name_validation_losses(job, row.metrics)
+            yield StepLine(
+                **metrics,
+                samples=list(schedule.list_labels(samples)),
+                digest=row.digest,
+                node_count=row.node_count,
+                committed_at=row.committed_at,
+            )
 
 
 def check_logged_skip_steps(directory: OutputDirectory, job: Job) -> None:
@@ -96,16 +77,15 @@ def check_logged_skip_steps(directory: OutputDirectory, job: Job) -> None:
     skipped_steps = []
     last_step = job.start_step
     with directory.steps_path.open("rb") as file:
-        for line in iterate_intact_lines(file, job.start_step):
+        for line in _iterate_intact_lines(file, job.start_step):
             last_step = line.step
-            # A step without unmasked targets has no loss, whether or not it is listed.
-            has_targets = line.samples and not line.masked_tokens
-            if line.loss is None and (has_targets or line.step in job.skip_steps):
+            # A step without samples has no loss, whether or not it is listed.
+            if line.loss is None and (line.samples or line.step in job.skip_steps):
                 skipped_steps.append(line.step)
     check_skip_steps(msgspec.structs.replace(job, skip_steps=tuple(skipped_steps)), job, last_step)
 
 
-def iterate_intact_lines(file: IO[bytes], start_step: int) -> Iterator[StepLine]:
+def _iterate_intact_lines(file: IO[bytes], start_step: int) -> Iterator[StepLine]:
     """Yield the consecutive steps after `start_step`, up to the first damaged line."""
     for step, text in enumerate(file, start_step + 1):
         try:
@@ -122,25 +102,20 @@ class StepLog:
 
     The controller's history is the durable copy, so the files are never fsynced. On opening,
     `steps.jsonl` is cut at its first damaged line and the events are rebuilt from the rest. The
-    rebuilt events have the same bytes, so a running TensorBoard continues where it was. They
-    begin with the `parent_lines` of a resumed job.
+    rebuilt events have the same bytes, so a running TensorBoard continues where it was.
     """
 
-    def __init__(
-        self, directory: OutputDirectory, job: Job, parent_lines: Iterable[StepLine] = ()
-    ) -> None:
+    def __init__(self, directory: OutputDirectory, job: Job) -> None:
         # TensorBoard takes 0.1 s to import, which would delay the start of a cluster.
         from tensorboard.compat.proto.event_pb2 import Event
         from tensorboard.summary.writer.record_writer import RecordWriter
 
         self._job, self._event_type = job, Event
+        self.last_step = job.start_step
         directory.events_path.mkdir(exist_ok=True)
         self._lines = directory.steps_path.open("a+b")
         self._events = RecordWriter(directory.event_file_path.open("wb"))
         self._events.write(Event(file_version="brain.Event:2").SerializeToString())
-        for line in parent_lines:
-            self._record_line(line)
-        self.last_step = job.start_step
         self._lines.truncate(self._replay_intact_lines())
 
     def __enter__(self) -> Self:
@@ -162,7 +137,7 @@ class StepLog:
         """Record each intact line, and return their total size in bytes."""
         self._lines.seek(0)
         byte_count = 0
-        for line in iterate_intact_lines(self._lines, self._job.start_step):
+        for line in _iterate_intact_lines(self._lines, self._job.start_step):
             self._record_line(line)
             byte_count = self._lines.tell()
         return byte_count
@@ -172,11 +147,7 @@ class StepLog:
         for name in SCALAR_NAMES:
             if (value := getattr(line, name)) is not None:
                 event.summary.value.add(tag=name, simple_value=value)
-        for name in ("validation_losses", "gradient_norms", "weight_norms"):
-            for key, value in getattr(line, name).items():
-                event.summary.value.add(tag=f"{name}/{key}", simple_value=value)
-        for name in ("max_expert_loads", "min_expert_loads"):
-            for index, load in enumerate(getattr(line, name)):
-                event.summary.value.add(tag=f"{name}/{index}", simple_value=load)
+        for name, loss in line.validation_losses.items():
+            event.summary.value.add(tag=f"validation_losses/{name}", simple_value=loss)
         self._events.write(event.SerializeToString())
         self.last_step = line.step

@@ -1,11 +1,7 @@
 """Writes a measured step and its prediction in the Trace Event format, which Perfetto opens."""
 
-from collections.abc import Iterator, Sequence
 from contextlib import suppress
-from math import inf
 from typing import Any
-
-from msgspec.structs import replace
 
 from soapstone.atomic_files import write_json
 from soapstone.outputs.directory import OutputDirectory
@@ -14,9 +10,7 @@ from soapstone.planner.planning import simulate_plan
 from soapstone.planner.report.timeline import build_predicted_trace
 from soapstone.protocol.api import MeasuredStep
 from soapstone.protocol.messages import Span
-from soapstone.protocol.waits import FINAL_WAIT_CAUSES
 from soapstone.spec.job import Job
-from soapstone.spec.waits import WaitCause
 
 MAX_PREDICTED_TASK_COUNT = 20_000
 """A larger plan takes seconds to simulate, which is left to `soapstone plan --timeline`."""
@@ -28,21 +22,14 @@ def build_measured_trace(measured: MeasuredStep) -> dict[str, Any]:
     The nodes' clocks are aligned at the end of the step's sum over all nodes.
     """
     origin = min(span.start_seconds for spans in measured.spans for span in spans)
-    last_task_seconds = max(map(_get_last_task_seconds, measured.spans))
     events: list[dict[str, Any]] = []
     for node, (name, spans) in enumerate(zip(measured.plan.nodes, measured.spans, strict=True)):
         events.append({"ph": "M", "name": "process_name", "pid": node, "args": {"name": name}})
-        for span in _mark_drain(spans, last_task_seconds):
+        for span in spans:
             start, stop = (
                 round((t - origin) * 1e6) for t in (span.start_seconds, span.stop_seconds)
             )
-            event = {
-                "ph": "X",
-                "pid": node,
-                "tid": int(span.cause is not None),
-                "ts": start,
-                "dur": stop - start,
-            }
+            event = {"ph": "X", "pid": node, "tid": 0, "ts": start, "dur": stop - start}
             events.append(event | _describe_span(span, measured.step))
     return {"traceEvents": events, "displayTimeUnit": "ms"}
 
@@ -52,40 +39,17 @@ def write_timelines(directory: OutputDirectory, job: Job, measured: MeasuredStep
     write_json(directory.timeline_path, build_measured_trace(measured))
     plan, path = measured.plan, directory.predicted_timeline_path
     path.unlink(missing_ok=True)
-    task_count = plan.schedule.micro_batch_count * sum(
-        stage.width * (2 + stage.defer_weight_gradients) for stage in plan.strategy.stages
-    )
+    task_count = sum(plan.strategy.stages[task.stage].width for task in plan.schedule.order)
     if task_count <= MAX_PREDICTED_TASK_COUNT:
         with suppress(DoesNotFitError):  # A node has joined again with less free disk.
             write_json(path, build_predicted_trace(simulate_plan(job, measured.cluster, plan)))
 
 
-def _get_last_task_seconds(spans: Sequence[Span]) -> float:
-    return max((span.stop_seconds for span in spans if span.task), default=-inf)
-
-
-def _mark_drain(spans: Sequence[Span], drain_stop: float) -> Iterator[Span]:
-    """Yield one node's `spans`, with its final waits before `drain_stop` as the drain."""
-    drain_start = _get_last_task_seconds(spans)
-    for span in spans:
-        start, stop = span.start_seconds, span.stop_seconds
-        if span.cause not in FINAL_WAIT_CAUSES or not drain_start <= start < drain_stop:
-            yield span
-        elif stop <= drain_stop:
-            yield replace(span, cause=WaitCause.DRAIN)
-        else:
-            seconds = span.wait_seconds * (drain_stop - start) / (stop - start)
-            yield Span(start, drain_stop, seconds, cause=WaitCause.DRAIN)
-            yield Span(drain_stop, stop, span.wait_seconds - seconds, cause=span.cause)
-
-
 def _describe_span(span: Span, step: int) -> dict[str, Any]:
-    if span.cause is not None:
-        return {"name": f"wait: {span.cause}", "args": {"wait_seconds": span.wait_seconds}}
     if (task := span.task) is None:
         return {"name": f"step {step}"}
     suffix = f" and {span.task_count - 1} more" if span.task_count > 1 else ""
-    arguments = {"stage": task.stage, "micro_batch": task.micro_batch, "part": task.part}
+    arguments = {"stage": task.stage, "micro_batch": task.micro_batch}
     return {
         "name": f"{task.phase.name.lower()} {task.micro_batch}{suffix}",
         "args": arguments | {"wait_seconds": span.wait_seconds},

@@ -2,33 +2,37 @@
 
 import gc
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator
 from contextlib import contextmanager
-from itertools import chain
 from random import Random
 from typing import NamedTuple
 
 import msgspec
-import numpy as np
 
-from soapstone.planner.assembly import Assembler, Assembly, measure_ownership
+from soapstone.planner.assembly import Assembler, Assembly
 from soapstone.planner.memory.fit import DoesNotFitError, build_fit_error, check_totals
-from soapstone.planner.memory.slots import Policy, infer_policy
 from soapstone.planner.problem import Problem
-from soapstone.planner.replan.repair import list_remaining_owners, repair_plan
-from soapstone.planner.search.baselines import evaluate_baseline, list_baseline_shapes
-from soapstone.planner.search.bounds import compute_lower_bound
-from soapstone.planner.search.constraints import check_constraints
-from soapstone.planner.search.evaluation import Evaluator, Finalist, count_nodes, simulate_assembly
-from soapstone.planner.search.random_strategy import draw_policy, draw_strategy
-from soapstone.planner.search.search import Search
-from soapstone.planner.simulator.step import Simulation, StepSimulator
+from soapstone.planner.replan.repair import (
+    compute_estimate_scale,
+    list_remaining_owners,
+    repair_plan,
+)
+from soapstone.planner.search.enumeration import Enumerator
+from soapstone.planner.search.finalists import (
+    Finalist,
+    select_baseline,
+    select_finalist,
+    simulate_strategy,
+)
+from soapstone.planner.search.random_strategy import draw_strategy
+from soapstone.planner.search.tiers import search_strategy
+from soapstone.planner.simulator.step import Simulation, simulate_step
 from soapstone.planner.workload import get_step_tokens
 from soapstone.program.checker import check_schedule, check_strategy
 from soapstone.program.ownership import encode_runs
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import Job, PlanConstraints
+from soapstone.spec.job import Job
 from soapstone.spec.plan import Plan, Prediction, Strategy, StrategyName
 from soapstone.spec.step_sizes import estimate_tokens
 
@@ -36,7 +40,7 @@ _MAX_RANDOM_DRAWS = 20
 
 
 class SimulatedPlan(NamedTuple):
-    """A plan with the assembly and the simulation that its predictions come from."""
+    """A plan with the programs and the simulation that its predictions come from."""
 
     plan: Plan
     problem: Problem
@@ -46,97 +50,85 @@ class SimulatedPlan(NamedTuple):
 
 @contextmanager
 def pause_collector() -> Iterator[None]:
-    """Run the cyclic garbage collector rarely, as it traverses millions of live objects."""
-    thresholds = gc.get_threshold()
-    gc.set_threshold(200_000, 20, 1000)
+    """Pause the cyclic garbage collector, which would traverse millions of live objects often."""
+    was_enabled = gc.isenabled()
+    gc.disable()
     try:
         yield
     finally:
-        gc.set_threshold(*thresholds)
+        if was_enabled:
+            gc.enable()
 
 
+@pause_collector()
 def plan_job(
     job: Job,
     cluster: Cluster,
     strategy_name: StrategyName = "search",
     search_seed: int = 0,
     previous: Plan | None = None,
-    search_seconds: float | None = None,
 ) -> Plan:
-    """Return a plan with a worker on each node of `cluster`, or raise InputError if nothing fits.
+    """Return a plan on all nodes of `cluster`, or raise InputError if nothing fits.
 
     With `previous`, chunks stay with the owners that remain, and `search` only repairs that plan.
+    The predicted step time is then the estimator's, because a job is waiting for the plan.
     """
-    return find_plan(job, cluster, strategy_name, search_seed, previous, search_seconds).plan
+    if previous is None:
+        return find_plan(job, cluster, strategy_name, search_seed).plan
+    start_time, problem = time.perf_counter(), Problem(job, cluster)
+    check_totals(problem)
+    if strategy_name == "random":
+        owners = list_remaining_owners(problem, previous)
+        finalist = _draw_finalist(problem, Random(search_seed), owners)
+        return _build_result(problem, finalist, time.perf_counter() - start_time).plan
+    assembly, step_seconds, scale = repair_plan(problem, previous, strategy_name)
+    plan = _build_plan(problem, assembly, step_seconds, time.perf_counter() - start_time)
+    return msgspec.structs.replace(plan, estimate_scale=scale)
 
 
 @pause_collector()
 def find_plan(
-    job: Job,
-    cluster: Cluster,
-    strategy_name: StrategyName = "search",
-    search_seed: int = 0,
-    previous: Plan | None = None,
-    search_seconds: float | None = None,
+    job: Job, cluster: Cluster, strategy_name: StrategyName = "search", search_seed: int = 0
 ) -> SimulatedPlan:
-    """Return the result of `plan_job` with its simulation."""
-    start_time = time.perf_counter()
-    problem = _build_problem(job, cluster, strategy_name)
-    owners = list_remaining_owners(problem, previous) if previous else {}
-    problem.may_mirror |= bool(previous and previous.twin_groups)
+    """Return a job's first plan with its simulation."""
+    start_time, problem = time.perf_counter(), Problem(job, cluster)
+    check_totals(problem)
     if strategy_name == "random":
-        finalist = _draw_finalist(problem, Random(search_seed), owners)
+        finalist = _draw_finalist(problem, Random(search_seed), {})
     elif strategy_name != "search":
-        finalist = evaluate_baseline(problem, strategy_name, owners).assemble_best()
-    elif previous:
-        finalist = repair_plan(problem, previous)
+        finalist = select_baseline(problem, Enumerator(problem).list_baseline(strategy_name))
     else:
-        finalist = Search(problem, search_seed).run(search_seconds)
-    return _build_result(problem, finalist, time.perf_counter() - start_time)
+        finalist = search_strategy(problem, Random(search_seed))
+    scale = compute_estimate_scale(problem, finalist) if strategy_name == "search" else 1.0
+    result = _build_result(problem, finalist, time.perf_counter() - start_time)
+    return result._replace(plan=msgspec.structs.replace(result.plan, estimate_scale=scale))
 
 
 @pause_collector()
 def check_fit(job: Job, cluster: Cluster, strategy_name: StrategyName = "search") -> None:
     """Raise the InputError that `plan_job` would raise, in less time than a search takes."""
-    if strategy_name == "random":
-        _build_problem(job, cluster, strategy_name)
-    else:
-        find_plan(job, cluster, strategy_name, search_seconds=0)
-
-
-@pause_collector()
-def estimate_step_seconds(job: Job, cluster: Cluster, strategy_name: StrategyName) -> float | None:
-    """Return about the step time of a quickly found plan, or None if none seems to fit."""
-    try:
-        problem = _build_problem(job, cluster, strategy_name)
-    except InputError:
-        return None
-    if strategy_name != "search" and strategy_name != "random":
-        evaluator = evaluate_baseline(problem, strategy_name)
-        return evaluator.best_cost if evaluator.has_fit else None
-    search = Search(problem)
-    search.find_fit()
-    # The first fit has the least width, which can be far too narrow.
-    wide = search.space.get_bound(list_baseline_shapes(problem, search.space, "3d")[0])
-    return min(search.evaluator.best_cost, sum(wide.terms)) if search.evaluator.has_fit else None
-
-
-@pause_collector()
-def build_plan(
-    job: Job, cluster: Cluster, strategy: Strategy, policy: Policy | None = None
-) -> Plan:
-    """Return the plan that runs `strategy`, whose node indices refer to `cluster.nodes`.
-
-    Without a `policy`, it gets the best one.
-    """
-    start_time = time.perf_counter()
     problem = Problem(job, cluster)
+    check_totals(problem)
+    if strategy_name == "random":
+        return
+    enumerator = Enumerator(problem)
+    if strategy_name != "search":
+        candidates = enumerator.list_baseline(strategy_name)
+    elif (candidates := enumerator.list_baseline("fsdp"))[0].estimate.memory_ratio > 0.7:
+        candidates = enumerator.list_regular()
+    select_finalist(problem, candidates, 0.0, {})
+
+
+@pause_collector()
+def build_plan(job: Job, cluster: Cluster, strategy: Strategy) -> Plan:
+    """Return the plan that runs `strategy`, whose node indices refer to `cluster.nodes`."""
+    start_time, problem = time.perf_counter(), Problem(job, cluster)
     check_strategy(job, problem.graph, strategy, len(cluster.nodes))
-    evaluator = Evaluator(problem)
-    candidate = evaluator.evaluate_strategy(strategy, policy or Policy())
-    if policy is None:
-        evaluator.tune_policy(candidate)
-    return _build_result(problem, evaluator.assemble_best(), time.perf_counter() - start_time).plan
+    try:
+        finalist = simulate_strategy(problem, strategy, {})
+    except DoesNotFitError as error:
+        raise build_fit_error(problem, [error]) from None
+    return _build_result(problem, finalist, time.perf_counter() - start_time).plan
 
 
 def adapt_plan(job: Job, cluster: Cluster, plan: Plan) -> Plan:
@@ -148,36 +140,12 @@ def adapt_plan(job: Job, cluster: Cluster, plan: Plan) -> Plan:
     try:
         return simulate_plan(job, cluster, plan).plan
     except DoesNotFitError:
-        policy = infer_policy(plan.strategy.stages, plan.schedule)
-        return build_plan(job, _select_plan_nodes(cluster, plan), plan.strategy, policy)
+        return build_plan(job, _select_plan_nodes(cluster, plan), plan.strategy)
 
 
 @pause_collector()
-def simulate_plan(job: Job, cluster: Cluster, plan: Plan) -> SimulatedPlan:
+def simulate_plan(job: Job, cluster: Cluster, plan: Plan, contention: bool = True) -> SimulatedPlan:
     """Validate and simulate `plan` as it is, on its nodes of `cluster`."""
-    problem = _restore_problem(job, cluster, plan)
-    assembly = Assembler(problem, plan.strategy).restore(plan.schedule, plan.list_owners())
-    return _build_result(problem, simulate_assembly(problem, assembly), plan.search_seconds)
-
-
-@pause_collector()
-def predict_step_seconds(job: Job, cluster: Cluster, plan: Plan) -> float:
-    """Return the step time of a running `plan` at the rates of `cluster`, whatever its limits."""
-    problem = _restore_problem(job, cluster, plan)
-    ownership = measure_ownership(problem, plan.strategy, plan.list_owners(), plan.twin_groups)
-    return StepSimulator(problem, plan.strategy, plan.schedule, ownership).run().step_seconds
-
-
-def _build_problem(job: Job, cluster: Cluster, strategy_name: StrategyName) -> Problem:
-    if strategy_name != "search" and job.plan != PlanConstraints():
-        raise InputError(f"[plan] constrains the search, and excludes --strategy {strategy_name}")
-    problem = Problem(job, cluster)
-    check_constraints(problem)
-    check_totals(problem)
-    return problem
-
-
-def _restore_problem(job: Job, cluster: Cluster, plan: Plan) -> Problem:
     problem = Problem(job, _select_plan_nodes(cluster, plan), plan.snapshot_interval)
     check_strategy(job, problem.graph, plan.strategy, len(plan.nodes))
     check_schedule(plan.strategy, plan.schedule)
@@ -189,8 +157,9 @@ def _restore_problem(job: Job, cluster: Cluster, plan: Plan) -> Problem:
             f"the plan's owners do not give each of {chunk_count} chunks "
             f"one of {len(plan.nodes)} nodes"
         )
-    problem.may_mirror = np.isin(range(len(plan.nodes)), list(chain(*plan.twin_groups)))
-    return problem
+    assembly = Assembler(problem, plan.strategy).restore(plan.schedule, plan.list_owners())
+    finalist = Finalist(assembly, simulate_step(problem, assembly, contention, plan.may_reassign))
+    return _build_result(problem, finalist, plan.search_seconds)
 
 
 def _select_plan_nodes(cluster: Cluster, plan: Plan) -> Cluster:
@@ -200,28 +169,32 @@ def _select_plan_nodes(cluster: Cluster, plan: Plan) -> Cluster:
             f"the plan needs {len(plan.nodes)} nodes with distinct names, "
             f"and the cluster has {len(cluster.nodes)}"
         )
-    by_name = {node.name: node for node in cluster.nodes}
-    planned = set(plan.nodes)
+    by_name, planned = {node.name: node for node in cluster.nodes}, set(plan.nodes)
     others = (node for node in cluster.nodes if node.name not in planned)
     nodes = tuple(by_name.get(name) or next(others) for name in plan.nodes)
     return msgspec.structs.replace(cluster, nodes=nodes)
 
 
-def _draw_finalist(problem: Problem, random: Random, owners: Mapping[int, int]) -> Finalist:
+def _draw_finalist(problem: Problem, random: Random, owners: dict[int, int]) -> Finalist:
     errors = []
     for _ in range(_MAX_RANDOM_DRAWS):
         strategy = draw_strategy(problem.job, problem.graph, len(problem.hardware), random)
         try:
-            assembly = Assembler(problem, strategy).assemble(draw_policy(random), owners)
-            return simulate_assembly(problem, assembly)
+            return simulate_strategy(problem, strategy, owners)
         except DoesNotFitError as error:
             errors.append(error)
     raise build_fit_error(problem, errors)
 
 
 def _build_result(problem: Problem, finalist: Finalist, search_seconds: float) -> SimulatedPlan:
+    plan = _build_plan(problem, finalist.assembly, finalist.simulation.step_seconds, search_seconds)
+    return SimulatedPlan(plan, problem, *finalist)
+
+
+def _build_plan(
+    problem: Problem, assembly: Assembly, step_seconds: float, search_seconds: float
+) -> Plan:
     job = problem.job
-    assembly, simulation = finalist
     step_count = float(job.last_step - job.start_step)
     run_count = step_count // job.validate_every + 1 if job.validate_every else 1
     if job.mixture and job.mixture.phases:  # Count in steps of the planned size.
@@ -230,19 +203,14 @@ def _build_result(problem: Problem, finalist: Finalist, search_seconds: float) -
         # Validation is a forward pass, a third of a step's work, on each of its samples.
         sample_count = sum(map(job.count_validation_samples, job.validation.list_parts()))
         step_count += run_count * sample_count / job.global_batch_size / 3
-    seconds = simulation.step_seconds
-    bound = compute_lower_bound(problem)
-    predicted = Prediction(seconds, max(assembly.memory_bytes), seconds * step_count, bound.seconds)
-    plan = Plan(
+    return Plan(
         nodes=tuple(node.name for node in problem.hardware.nodes),
-        node_count=count_nodes(assembly.strategy),
+        node_count=sum(bool(program.actions) for program in assembly.node_programs),
         strategy=assembly.strategy,
-        schedule=assembly.schedule,
+        schedule=assembly.program.schedule,
         owners=encode_runs(assembly.owners),
-        predicted=predicted,
+        predicted=Prediction(step_seconds, max(assembly.memory_bytes), step_seconds * step_count),
         search_seconds=search_seconds,
-        twin_groups=assembly.ownership.twin_groups,
         snapshot_interval=problem.snapshot_interval,
-        has_limited_uplinks=bool(problem.hardware.uplink_byte_seconds.any()),
+        has_limited_uplinks=bool(problem.hardware.uplink_byte_seconds),
     )
-    return SimulatedPlan(plan, problem, assembly, simulation)

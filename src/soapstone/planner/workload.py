@@ -2,10 +2,6 @@
 
 from math import ceil, sqrt
 
-from soapstone.graph.graph import Graph
-from soapstone.graph.operators.embedding import Embedding
-from soapstone.graph.tensor import Parameter
-from soapstone.program.row_lookups import MIN_TABLE_ELEMENTS
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 from soapstone.spec.plan import MAX_MICRO_BATCH_TOKENS
@@ -53,12 +49,3 @@ def list_token_budgets(job: Job) -> list[int]:
         return [count * longest for count in multiples if sample_count % count == 0]
     by_count = {get_micro_batch_count(job, n * longest): n * longest for n in reversed(multiples)}
     return sorted(by_count.values())
-
-
-def get_lookup_table(graph: Graph) -> Parameter | None:
-    """Return the token embedding, if its users exchange only the rows that they look up."""
-    first = graph.operators[0]
-    if isinstance(first, Embedding) and first.lookup == "inputs":
-        (table,) = first.parameters
-        return table if table.region.element_count >= MIN_TABLE_ELEMENTS else None
-    return None

@@ -8,7 +8,6 @@ from typing import NamedTuple
 import numpy as np
 
 from soapstone.graph.dimension import TreePath, count_merges
-from soapstone.graph.encoding import Encoding
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import Access
 from soapstone.graph.tensor import Region, Tensor
@@ -55,22 +54,15 @@ class Dataflow:
         self._graph, self._templates, self._budget = graph, templates, budget
         self._pieces: dict[Tensor, list[_Piece]] = defaultdict(list)
         self._complete: dict[Tensor, dict[Location, list[View]]] = defaultdict(dict)
-        self._widened: dict[Tensor, dict[View, View]] = defaultdict(dict)
         self._channels = count()
 
     def allocate_view(
-        self, region: Region, pool: Pool = Pool.SCRATCH, encoding: Encoding = Encoding.FLOAT32
+        self, region: Region, pool: Pool = Pool.SCRATCH, element_bytes: int = 4
     ) -> View:
         """Return a new activation buffer for `region`."""
         row_count = self._budget.get_capacity(region.row_start, region.row_stop)
-        size_bytes = encoding.max_element_bytes * row_count * region.column_count
-        return View(Buffer(region, size_bytes, pool, encoding=encoding), region)
-
-    def allocate_write(self, write: Access, path: TreePath, accepts_bfloat16: bool) -> View:
-        """Return a buffer for the subtree `path` of `write`. A partial value is float32."""
-        is_stored = accepts_bfloat16 and not path
-        encoding = self._graph.get_stored_encoding(write.tensor) if is_stored else Encoding.FLOAT32
-        return self.allocate_view(write.region, encoding=encoding)
+        size_bytes = element_bytes * row_count * region.column_count
+        return View(Buffer(region, size_bytes, pool, element_bytes=element_bytes), region)
 
     def discard_tensor(self, tensor: Tensor) -> None:
         """Forget the pieces of `tensor`, which will be computed again."""
@@ -82,19 +74,14 @@ class Dataflow:
     ) -> None:
         """Record a written piece. Sibling pieces on one rank combine at once, to send less."""
         pieces = self._pieces[tensor]
-        terms = [(path, view)]
         while path:
             key = ((*path[:-1], 1 - path[-1]), location, view.region)
             sibling = next((p for p in pieces if (p.path, p.location, p.view.region) == key), None)
             if sibling is None:
                 break
             pieces.remove(sibling)
-            terms.append((sibling.path, sibling.view))
-            path = path[:-1]
-        encoding = Encoding.FLOAT32 if path else self._graph.get_stored_encoding(tensor)
-        if len(terms) > 1 or not (path or view.buffer.encoding == encoding):
-            sources = [(term_path[len(path) :], term) for term_path, term in terms]
-            view = self.allocate_view(view.region, encoding=encoding)
+            sources = [(path[-1:], view), (sibling.path[-1:], sibling.view)]
+            path, view = path[:-1], self.allocate_view(view.region)
             self._get_template(location).phases[phase] += _build_combines(tensor, view, sources)
         pieces.append(_Piece(path, location, view))
 
@@ -104,25 +91,8 @@ class Dataflow:
         location: Location,
         phase: Phase,
         pending: dict[int, PendingInstructions],
-        accepts_bfloat16: bool,
     ) -> View:
         """Return a local view of complete values. Transfers are posted; waits go to `pending`."""
-        view = self._resolve_stored(access, location, phase, pending)
-        if accepts_bfloat16 or view.buffer.encoding == Encoding.FLOAT32:
-            return view
-        widened = self._widened[access.tensor]
-        if view not in widened:
-            instructions = pending[location.rank].before
-            widened[view] = self._copy_view(view, Pool.SCRATCH, Encoding.FLOAT32, instructions)
-        return widened[view]
-
-    def _resolve_stored(
-        self,
-        access: Access,
-        location: Location,
-        phase: Phase,
-        pending: dict[int, PendingInstructions],
-    ) -> View:
         tensor, region = access.tensor, access.region
         complete = self._complete[tensor].setdefault(location, [])
         for view in complete:
@@ -136,8 +106,7 @@ class Dataflow:
         if len(pieces) == 1 and pieces[0].view.region == region and not pieces[0].path:
             result = self._fetch_piece(tensor, pieces[0], None, location, phase, pending)
         else:
-            result = self.allocate_view(region, encoding=self._graph.get_stored_encoding(tensor))
-            sources = []
+            result, sources = self.allocate_view(region), []
             _check_coverage(access, pieces)
             for piece in pieces:
                 target = View(result.buffer, piece.view.region)
@@ -161,11 +130,10 @@ class Dataflow:
         """Return a view of `piece` on `location`, received into `target` where that is possible."""
         if piece.location == location:
             return piece.view
-        stored_encoding = piece.view.buffer.encoding
-        encoding = stored_encoding if piece.path else self._graph.get_sent_encoding(tensor)
-        if encoding == stored_encoding:
-            return self._transfer_piece(piece, target, encoding, location, phase, pending)
-        received = self._transfer_piece(piece, None, encoding, location, phase, pending)
+        element_bytes = 4 if piece.path else self._graph.get_sent_bytes(tensor)
+        if element_bytes == 4:
+            return self._transfer_piece(piece, target, element_bytes, location, phase, pending)
+        received = self._transfer_piece(piece, None, element_bytes, location, phase, pending)
         target = target or self.allocate_view(received.region)
         pending[location.rank].before.append(Combine(target, (received,), _COPY_TREE, "sum"))
         return target
@@ -174,7 +142,7 @@ class Dataflow:
         self,
         piece: _Piece,
         target: View | None,
-        encoding: Encoding,
+        element_bytes: int,
         location: Location,
         phase: Phase,
         pending: dict[int, PendingInstructions],
@@ -182,19 +150,19 @@ class Dataflow:
         sender, receiver = self._get_template(piece.location), self._get_template(location)
         channel, source = next(self._channels), piece.view
         if piece.location.stage == location.stage:
-            if not source.is_contiguous or encoding != source.buffer.encoding:
-                source = self._copy_view(source, Pool.SCRATCH, encoding, sender.phases[phase])
+            if not source.is_contiguous or element_bytes != 4:
+                source = self._copy_view(source, Pool.SCRATCH, element_bytes, sender.phases[phase])
             send = Send(channel, source, location)
-            target = target or self.allocate_view(source.region, Pool.SCRATCH, encoding)
+            target = target or self.allocate_view(source.region, Pool.SCRATCH, element_bytes)
             receive = Receive(channel, target, piece.location)
             receiver.phases[phase].append(receive)
             pending[piece.location.rank].after.append(Wait(send))
         else:
             is_forward = piece.location.stage < location.stage
             phase = Phase.FORWARD if is_forward else Phase.INPUT_GRADIENT
-            source = self._copy_view(source, OUTBOXES[phase], encoding, sender.phases[phase])
+            source = self._copy_view(source, OUTBOXES[phase], element_bytes, sender.phases[phase])
             send = Send(channel, source, location)
-            inbox_view = self.allocate_view(source.region, INBOXES[phase], encoding)
+            inbox_view = self.allocate_view(source.region, INBOXES[phase], element_bytes)
             receive = Receive(channel, inbox_view, piece.location)
             receiver.inbox[phase].append(receive)
             sender.outbox[phase].append(send)
@@ -203,9 +171,9 @@ class Dataflow:
         return receive.view
 
     def _copy_view(
-        self, source: View, pool: Pool, encoding: Encoding, instructions: list[Instruction]
+        self, source: View, pool: Pool, element_bytes: int, instructions: list[Instruction]
     ) -> View:
-        copy = self.allocate_view(source.region, pool, encoding)
+        copy = self.allocate_view(source.region, pool, element_bytes)
         instructions.append(Combine(copy, (source,), _COPY_TREE, "sum"))
         return copy
 

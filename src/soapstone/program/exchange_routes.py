@@ -1,11 +1,10 @@
 """The paths on which resident weights and accumulators travel from and to their owners."""
 
 from collections import defaultdict
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from soapstone.graph.operator import ParameterShard
-from soapstone.program.instructions import ParameterUse, Template
 from soapstone.program.lowering import Lowering
 from soapstone.spec.plan import Strategy
 
@@ -45,13 +44,10 @@ class ExchangeRoutes:
     """Routes among the nodes that have the same resident shard.
 
     Integer sums make every route give the same bits. Weights descend the tree of relays that
-    gradients ascend, and never use the ring. Shards that are not resident are not relayed,
-    nor are the weights of a template's `row_lookups`.
+    gradients ascend, and never use the ring. Shards that are not resident are not relayed.
     """
 
-    def __init__(
-        self, lowering: Lowering, row_lookups: Mapping[Template, Collection[ParameterUse]] = {}
-    ) -> None:
+    def __init__(self, lowering: Lowering) -> None:
         strategy = lowering.strategy
         self.is_packed = strategy.pack_gradients
         self._is_ring = strategy.gradient_exchange == "ring"
@@ -63,8 +59,7 @@ class ExchangeRoutes:
             for rank, template in enumerate(templates):
                 nodes = tuple(replica[rank] for replica in stage.replicas)
                 for shard in template.resident_weights:
-                    if ParameterUse(shard, None) not in row_lookups.get(template, ()):
-                        self._groups[shard, False] += (nodes,)
+                    self._groups[shard, False] += (nodes,)
                 for shard in template.resident_accumulators:
                     self._groups[shard, True] += (nodes,)
 

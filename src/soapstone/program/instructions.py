@@ -8,10 +8,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.graph.encoding import Encoding
 from soapstone.graph.operator import ParameterShard, Pass, Shard
 from soapstone.graph.tensor import Reduction, Region
-from soapstone.kernels.int8.packed_weights import Packing
 from soapstone.spec.plan import Phase
 
 
@@ -34,21 +32,14 @@ OUTBOXES = {Phase.FORWARD: Pool.FORWARD_OUTBOX, Phase.INPUT_GRADIENT: Pool.GRADI
 class Buffer:
     """Contiguous memory for `region`, at `offset` bytes in its pool.
 
-    Activations in the mixed encoding are only sent, received and converted. Gathered weights with a
-    `packing` are followed by their packed form.
+    Activations of 2 `element_bytes` are bfloat16, and are only sent, received and converted.
     """
 
     region: Region
     size_bytes: int
     pool: Pool = Pool.SCRATCH
     offset: int = 0
-    encoding: Encoding = Encoding.FLOAT32
-    packing: Packing | None = None
-
-    @property
-    def element_bytes(self) -> int:
-        """The size of one element."""
-        return self.encoding.element_bytes
+    element_bytes: int = 4
 
 
 class View(NamedTuple):
@@ -99,7 +90,7 @@ class Compute:
 class Combine:
     """Reduce `sources` into `output` over the tree `merge_counts`. One source is a copy.
 
-    The buffers may differ in their encodings.
+    A copy converts between float32 and bfloat16 if the buffers differ in that.
     """
 
     output: View
@@ -195,7 +186,7 @@ def list_in_place_pairs(instruction: Instruction) -> list[tuple[Buffer, Buffer]]
         for write in writes
         for read in reads
         if write.buffer.region == write.region == read.region == read.buffer.region
-        and write.buffer.encoding == read.buffer.encoding
+        and write.buffer.element_bytes == read.buffer.element_bytes
     ]
 
 
@@ -205,9 +196,6 @@ class Template:
 
     Transfers between stages are posted and completed outside the tasks, so that they overlap other
     tasks: `inbox` is posted before a phase starts, and `outbox` is awaited after it has ended.
-
-    Passes read each of `resident_weights` as one of `resident_matrices`, or in the form that
-    `resident_packings` gives, or both.
     """
 
     phases: dict[Phase, list[Instruction]] = field(default_factory=lambda: {p: [] for p in Phase})
@@ -215,14 +203,4 @@ class Template:
     outbox: dict[Phase, list[Send]] = field(default_factory=lambda: {p: [] for p in Phase})
     pool_bytes: dict[Pool, int] = field(default_factory=dict)
     resident_weights: dict[ParameterShard, None] = field(default_factory=dict)
-    resident_matrices: dict[ParameterShard, None] = field(default_factory=dict)
-    resident_packings: dict[ParameterShard, Packing] = field(default_factory=dict)
     resident_accumulators: dict[ParameterShard, None] = field(default_factory=dict)
-
-    def add_resident_weights(self, shard: ParameterShard, packing: Packing | None) -> None:
-        """Record that a pass reads `shard` in the form of `packing`, or else as a matrix."""
-        self.resident_weights[shard] = None
-        if packing:
-            self.resident_packings[shard] = packing
-        else:
-            self.resident_matrices[shard] = None

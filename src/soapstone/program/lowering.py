@@ -1,14 +1,13 @@
 """Lowering of a graph and a strategy to one template for each rank of each stage."""
 
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass
-from itertools import accumulate, zip_longest
+from itertools import accumulate
 
-from soapstone.graph.encoding import Encoding
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import ParameterShard, Pass
 from soapstone.graph.tensor import Tensor
-from soapstone.kernels.int8.packed_weights import Packing, count_weight_bytes
 from soapstone.program.dataflow import Dataflow, PendingInstructions
 from soapstone.program.instructions import (
     Buffer,
@@ -22,7 +21,7 @@ from soapstone.program.instructions import (
     Template,
     WaitFlush,
 )
-from soapstone.program.layout import align_size, lay_out_template
+from soapstone.program.layout import lay_out_template
 from soapstone.program.shards import PlacedShard, TokenBudget, list_tiles
 from soapstone.spec.job import Job
 from soapstone.spec.plan import Phase, Strategy
@@ -106,7 +105,7 @@ class _Lowerer:
 
     def _list_forward_writes(self, operator: int) -> set[Tensor]:
         rounds = self._select_rounds(operator, [Phase.FORWARD])
-        return {write.tensor for shards in rounds for _, work in shards for write in work.writes}
+        return {access.tensor for shards in rounds for access in shards[0][1].writes}
 
     def _emit_recomputation(self, stage: int, rounds: list[_Round], phase: Phase) -> None:
         """Repeat the forward passes of the unsaved tensors that `rounds` read."""
@@ -122,14 +121,19 @@ class _Lowerer:
         self._emit_recomputation(stage, rounds, phase)
         templates, options = self._templates[stage], self._stages[stage]
         work = [(placed.rank, work) for shards in rounds for placed, work in shards]
-        weights = self._emit_weights(stage, work, phase)
-        accumulators = {
-            (rank, shard): ParameterUse(
-                shard, None if options.resident_accumulators else _allocate_accumulator(shard)
-            )
-            for rank, w in work
-            for shard in w.accumulators
-        }
+        weights = _build_uses(
+            ((rank, shard) for rank, w in work for shard in w.weights), options.resident_weights, 4
+        )
+        accumulators = _build_uses(
+            ((rank, shard) for rank, w in work for shard in w.accumulators),
+            options.resident_accumulators,
+            8,
+        )
+        for (rank, shard), use in weights.items():
+            if use.buffer:
+                templates[rank].phases[phase].append(Gather(use))
+            else:
+                templates[rank].resident_weights[shard] = None
         for (rank, shard), use in accumulators.items():
             if use.buffer:
                 templates[rank].phases[phase].append(Clear(use))
@@ -139,30 +143,6 @@ class _Lowerer:
             self._emit_round(stage, operator, shards, phase, weights, accumulators)
         for (rank, _), use in accumulators.items():
             templates[rank].phases[phase].append(Flush(use))
-
-    def _emit_weights(
-        self, stage: int, passes: list[tuple[int, Pass]], phase: Phase
-    ) -> dict[tuple[int, ParameterShard], ParameterUse]:
-        """Gather the weights of each (rank, pass) of `passes`, or make them resident."""
-        forms: dict[tuple[int, ParameterShard], set[Packing | None]] = defaultdict(set)
-        for rank, work in passes:
-            for shard, packing in zip_longest(work.weights, work.packings):
-                forms[rank, shard].add(packing)
-        for rank, work in passes if self._stages[stage].resident_weights else ():
-            for shard, packing in zip(work.weights, work.optional_packings, strict=False):
-                if forms[rank, shard] == {None} and shard.parameter in self._graph.rounded_values:
-                    forms[rank, shard] = {packing}
-        uses = {}
-        for (rank, shard), packings in forms.items():
-            template = self._templates[stage][rank]
-            if self._stages[stage].resident_weights:
-                uses[rank, shard] = ParameterUse(shard, None)
-                for packing in packings:
-                    template.add_resident_weights(shard, packing)
-            else:
-                uses[rank, shard] = ParameterUse(shard, _allocate_weights(shard, packings))
-                template.phases[phase].append(Gather(uses[rank, shard]))
-        return uses
 
     def _emit_round(
         self,
@@ -178,17 +158,11 @@ class _Lowerer:
             defaultdict[int, PendingInstructions](PendingInstructions),
         )
         results = []
-        accepts_bfloat16 = self._graph.operators[operator].accepts_bfloat16
         for (shard, rank), work in shards:
             location = Location(stage, rank)
-            term_paths = self._graph.list_term_paths(self._graph.operators[operator], work)
-            paths = [path + w.path for path, w in zip(term_paths, work.writes, strict=True)]
-            is_narrow = accepts_bfloat16 or work.is_identity
-            reads = tuple(
-                dataflow.resolve_read(r, location, phase, pending, is_narrow) for r in work.reads
-            )
+            reads = tuple(dataflow.resolve_read(r, location, phase, pending) for r in work.reads)
             if work.is_identity:
-                results.append((location, work, paths, reads * len(work.writes)))
+                results.append((location, work, reads * len(work.writes)))
                 continue
             compute = Compute(
                 operator,
@@ -196,35 +170,29 @@ class _Lowerer:
                 shard,
                 reads,
                 tuple(weights[rank, weight] for weight in work.weights),
-                tuple(
-                    dataflow.allocate_write(write, path, is_narrow)
-                    for write, path in zip(work.writes, paths, strict=True)
-                ),
+                tuple(dataflow.allocate_view(write.region) for write in work.writes),
                 tuple(accumulators[rank, accumulator] for accumulator in work.accumulators),
             )
             pending[rank].before.append(compute)
-            results.append((location, work, paths, compute.writes))
+            results.append((location, work, compute.writes))
         for rank, instructions in pending.items():
             self._templates[stage][rank].phases[phase] += instructions.before + instructions.after
-        for location, work, paths, views in results:
-            for write, path, view in zip(work.writes, paths, views, strict=True):
-                dataflow.record_write(write.tensor, path, view, location, phase)
+        for location, work, views in results:
+            term_paths = self._graph.list_term_paths(self._graph.operators[operator], work)
+            for write, view, term_path in zip(work.writes, views, term_paths, strict=True):
+                dataflow.record_write(write.tensor, term_path + write.path, view, location, phase)
 
 
-def _allocate_weights(shard: ParameterShard, packings: set[Packing | None]) -> Buffer:
-    """`packings` has None if a pass reads the weights as a matrix."""
-    encoding = Encoding.FLOAT32 if None in packings else Encoding.BFLOAT16
-    packing = next(filter(None, packings), None)
-    size_bytes = encoding.element_bytes * shard.region.element_count
-    if packing:
-        size_bytes = align_size(size_bytes) + count_weight_bytes(packing)
-    return Buffer(shard.region, size_bytes, encoding=encoding, packing=packing)
-
-
-def _allocate_accumulator(shard: ParameterShard) -> Buffer:
-    encoding = shard.parameter.gradient_format.encoding
-    size_bytes = encoding.element_bytes * shard.region.element_count
-    return Buffer(shard.region, size_bytes, encoding=encoding)
+def _build_uses(
+    keys: Iterable[tuple[int, ParameterShard]], resident: bool, element_bytes: int
+) -> dict[tuple[int, ParameterShard], ParameterUse]:
+    return {
+        (rank, shard): ParameterUse(
+            shard,
+            None if resident else Buffer(shard.region, element_bytes * shard.region.element_count),
+        )
+        for rank, shard in keys
+    }
 
 
 def _advance_gathers(instructions: list[Instruction]) -> list[Instruction]:

@@ -12,7 +12,6 @@ from soapstone.graph.operator import ParameterShard
 from soapstone.program.instructions import Compute, Template
 from soapstone.program.layout import align_size
 from soapstone.program.lowering import Lowering
-from soapstone.program.row_lookups import find_row_lookups
 from soapstone.spec.plan import Phase
 
 OWNER_BYTES_PER_ELEMENT = 24
@@ -41,27 +40,19 @@ class ChunkUsers(NamedTuple):
 
 
 def list_chunk_users(graph: Graph, lowering: Lowering, node_count: int) -> list[ChunkUsers]:
-    """Return the users of each chunk. Chunks with the same users share one object.
-
-    Nodes that only look up rows do not count if others need all of a table, as a tied head does.
-    """
-    looked_up: list[dict[tuple[int, int], int]] = [{} for _ in graph.chunks]
+    """Return the users of each chunk. Chunks with the same users share one object."""
     roles: list[dict[tuple[int, int], int]] = [{} for _ in graph.chunks]
     for stage, templates in enumerate(lowering.templates):
         options = lowering.strategy.stages[stage]
+        saved_bytes = 4 * options.resident_weights + 8 * options.resident_accumulators
         for rank, template in enumerate(templates):
-            tables = {use.shard for use in find_row_lookups(graph, [template])}
-            for shard in template.resident_weights or _list_weight_shards(template):
-                parameter, region = shard
-                target = looked_up if shard in tables else roles
-                saved_bytes = 4 * (shard in template.resident_matrices)
-                saved_bytes += 8 * options.resident_accumulators
+            for parameter, region in _list_weight_shards(template):
                 for number, _, chunk_region in graph.chunks_by_parameter[parameter]:
                     if region.contains(chunk_region):
-                        target[number][stage, rank] = saved_bytes
+                        roles[number][stage, rank] = saved_bytes
                     elif region.intersect(chunk_region):
-                        target[number].setdefault((stage, rank), 0)
-    keys = [tuple((whole or rows).items()) for whole, rows in zip(roles, looked_up, strict=True)]
+                        roles[number].setdefault((stage, rank), 0)
+    keys = [tuple(chunk_roles.items()) for chunk_roles in roles]
     users = {key: _build_users(lowering, dict(key), node_count) for key in set(keys)}
     return [users[key] for key in keys]
 

@@ -1,22 +1,19 @@
 """The bodies of the HTTP API's requests and responses."""
 
-from typing import Annotated
-
 import msgspec
 
 from soapstone.protocol.checkpoint import Address, Checkpoint, HistoryRow, StateLocation
 from soapstone.protocol.credentials import ReadCredential
 from soapstone.protocol.identity import OPERATOR
-from soapstone.protocol.messages import Span, TrafficKind
-from soapstone.protocol.record import FINAL_STATES, JobState, LossSpike, Origin, Recomputation
+from soapstone.protocol.messages import Span
+from soapstone.protocol.record import FINAL_STATES, JobState, Origin, Recomputation
 from soapstone.protocol.registry import Count, Limits, Quarantine, TokenHash
 from soapstone.protocol.speed import Speed
 from soapstone.protocol.usage import Usage
 from soapstone.protocol.versions import Versions
-from soapstone.protocol.waits import StepBreakdown
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.job import InitialState, Job
-from soapstone.spec.plan import MAX_SEARCH_SECONDS, Plan, StrategyName
+from soapstone.spec.plan import Plan, StrategyName
 
 API_PREFIX = "/api/v1"
 MAX_REQUEST_BYTES = 64 * 2**20
@@ -33,7 +30,6 @@ class Planning(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     strategy: StrategyName = "search"
     search_seed: int = 0
     plan: Plan | None = None
-    search_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_SEARCH_SECONDS)] | None = None
 
     @property
     def is_searching(self) -> bool:
@@ -83,9 +79,6 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     A job that has stopped keeps its `state` in a `verify`; `recomputation_state` is its workers'.
     The steps in the inclusive range `suspect_steps` may be wrong, and no `verify` has confirmed
     them. While `is_awaiting_verification`, one is running or about to start.
-
-    `parent` and `overrides` are those of the `Job`, and `validation_loss` is the last one. For the
-    step of each of `loss_spikes`, `rollback_steps` has a stored step before it, if there is one.
     """
 
     job_id: str
@@ -123,12 +116,6 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     suspect_steps: tuple[int, int] | None = None
     is_awaiting_verification: bool = False
     remaining_seconds: float | None = None
-    shared_with: tuple[str, ...] = ()
-    parent: str | None = None
-    overrides: dict[str, str] = {}
-    validation_loss: float | None = None
-    loss_spikes: tuple[LossSpike, ...] = ()
-    rollback_steps: dict[int, int] = {}
 
     @property
     def is_final(self) -> bool:
@@ -241,8 +228,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
 class MeasuredStep(msgspec.Struct, frozen=True):
     """The `spans` of each of `plan.nodes` in `step`, and the `cluster` that `plan` assumed.
 
-    `calibrated` is that cluster at the speeds that were measured up to `step`. Each node sent
-    `sent_bytes` to other nodes. `breakdowns` are those of the latest steps.
+    `calibrated` is that cluster at the speeds that were measured up to `step`.
     """
 
     step: int
@@ -250,8 +236,6 @@ class MeasuredStep(msgspec.Struct, frozen=True):
     cluster: Cluster
     spans: list[tuple[Span, ...]]
     calibrated: Cluster | None = None
-    sent_bytes: list[dict[TrafficKind, int]] = []
-    breakdowns: list[StepBreakdown] = []
 
 
 class CheckpointStatus(msgspec.Struct, frozen=True):
@@ -279,13 +263,6 @@ class PinRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     step: int | None = None
     lifetime_seconds: float | None = None
-
-
-class ShareChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Allows `users` to export a job and to resume from it, or revokes that."""
-
-    users: tuple[str, ...]
-    is_shared: bool = True
 
 
 class PinnedState(msgspec.Struct, frozen=True):

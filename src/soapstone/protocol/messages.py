@@ -50,8 +50,6 @@ from soapstone.protocol.versions import Versions
 from soapstone.spec.cluster import Node
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Task
-from soapstone.spec.precision import Precision
-from soapstone.spec.waits import WaitCause
 
 CHANNEL_LABEL = "controller"
 
@@ -77,7 +75,6 @@ class Join(Message, frozen=True, kw_only=True):
     The directory belongs to the cluster `cluster_id`, and `has_other_secret` if it last joined with
     another secret. A node whose host is not named by the operator sends its kernel's `boot_id`.
     `registry` is the content of the last `StoreRegistry`, and `block_ids` lists the stored blocks.
-    `is_new_process` is true in the first session of the agent's process.
     """
 
     versions: Versions
@@ -93,7 +90,6 @@ class Join(Message, frozen=True, kw_only=True):
     is_container: bool = False
     registry: bytes | None = None
     block_ids: tuple[str, ...] = ()
-    is_new_process: bool = False
 
 
 class Welcome(Message, frozen=True, kw_only=True):
@@ -185,40 +181,6 @@ class LinksMeasured(Message, frozen=True, kw_only=True):
     def update_node(self, node: Node) -> Node:
         """Return `node` with these figures."""
         return msgspec.structs.replace(node, **msgspec.structs.asdict(self))
-
-
-class ProbeLinks(Message, frozen=True, kw_only=True):
-    """Download from the stores at `addresses` for `seconds`, and answer with `LinksProbed`.
-
-    If it `pauses_worker`, the node's worker is stopped for that time, also without `addresses`.
-    """
-
-    probe_id: int
-    addresses: tuple[Address, ...]
-    seconds: float
-    pauses_worker: bool
-
-
-class LinksProbed(Message, frozen=True, kw_only=True):
-    """The rate from each address of a `ProbeLinks`, which is 0 if the download failed."""
-
-    probe_id: int
-    rates_gbit_s: tuple[float, ...]
-
-
-class ProbeDevice(Message, frozen=True, kw_only=True):
-    """Measure the node's cores or its disk, and answer with `DeviceProbed`."""
-
-    probe_id: int
-    device: Literal["cpu", "disk"]
-
-
-class DeviceProbed(Message, frozen=True, kw_only=True):
-    """`rate` is in the unit of `Node.gflops_per_core` or `Node.disk_write_mb_s`."""
-
-    probe_id: int
-    device: Literal["cpu", "disk"]
-    rate: float
 
 
 class Fence(JobMessage, frozen=True, kw_only=True):
@@ -446,22 +408,15 @@ class StartWorker(JobMessage, frozen=True, kw_only=True):
     or initializes them if `source` is None. It writes each later step N under
     `StateKey(N, generation)` to the two stores in `holders`, of which the first is its own node's.
     `holders` is empty if the worker owns no chunk. The first step starts at `gradient_exponent`.
-
-    With a `twin_index`, `holders` has only its own store: that worker mirrors the chunks, and
-    stores the second copy. This worker does so for node `mirrored_index`, from `mirrored_source`.
-    A `job` of None is that of the connection's previous `StartWorker`.
     """
 
-    job: bytes | None
+    job: bytes
     plan: bytes
     node_index: int
     step: int
     source: StateLocation | None
     holders: dict[str, Address]
     gradient_exponent: int = 0
-    twin_index: int | None = None
-    mirrored_index: int | None = None
-    mirrored_source: StateLocation | None = None
 
 
 class WorkerListening(JobMessage, frozen=True, kw_only=True):
@@ -480,12 +435,11 @@ class WorkerLoaded(JobMessage, frozen=True, kw_only=True):
     """The worker has its chunks and serves its peers.
 
     `partial_digest` is `format_digest` of the sum of `hash_chunk` over its chunks in memory.
-    `mirrored_digest` is that of the mirrored ones. It read `moved_bytes` from other nodes.
+    It read `moved_bytes` of them from other nodes.
     """
 
     partial_digest: str
     moved_bytes: int = 0
-    mirrored_digest: str | None = None
 
 
 class RunSteps(JobMessage, frozen=True, kw_only=True):
@@ -493,25 +447,13 @@ class RunSteps(JobMessage, frozen=True, kw_only=True):
 
 
 class Span(msgspec.Struct, frozen=True, array_like=True):
-    """`task_count` tasks from `task` on, a wait for `cause`, or the step, which ends at time 0."""
+    """`task_count` tasks from `task` on, or the whole step. Time 0 is the end of the step."""
 
     start_seconds: float
     stop_seconds: float
     wait_seconds: float = 0.0
     task: Task | None = None
     task_count: int = 1
-    cause: WaitCause | None = None
-
-
-TrafficKind = Literal[
-    "activations",
-    "weights",
-    "embedding_rows",
-    "gradients",
-    "mean_gradients",  # to the owner's twin, which computes the weights and the commit from them
-    "commit",  # to another node's store
-    "control",
-]
 
 
 class StepWork(msgspec.Struct, frozen=True):
@@ -521,11 +463,9 @@ class StepWork(msgspec.Struct, frozen=True):
     For `preempted_seconds` of `busy_seconds` the executor had no CPU. For each of its cores, the
     worker's other threads used `background_seconds` and its host moved `network_gb`. Besides the
     executor's CPU time, the host's cores were busy or stolen for `host_seconds` on average.
-    `product_gflop_per_core` is the part of the work that the speedup of `precision` shortens.
-    `recomputation_count` sampled passes were computed twice, with equal results. `sent_bytes` went
-    to other nodes since the previous step's barrier, or were part of this step's commit.
-
-    Of the `step_seconds` between two barriers, the last `tail_seconds` followed the last task.
+    `bfloat16_gflop_per_core` is the part of the work that `Node.bfloat16_speedup` shortens. A
+    worker without tasks runs a probe, which gets `idle_cpu_share` of the time of its cores.
+    `recomputation_count` sampled passes were computed twice, with equal results.
     """
 
     busy_seconds: float = 0.0
@@ -535,36 +475,40 @@ class StepWork(msgspec.Struct, frozen=True):
     background_seconds: float = 0.0
     network_gb: float = 0.0
     host_seconds: float = 0.0
-    product_gflop_per_core: float = 0.0
-    precision: Precision = Precision.FLOAT32
+    bfloat16_gflop_per_core: float = 0.0
+    idle_cpu_share: float | None = None
     recomputation_count: int = 0
-    sent_bytes: dict[TrafficKind, int] = {}
-    wait_seconds: dict[WaitCause, float] = {}
-    step_seconds: float = 0.0
-    tail_seconds: float = 0.0
 
 
 class StepStored(JobMessage, frozen=True, kw_only=True):
     """The worker's chunks of `metrics.step` are fsynced in the stores of the nodes `holders`.
 
-    The chunks that it mirrors have `mirrored_digest`, and are fsynced on `mirrored_holders`.
     Every worker sends it, also one without chunks. `holders` are the names in the stores'
-    acknowledgements. The worker sent `stored_bytes` to each.
+    acknowledgements. To send `stored_bytes` to each, the worker waited `store_seconds[holder]`.
     """
 
     metrics: StepMetrics
     partial_digest: str
     holders: tuple[str, ...]
     work: StepWork = StepWork()
-    mirrored_digest: str | None = None
-    mirrored_holders: tuple[str, ...] = ()
     stored_bytes: int = 0
+    store_seconds: dict[str, float] = {}
 
 
 class StepCommitted(JobMessage, frozen=True, kw_only=True):
     """The worker may apply the update of `step + 1`."""
 
     step: int
+
+
+class Reschedule(JobMessage, frozen=True, kw_only=True):
+    """Use the compressed `schedule` from the first step before which all workers have it.
+
+    `number` rises with each schedule of a generation. There is no answer.
+    """
+
+    number: int
+    schedule: bytes
 
 
 class StopWorker(JobMessage, frozen=True, kw_only=True):
@@ -602,15 +546,13 @@ class WorkerFailed(JobMessage, frozen=True, kw_only=True):
     peer: str | None = None
 
 
-ToWorker = ConnectMesh | RunSteps | StepCommitted
+ToWorker = ConnectMesh | RunSteps | StepCommitted | Reschedule
 FromWorker = WorkerListening | WorkerLoaded | StepStored | WorkerFailed
 ToAgent = (
     Welcome
     | Refusal
     | Ping
     | MeasureLinks
-    | ProbeLinks
-    | ProbeDevice
     | Fence
     | PrepareCommit
     | StoreBlock
@@ -632,8 +574,6 @@ ToController = (
     Join
     | Heartbeat
     | LinksMeasured
-    | LinksProbed
-    | DeviceProbed
     | Inventory
     | Inventories
     | CommitPrepared

@@ -26,15 +26,11 @@ class StoredCheckpoint(msgspec.Struct, frozen=True):
 
 
 class Pin(msgspec.Struct, frozen=True):
-    """Keeps a checkpoint stored until it is removed, or unrenewed for `lifetime_seconds`.
-
-    No user has asked for a pin that `is_reclaimable`, so a disk shortage removes it too.
-    """
+    """Keeps a checkpoint stored until it is removed, or unrenewed for `lifetime_seconds`."""
 
     name: str
     stored: StoredCheckpoint
     lifetime_seconds: float | None = None
-    is_reclaimable: bool = False
 
 
 class Origin(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -49,8 +45,7 @@ class Sizing(msgspec.Struct, frozen=True, tag=True):
 
     The job fits on `min_nodes`, and its scaling flattens at `max_nodes` (None: not within the
     cluster), where a step takes `step_node_seconds`. `state_bytes` is one copy of one step, to
-    which a redo log adds at most `log_bytes`. A plan that the user gave starts on `min_nodes`, and
-    can then be repaired for `min_repair_nodes`.
+    which a redo log adds at most `log_bytes`.
     """
 
     min_nodes: int
@@ -58,7 +53,6 @@ class Sizing(msgspec.Struct, frozen=True, tag=True):
     state_bytes: int
     step_node_seconds: float
     log_bytes: int = 0
-    min_repair_nodes: int | None = None
 
 
 class MissingBackups(msgspec.Struct, frozen=True):
@@ -104,25 +98,6 @@ class Recomputation(msgspec.Struct, frozen=True, kw_only=True):
     is_automatic: bool = False
 
 
-class LossTrend(msgspec.Struct, frozen=True):
-    """Moving averages over `step_count` steps: of the loss, and of its absolute change per step."""
-
-    step_count: int
-    last_loss: float
-    mean_loss: float
-    mean_change: float
-    is_in_spike: bool = False
-
-
-class LossSpike(msgspec.Struct, frozen=True):
-    """The loss rose from `previous_loss` to `peak_loss`, from `step` until `recovery_step`."""
-
-    step: int
-    previous_loss: float
-    peak_loss: float
-    recovery_step: int | None = None
-
-
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The durable state of a job. Fields that end in `_id` name immutable blobs.
 
@@ -141,9 +116,6 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     The inclusive range `suspect_steps` covers the unverified steps of the quarantines in
     `quarantine_ids`, which are node names and start times. While `is_verification_due`, the
     controller has yet to start their verification.
-
-    The accounts in `shared_with`, which have the form of `owner`, may read the stored steps.
-    `validation_loss` is the last one that was computed.
     """
 
     job_id: str
@@ -181,10 +153,6 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     suspect_steps: tuple[int, int] | None = None
     quarantine_ids: tuple[tuple[str, float], ...] = ()
     is_verification_due: bool = False
-    shared_with: tuple[str, ...] = ()
-    validation_loss: float | None = None
-    loss_trend: LossTrend | None = None
-    loss_spikes: tuple[LossSpike, ...] = ()
 
     @property
     def owner(self) -> str:
@@ -235,7 +203,6 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
             self.wrong_step,
             self.protected_steps,
             self.suspect_steps,
-            self.shared_with,
             self.list_lasting_pins(),
         )
 

@@ -1,7 +1,6 @@
 """A node's measured speed, as the API reports it and as stored plans record it."""
 
 from math import exp, log
-from typing import Literal
 
 import msgspec
 
@@ -9,11 +8,6 @@ from soapstone.spec.cluster import Node
 
 MIN_JUMP = log(1.4)
 """The smallest change of a node's log speed that makes it a straggler."""
-
-MAX_SLOW_SPEED = 0.5
-"""Jobs are routed around a resource that has less than this part of its normal rate."""
-
-Resource = Literal["cpu", "disk", "link", "uplink"]
 
 
 class Calibration(msgspec.Struct, frozen=True):
@@ -36,22 +30,13 @@ class Calibration(msgspec.Struct, frozen=True):
 class Speed(msgspec.Struct, frozen=True):
     """The rates of a node's CPU, link and disk, as multiples of those in its profile.
 
-    `calibration` corrects every node, whether it has been measured or not. `uplink_gbit_s` is set
-    while the uplink of the node's rack is congested.
+    `calibration` corrects every node, whether it has been measured or not.
     """
 
     cpu: float = 1.0
     link: float = 1.0
     disk: float = 1.0
     calibration: Calibration = msgspec.field(default=Calibration(), name="common")  # Stored key.
-    uplink_gbit_s: float | None = None
-
-    def list_slow_resources(self) -> list[Resource]:
-        """Return the resources that jobs should be routed around. A slow CPU slows the others."""
-        rates: dict[Resource, float] = {"cpu": self.cpu, "disk": self.disk, "link": self.link}
-        resources = [resource for resource, rate in rates.items() if rate < MAX_SLOW_SPEED]
-        resources = ["cpu"] if "cpu" in resources else resources
-        return resources if self.uplink_gbit_s is None else [*resources, "uplink"]
 
     def scale_node(self, node: Node) -> Node:
         """Return the profile `node` at this speed."""

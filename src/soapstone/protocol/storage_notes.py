@@ -1,9 +1,8 @@
-"""What a job's status says to its user about lost or suspect steps, backups and loss spikes."""
+"""What a job's status says to its user about lost or suspect steps and missing backups."""
 
 from collections.abc import Sequence
 
 from soapstone.protocol.api import JobStatus
-from soapstone.protocol.record import LossSpike
 
 MAX_NAMED_STEP_COUNT = 30
 
@@ -54,13 +53,3 @@ def describe_suspect_steps(steps: tuple[int, int], is_awaiting_verification: boo
         f"{text}; check them with "
         f"`soapstone verify JOB --from-step {first_step} --to-step {last_step}`"
     )
-
-
-def describe_loss_spike(status: JobStatus, spike: LossSpike, reference: str | None = None) -> str:
-    """Describe `spike`, and how to roll back the job, which commands name by `reference`."""
-    text = f"loss spike at step {spike.step}: {spike.previous_loss:.3g} to {spike.peak_loss:.3g}"
-    if spike.recovery_step is not None:
-        text += f", recovered at step {spike.recovery_step}"
-    if (step := status.rollback_steps.get(spike.step)) is None:
-        return f"{text}; no earlier step is stored"
-    return f"{text}; to roll back: --resume-from {reference or status.job_id} --step {step}"

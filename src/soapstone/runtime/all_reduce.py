@@ -9,24 +9,15 @@ from soapstone.runtime.peers import OverflowNotice, PartialSums, Peers, TotalSum
 FAN_OUT = 16
 
 
-def list_children(node: int, node_count: int) -> range:
-    """Return the children of `node` in the tree of `node_count` nodes."""
-    return range(node_count)[FAN_OUT * node + 1 :][:FAN_OUT]
-
-
-def list_parents(node: int) -> list[int]:
-    """Return the parent of `node` in that tree, or nothing for the root."""
-    return [(node - 1) // FAN_OUT] if node else []
-
-
 class AllReduce:
     """Sums over a tree of nodes, so that no node's work grows with `node_count`."""
 
     def __init__(self, peers: Peers, monitor: Monitor, node_count: int) -> None:
         self._peers, self._monitor, self._sequence = peers, monitor, 0
-        self._children = list_children(peers.node, node_count)
+        first_child = FAN_OUT * peers.node + 1
+        self._children = range(first_child, min(first_child + FAN_OUT, node_count))
         self._received: dict[tuple[type, int], list[list[int]]] = defaultdict(list)
-        self._parents = list_parents(peers.node)
+        self._parents = [(peers.node - 1) // FAN_OUT] if peers.node else []
         self._overflow_sequence = 0
         peers.register(OverflowNotice, self._forward_notice)
         peers.register(PartialSums, self._handle_sums)

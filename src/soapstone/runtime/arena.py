@@ -13,18 +13,32 @@ from soapstone.runtime.reservation import Reservation
 
 
 class Arena:
-    """Zeroed memory that is resident before it is needed, so that no step can run out of it."""
+    """Zeroed memory that is resident before it is needed, so that no step can run out of it.
 
-    def __init__(self, size_bytes: int, reservation: Reservation | None) -> None:
+    Bytes `task_bytes` to `max_task_bytes` are only addresses until `commit_task_memory`.
+    """
+
+    def __init__(
+        self, size_bytes: int, max_task_bytes: int, task_bytes: int, reservation: Reservation | None
+    ) -> None:
         self._memory = allocate_huge_pages(size_bytes)
         if reservation is not None:
-            reservation.move_pages(self._memory)
-        _touch_pages(self._memory)
+            reservation.move_pages(self._memory[max_task_bytes:], self._memory[:task_bytes])
+        _touch_pages(self._memory[max_task_bytes:])
+        self._task_bytes, self._max_task_bytes = 0, max_task_bytes
+        self.commit_task_memory(task_bytes)
 
     @property
     def resident_bytes(self) -> int:
-        """The size of the arena."""
-        return len(self._memory)
+        """The bytes that have been touched."""
+        return len(self._memory) - self._max_task_bytes + self._task_bytes
+
+    def commit_task_memory(self, task_bytes: int) -> None:
+        """Make the first `task_bytes` resident. Those of earlier calls may be in use meanwhile."""
+        if task_bytes > self._max_task_bytes:
+            raise ValueError(f"task_bytes={task_bytes} exceeds the limit of {self._max_task_bytes}")
+        _touch_pages(self._memory[self._task_bytes : task_bytes])
+        self._task_bytes = max(self._task_bytes, task_bytes)
 
     def get_array(self, offset: int, shape: tuple[int, ...], dtype: DTypeLike) -> NDArray[Any]:
         """Return the contiguous array that starts at `offset` bytes."""

@@ -1,42 +1,40 @@
-"""What a plan asks of one node."""
+"""What a schedule asks of one node."""
 
-from itertools import chain
+from collections import defaultdict
+from collections.abc import Mapping
 
-from soapstone.graph.graph import Graph
-from soapstone.program.instructions import Clear, Gather, Template
 from soapstone.program.lowering import Lowering
-from soapstone.program.task_memory import TaskMemory, list_roles
-from soapstone.runtime.stage_program import StageProgram
-from soapstone.spec.plan import Plan
-
-_MAX_PREFETCHING_REPLICAS = 4
-"""In a stage with more replicas, a node reads only the samples that are routed to it."""
+from soapstone.program.node_program import Program
+from soapstone.runtime.batches import Batch
+from soapstone.spec.plan import Schedule, can_reassign
 
 
 class Assignment:
-    """The node's memory and its program in each of its stages, for training or for validation.
+    """The programs of schedule `number` on one node, for training (True) and validation (False).
 
-    `lowering` must be the node's own, because its temporary parameters get addresses in the arena.
-    `work_share` is its work for each micro-batch of a batch, if all replicas have the same speed.
+    `micro_batches` is the schedule's micro-batch count, and those that the node takes part in.
     """
 
-    def __init__(self, graph: Graph, lowering: Lowering, plan: Plan, node_index: int) -> None:
-        roles = list_roles(plan.strategy.stages, len(plan.nodes))[node_index]
-        self.training = lowering.training
-        self.memory = TaskMemory(lowering, plan.schedule, roles)
-        self.programs = [StageProgram(graph, lowering, plan.schedule, role) for role in roles]
-        replica_counts = [len(plan.strategy.stages[role.stage].replicas) for role in roles]
-        self.prefetches_samples = any(n <= _MAX_PREFETCHING_REPLICAS for n in replica_counts)
-        self.work_share = sum(
-            p.work / count for p, count in zip(self.programs, replica_counts, strict=True)
-        )
-        for program in self.programs:
-            workspace_offset = self.memory.workspace_offsets[program.role.nodes][0]
-            _relocate_parameters(program.template, workspace_offset)
+    def __init__(
+        self, lowerings: Mapping[bool, Lowering], schedule: Schedule, node_index: int, number: int
+    ) -> None:
+        self.number = number
+        self.programs = {key: Program(lowering, schedule) for key, lowering in lowerings.items()}
+        self.node_programs = {key: p.expand_node(node_index) for key, p in self.programs.items()}
+        self.task_bytes = max(program.task_bytes for program in self.node_programs.values())
+        local = {action.task.micro_batch for action in self.node_programs[True].actions}
+        self.micro_batches = (schedule.micro_batch_count, local)
 
+    def list_queues(self, batch: Batch) -> dict[int, list[int]] | None:
+        """Return each node's micro-batches of `batch`, or None if they cannot be reassigned.
 
-def _relocate_parameters(template: Template, workspace_offset: int) -> None:
-    """A stage with temporary weights or accumulators has one workspace, so they never move."""
-    for instruction in chain(*template.phases.values()):
-        if isinstance(instruction, Gather | Clear) and instruction.use.buffer:
-            instruction.use.buffer.offset += workspace_offset
+        They can if each runs on a single node from start to end. All nodes get the same answer.
+        """
+        program = self.programs[True]
+        stages = program.lowering.strategy.stages
+        if len(batch.runs) > 1 or not can_reassign(stages, len(batch.filled)):
+            return None
+        queues = defaultdict(list)
+        for number in batch.filled:
+            queues[stages[0].replicas[program.schedule.routes[0][number]][0]].append(number)
+        return queues

@@ -1,4 +1,4 @@
-"""Transfers between the ranks of a replica. Data moves only into a reserved buffer."""
+"""Activation transfers. Data moves only after the receiver has reserved its buffer."""
 
 from functools import partial
 
@@ -17,8 +17,7 @@ class Channels:
     """Matches sends with receives by key. Both ends skip a transfer that has no rows."""
 
     def __init__(self, peers: Peers, monitor: Monitor) -> None:
-        self._peers = peers
-        self._monitor = monitor
+        self._peers, self._monitor = peers, monitor
         self._sends: dict[ChannelKey, Matrix] = {}
         self._receives: dict[ChannelKey, Matrix] = {}
         self._credits: set[ChannelKey] = set()
@@ -26,7 +25,7 @@ class Channels:
         peers.register(ActivationData, self._handle_data, self._get_buffers)
 
     def post_send(self, key: ChannelKey, peer: int, source: Matrix) -> None:
-        """Start sending `source`, which must not change until the transfer `is_complete`."""
+        """Start sending `source`, which must not change until `wait_for_send` returns."""
         if source.size:
             with self._monitor.lock:
                 self._sends[key] = source
@@ -36,26 +35,44 @@ class Channels:
         """Reserve `target` for the transfer `key` from `peer`."""
         if target.size:
             self._receives[key] = target
-            self._peers.send(peer, ActivationCredit(key))
+            if peer == self._peers.node:
+                self._handle_credit(peer, ActivationCredit(key))
+            else:
+                self._peers.send(peer, ActivationCredit(key))
 
-    def is_complete(self, key: ChannelKey) -> bool:
-        """Return whether the source of the posted `key` can be reused, or its target is filled."""
-        return key not in self._sends and key not in self._receives
+    def is_sending(self, key: ChannelKey) -> bool:
+        """Return whether `wait_for_send` would block."""
+        return key in self._sends
+
+    def is_receiving(self, key: ChannelKey) -> bool:
+        """Return whether `wait_for_receive` would block."""
+        return key in self._receives
+
+    def wait_for_send(self, key: ChannelKey) -> None:
+        """Block until the source of `key` can be reused."""
+        self._monitor.wait_until(lambda: key not in self._sends)
+
+    def wait_for_receive(self, key: ChannelKey) -> None:
+        """Block until the target of `key` is filled."""
+        self._monitor.wait_until(lambda: key not in self._receives)
 
     def _handle_credit(self, peer: int, message: ActivationCredit) -> None:
         self._credits.add(message.key)
         self._start_transfer(message.key, peer)
 
     def _start_transfer(self, key: ChannelKey, peer: int) -> None:
-        if key in self._credits and key in self._sends:
-            self._credits.remove(key)
+        if key not in self._credits or key not in self._sends:
+            return
+        self._credits.remove(key)
+        if peer == self._peers.node:
+            self._receives.pop(key)[:] = self._sends.pop(key)
+        else:
             payload = get_byte_views(self._sends[key])
             self._peers.send(peer, ActivationData(key), payload, partial(self._finish_send, key))
 
     def _finish_send(self, key: ChannelKey) -> None:
-        with self._monitor.lock:
-            del self._sends[key]
-            self._monitor.notify()
+        del self._sends[key]
+        self._monitor.notify()
 
     def _get_buffers(self, message: ActivationData, _: int) -> list[memoryview]:
         return get_byte_views(self._receives[message.key])

@@ -4,9 +4,10 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from soapstone.data.schedule import SampleId
-from soapstone.graph.batch import MicroBatch, hash_tokens
+from soapstone.graph.batch import Indices, MicroBatch
 
 _HASH_MASK = (1 << 64) - 1
 
@@ -23,6 +24,16 @@ class Coverage(NamedTuple):
         return Coverage(self.block_count + multiplicity * other.block_count, block_hash)
 
 
+def _hash_blocks(epochs: Indices, indices: Indices, positions: Indices) -> NDArray[np.uint64]:
+    hashes = np.zeros(len(epochs), np.uint64)
+    for word in (epochs, indices, positions):
+        hashes += word.astype(np.uint64) + np.uint64(1)
+        for _ in range(2):
+            hashes *= np.uint64(0x9E3779B97F4A7C15)
+            hashes ^= hashes >> np.uint64(29)
+    return hashes
+
+
 def get_step_coverage(
     sample_ids: Sequence[SampleId], lengths: Sequence[int], token_block: int
 ) -> Coverage:
@@ -31,7 +42,7 @@ def get_step_coverage(
     keys = np.array([(sample.epoch_key, sample.index) for sample in sample_ids], np.int64)
     epochs, indices = np.repeat(keys.reshape(-1, 2), counts, axis=0).T
     block_indices = np.arange(len(epochs)) - np.repeat(np.cumsum(counts) - counts, counts)
-    hashes = hash_tokens(epochs, indices, block_indices * token_block)
+    hashes = _hash_blocks(epochs, indices, block_indices * token_block)
     return Coverage(len(hashes), int(hashes.sum()))
 
 
@@ -41,7 +52,7 @@ class BatchCoverage:
     def __init__(self, batch: MicroBatch) -> None:
         self._batch, starts = batch, batch.block_boundaries[:-1]
         identities = (batch.epochs[starts], batch.sample_indices[starts], batch.positions[starts])
-        self._hash_sums = [0, *np.cumsum(hash_tokens(*identities)).tolist()]
+        self._hash_sums = [0, *np.cumsum(_hash_blocks(*identities)).tolist()]
 
     def get_coverage(self, tokens: range) -> Coverage:
         """Return the blocks in the budget rows `tokens`."""

@@ -1,38 +1,56 @@
-"""Runs a node's tasks of one batch, in the order that its dispatcher chooses."""
+"""The interpreter of a node's program."""
 
+import functools
+import itertools
 import time
 from collections import Counter
-from collections.abc import Callable, Iterator
-from dataclasses import dataclass
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
-from soapstone.graph.batch import MicroBatch, PassContext, PassResults
-from soapstone.kernels.peak import measure_fma_peak
+import numpy as np
+
+from soapstone.graph.batch import PassContext, PassResults
+from soapstone.graph.operator import Matrix
+from soapstone.kernels.checksums import track_accumulators
+from soapstone.kernels.rowwise.combine import combine_tree
+from soapstone.kernels.threadpool.launch_stream import LaunchStream
+from soapstone.kernels.threadpool.pool import Launch, get_thread_count, record_launches
 from soapstone.models.non_finite import PassInspector
-from soapstone.program.instructions import ParameterUse, Pool
+from soapstone.program.instructions import (
+    Clear,
+    Combine,
+    Compute,
+    Flush,
+    Gather,
+    Instruction,
+    ParameterUse,
+    Receive,
+    Send,
+    View,
+    Wait,
+    WaitFlush,
+)
+from soapstone.program.node_program import Action, ActionKind, NodeProgram, Program
+from soapstone.runtime.action_order import iterate_actions
 from soapstone.runtime.all_reduce import AllReduce
-from soapstone.runtime.assignment import Assignment
-from soapstone.runtime.batches import Batch
-from soapstone.runtime.dispatcher import Dispatch, Dispatcher
-from soapstone.runtime.interpreter import Binding, Interpreter, Predicate
+from soapstone.runtime.arena import Arena
+from soapstone.runtime.batches import Batch, FilledBatch
+from soapstone.runtime.channels import Channels
+from soapstone.runtime.claims import Claims
+from soapstone.runtime.coverage import BatchCoverage
+from soapstone.runtime.integrity.check import IntegrityCheck, PassArrays, PassCall
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.parameters import Parameters
-from soapstone.runtime.slots import Slot
-from soapstone.runtime.wait_log import WaitLog
-from soapstone.spec.plan import Phase, Task
-from soapstone.spec.waits import WaitCause
+from soapstone.spec.plan import Task
 
-MAX_TIMING_COUNT = 4096
-"""Further tasks of a batch are added to the last timing of their stage and phase."""
-
-_PROBE_SECONDS = 0.02
+_RECORDED_INSTRUCTIONS = 256
+_MIN_OVERLAP_THREADS = 4
 
 
 class TaskTiming(NamedTuple):
     """When a task ran, in monotonic seconds, and how much of that time it waited for other nodes.
 
-    A task that was suspended for another one has several timings. It completed `phase_count`
-    phases, which are `fill` times the phase of a full micro-batch of samples of mean length.
+    `fill` is the work of its micro-batch relative to a full one of samples of mean length.
     `cpu_seconds` is the CPU time of the executor thread.
     """
 
@@ -42,7 +60,6 @@ class TaskTiming(NamedTuple):
     wait_seconds: float
     fill: float
     cpu_seconds: float
-    phase_count: float = 1.0
 
     @property
     def busy_seconds(self) -> float:
@@ -51,233 +68,310 @@ class TaskTiming(NamedTuple):
 
 
 class PassSettings(NamedTuple):
-    """The factory of a batch's contexts, and the inspector of its passes."""
+    """The fields of `PassContext` that one batch shares, and the inspector of its passes."""
 
-    create_context: Callable[[MicroBatch], PassContext]
+    block_limit: float
+    gradient_scale: float
     inspector: PassInspector | None
 
 
-@dataclass(eq=False)
-class _Run:
-    """Tasks that have started, and have taken `seconds` so far."""
+class _Binding(NamedTuple):
+    """An action in one run of the schedule, with its micro-batch."""
 
-    dispatch: Dispatch
-    bindings: list[Binding]
-    instructions: Iterator[Predicate | None]
-    seconds: float = 0.0
-
-
-class _Clocks(NamedTuple):
-    """The executor's clocks at one moment."""
-
-    monotonic_seconds: float
-    wait_seconds: float
-    cpu_seconds: float
+    run: int
+    action: Action
+    context: PassContext
+    coverage: BatchCoverage
+    fill: float
+    inspector: PassInspector | None
 
 
 class Executor:
-    """Runs one task at a time. A task that waits for another rank yields to other tasks."""
+    """Runs instructions one at a time. Kernels use the thread pool; transfers are asynchronous.
+
+    Once any node has seen an overflow, the batch's results are useless, so its remaining kernels
+    are skipped. Transfers and flushes still run, which leaves the exchanges ready for a repeat.
+    """
 
     def __init__(
         self,
-        dispatcher: Dispatcher,
-        interpreter: Interpreter,
+        seed: int,
+        arena: Arena,
         parameters: Parameters,
+        channels: Channels,
         monitor: Monitor,
         all_reduce: AllReduce,
-        wait_log: WaitLog,
+        checks: Sequence[IntegrityCheck],
     ) -> None:
-        self._dispatcher = dispatcher
-        self._interpreter = interpreter
-        self._parameters = parameters
-        self._monitor = monitor
+        self._seed, self._arena, self._parameters = seed, arena, parameters
+        self._channels, self._monitor = channels, monitor
         self._all_reduce = all_reduce
-        self._wait_log = wait_log
-        self._batch_count = 0
-        self._suspended: dict[_Run, Predicate] = {}
-        self._unrequested_rows: set[int] = set()
-        self._grant_counts = Counter[int]()  # Of the unfinished slots, by micro-batch.
-        self.completed_fraction = 0.0
+        self._checks = checks
+        self._stream, self._run_count = LaunchStream(), 0
+        self._micro_batch_seconds: float | None = None
+        self.completed_fraction = self._increment = 0.0
         self.timings: list[TaskTiming] = []
 
     def run_batch(
-        self, assignment: Assignment, batch: Batch, settings: PassSettings
+        self, program: Program, node_program: NodeProgram, batch: Batch, settings: PassSettings
     ) -> PassResults:
         """Run the node's part of `batch`, and return the results of its passes."""
-        self._open_batch(assignment, batch, settings)
-        results = PassResults()
-        previous = None
-        while run := self._wait_for_run(batch, settings):
-            start = self._read_clocks()
-            is_finished = self._continue_run(run, batch)
-            self._record_timing(run, start, is_finished, is_continued=run is previous)
-            previous = run
-            if is_finished:
-                self._finish_run(run, batch)
-                for binding in run.bindings:
-                    results.add_results(binding.context)
-        self.completed_fraction = 1.0
-        if assignment.training:
-            self._dispatcher.speed.finish_step(_probe_speed)
-        return results
+        training = program.lowering.training
+        bindings, contexts = self._bind_actions(node_program, batch, settings, training)
+        self._begin_batch(program, [binding.action for binding in bindings], 1)
+        for _, run_bindings in itertools.groupby(bindings, lambda binding: binding.run):
+            self._run_schedule(program, list(run_bindings))
+        return _sum_results(contexts)
 
-    def _open_batch(self, assignment: Assignment, batch: Batch, settings: PassSettings) -> None:
-        self._batch_count += 1
-        self._unrequested_rows.clear()
-        self._work_share = assignment.work_share
-        self.completed_fraction = 0.0
-        self.timings = []
-        self._last_timing_indices: dict[tuple[int, Phase], int] = {}
-        if assignment.training:
-            self._dispatcher.speed.start_step(_probe_speed)
-            # An open stage counts as one more micro-batch, whose flushes run when it is closed.
-            flushes = (program.resident_flushes for program in assignment.programs)
-            self._parameters.expect_flushes(sum(flushes, Counter[ParameterUse]()))
-        # An inspector reports the first pass with a non-finite value in any row.
-        allows_slices = assignment.training and not settings.inspector
-        with self._monitor.lock:
-            self._dispatcher.open_batch(assignment, batch.row_counts, allows_slices)
+    def run_claimed(
+        self,
+        program: Program,
+        node_program: NodeProgram,
+        batch: Batch,
+        settings: PassSettings,
+        claims: Claims,
+    ) -> PassResults:
+        """Like `run_batch`, but after its first micro-batch the node runs those that it is given.
 
-    def _wait_for_run(self, batch: Batch, settings: PassSettings) -> _Run | None:
-        """Return the tasks to resume or start, or None at the end of the batch."""
-        dispatcher = self._dispatcher
-        while True:
-            self._apply_decisions(batch)
-            with self._monitor.lock:
-                self._monitor.raise_failure()
-                if dispatcher.decisions:
-                    continue
-                if run := self._find_resumable_run():
-                    del self._suspended[run]
-                    return run
-                if dispatch := dispatcher.start_tasks():
-                    break
-                if dispatcher.is_finished:
-                    return None
-                if not self._parameters.can_pack_weights():
-                    self._wait_for_event()
-                    continue
-            self._parameters.pack_next_weights()
-        workspace_offset = dispatch.group.workspace_offsets[dispatch.workspace]
-        bindings = [self._bind_task(s, workspace_offset, batch, settings) for s in dispatch.slots]
-        return _Run(dispatch, bindings, self._interpreter.run_tasks(bindings))
-
-    def _find_resumable_run(self) -> _Run | None:
-        return next((run for run, can_resume in self._suspended.items() if can_resume()), None)
-
-    def _get_wait_cause(self) -> WaitCause:
-        return WaitCause.PARTNER_RANK if self._suspended else self._dispatcher.get_wait_cause()
-
-    def _wait_for_event(self) -> None:
-        dispatcher = self._dispatcher
-
-        def get_state() -> tuple[int, bool, bool, _Run | None]:
-            is_receiving = dispatcher.transfers.is_receiving
-            can_pack = self._parameters.can_pack_weights()
-            return dispatcher.event_count, is_receiving, can_pack, self._find_resumable_run()
-
-        state = get_state()
-        earlier_seconds = self._monitor.wait_seconds
-        with self._wait_log.record_waits(self._get_wait_cause()):
-            self._monitor.wait_until(lambda: get_state() != state)
-        for run in self._suspended:  # A replica is as slow as its slowest rank.
-            run.seconds += (self._monitor.wait_seconds - earlier_seconds) / len(self._suspended)
-
-    def _apply_decisions(self, batch: Batch) -> None:
-        """Prepare for granted micro-batches, and flush the accumulators that have become final."""
-        parameters = self._parameters
-        while self._dispatcher.decisions:
-            program, micro_batch = self._dispatcher.decisions.popleft()
-            if micro_batch is None:
-                for use in program.resident_flushes.elements():
-                    parameters.flush_accumulator(use)
-            else:
-                parameters.add_flushes(program.resident_flushes)
-                self._grant_counts[micro_batch] += 1
-                self._unrequested_rows.add(micro_batch)
-        for micro_batch in list(self._unrequested_rows):
-            if (future := batch.request_micro_batch(micro_batch)).done():
-                self._unrequested_rows.remove(micro_batch)
-                parameters.request_rows(future.result().tokens)
-
-    def _bind_task(
-        self, slot: Slot, workspace_offset: int, batch: Batch, settings: PassSettings
-    ) -> Binding:
-        if not (future := batch.request_micro_batch(slot.micro_batch)).done():
-            with self._wait_log.record_block(WaitCause.SAMPLES):
-                future.result()
-        micro_batch = future.result()
-        program = slot.tasks[0]
-        tokens = micro_batch.tokens.cut_blocks(program.rows) if program.rows else micro_batch.tokens
-        offsets = slot.offsets | {Pool.SCRATCH: workspace_offset}
-        context = settings.create_context(tokens)
-        return Binding(
-            self._batch_count, slot, program, offsets, micro_batch, context, settings.inspector
-        )
-
-    def _continue_run(self, run: _Run, batch: Batch) -> bool:
-        """Run instructions until `run` is suspended or has finished. Return whether the latter."""
-        for can_resume in run.instructions:
-            self._monitor.progress_count += 1
-            if can_resume:
-                self._suspended[run] = can_resume
-                return False
-            if self._dispatcher.decisions or self._unrequested_rows:
-                self._apply_decisions(batch)
-        return True
-
-    def _finish_run(self, run: _Run, batch: Batch) -> None:
-        for slot in run.dispatch.slots:
-            self._grant_counts[slot.micro_batch] -= len(slot.tasks) == 1
-            if not self._grant_counts[slot.micro_batch]:
-                del self._grant_counts[slot.micro_batch]
-                self._unrequested_rows.discard(slot.micro_batch)
-                batch.release_micro_batch(slot.micro_batch)
-        full_work = sum(binding.program.work for binding in run.bindings)
-        self.completed_fraction += full_work / (self._work_share * len(batch.row_counts))
-        work = sum(binding.program.work * binding.micro_batch.fill for binding in run.bindings)
-        with self._monitor.lock:
+        All of them use the first one's actions and memory. A claim's answer is needed by the first
+        resident flush, which sends the accumulator only in the node's last micro-batch.
+        """
+        (scheduled,), contexts = batch.runs, []
+        number: int | None = min(scheduled)
+        actions = [action for action in node_program.actions if action.task.micro_batch == number]
+        self._begin_batch(program, actions, len(scheduled))
+        flushes = _count_resident_flushes(actions)
+        while number is not None:
+            claims.send_claim(self._micro_batch_seconds)
+            get_next = functools.cache(functools.partial(self._await_claim, claims, flushes))
+            micro_batch = scheduled.get(number) or batch.read_micro_batch(number)
+            bound = self._bind_micro_batch(micro_batch, settings, training=True)
+            contexts.append(bound[0])
+            for action in actions:
+                action = action._replace(task=Task(0, number, action.task.phase))
+                self._run_action(program, _Binding(0, action, *bound), get_next)
             if not self._all_reduce.has_overflow:
-                self._dispatcher.speed.add_task(run.seconds, work)
-            self._dispatcher.finish_tasks(run.dispatch)
+                timings = self.timings[-len(actions) :]
+                self._micro_batch_seconds = sum(timing.busy_seconds for timing in timings)
+            number = get_next()
+        self._run_count += 1
+        return _sum_results(contexts)
 
-    def _read_clocks(self) -> _Clocks:
-        return _Clocks(time.monotonic(), self._monitor.wait_seconds, time.thread_time())
+    def _run_schedule(self, program: Program, bindings: list[_Binding]) -> None:
+        actions = [binding.action for binding in bindings]
+        for index in iterate_actions(actions, lambda index: self._is_blocked(bindings[index])):
+            self._run_action(program, bindings[index])
 
-    def _record_timing(
-        self, run: _Run, start: _Clocks, is_finished: bool, is_continued: bool
+    def _is_blocked(self, binding: _Binding) -> bool:
+        """Return whether the action would wait for a transfer from or to another stage."""
+        kind, task, template, _ = binding.action
+        if kind == ActionKind.OPEN_INBOX:
+            return False
+        is_run = kind == ActionKind.RUN
+        is_pending = self._channels.is_receiving if is_run else self._channels.is_sending
+        transfers = (template.inbox if is_run else template.outbox)[task.phase]
+        return any(is_pending((binding.run, task.micro_batch, t.channel)) for t in transfers)
+
+    def _await_claim(self, claims: Claims, flushes: Counter[ParameterUse]) -> int | None:
+        if (number := claims.wait_for_answer()) is not None:
+            self._parameters.add_flushes(flushes)
+        return number
+
+    def _begin_batch(self, program: Program, actions: list[Action], repeat_count: int) -> None:
+        if program.lowering.training:
+            self._parameters.expect_flushes(_count_resident_flushes(actions))
+        instruction_count = sum(len(action.list_instructions()) for action in actions)
+        self._increment = 1 / max(1, repeat_count * instruction_count)
+        self.completed_fraction, self.timings = 0.0, []
+
+    def _run_action(
+        self, program: Program, binding: _Binding, before_flush: Callable[[], object] | None = None
     ) -> None:
-        stop = self._read_clocks()
-        fill = sum(b.program.phase_fraction * b.micro_batch.fill for b in run.bindings)
-        timing = TaskTiming(
-            run.bindings[0].program.task,
-            start.monotonic_seconds,
-            stop.monotonic_seconds,
-            stop.wait_seconds - start.wait_seconds,
-            fill if is_finished else 0.0,
-            stop.cpu_seconds - start.cpu_seconds,
-            sum(b.program.phase_fraction for b in run.bindings) if is_finished else 0.0,
-        )
-        run.seconds += timing.busy_seconds
-        if not run.bindings[0].slot.program.is_resident:  # Each micro-batch has these waits.
-            run.seconds += timing.wait_seconds
-        key = (timing.task.stage, timing.task.phase)
-        is_full = len(self.timings) >= MAX_TIMING_COUNT
-        if is_continued or (is_full and key in self._last_timing_indices):
-            index = self._last_timing_indices[key]
-            earlier = self.timings[index]
-            pause_seconds = timing.start_time - earlier.stop_time
-            self.timings[index] = timing._replace(
-                start_time=earlier.start_time,
-                wait_seconds=earlier.wait_seconds + pause_seconds + timing.wait_seconds,
-                phase_count=earlier.phase_count + timing.phase_count,
-                fill=earlier.fill + timing.fill,
-                cpu_seconds=earlier.cpu_seconds + timing.cpu_seconds,
+        start_time, earlier_wait_seconds = time.monotonic(), self._monitor.wait_seconds
+        start_cpu_seconds = time.thread_time()
+        instructions = self._record_kernels(binding, binding.action.list_instructions())
+        try:
+            for instruction, launches in instructions:
+                if before_flush and type(instruction) is Flush and not instruction.use.buffer:
+                    before_flush()
+                self._execute(program, binding, instruction, launches)
+                self._monitor.progress_count += 1
+                self.completed_fraction += self._increment
+        finally:
+            binding.context.headroom_mask |= self._stream.pop_result()
+        # An inspector would take the unwritten outputs of skipped kernels for results.
+        if binding.context.overflow and not binding.inspector:
+            self._all_reduce.announce_overflow()
+        if binding.action.kind == ActionKind.RUN:
+            waited = self._monitor.wait_seconds - earlier_wait_seconds
+            task, cpu_seconds = binding.action.task, time.thread_time() - start_cpu_seconds
+            self.timings.append(
+                TaskTiming(task, start_time, time.monotonic(), waited, binding.fill, cpu_seconds)
             )
-        else:
-            self._last_timing_indices[key] = len(self.timings)
-            self.timings.append(timing)
+
+    def _bind_micro_batch(
+        self, micro_batch: FilledBatch, settings: PassSettings, training: bool
+    ) -> tuple[PassContext, BatchCoverage, float, PassInspector | None]:
+        tokens, fill = micro_batch
+        block_limit, gradient_scale, inspector = settings
+        context = PassContext(tokens, self._seed, training, block_limit, gradient_scale)
+        return context, BatchCoverage(tokens), fill, inspector
+
+    def _bind_actions(
+        self, node_program: NodeProgram, batch: Batch, settings: PassSettings, training: bool
+    ) -> tuple[list[_Binding], list[PassContext]]:
+        """Repeat the actions for each run of the schedule, without those of empty micro-batches."""
+        bindings: list[_Binding] = []
+        contexts: list[PassContext] = []
+        for micro_batches in batch.runs:
+            self._run_count += 1
+            bound = {
+                n: self._bind_micro_batch(b, settings, training) for n, b in micro_batches.items()
+            }
+            contexts += [context for context, *_ in bound.values()]
+            bindings += [
+                _Binding(self._run_count, action, *bound[action.task.micro_batch])
+                for action in node_program.actions
+                if action.task.micro_batch in bound
+            ]
+        return bindings, contexts
+
+    def _record_kernels(
+        self, binding: _Binding, instructions: Iterable[Instruction]
+    ) -> Iterator[tuple[Instruction, list[Launch]]]:
+        """Yield each instruction with its kernel launches, which are recorded many at a time.
+
+        Python is several times slower right after a kernel, which has emptied the caches. With
+        several threads it is still better to record each instruction during the previous one.
+        """
+        size = _RECORDED_INSTRUCTIONS if get_thread_count() < _MIN_OVERLAP_THREADS else 1
+        remaining = iter(instructions)
+        while window := list(itertools.islice(remaining, size)):
+            yield from [(item, self._record_launches(binding, item)) for item in window]
+
+    def _record_launches(self, binding: _Binding, instruction: Instruction) -> list[Launch]:
+        if self._all_reduce.has_overflow:
+            return []
+        with record_launches() as launches:
+            if type(instruction) is Compute:
+                self._call_pass(binding, instruction)
+            elif type(instruction) is Combine:
+                output = self._get_matrix(binding, instruction.output)
+                sources = [self._get_matrix(binding, view) for view in instruction.sources]
+                combine_tree(output, sources, instruction.merge_counts, instruction.reduction)
+        return launches
+
+    def _call_pass(self, binding: _Binding, compute: Compute) -> None:
+        rows = binding.context.batch.get_rows(compute.tokens)
+        if rows.start < rows.stop:
+            arrays = self._get_pass_arrays(binding, compute)
+            get_checksum = self._parameters.accumulator_check.get_kernel_checksum
+            checksums = [get_checksum(use.shard.parameter) for use in compute.accumulators]
+            with track_accumulators(list(zip(arrays.accumulators, checksums, strict=True))):
+                compute.work.run(binding.context, *itertools.chain(*arrays))
+
+    def _get_pass_arrays(self, binding: _Binding, compute: Compute) -> PassArrays:
+        return PassArrays(
+            [self._get_matrix(binding, view) for view in compute.reads],
+            list(map(self._parameters.get_weights, compute.weights)),
+            [self._get_matrix(binding, view) for view in compute.writes],
+            list(map(self._parameters.get_accumulator, compute.accumulators)),
+        )
+
+    def _execute(
+        self, program: Program, binding: _Binding, instruction: Instruction, launches: list[Launch]
+    ) -> None:
+        channels, micro_batch = self._channels, binding.action.task.micro_batch
+        if type(instruction) not in (Compute, Combine, Flush):
+            self._stream.finish_launches()
+        match instruction:
+            case Compute():
+                self._compute(binding, instruction, launches)
+            case Combine():
+                self._start_launches(launches)
+            case Send() | Receive():
+                post = channels.post_send if type(instruction) is Send else channels.post_receive
+                key = (binding.run, micro_batch, instruction.channel)
+                peer = program.get_node(instruction.peer, micro_batch)
+                post(key, peer, self._get_matrix(binding, instruction.view))
+            case Wait(transfer):
+                wait = (
+                    channels.wait_for_send if type(transfer) is Send else channels.wait_for_receive
+                )
+                wait((binding.run, micro_batch, transfer.channel))
+            case Gather(use):
+                self._parameters.gather_weights(use)
+            case Clear(use):
+                self._parameters.get_accumulator(use).fill(0)
+            case Flush(use):
+                self._stream.add_callback(
+                    functools.partial(self._parameters.flush_accumulator, use)
+                )
+            case WaitFlush(use):
+                self._parameters.wait_for_flush(use)
+
+    def _compute(self, binding: _Binding, compute: Compute, launches: list[Launch]) -> None:
+        """Start the pass. Before the thread blocks, it runs pending unlocks and flushes."""
+        parameters, stream = self._parameters, self._stream
+        # Gathered weights must arrive before their memory is reused, even if the pass is skipped.
+        for use in compute.weights:
+            if not parameters.has_weights(use):
+                stream.finish_launches()
+            parameters.wait_for_weights(use)
+        get_arrays = functools.partial(self._get_pass_arrays, binding, compute)
+        call = PassCall(compute, binding.context, get_arrays)
+        for check in self._checks:
+            launches = check.extend_launches(call, launches)
+        rows = binding.context.batch.get_rows(compute.tokens)
+        if rows.start == rows.stop:
+            self._start_launches(launches)
+            return
+        locks = []
+        try:
+            for use in compute.accumulators:
+                lock = parameters.locks[use.shard]
+                if not lock.acquire(blocking=False):
+                    stream.finish_launches()
+                    lock.acquire()
+                locks.append(lock)
+                coverage = binding.coverage.get_coverage(compute.tokens)
+                parameters.add_coverage(use, coverage, compute.work.term_count)
+            self._start_launches(launches)
+        finally:
+            for lock in locks:
+                stream.add_callback(lock.release)
+        if binding.inspector:
+            self._inspect_pass(binding.inspector, binding, compute)
+
+    def _inspect_pass(self, inspector: PassInspector, binding: _Binding, compute: Compute) -> None:
+        binding.context.headroom_mask |= self._stream.pop_result()
+        reads, _, writes, _ = self._get_pass_arrays(binding, compute)
+        inspector.check_pass(binding.context, compute.work, compute.tokens, reads, writes)
+
+    def _start_launches(self, launches: list[Launch]) -> None:
+        for launch in launches:
+            self._stream.start_launch(launch)
+
+    def _get_matrix(self, binding: _Binding, view: View) -> Matrix:
+        buffer, (row_start, row_stop, column_start, column_stop) = view
+        get_row, (first_row, _, first_column, last_column) = (
+            binding.context.batch.get_row,
+            buffer.region,
+        )
+        base, origin = binding.action.offsets[buffer.pool] + buffer.offset, get_row(first_row)
+        shape = (get_row(row_stop) - origin, last_column - first_column)
+        columns = slice(column_start - first_column, column_stop - first_column)
+        dtype = np.float32 if buffer.element_bytes == 4 else np.uint16
+        return self._arena.get_array(base, shape, dtype)[get_row(row_start) - origin :, columns]
 
 
-def _probe_speed() -> float:
-    return measure_fma_peak(_PROBE_SECONDS)
+def _count_resident_flushes(actions: list[Action]) -> Counter[ParameterUse]:
+    instructions = (i for action in actions for i in action.list_instructions())
+    return Counter(i.use for i in instructions if type(i) is Flush and not i.use.buffer)
+
+
+def _sum_results(contexts: list[PassContext]) -> PassResults:
+    results = PassResults()
+    for context in contexts:
+        results.add_results(context)
+    return results

@@ -29,7 +29,7 @@ class Payload(NamedTuple):
     def add_to(self, piece: Accumulator) -> None:
         """Add the integers to `piece`, which has the shape that they were sent from."""
         if not self.is_packed:
-            add_integers(piece, self.data.view(piece.dtype).reshape(piece.shape))
+            add_integers(piece, self.data.view(np.int64).reshape(piece.shape))
             return
         try:
             add_packed_integers(piece, self.data)
@@ -80,21 +80,15 @@ class GradientCollector:
         peers.register(GradientOffer, self._handle_offer)
         peers.register(GradientData, self._handle_data, self._get_buffers)
 
-    def is_owned_sum(self, chunk: int, piece: Accumulator) -> bool:
-        """Return whether `piece` is the memory in which this node sums all of `chunk`."""
-        return chunk in self._owned and np.may_share_memory(piece, self._owned[chunk].matrix)
-
-    def count_local_term(self, step: int, chunk: int, coverage: Coverage) -> None:
-        """Record that this node's passes have added `coverage` to the sum of `chunk` itself."""
-        self._record_coverage(step, chunk, coverage, self._owned[chunk].matrix.size)
-
     def add_local_piece(
         self, step: int, chunk: int, shard: ParameterShard, piece: Accumulator, coverage: Coverage
     ) -> None:
         """Move this node's own `piece` of `shard` into the sum of `chunk`, leaving zeros."""
-        with self._owned[chunk].lock:
-            add_integers(self._get_piece(chunk, shard.region), piece)
-        piece.fill(0)
+        owned = self._owned[chunk]
+        if not np.may_share_memory(piece, owned.matrix):
+            with owned.lock:
+                add_integers(self._get_piece(chunk, shard.region), piece)
+            piece.fill(0)
         self._record_coverage(step, chunk, coverage, piece.size)
 
     def wait_for_chunk(self, step: int, chunk: int, step_coverage: Coverage) -> Accumulator:

@@ -67,7 +67,6 @@ class GradientSender:
         self._pieces: dict[int, dict[int, Accumulator]] = {}  # Unsent, by flush and chunk.
         self._targets: dict[tuple[int, Region], int] = {}  # By chunk and resident shard region.
         self._relays: dict[tuple[int, Region], _Relay] = {}
-        self._owned_sums: set[tuple[int, Region]] = set()
         self._packer = BackgroundQueue("gradient-packer", monitor)
         peers.register(GradientCredit, self._handle_credit)
 
@@ -77,8 +76,6 @@ class GradientSender:
             for chunk, _, index in pieces:
                 hop = self._routes.get_gradient_hop(shard, chunk, owner, self._peers.node)
                 self._targets[chunk, shard.region] = hop.target
-                if self._collector.is_owned_sum(chunk, matrix[index]):
-                    self._owned_sums.add((chunk, shard.region))
                 if hop.child_count:
                     self._relays[chunk, shard.region] = _Relay(matrix[index], lock, hop, owner)
                     self._collector.relays[chunk, shard.region] = self._add_relayed_piece
@@ -91,10 +88,6 @@ class GradientSender:
         pieces, relayed, chunks_by_target = {}, [], defaultdict(list)
         for owner, owned_pieces in self._ownership.get_pieces(shard).items():
             for chunk, _, index in owned_pieces:
-                if not use.buffer and (chunk, shard.region) in self._owned_sums:
-                    if coverage.block_count:
-                        self._collector.count_local_term(step, chunk, coverage)
-                    continue
                 target = owner if use.buffer else self._targets[chunk, shard.region]
                 if not use.buffer and (chunk, shard.region) in self._relays:
                     self._relays[chunk, shard.region].flush = flush
@@ -167,24 +160,18 @@ class GradientSender:
 
     def _send_piece(self, peer: int, credit: GradientCredit) -> None:
         piece = self._pieces[credit.offer][credit.chunk]
-        if self._routes.is_packed:
+        message = GradientData(credit.slot, self._routes.is_packed, compute_integer_checksum(piece))
+        self._check.subtract_checksum(self._ownership.get_parameter(credit.chunk), message.checksum)
+        if message.is_packed:
             buffer = self._free_buffers.get()
-            checksum = np.zeros(1, np.int64)
-            packed = buffer[: pack_integers(buffer, piece, checksum)]
-            message = self._build_message(credit, checksum.item())
+            packed = buffer[: pack_integers(buffer, piece)]
             reach_failpoint("gradient.sending", arrays=[packed])
             self._peers.send(peer, message, [packed.data], partial(self._free_buffers.put, buffer))
             self._finish_piece(credit.offer, credit.chunk)
         else:
-            message = self._build_message(credit, compute_integer_checksum(piece))
             reach_failpoint("gradient.sending", arrays=[piece])
             on_sent = partial(self._packer.submit, partial(self._clear_piece, credit))
             self._peers.send(peer, message, get_byte_views(piece), on_sent)
-
-    def _build_message(self, credit: GradientCredit, checksum: int) -> GradientData:
-        """Return the header of a piece, and count its `checksum` as having left this node."""
-        self._check.subtract_checksum(self._ownership.get_parameter(credit.chunk), checksum)
-        return GradientData(credit.slot, self._routes.is_packed, checksum)
 
     def _clear_piece(self, credit: GradientCredit) -> None:
         self._pieces[credit.offer][credit.chunk].fill(0)

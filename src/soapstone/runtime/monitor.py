@@ -10,9 +10,7 @@ class Monitor:
     """Guards the state that the executor shares with the I/O and gradient threads."""
 
     def __init__(self) -> None:
-        mutex = threading.RLock()
-        self.lock = threading.Condition(mutex)
-        self._background = threading.Condition(mutex)
+        self.lock = threading.Condition()
         self.progress_count = 0
         self.wait_seconds = 0.0
         self.is_waiting = False
@@ -28,19 +26,6 @@ class Monitor:
         """Make this and every later wait raise the first `error`."""
         self._error = self._error or error
         self.notify()
-        self.notify_background()
-
-    def notify_background(self) -> None:
-        """Make the threads in `wait_in_background` evaluate their predicates again."""
-        with self._background:
-            self._background.notify_all()
-
-    def wait_in_background(self, predicate: Callable[[], object]) -> None:
-        """Block a thread other than the executor's. Only a false `predicate` raises a failure."""
-        with self._background:
-            while not predicate():
-                self.raise_failure()
-                self._background.wait()
 
     def wait_until(self, predicate: Callable[[], object]) -> None:
         """Block until `predicate` is true."""
@@ -50,12 +35,8 @@ class Monitor:
                 self.lock.wait_for(lambda: self._error or predicate())
                 self.wait_seconds += time.perf_counter() - start_time
                 self.is_waiting = False
-            self.raise_failure()
-
-    def raise_failure(self) -> None:
-        """Raise the first error that was passed to `fail`, if any."""
-        if self._error is not None:
-            raise self._error
+            if self._error is not None:
+                raise self._error
 
 
 class BackgroundQueue:

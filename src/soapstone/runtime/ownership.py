@@ -1,12 +1,8 @@
 """Which nodes own the chunks of a parameter shard."""
 
 from collections import defaultdict
-from collections.abc import Iterator
 from typing import NamedTuple
 
-import numpy as np
-
-from soapstone.graph.batch import Indices
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import ParameterShard
 from soapstone.graph.tensor import Parameter, Region
@@ -24,10 +20,8 @@ class Ownership:
     """Cuts shards into pieces by owner."""
 
     def __init__(self, graph: Graph, owners: list[int]) -> None:
-        self._graph = graph
-        self.owners = owners
+        self._graph, self._owners = graph, owners
         self._pieces: dict[ParameterShard, dict[int, list[Piece]]] = {}
-        self._first_rows: dict[Parameter, Indices] = {}
 
     def get_pieces(self, shard: ParameterShard) -> dict[int, list[Piece]]:
         """Return the pieces of `shard` for each owner, in chunk order."""
@@ -36,23 +30,9 @@ class Ownership:
             for chunk in self._graph.chunks_by_parameter[shard.parameter]:
                 if region := chunk.region.intersect(shard.region):
                     piece = Piece(chunk.number, region, region.get_slices(shard.region))
-                    pieces[self.owners[chunk.number]].append(piece)
+                    pieces[self._owners[chunk.number]].append(piece)
             self._pieces[shard] = dict(pieces)
         return self._pieces[shard]
-
-    def locate_rows(self, shard: ParameterShard, rows: Indices) -> Iterator[tuple[int, int, int]]:
-        """Yield (row, chunk number, row in that chunk) for each of the `rows` of `shard`."""
-        chunks = self._graph.chunks_by_parameter[shard.parameter]
-        if shard.parameter not in self._first_rows:
-            self._first_rows[shard.parameter] = np.array([c.region.row_start for c in chunks])
-        first_rows = self._first_rows[shard.parameter] - shard.region.row_start
-        indices = np.searchsorted(first_rows, rows, side="right") - 1
-        columns = (rows, indices + chunks[0].number, rows - first_rows[indices])
-        return zip(*(column.tolist() for column in columns), strict=True)
-
-    def get_owner(self, chunk: int) -> int:
-        """Return the node that owns chunk number `chunk`."""
-        return self.owners[chunk]
 
     def get_parameter(self, chunk: int) -> Parameter:
         """Return the parameter that chunk number `chunk` is a part of."""

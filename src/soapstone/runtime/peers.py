@@ -1,27 +1,22 @@
 """Typed messages between the workers of one job, dispatched by type."""
 
-import threading
-from collections import Counter
 from collections.abc import Callable, Sequence
 from typing import Any, ClassVar, TypeVar
 
 import msgspec
 from numpy.typing import NDArray
 
-from soapstone.protocol.messages import TrafficKind
 from soapstone.runtime.monitor import Monitor
 from soapstone.spec.errors import CorruptionError
-from soapstone.spec.plan import Phase, Task
-from soapstone.transport.frames import PREFIX_BYTES, ChecksumError
+from soapstone.transport.frames import ChecksumError
 from soapstone.transport.mesh import Mesh, MeshHandler
 
 ChannelKey = tuple[int, int, int]
-"""The batch number, the micro-batch and the channel of a transfer between two ranks."""
+"""The run of the schedule, the micro-batch and the channel of an activation transfer."""
 
 
 class _Message(msgspec.Struct, array_like=True, tag=True, gc=False):
     lane: ClassVar[int] = 0
-    kind: ClassVar[TrafficKind] = "control"
 
 
 class ActivationCredit(_Message):
@@ -33,7 +28,6 @@ class ActivationCredit(_Message):
 class ActivationData(_Message):
     """The payload of `key`."""
 
-    kind = "activations"
     key: ChannelKey
 
 
@@ -51,22 +45,11 @@ class WeightRequest(_Message):
 
 
 class WeightData(_Message):
-    """The payload that `request` asked for, and the owner's checksum of each of its pieces.
-
-    `row_codes` has the codes of all rows of each chunk (`optimizer/grid.py`).
-    """
+    """The payload that `request` asked for, and the owner's checksum of each of its pieces."""
 
     lane = 1
-    kind = "weights"
     request: int
     checksums: list[int]
-    row_codes: dict[int, bytes]
-
-
-class WeightRedirect(_Message):
-    """The relay has packed the chunk that `request` asks for. Its owner still has it."""
-
-    request: WeightRequest
 
 
 class WeightAck(_Message):
@@ -75,30 +58,10 @@ class WeightAck(_Message):
     request: int
 
 
-class RowRequest(_Message):
-    """Asks for `columns` of row `rows[i]` of chunk `chunks[i]`, as of the update of `step`."""
-
-    request: int
-    step: int
-    chunks: list[int]
-    rows: list[int]
-    columns: tuple[int, int]
-
-
-class RowData(_Message):
-    """The rows that `request` asked for, and the hash of each in the owner's memory."""
-
-    kind = "embedding_rows"
-    request: int
-    checksums: list[int]
-    row_codes: bytes
-
-
 class ImportedPiece(_Message):
     """The initial values of `region` of a parameter, for `field` of the state of `chunk`."""
 
     lane = 1
-    kind = "weights"
     field: str
     chunk: int
     region: tuple[int, int, int, int]
@@ -124,97 +87,25 @@ class GradientCredit(_Message):
 
 
 class GradientData(_Message):
-    """The integers for `slot`, whose sum is `checksum`: packed, or as they are, row by row."""
+    """The integers for `slot`, whose sum is `checksum`: packed, or 8 bytes each, row by row."""
 
     lane = 1
-    kind = "gradients"
     slot: int
     is_packed: bool
     checksum: int
 
 
-class InboxCredit(_Message):
-    """The sender is `rank` of `stage` for `micro_batch`, and has a slot for it."""
+class Claim(_Message):
+    """Asks for another micro-batch of step number `sequence`. The sender's last took `seconds`."""
 
-    source_stage: int
-    micro_batch: int
-    stage: int
-    rank: int
+    sequence: int
+    seconds: float | None
 
 
-class InboxData(_Message):
-    """The bytes from `offset` on of a transfer to `stage`. It is complete below row `row_stop`."""
+class ClaimAnswer(_Message):
+    """The micro-batch that a `Claim` was given, if any."""
 
-    kind = "activations"
-    stage: int
-    micro_batch: int
-    channel: int
-    offset: int
-    row_stop: int
-
-
-class SlotRequest(_Message):
-    """Asks the router of `stage` for a slot. `route` has the replica in each earlier stage."""
-
-    batch: int
-    stage: int
-    micro_batch: int
-    route: list[int]
-
-
-class LoadReport(_Message):
-    """The fields of a `ReplicaLoad`, for the router of `stage`."""
-
-    batch: int
-    stage: int
-    replica: int
-    load: tuple[int, int, float, float | None]
-
-
-class SlotGrant(_Message):
-    """The receiver's replica of `stage`, which is the last of `route`, takes `micro_batch`."""
-
-    batch: int
-    stage: int
-    micro_batch: int
-    route: list[int]
-
-
-class StageClosed(_Message):
-    """The receiver's replica of `stage` gets no further grant."""
-
-    batch: int
-    stage: int
-
-
-class InputsArrived(_Message):
-    """Tells a replica's leader that the sender has a slot, and the inputs of `phase` in it."""
-
-    batch: int
-    stage: int
-    micro_batch: int
-    phase: Phase
-
-
-class StartTasks(_Message):
-    """The replica's leader has started `tasks` in the workspace with index `workspace`."""
-
-    batch: int
-    tasks: list[Task]
-    workspace: int
-
-
-class MeanGradientCredit(_Message):
-    """The twin is ready for the mean gradients of all of the owner's chunks."""
-
-
-class MeanGradient(_Message):
-    """The mean gradient of `chunk`, whose checksum is `checksum`."""
-
-    lane = 1
-    kind = "mean_gradients"
-    chunk: int
-    checksum: int
+    micro_batch: int | None
 
 
 class PartialSums(_Message):
@@ -237,37 +128,21 @@ class OverflowNotice(_Message):
     sequence: int
 
 
-class SampleSpans(_Message):
-    """The position in its batch and the span of each sample of a subtree of nodes, or of all."""
-
-    training: bool
-    sequence: int
-    rows: list[tuple[int, int, int, int]]
-
-
-BatchMessage = SlotRequest | LoadReport | SlotGrant | StageClosed | InputsArrived | StartTasks
 Message = (
     ActivationCredit
     | ActivationData
     | WeightRequest
     | WeightData
-    | WeightRedirect
     | WeightAck
-    | RowRequest
-    | RowData
     | ImportedPiece
     | GradientOffer
     | GradientCredit
     | GradientData
-    | InboxCredit
-    | InboxData
-    | BatchMessage
-    | MeanGradientCredit
-    | MeanGradient
+    | Claim
+    | ClaimAnswer
     | PartialSums
     | TotalSums
     | OverflowNotice
-    | SampleSpans
 )
 _M = TypeVar("_M", bound=Message)
 _DECODER = msgspec.msgpack.Decoder(Message)
@@ -285,8 +160,6 @@ class Peers:
     def __init__(self, node: int, monitor: Monitor) -> None:
         self.node = node
         self._monitor = monitor
-        self._sent_bytes: Counter[TrafficKind] = Counter()
-        self._counter_lock = threading.Lock()
         self._handlers: dict[type, Callable[[int, Any], None]] = {}
         self._buffer_getters: dict[type, Callable[[Any, int], Sequence[memoryview]]] = {}
 
@@ -317,18 +190,7 @@ class Peers:
         on_sent: Callable[[], None] | None = None,
     ) -> None:
         """Queue `message` for another node. `payload` must not change until `on_sent`."""
-        header = msgspec.msgpack.encode(message)
-        byte_count = PREFIX_BYTES + len(header) + sum([view.nbytes for view in payload])
-        with self._counter_lock:
-            self._sent_bytes[message.kind] += byte_count
-        self._mesh.send(peer, message.lane, header, payload, on_sent)
-
-    def pop_sent_bytes(self) -> dict[TrafficKind, int]:
-        """Return the bytes of the frames that were queued since the last call."""
-        with self._counter_lock:
-            sent_bytes = dict(self._sent_bytes)
-            self._sent_bytes.clear()
-        return sent_bytes
+        self._mesh.send(peer, message.lane, msgspec.msgpack.encode(message), payload, on_sent)
 
     def close(self) -> None:
         """Close all connections."""

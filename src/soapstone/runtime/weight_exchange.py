@@ -2,10 +2,9 @@
 
 import heapq
 from collections import defaultdict
-from collections.abc import Mapping
 from dataclasses import dataclass, field
 from functools import partial
-from itertools import chain, count
+from itertools import count
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -16,17 +15,9 @@ from soapstone.graph.operator import Matrix, ParameterShard
 from soapstone.kernels.checksums import compute_checksum
 from soapstone.kernels.rowwise.narrowing import convert_matrix, get_upper_half
 from soapstone.program.exchange_routes import ExchangeRoutes
-from soapstone.runtime.integrity.row_codes import RowCodeTable
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.ownership import Ownership, Piece
-from soapstone.runtime.peers import (
-    Peers,
-    WeightAck,
-    WeightData,
-    WeightRedirect,
-    WeightRequest,
-    get_byte_views,
-)
+from soapstone.runtime.peers import Peers, WeightAck, WeightData, WeightRequest, get_byte_views
 
 
 class Window(NamedTuple):
@@ -61,16 +52,9 @@ class Fetch:
     shard: ParameterShard
     matrix: Matrix
     is_resident: bool
-    mirrored_chunks: list[int]
     requests: list[int] = field(default_factory=list)
     copies: list[WeightCopy] = field(default_factory=list)
     is_complete: bool = False
-    queued_relay_count: int = 0
-
-    @property
-    def is_transient(self) -> bool:
-        """Whether `matrix` is overwritten as soon as the fetch is complete."""
-        return self.matrix.dtype == np.uint16
 
 
 class _Pending(NamedTuple):
@@ -104,10 +88,7 @@ class WeightExchange:
     send to different nodes at a time.
 
     Weights that are only used as bfloat16 are rounded into a `staging` buffer for each message,
-    and widened in their destination, unless that is bfloat16. Such a destination is about to be
-    packed in place. So it gets no local pieces, and a relay redirects the requests that come later.
-
-    The `mirrored` chunks are never requested: this node computes their updates too.
+    and widened in their destination.
 
     Relays pass the owner's checksums on. The owner's memory is verified after all its readers.
     """
@@ -121,42 +102,28 @@ class WeightExchange:
         owned: dict[int, Matrix],
         staging: list[NDArray[np.uint16]],
         window: Window,
-        row_codes: RowCodeTable,
-        mirrored: Mapping[int, Matrix] = {},
     ) -> None:
         self._peers, self._monitor, self._ownership, self._owned = peers, monitor, ownership, owned
         self._routes, self._free_staging, self._request_ids = routes, staging, count()
         self._sources: dict[tuple[ParameterShard, bool], list[tuple[int, list[Piece]]]] = {}
-        self._row_codes = row_codes
-        self._local = {**owned, **mirrored}
-        self._local_pieces: dict[ParameterShard, list[Piece]] = {}
-        self._mirrored_steps: dict[int, int | None] = dict.fromkeys(mirrored)
-        self._in_place_keys: set[_PieceKey] = set()
         self._targets: dict[int, _Target] = {}
         self._published: tuple[int, int] | None = None  # The last (step, chunk) that is ready.
-        self._arrived: dict[_PieceKey, tuple[Fetch, WeightCopy]] = {}
+        self._arrived: dict[_PieceKey, tuple[int, WeightCopy]] = {}  # With the values' step.
         self._checksums: dict[tuple[_PieceKey, bool], tuple[int, int]] = {}
         self._unpublished: list[_Pending] = []
-        self._unarrived: dict[int, list[_Pending]] = defaultdict(list)  # By chunk.
+        self._unarrived: dict[_PieceKey, list[_Pending]] = defaultdict(list)
         self._ready: list[_Pending] = []
         self._unacknowledged_bytes: dict[tuple[int, int], int] = {}  # By peer and request.
         self._window, self._window_bytes = window, 0
-        peers.register(WeightRedirect, self._handle_redirect)
         peers.register(WeightAck, self._handle_ack)
         peers.register(WeightRequest, self._handle_request)
         peers.register(WeightData, self._handle_data, self._get_buffers)
-
-    @property
-    def has_transfers(self) -> bool:
-        """Whether weights are on their way to or from this node."""
-        return bool(self._targets or self._unacknowledged_bytes)
 
     def start_fetch(
         self, step: int, shard: ParameterShard, matrix: Matrix, is_resident: bool
     ) -> Fetch:
         """Ask other nodes for the weights of `shard` as of the update of `step`."""
-        mirrored = [p.chunk for p in self._list_local_pieces(shard) if p.chunk not in self._owned]
-        fetch = Fetch(step, shard, matrix, is_resident, mirrored)
+        fetch = Fetch(step, shard, matrix, is_resident)
         is_rounded = self._ownership.is_rounded(shard)
         for source, pieces in self._list_sources(shard, is_resident):
             request, chunks = next(self._request_ids), [piece.chunk for piece in pieces]
@@ -171,61 +138,32 @@ class WeightExchange:
         return fetch
 
     def has_arrived(self, fetch: Fetch) -> bool:
-        """Return whether other nodes have sent all that `fetch` needs."""
-        return fetch.is_complete or (
-            self._targets.keys().isdisjoint(fetch.requests)
-            and all(self._mirrored_steps[chunk] == fetch.step for chunk in fetch.mirrored_chunks)
-            and not (fetch.is_transient and fetch.queued_relay_count)
-        )
+        """Return whether other nodes have answered every request of `fetch`."""
+        return fetch.is_complete or self._targets.keys().isdisjoint(fetch.requests)
 
     def finish_fetch(self, fetch: Fetch) -> Matrix:
-        """Wait for other nodes' pieces, copy this node's own and return the weights."""
+        """Copy this node's own pieces, wait for the others' and return the weights."""
         if not fetch.is_complete:
-            with self._monitor.lock:
-                self._monitor.wait_until(lambda: self.has_arrived(fetch))
-                fetch.is_complete = True
-            for piece in () if fetch.is_transient else self._list_local_pieces(fetch.shard):
+            for piece in self._ownership.get_pieces(fetch.shard).get(self._peers.node, ()):
                 key = (piece.chunk, fetch.shard.region)
-                if fetch.is_resident and key in self._in_place_keys:
-                    continue
                 source = self._get_piece(*key)
                 target = fetch.matrix[piece.shard_index]
-                if np.may_share_memory(source, target):
-                    self._in_place_keys.add(key)
-                else:
+                if not np.may_share_memory(source, target):
                     checksum = self._get_checksum(fetch.step, key, is_rounded=False)
                     fetch.copies.append(WeightCopy(target, checksum))
                     target[:] = source
+            self._monitor.wait_until(lambda: self.has_arrived(fetch))
+            fetch.is_complete = True
             if fetch.copies:
                 name = "weights.resident" if fetch.is_resident else "weights.gathered"
                 reach_failpoint(name, arrays=[c.matrix for c in fetch.copies], step=fetch.step)
         return fetch.matrix
-
-    def list_local_bands(self, fetch: Fetch) -> list[tuple[int, Matrix]]:
-        """Return the pieces that `finish_fetch` has not copied, with their first rows."""
-        return [
-            (piece.shard_index[0].start, self._get_piece(piece.chunk, fetch.shard.region))
-            for piece in self._list_local_pieces(fetch.shard)
-            if fetch.is_transient
-        ]
 
     def publish_chunks(self, step: int, last_chunk: int) -> None:
         """Declare that the owned chunks up to number `last_chunk` hold the update of `step`."""
         with self._monitor.lock:
             self._published = (step, last_chunk)
             self._serve_requests()
-
-    def publish_mirrored_chunk(self, step: int, chunk: int) -> None:
-        """Declare that the mirrored `chunk` holds the update of `step`."""
-        with self._monitor.lock:
-            self._mirrored_steps[chunk] = step
-            self._requeue_relayed([chunk])
-
-    def _list_local_pieces(self, shard: ParameterShard) -> list[Piece]:
-        if shard not in self._local_pieces:
-            pieces = chain(*self._ownership.get_pieces(shard).values())
-            self._local_pieces[shard] = [piece for piece in pieces if piece.chunk in self._local]
-        return self._local_pieces[shard]
 
     def _list_sources(
         self, shard: ParameterShard, is_resident: bool
@@ -238,7 +176,7 @@ class WeightExchange:
             node, groups = self._peers.node, defaultdict(list)
             is_rounded = self._ownership.is_rounded(shard)
             for owner, pieces in self._ownership.get_pieces(shard).items():
-                for piece in () if pieces[0].chunk in self._local else pieces:
+                for piece in pieces if owner != node else ():
                     source = owner
                     if is_resident:
                         source = self._routes.get_weight_source(shard, piece.chunk, owner, node)
@@ -260,28 +198,11 @@ class WeightExchange:
     def _queue_relayed(self, pending: _Pending) -> None:
         """Make `pending` ready, or make it wait for the last of its pieces that is missing."""
         request = pending.request
-        for chunk in reversed(request.chunks):
-            fetch, _ = self._arrived.get((chunk, request.region), (None, None))
-            if self._mirrored_steps.get(chunk, fetch and fetch.step) != request.step:
-                self._unarrived[chunk].append(pending)
+        for key in ((chunk, request.region) for chunk in reversed(request.chunks)):
+            if key not in self._arrived or self._arrived[key][0] != request.step:
+                self._unarrived[key].append(pending)
                 return
-        if fetch and fetch.is_transient:
-            if fetch.is_complete:
-                self._peers.send(pending.peer, WeightRedirect(request))
-                return
-            fetch.queued_relay_count += 1
         heapq.heappush(self._ready, pending)
-
-    def _handle_redirect(self, _: int, redirect: WeightRedirect) -> None:
-        self._peers.send(self._ownership.owners[redirect.request.chunks[0]], redirect.request)
-
-    def _requeue_relayed(self, chunks: list[int]) -> None:
-        """Wake the requests and the executor that wait for new pieces of `chunks`."""
-        for chunk in chunks:
-            for pending in self._unarrived.pop(chunk, ()):
-                self._queue_relayed(pending)
-        self._serve_requests()
-        self._monitor.notify()
 
     def _handle_ack(self, peer: int, ack: WeightAck) -> None:
         self._window_bytes -= self._unacknowledged_bytes.pop((peer, ack.request))
@@ -317,20 +238,15 @@ class WeightExchange:
             convert_matrix(pieces[0], piece, is_serial=True)
             reach_failpoint("weights.rounded", arrays=pieces, step=request.step)
             on_sent = partial(self._release_staging, buffer)
-            fetch, _ = self._arrived.get((request.chunks[0], request.region), (None, None))
-            if fetch and fetch.is_transient:
-                fetch.queued_relay_count -= 1
-                self._monitor.notify()
         byte_count = sum(piece.nbytes for piece in pieces)
         self._unacknowledged_bytes[peer, request.request] = byte_count
         self._window_bytes += byte_count
         payload = [view for piece in pieces for view in get_byte_views(piece)]
-        codes = {chunk: bytes(self._row_codes.get_chunk_codes(chunk)) for chunk in request.chunks}
-        self._peers.send(peer, WeightData(request.request, checksums, codes), payload, on_sent)
+        self._peers.send(peer, WeightData(request.request, checksums), payload, on_sent)
 
     def _get_checksum(self, step: int, key: _PieceKey, is_rounded: bool) -> int:
         """Return the checksum that a copy of the piece `key` must have for `step`."""
-        if key[0] not in self._local:
+        if key[0] not in self._owned:
             return self._arrived[key][1].checksum
         cached_step, checksum = self._checksums.get((key, is_rounded), (None, 0))
         if cached_step != step:
@@ -344,25 +260,27 @@ class WeightExchange:
             self._serve_requests()
 
     def _get_piece(self, chunk: int, shard_region: tuple[int, ...]) -> Matrix:
-        if chunk not in self._local:
+        if chunk not in self._owned:
             return self._arrived[chunk, shard_region][1].matrix
-        return self._local[chunk][self._ownership.get_chunk_index(chunk, shard_region)]
+        return self._owned[chunk][self._ownership.get_chunk_index(chunk, shard_region)]
 
     def _get_buffers(self, message: WeightData, _: int) -> list[memoryview]:
         target = self._targets[message.request]
-        if target.is_rounded and not target.fetch.is_transient:
+        if target.is_rounded:
             return get_byte_views(get_upper_half(target.pieces[0]))
         return [view for piece in target.pieces for view in get_byte_views(piece)]
 
     def _handle_data(self, peer: int, message: WeightData) -> None:
         self._peers.send(peer, WeightAck(message.request))
         fetch, pieces, keys, is_rounded = self._targets.pop(message.request)
-        if is_rounded and not fetch.is_transient:
+        if is_rounded:
             convert_matrix(pieces[0], get_upper_half(pieces[0]), is_serial=True)
-        for chunk, codes in message.row_codes.items():
-            self._row_codes.store_chunk_codes(chunk, codes)
         copies = list(map(WeightCopy, pieces, message.checksums))
         fetch.copies.extend(copies)
         for key, copy in zip(keys, copies, strict=False):
-            self._arrived[key] = (fetch, copy)
-        self._requeue_relayed([chunk for chunk, _ in keys])
+            self._arrived[key] = (fetch.step, copy)
+        for key in keys:
+            for pending in self._unarrived.pop(key, ()):
+                self._queue_relayed(pending)
+        self._serve_requests()
+        self._monitor.notify()

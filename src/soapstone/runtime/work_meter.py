@@ -1,23 +1,23 @@
 """Describes a step's tasks for the controller: their expected work, and when they ran."""
 
-import heapq
 import os
 import threading
 import time
 from collections import Counter
 from collections.abc import Mapping, Sequence
-from math import ceil
+from math import ceil, inf
 from typing import NamedTuple
 
 import psutil
 from msgspec.structs import replace
 
+from soapstone.kernels import peak
 from soapstone.kernels.threadpool import pool
-from soapstone.planner.cost.rates import Work, sum_instruction_work
+from soapstone.planner.cost.rates import Work
+from soapstone.planner.cost.stage_profile import PhaseProfile
 from soapstone.program.instructions import Template
 from soapstone.protocol.messages import Span, StepWork
 from soapstone.runtime.executor import TaskTiming
-from soapstone.runtime.wait_log import Waits
 from soapstone.spec.job import Job
 from soapstone.spec.plan import Phase
 
@@ -26,6 +26,8 @@ MAX_SPAN_COUNT = 20_000
 
 TRACE_INTERVAL_STEPS = 64
 MIN_PARTIAL_SECONDS = 1.0
+IDLE_PROBE_FRACTION, MAX_IDLE_PROBE_SECONDS = 0.2, 1.0
+"""A worker without tasks probes its CPU for this part of its shortest step."""
 
 _HOST_CPU_COUNT = os.cpu_count() or 1
 
@@ -37,17 +39,22 @@ class WorkMeter:
         self._last_step, self._step_count = job.last_step, 0
         self._max_span_count = max(1, MAX_SPAN_COUNT // node_count)
         self._totals = _read_totals(threading.get_native_id())
-        self._precision = job.precision
+        self._is_bfloat16, self._min_step_seconds = job.precision == "bf16", inf
         self._running: _RunningStep | None = None
+        self._idle_cpu_share: float | None = None
         self._full_work = {
-            (stage, phase): sum_instruction_work(template.phases[phase], job)
+            (stage, phase): PhaseProfile([template], stage, phase, 1.0).work[0]
             for stage, template in templates.items()
             for phase in Phase
         }
 
-    def start_step(self, start_time: float) -> None:
+    def start_step(self, start_time: float, is_idle: bool) -> None:
         """Begin a step on the executor's thread. The previous step ended at `start_time`."""
         self._running = _RunningStep(start_time, time.monotonic(), threading.get_native_id())
+        self._idle_cpu_share = None
+        if is_idle and self._step_count:
+            seconds = min(MAX_IDLE_PROBE_SECONDS, IDLE_PROBE_FRACTION * self._min_step_seconds)
+            self._idle_cpu_share = _measure_cpu_share(seconds)
 
     def measure_partial_step(self, timings: Sequence[TaskTiming]) -> tuple[StepWork | None, float]:
         """Return the work of the running step's finished `timings`, and its seconds so far."""
@@ -61,27 +68,21 @@ class WorkMeter:
         return self._measure_work(timings, previous, _read_totals(running.thread_id)), seconds
 
     def measure_step(
-        self,
-        step: int,
-        timings: Sequence[TaskTiming],
-        waits: Waits,
-        start_time: float,
-        stop_time: float,
+        self, step: int, timings: Sequence[TaskTiming], start_time: float, stop_time: float
     ) -> StepWork:
         """Return the work of `timings`, in a step that ends on all nodes at `stop_time`.
 
         Spans are included in the first steps of a worker, and then at rising intervals.
         """
         self._running, self._step_count = None, self._step_count + 1
+        self._min_step_seconds = min(self._min_step_seconds, stop_time - start_time)
         is_due = self._step_count.bit_count() == 1 or step % TRACE_INTERVAL_STEPS == 0
         is_traced = is_due or step == self._last_step
         previous, self._totals = self._totals, _read_totals(threading.get_native_id())
         return replace(
             self._measure_work(timings, previous, self._totals),
-            spans=self._build_spans(timings, waits, start_time, stop_time) if is_traced else (),
-            wait_seconds=waits.seconds,
-            step_seconds=stop_time - start_time,
-            tail_seconds=stop_time - max((t.stop_time for t in timings), default=start_time),
+            spans=self._build_spans(timings, start_time, stop_time) if is_traced else (),
+            idle_cpu_share=self._idle_cpu_share,
         )
 
     def _measure_work(
@@ -90,15 +91,11 @@ class WorkMeter:
         work = Work()
         for timing in timings:
             full = self._full_work[timing.task.stage, timing.task.phase]
-            completed = full.scale_rows(timing.fill)._replace(
-                serial_seconds=timing.phase_count * full.serial_seconds,
-                kernel_count=timing.phase_count * full.kernel_count,
-            )
-            work = work.add(completed)
+            work = work.add(full.scale_rows(timing.fill))
         # A tunnel's bytes appear on two interfaces, so the busiest one counts.
         byte_count = max((totals.interface_bytes - previous.interface_bytes).values(), default=0)
         busy_seconds = sum(timing.busy_seconds for timing in timings)
-        products = Work(work.product_seconds)
+        products = Work(work.product_seconds * self._is_bfloat16)
         return StepWork(
             busy_seconds=busy_seconds,
             preempted_seconds=max(0.0, busy_seconds - sum(t.cpu_seconds for t in timings)),
@@ -106,36 +103,20 @@ class WorkMeter:
             network_gb=byte_count / 1e9 / _HOST_CPU_COUNT,
             host_seconds=totals.host_seconds - previous.host_seconds,
             gflop_per_core=work.get_seconds(pool.get_thread_count(), 1.0),
-            precision=self._precision,
-            product_gflop_per_core=products.get_seconds(pool.get_thread_count(), 1.0),
+            bfloat16_gflop_per_core=products.get_seconds(pool.get_thread_count(), 1.0),
         )
 
     def _build_spans(
-        self,
-        timings: Sequence[TaskTiming],
-        waits: Waits,
-        start_time: float,
-        stop_time: float,
+        self, timings: Sequence[TaskTiming], start_time: float, stop_time: float
     ) -> tuple[Span, ...]:
-        """Return a span for the step, its tasks, merged if there are too many, and long waits."""
+        """Return a span for the step, then its tasks, merged if there are too many."""
         spans = [Span(start_time - stop_time, 0.0)]
         size = max(1, ceil(len(timings) / self._max_span_count))
         for group in (timings[index : index + size] for index in range(0, len(timings), size)):
             start, stop = group[0].start_time - stop_time, group[-1].stop_time - stop_time
             wait_seconds = sum(timing.wait_seconds for timing in group)
             spans.append(Span(start, stop, wait_seconds, group[0].task, len(group)))
-        wait_spans = [
-            Span(
-                wait.start_time - stop_time,
-                wait.stop_time - stop_time,
-                wait.seconds,
-                cause=wait.cause,
-            )
-            for wait in heapq.nlargest(
-                self._max_span_count, waits.timings, key=lambda wait: wait.seconds
-            )
-        ]
-        return (*spans, *sorted(wait_spans, key=lambda span: span.start_seconds))
+        return tuple(spans)
 
 
 class _RunningStep(NamedTuple):
@@ -152,6 +133,13 @@ class _Totals(NamedTuple):
     background_seconds: float
     host_seconds: float
     interface_bytes: Counter[str]
+
+
+def _measure_cpu_share(seconds: float) -> float:
+    start_time, start_cpu_seconds = time.perf_counter(), time.process_time()
+    peak.measure_fma_peak(seconds)
+    cpu_seconds = (time.process_time() - start_cpu_seconds) / pool.get_thread_count()
+    return cpu_seconds / (time.perf_counter() - start_time)
 
 
 def _read_totals(executor_id: int) -> _Totals:

@@ -6,23 +6,28 @@ import os
 import socket
 import threading
 import time
+from collections.abc import Callable, Mapping
 from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 
 from soapstone.data.files import get_read_count
 from soapstone.data.roots import restrict_process
 from soapstone.kernels.threadpool import pool
+from soapstone.models.weights import load_initial_state
+from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.protocol import messages
+from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import decompress_broadcast, decompress_value
 from soapstone.protocol.worker_messages import ProgressReport, WorkerSettings
-from soapstone.runtime.commit_pacer import CommitPacer
 from soapstone.runtime.engine import Engine, StepHooks
-from soapstone.runtime.mirror import Twins
 from soapstone.runtime.reservation import Reservation
-from soapstone.runtime.stored_share import StoredShare, Write
 from soapstone.runtime.worker_link import AgentLink, exit_on_disconnection
+from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
-from soapstone.spec.plan import Plan
+from soapstone.spec.plan import Plan, Schedule
+from soapstone.storage.client import StateReader
+from soapstone.storage.snapshots import SnapshotSchedule, select_extensible_chains
+from soapstone.storage.writer import AppliedGradient, StateWriter
 from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.connection import Connection
 from soapstone.transport.mesh import Mesh, MeshHandler
@@ -50,6 +55,11 @@ def run_worker(agent_socket: socket.socket) -> None:
     link.wait_until_killed()
 
 
+def _compute_digest(step: int, states: Mapping[int, ChunkState]) -> str:
+    with ThreadPoolExecutor(pool.get_thread_count(), "digest") as threads:
+        return format_digest(sum(threads.map(lambda n: hash_chunk(n, step, states[n]), states)))
+
+
 class _PeerRecorder:
     """Passes events on to the engine's `handler`, and remembers the first peer that failed."""
 
@@ -71,11 +81,10 @@ class _Worker:
         self._link, self._start, self._settings = link, link.start, link.settings
         self._step, self._reservation = self._start.step, reservation
         self._engine: Engine | None = None
-        self._shares: list[StoredShare] = []
-        self._is_loaded = False
+        self._reader: StateReader | None = None
+        self._writer: StateWriter | None = None
         self._recorder: _PeerRecorder | None = None
         self._storer = ThreadPoolExecutor(1, "state-writer")
-        self._pacer = CommitPacer(self._is_busy, self._settings.peer_timeout_seconds / 4)
         self._set_up_clock = time.pthread_getcpuclockid(threading.get_ident())
         self._set_up_seconds = 0
 
@@ -84,41 +93,54 @@ class _Worker:
         self._listener = open_listener(settings.bind_host)
         address = settings.advertise_host, get_listener_address(self._listener)[1]
         self._link.send_report(messages.WorkerListening, address=address)
-        assert start.job is not None
         job = decompress_value(start.job, Job)
         self._plan = decompress_broadcast(start.plan, Plan)
         pool.start_threads(settings.thread_count, settings.cpu_ids)
-        twins = Twins(start.twin_index, start.mirrored_index)
         engine = self._engine = Engine(
-            job, self._plan, start.node_index, self._create_mesh, self._reservation, twins
+            job, self._plan, start.node_index, self._create_mesh, self._reservation
         )
-        self._shares = [
-            StoredShare(self._link, job, self._plan, engine, is_mirror=is_mirror)
-            for is_mirror in ([False] if twins.mirrored is None else [False, True])
-        ]
-        partial_digest, *mirrored_digests = [share.load_state() for share in self._shares]
+        partial_digest = self._load_state(job, engine)
+        writer = self._writer = StateWriter(
+            start.job_id,
+            engine.states,
+            start.holders,
+            settings.secret,
+            settings.peer_timeout_seconds,
+            start.source.key if start.source else None,
+            functools.partial(
+                engine.chunk_check.verify_chunks,
+                includes_gradients=self._plan.snapshot_interval > 1,
+            ),
+        )
+        chains = select_extensible_chains(start, self._reader.link_counts if self._reader else {})
+        sizes = {number: len(state.weights) for number, state in engine.states.items()}
+        self._snapshots = SnapshotSchedule(
+            job, start.step + 1, self._plan.snapshot_interval, sizes, chains
+        )
         engine.start(start.step, start.gradient_exponent)
-        for share in self._shares:
-            share.verify_loaded_state()
-            if len(self._plan.strategy.stages) > 1:
-                share.writer.wait_for_turn = self._pacer.wait_for_turn
-        self._is_loaded = True
+        # The engine's checksums are those of the loaded state only if that is unchanged after them.
+        if _compute_digest(start.step, engine.states) != partial_digest:
+            raise CorruptionError(f"the state of step {start.step} changed while it was loaded")
+        self._link.handle_reschedule = lambda message: engine.offer_schedule(
+            message.number, decompress_broadcast(message.schedule, Schedule)
+        )
         self._link.send_report(
             messages.WorkerLoaded,
             partial_digest=partial_digest,
-            moved_bytes=sum(share.count_moved_bytes() for share in self._shares),
-            mirrored_digest=next(iter(mirrored_digests), None),
+            moved_bytes=self._count_moved_bytes(),
         )
         gc.freeze()
         self._link.wait_for_run()
         for self._step in range(start.step + 1, job.last_step + 1):
-            self._run_step(engine)
+            self._run_step(job, engine, writer)
 
     def report_failure(self, error: Exception) -> None:
         """Report `error` after the step that is being stored, which can then still commit."""
+        peer = self._recorder.failed_peer if self._recorder else None
+        peer_name = None if peer is None else self._plan.nodes[peer]
         if not isinstance(error, ConnectionError):
             self._storer.shutdown()
-        self._send_failure(error)
+        self._link.report_failure(error, peer_name)
 
     def report_progress(self) -> None:
         while True:
@@ -144,13 +166,14 @@ class _Worker:
 
         Only whole seconds count, so a thread that merely polls makes no progress.
         """
-        if not self._is_loaded:
+        if self._writer is None:
             self._set_up_seconds = int(time.clock_gettime(self._set_up_clock))
         return (
             self._set_up_seconds
             + get_read_count()
             + (self._engine.progress_count if self._engine else 0)
-            + sum(share.progress_count for share in self._shares)
+            + (len(self._reader.digests) if self._reader else 0)
+            + (self._writer.progress_count if self._writer else 0)
         )
 
     def _create_mesh(self, handler: MeshHandler) -> Mesh:
@@ -167,20 +190,39 @@ class _Worker:
             settings.peer_timeout_seconds,
         )
 
-    def _is_busy(self) -> bool:
-        return bool(self._engine and self._engine.is_busy) and not self._link.is_waiting
+    def _load_state(self, job: Job, engine: Engine) -> str:
+        """Fill the owned chunks, and return their partial digest."""
+        start, settings = self._start, self._settings
+        if start.source is None:
+            load_initial_state(job, engine.graph, engine.states, engine.import_exchange)
+            digest = _compute_digest(start.step, engine.states)
+            if job.initial_state is None and not job.model.weights:
+                # Drawn weights have no known digest, so a second draw must reproduce this one.
+                load_initial_state(job, engine.graph, engine.states)
+            return digest
+        self._reader = StateReader(start.source, settings.secret, settings.peer_timeout_seconds)
+        with self._reader as reader:
+            reader.read_states(engine.states)
+            return reader.compute_digest()
 
-    def _send_failure(self, error: Exception) -> None:
-        peer = self._recorder.failed_peer if self._recorder else None
-        self._link.report_failure(error, None if peer is None else self._plan.nodes[peer])
+    def _count_moved_bytes(self) -> int:
+        if self._reader is None:
+            return 0
+        received_bytes = self._reader.received_bytes
+        return received_bytes.total() - received_bytes[self._plan.nodes[self._start.node_index]]
 
-    def _run_step(self, engine: Engine) -> None:
+    def _run_step(self, job: Job, engine: Engine, writer: StateWriter) -> None:
         wait_for_commit = functools.partial(self._link.wait_for_commit, self._step - 1)
         final_metrics: Future[StepMetrics] = Future()
 
         def start_storing(metrics: StepMetrics) -> None:
-            writes = [share.prepare_write(metrics) for share in self._shares]
-            self._storer.submit(self._store_step, engine, writes, final_metrics, engine.work)
+            write_state = functools.partial(
+                writer.write_state,
+                StateKey(self._step, self._start.generation),
+                self._get_logged_gradients(engine, metrics),
+                self._snapshots.groups,
+            )
+            self._storer.submit(self._store_step, writer, write_state, final_metrics, engine.work)
 
         hooks = StepHooks(before_update=wait_for_commit, after_update=start_storing)
         if self._plan.snapshot_interval > 1:
@@ -191,31 +233,38 @@ class _Worker:
         finally:
             final_metrics.cancel()  # Has an effect only if validation failed.
 
+    def _get_logged_gradients(
+        self, engine: Engine, metrics: StepMetrics
+    ) -> dict[int, AppliedGradient]:
+        if metrics.is_skipped:  # It has no gradient, so it is stored as snapshots.
+            return {}
+        chunks = engine.graph.chunks
+        return {
+            number: AppliedGradient(
+                engine.gradients[number], engine.update.get_coefficients(chunks[number])
+            )
+            for number in self._snapshots.list_logged_chunks(metrics.step)
+        }
+
     def _store_step(
         self,
-        engine: Engine,
-        writes: list[Write],
+        writer: StateWriter,
+        write_state: Callable[[], tuple[str, tuple[str, ...]]],
         metrics: Future[StepMetrics],
         work: messages.StepWork,
     ) -> None:
-        writer = self._shares[0].writer
         try:
-            with self._pacer.pace_commit():
-                partial_digest, holders = writes[0]()
-                engine.mirror.wait_until_updated()
-                mirrored_digest, mirrored_holders = writes[1]() if writes[1:] else (None, ())
-            work.sent_bytes["commit"] = writer.sent_bytes * len(holders[1:])
+            partial_digest, holders = write_state()
             self._link.send_report(
                 messages.StepStored,
                 metrics=metrics.result(),
                 partial_digest=partial_digest,
                 holders=holders,
-                mirrored_digest=mirrored_digest,
-                mirrored_holders=mirrored_holders,
                 work=work,
                 stored_bytes=writer.sent_bytes,
+                store_seconds=writer.holder_seconds,
             )
         except CancelledError:
             pass
         except Exception as error:
-            self._send_failure(error)
+            self._link.report_failure(error)

@@ -23,17 +23,6 @@ def count_required_checkpoints(job: Job) -> int:
     return (job.checkpoint.keep_latest or 0) + count_listed_steps(job)
 
 
-def count_kept_checkpoints(job: Job) -> int:
-    """Return the most earlier steps that the job keeps at a time, if the disks allow."""
-    settings = job.checkpoint
-    interval = get_kept_interval(job)
-    limit = MAX_KEPT_COUNT if settings.keep_every else DEFAULT_KEPT_COUNT
-    if settings.keep_latest is not None:
-        limit = min(settings.keep_latest, MAX_KEPT_COUNT)
-    due_count = (job.last_step - 1) // interval - job.start_step // interval
-    return min(limit, due_count) + count_listed_steps(job)
-
-
 def get_backup_interval(job: Job) -> int:
     """Return the number of steps between periodic backups."""
     return job.checkpoint.backup_every or get_kept_interval(job)

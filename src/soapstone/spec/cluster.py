@@ -5,8 +5,6 @@ from statistics import median
 
 import msgspec
 
-from soapstone.spec.precision import Precision
-
 DEFAULT_NETWORK_CPU_SECONDS_PER_GB = 0.35
 DEFAULT_IDLE_MEMORY_BYTES = 45 * 10**6
 
@@ -25,9 +23,8 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     set once the node has measured its links. `idle_memory_bytes` is what it uses without a worker,
     which is less where several nodes share a host's pages. `cross_rack_round_trip_ms` is set once
     it has measured against other racks, and `rack_uplink_gbit_s` if an uplink limited that rate.
-    `bfloat16_speedup` and `int8_speedup` are the rates of such products over `gflops_per_core`.
-    `speed_deviation` is the relative standard deviation of the node's speed in a step.
-    `memory_gb_s` is the memory bandwidth of all its cores, if they can exhaust it.
+    `bfloat16_speedup` is the rate of bfloat16 products over `gflops_per_core`. `speed_deviation` is
+    the relative standard deviation of the node's speed in a step around `gflops_per_core`.
     """
 
     name: str
@@ -46,27 +43,16 @@ class Node(msgspec.Struct, frozen=True, kw_only=True):
     cross_rack_round_trip_ms: float | None = None
     rack_uplink_gbit_s: float | None = None
     bfloat16_speedup: float = 1.0
-    int8_speedup: float = 1.0
     speed_deviation: float = 0.0
-    memory_gb_s: float | None = None
-
-    def get_product_speedup(self, precision: Precision) -> float:
-        """Return the rate of products in `precision` over that in float32."""
-        speedups = {Precision.BFLOAT16: self.bfloat16_speedup, Precision.INT8: self.int8_speedup}
-        return speedups.get(precision, 1.0)
 
 
 class Cluster(msgspec.Struct, frozen=True):
-    """Nodes and the network between them. `round_trip_ms` holds between racks too by default.
-
-    `slow_uplinks` has the name and the measured Gb/s of each rack whose uplink is congested.
-    """
+    """Nodes and the network between them. `round_trip_ms` holds between racks too by default."""
 
     nodes: tuple[Node, ...]
     rack_uplink_gbit_s: float | None = None
     round_trip_ms: float = 0.1
     cross_rack_round_trip_ms: float | None = None
-    slow_uplinks: tuple[tuple[str, float], ...] = ()
 
     def select_nodes(self, nodes: Sequence[Node]) -> "Cluster":
         """Return this network with `nodes`, and with the medians of what they have measured.
@@ -83,5 +69,4 @@ class Cluster(msgspec.Struct, frozen=True):
             self.rack_uplink_gbit_s or uplink_gbit_s,
             median(round_trips or [self.round_trip_ms]),
             median(remote) if remote else self.cross_rack_round_trip_ms,
-            self.slow_uplinks,
         )

@@ -28,7 +28,6 @@ _RATE_KEYS = (
     "disk_write_mb_s",
     "network_cpu_seconds_per_gb",
     "bfloat16_speedup",
-    "int8_speedup",
     "speed_deviation",
 )
 
@@ -47,9 +46,7 @@ class NodeGroup(msgspec.Struct, frozen=True, kw_only=True):
     nodes_per_host: PositiveInt = 1
     network_cpu_seconds_per_gb: Cost = DEFAULT_NETWORK_CPU_SECONDS_PER_GB
     bfloat16_speedup: Rate = 1.0
-    int8_speedup: Rate = 1.0
     speed_deviation: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
-    memory_gb_s: Rate | None = None
 
 
 class NetworkTable(msgspec.Struct, frozen=True):
@@ -99,7 +96,6 @@ def _build_node(group: NodeGroup, first_index: int, offset: int) -> Node:
         cores=group.cores,
         memory_bytes=int(group.memory),
         disk_bytes=int(group.disk),
-        memory_gb_s=group.memory_gb_s,
         **{key: getattr(group, key) for key in _RATE_KEYS},
     )
 

@@ -12,16 +12,7 @@ import msgspec
 from soapstone.spec.job import Dataset, InputFile, Job, Model, Optimizer, Segment, TokenFile
 
 _IGNORED_FIELDS: dict[type, set[str]] = {
-    Job: {
-        "name",
-        "origin_digest",
-        "checkpoint",
-        "resources",
-        "plan",
-        "skip_steps",
-        "parent",
-        "overrides",
-    },
+    Job: {"name", "origin_digest", "checkpoint", "resources", "skip_steps"},
     Model: {
         "tokenizer",
         "attachments",
@@ -31,7 +22,6 @@ _IGNORED_FIELDS: dict[type, set[str]] = {
         "base_config",
     },
     Dataset: {"checked_at_ns"},
-    TokenFile: {"has_document_lengths"},
     InputFile: {"url", "version", "content_hash", "stamp", "blocks"},
 }
 """Fields that do not affect the result. Files count by content, not by location.

@@ -5,7 +5,6 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 
-from soapstone.spec.precision import Precision
 from soapstone.spec.settings import (
     NonNegativeFloat,
     NonNegativeInt,
@@ -18,9 +17,6 @@ MAX_SNAPSHOT_INTERVAL = 32
 
 MAX_LISTED_STEPS = 32
 """With this many `keep_steps` and all periodic checkpoints, a job still has pins for exports."""
-
-MAX_OVERRIDE_COUNT = 32
-MAX_OVERRIDE_LENGTH = 100
 
 EXPONENT_INCREMENT = 8
 """Every gradient exponent (`optimizer/scale.py`) is a multiple of this; an overflow adds it."""
@@ -36,8 +32,6 @@ GradientExponent = Annotated[
 Beta = Annotated[float, msgspec.Meta(ge=0, lt=1)]
 LossWeight = Annotated[float, msgspec.Meta(ge=0, le=1)]
 BatchSize = Annotated[int, msgspec.Meta(ge=1, le=2**20)]
-OverrideText = Annotated[str, msgspec.Meta(max_length=MAX_OVERRIDE_LENGTH)]
-Overrides = Annotated[dict[OverrideText, OverrideText], msgspec.Meta(max_length=MAX_OVERRIDE_COUNT)]
 Packing = Literal["concatenate", "document"]
 
 
@@ -86,9 +80,7 @@ class TokenFile(msgspec.Struct, frozen=True):
     """`token_count` tokens of `dtype` from `header_bytes` on, with an optional document index.
 
     With document packing, `segments` cover the file, so that a reader finds a sample without
-    holding all document boundaries. With `has_document_lengths`, each document is one sequence of
-    a Megatron index, whose lengths are a fifth of its bytes. `loss_mask` has one byte for each
-    token: 1 if predicting that token counts in the loss, otherwise 0.
+    holding all document boundaries.
     """
 
     file: InputFile
@@ -97,8 +89,6 @@ class TokenFile(msgspec.Struct, frozen=True):
     token_count: int
     index: InputFile | None = None
     segments: tuple[Segment, ...] = ()
-    has_document_lengths: bool = False
-    loss_mask: InputFile | None = None
 
 
 class DatasetPart(msgspec.Struct, frozen=True):
@@ -157,13 +147,8 @@ class Dataset(msgspec.Struct, frozen=True):
         return msgspec.structs.replace(self, parts=(), **layout)
 
     def list_input_files(self) -> list[InputFile]:
-        """Return each token file, followed by its index and its loss mask if it has them."""
-        return [part for f in self.files for part in (f.file, f.index, f.loss_mask) if part]
-
-    @property
-    def has_loss_masks(self) -> bool:
-        """Whether any file has a loss mask."""
-        return any(file.loss_mask for file in self.files)
+        """Return each token file, followed by its index if it has one."""
+        return [part for file in self.files for part in (file.file, file.index) if part is not None]
 
 
 SampleRanges = tuple[int, ...]
@@ -357,18 +342,6 @@ class Resources(msgspec.Struct, frozen=True):
     time_limit_seconds: float | None = None
 
 
-class PlanConstraints(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """What every searched or repaired plan has.
-
-    That is the `width` of all replicas, the number of `stages`, and for each pattern of operator
-    names in `splits`, the degrees of `tokens` or of the operators' dimensions.
-    """
-
-    width: PositiveInt | None = None
-    stages: PositiveInt | None = None
-    splits: dict[str, dict[str, PositiveInt]] = {}
-
-
 class Job(msgspec.Struct, frozen=True, kw_only=True):
     """Everything that determines the result of training, and how the cluster should run it.
 
@@ -377,10 +350,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     and none from `stop_position` on. The phases of `mixture`, if any, replace `global_batch_size`.
     Without `mixture`, the order has one source, `data`.
     `origin_digest` identifies a starting state that another job of the cluster stores.
-    `skip_steps` consume their samples and apply no update. With `document_attention`, each
-    document of a sample attends only to itself, and has its own positions.
-    `parent` is the job id, absolute path or URL of `--resume-from`, and `overrides` has the values
-    of `--set` by key. Both only describe the job to users.
+    `skip_steps` consume their samples and apply no update.
     """
 
     name: str
@@ -392,9 +362,8 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     token_block: int
     feature_block: int
     arithmetic_version: int
-    precision: Precision = Precision.FLOAT32
+    precision: Literal["fp32", "bf16"] = "fp32"
     z_loss: LossWeight = 0.0
-    document_attention: bool = False
     optimizer: Optimizer = Optimizer()
     start_step: int = 0
     start_position: int = 0
@@ -408,9 +377,6 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     validation_samples: int | None = None
     checkpoint: Checkpoint = Checkpoint()
     resources: Resources = Resources()
-    plan: PlanConstraints = PlanConstraints()
-    parent: Annotated[str, msgspec.Meta(max_length=4096)] | None = None
-    overrides: Overrides = {}
 
     @property
     def start_gradient_exponent(self) -> int:

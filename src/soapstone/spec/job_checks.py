@@ -58,20 +58,6 @@ def check_job_values(job: Job) -> None:
             f"not give each step up to {job.last_step} a position from 0 to 2^63"
         )
     _check_resources(job)
-    check_document_boundaries(job)
-
-
-def check_document_boundaries(job: Job) -> None:
-    """Raise InputError if `job.document_attention` cannot find the documents of a file."""
-    for data in filter(None, (job.data, job.validation)) if job.document_attention else ():
-        for part in data.list_parts():
-            files = data.files[part.start_file : part.stop_file]
-            urls = [file.file.url for file in files if file.index is None]
-            if urls and part.eos_token_id is None:
-                raise InputError(
-                    f"{urls[0]} has no document index, so data.document_attention = true needs "
-                    f"{part.table_key}.eos_token_id"
-                )
 
 
 def _check_fields(prefix: str, value: object, schema: Any, names: tuple[str, ...]) -> None:

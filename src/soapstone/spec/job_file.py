@@ -2,22 +2,13 @@
 
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Annotated, Any, NamedTuple
+from typing import Annotated, Any, Literal, NamedTuple
 
 import msgspec
 
 from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import (
-    BatchSize,
-    Checkpoint,
-    LossWeight,
-    Optimizer,
-    Packing,
-    PlanConstraints,
-    Resources,
-)
-from soapstone.spec.precision import Precision
+from soapstone.spec.job import BatchSize, Checkpoint, LossWeight, Optimizer, Packing, Resources
 from soapstone.spec.settings import (
     Duration,
     NonNegativeFloat,
@@ -71,7 +62,6 @@ class DataTable(msgspec.Struct, frozen=True):
     eos_token_id: NonNegativeInt | None = None
     validation_paths: list[Text] = []
     full_hash: bool = False
-    document_attention: bool = False
 
     @property
     def has_validation(self) -> bool:
@@ -99,7 +89,7 @@ class TrainingTable(msgspec.Struct, frozen=True):
     """The `[training]` table."""
 
     global_batch_size: BatchSize
-    precision: Precision = Precision.FLOAT32
+    precision: Literal["fp32", "bf16"] = "fp32"
     z_loss: LossWeight = 0.0
     token_block: PositiveInt | None = None
     feature_block: Annotated[int, msgspec.Meta(ge=2, le=2**30, multiple_of=2)] | None = None
@@ -137,7 +127,6 @@ class JobFile(msgspec.Struct, frozen=True, kw_only=True):
     checkpoint: Checkpoint = Checkpoint()
     resources: ResourcesTable = ResourcesTable()
     phases: list[PhaseTable] = []
-    plan: PlanConstraints = PlanConstraints()
 
     def list_phases(self) -> list[PhaseSettings]:
         """Return the settings of step 1, and of each later phase."""

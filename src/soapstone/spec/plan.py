@@ -1,13 +1,10 @@
-"""Strategies, and plans: a strategy with its schedule, chunk owners and predictions."""
+"""Strategies, and plans: a strategy with its task order, chunk owners and predictions."""
 
-from collections import Counter
 from collections.abc import Sequence
 from enum import IntEnum
 from typing import Annotated, Literal
 
 import msgspec
-from msgspec import UNSET, UnsetType
-from msgspec.structs import force_setattr
 
 from soapstone.spec.job import SnapshotInterval
 
@@ -15,9 +12,9 @@ StrategyName = Literal["search", "data", "fsdp", "pipeline", "tensor", "3d", "ra
 ExchangeName = Literal["direct", "ring", "host", "rack"]
 
 MAX_MICRO_BATCH_TOKENS = 1 << 24
-MAX_SEARCH_SECONDS = 300
 
-_PositiveCount = Annotated[int, msgspec.Meta(ge=1, le=1 << 24)]
+MIN_REASSIGNED_SHARE = 3
+"""With fewer micro-batches a replica, all are claimed before any difference in speed shows."""
 
 
 class Phase(IntEnum):
@@ -82,74 +79,43 @@ class Strategy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     pack_gradients: bool = True
 
 
-class Task(msgspec.Struct, frozen=True, array_like=True):
-    """One phase of one micro-batch in one stage. All ranks of its replica run it together.
+def can_reassign(stages: Sequence[Stage], micro_batch_count: int) -> bool:
+    """Return whether each micro-batch runs on one node, which another can replace in time."""
+    is_one_node = len(stages) == 1 and stages[0].width == 1
+    return is_one_node and 1 < len(stages[0].replicas) <= micro_batch_count / MIN_REASSIGNED_SHARE
 
-    `part` is the index of a forward phase's token slice, or of a weight gradient's matrix.
-    """
+
+class Task(msgspec.Struct, frozen=True, array_like=True):
+    """One phase of one micro-batch in one stage. All ranks of its replica run it together."""
 
     stage: int
     micro_batch: int
     phase: Phase
-    part: int = 0
 
 
 class Schedule(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """The limits within which workers route and order tasks at run time.
+    """The replica `routes[stage][micro_batch]` of every micro-batch, and the order of all tasks.
 
-    A step's samples are packed into `micro_batch_count` micro-batches, or a multiple if they need
-    more. A replica holds at most `slot_counts[stage][replica]` at a time. The forward phase of
-    micro-batch i runs in `forward_slice_counts[i]` token slices, and that of later ones whole.
-    A wide replica runs up to `workspace_count` tasks, so that one computes while another waits for
-    a transfer. A weight-gradient call covers up to `weight_gradient_batch_size` micro-batches.
-    With `is_breadth_first`, a node prefers the task that has the most stages ahead of it.
-
-    Version 1 had only `routes` and `order`. They are converted, and are unset afterwards.
+    `order` is a topological order: forward tasks follow those of earlier stages, input-gradient
+    tasks follow those of later stages. Each node runs its own tasks in this order. A step whose
+    samples need more micro-batches than the schedule has runs it several times.
     """
 
-    micro_batch_count: _PositiveCount = 1
-    slot_counts: tuple[tuple[_PositiveCount, ...], ...] = ()
-    forward_slice_counts: tuple[Annotated[int, msgspec.Meta(ge=1, le=64)], ...] = ()
-    workspace_count: Annotated[int, msgspec.Meta(ge=1, le=8)] = 1
-    weight_gradient_batch_size: _PositiveCount = 1
-    is_breadth_first: bool = False
-    routes: tuple[tuple[int, ...], ...] | UnsetType = UNSET
-    order: tuple[Task, ...] | UnsetType = UNSET
+    routes: tuple[tuple[int, ...], ...]
+    order: tuple[Task, ...]
 
-
-def _convert_schedule(
-    stages: Sequence[Stage], routes: Sequence[Sequence[int]], order: Sequence[Task]
-) -> Schedule:
-    """Give each replica a slot for each micro-batch that a version 1 `order` has in flight."""
-    if len(routes) != len(stages) or not all(
-        0 < len(route) == len(routes[0]) and all(0 <= r < len(stage.replicas) for r in route)
-        for stage, route in zip(stages, routes, strict=True)
-    ):
-        raise ValueError("schedule.routes does not give each stage a replica for each micro-batch")
-    micro_batch_count = max(map(len, routes), default=1)
-    in_flight = Counter[tuple[int, int]]()
-    slot_counts = [[1] * len(stage.replicas) for stage in stages]
-    for task in order:
-        if not (0 <= task.stage < len(stages) and 0 <= task.micro_batch < micro_batch_count):
-            raise ValueError(f"schedule.order has {task}, which is outside schedule.routes")
-        replica = routes[task.stage][task.micro_batch]
-        is_last = task.phase == Phase.INPUT_GRADIENT + stages[task.stage].defer_weight_gradients
-        in_flight[task.stage, replica] += (task.phase == Phase.FORWARD) - is_last
-        counts = slot_counts[task.stage]
-        counts[replica] = max(counts[replica], in_flight[task.stage, replica])
-    return Schedule(micro_batch_count, tuple(map(tuple, slot_counts)))
+    @property
+    def micro_batch_count(self) -> int:
+        """The number of micro-batches in one run of the schedule."""
+        return len(self.routes[0])
 
 
 class Prediction(msgspec.Struct, frozen=True):
-    """Simulated figures. `peak_memory_bytes` is that of the largest node.
-
-    No plan for these nodes has a step below `lower_bound_seconds`, which version 1 lacks.
-    """
+    """Simulated figures. `peak_memory_bytes` is that of the largest node."""
 
     step_seconds: float
     peak_memory_bytes: int
     job_seconds: float
-    lower_bound_seconds: float | None = None
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -158,12 +124,13 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     Node indices refer to `nodes`, each of which runs a worker; `node_count` of them compute.
     `owners` gives each chunk's owner as (chunk count, node index) runs in chunk order. A chunk's
     whole state is stored every `snapshot_interval` steps, and its gradient in the steps between.
-    With `has_limited_uplinks`, owners keep fewer bytes of weights in the network. Each node of one
-    of the `twin_groups` has the memory to mirror the chunks of any other node of its group.
-    Decoding makes version 2 of a version 1 plan, without its `may_reassign` and `estimate_scale`.
+    With `may_reassign`, replicas of one node may take each other's unstarted micro-batches. It is
+    set unless the user gave a plan without it (journal/stragglers.md). `estimate_scale` is the
+    simulated over the estimated step time of a searched plan, and corrects its repairs' estimates.
+    With `has_limited_uplinks`, owners keep fewer bytes of weights in the network.
     """
 
-    version: Literal[1, 2] = 2
+    version: Literal[1] = 1
     nodes: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
     node_count: int
     strategy: Strategy
@@ -172,19 +139,9 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True
     predicted: Prediction
     search_seconds: float
     snapshot_interval: SnapshotInterval = 1
-    may_reassign: bool | UnsetType = UNSET
-    estimate_scale: float | UnsetType = UNSET
+    may_reassign: bool = False
+    estimate_scale: float = 1.0
     has_limited_uplinks: bool = False
-    twin_groups: tuple[tuple[int, ...], ...] = ()
-
-    def __post_init__(self) -> None:
-        routes, order = self.schedule.routes, self.schedule.order
-        if routes is not UNSET or order is not UNSET:
-            schedule = _convert_schedule(self.strategy.stages, routes or (), order or ())
-            force_setattr(self, "schedule", schedule)
-        force_setattr(self, "may_reassign", UNSET)
-        force_setattr(self, "estimate_scale", UNSET)
-        force_setattr(self, "version", 2)
 
     def list_owners(self) -> list[int]:
         """Return the owner's node index for each chunk."""

@@ -7,7 +7,6 @@ import math
 import re
 import tomllib
 from collections.abc import Iterator, Sequence
-from enum import EnumType
 from pathlib import Path
 from types import UnionType
 from typing import Annotated, Any, Literal, TypeVar, Union, get_args, get_origin
@@ -225,8 +224,6 @@ def convert_value(value: object, annotation: Any) -> object:
         return Duration(parse_seconds(str(value)))
     if get_origin(annotation) is Literal and value not in get_args(annotation):
         raise ValueError(f"expected one of {', '.join(get_args(annotation))}")
-    if isinstance(annotation, EnumType) and value not in list(annotation):
-        raise ValueError(f"expected one of {', '.join(annotation)}")
     if annotation == list[Text] and isinstance(value, str):
         value = [value]
     if "\0" in "".join(map(str, value if isinstance(value, list) else [value])):

@@ -11,18 +11,14 @@ from soapstone.spec.settings import NonNegativeInt
 
 
 class LoggedUpdate(msgspec.Struct, frozen=True, array_like=True):
-    """The `Coefficients` that AdamW applied a gradient with, and the chunk's resulting digest.
-
-    The link holds float32 values, or with `is_packed` the bytes of `packed_gradient.py`.
-    """
+    """The `Coefficients` that AdamW applied a gradient with, and the chunk's resulting digest."""
 
     coefficients: tuple[float, ...]
     digest: str
-    is_packed: bool = False
 
 
 class Link(msgspec.Struct, frozen=True, array_like=True):
-    """One step of one chunk: a snapshot, or with an `update`, a gradient."""
+    """One step of one chunk: a snapshot, or with an `update`, a float32 gradient."""
 
     byte_count: NonNegativeInt
     checksum: str
@@ -38,11 +34,7 @@ def compute_checksum(
     number: int, step: int, update: LoggedUpdate | None, pieces: Iterable[Any]
 ) -> str:
     """Return the checksum of a link with the bytes `pieces`. A snapshot's is the chunk's digest."""
-    prefix = []
-    if update is not None:
-        fields = msgspec.structs.astuple(update)
-        # Version 1 of the format has no `is_packed`, and its checksums must stay valid.
-        prefix.append(msgspec.msgpack.encode(fields if update.is_packed else fields[:2]))
+    prefix = [] if update is None else [msgspec.msgpack.encode(update)]
     return format_digest(hash_chunk(number, step, itertools.chain(prefix, pieces)))
 
 

@@ -2,22 +2,20 @@
 
 from collections.abc import Mapping
 
-from soapstone.protocol.checkpoint import StateLocation
+from soapstone.protocol.messages import StartWorker
 from soapstone.protocol.ranges import iterate_chunks
 from soapstone.spec.checkpoint_steps import is_checkpoint_step
 from soapstone.spec.job import Job
 
 
-def select_extensible_chains(
-    job_id: str, source: StateLocation | None, holders: set[str], link_counts: Mapping[int, int]
-) -> dict[int, int]:
-    """Return the `link_counts` of the loaded chunks that both new `holders` have for `job_id`.
+def select_extensible_chains(start: StartWorker, link_counts: Mapping[int, int]) -> dict[int, int]:
+    """Return the `link_counts` of the loaded chunks that both new holders have for this job.
 
     If they are the minority, return none: they would keep the others' old links on the disk.
     """
-    if source is None or source.job_id != job_id:
+    if start.source is None or start.source.job_id != start.job_id:
         return {}
-    shards = [shard for shard in source.shards if holders <= set(shard.holders)]
+    shards = [shard for shard in start.source.shards if start.holders.keys() <= set(shard.holders)]
     held = {number for shard in shards for number in iterate_chunks(shard.chunks)}
     chains = {number: count for number, count in link_counts.items() if number in held}
     return chains if 2 * len(chains) >= len(link_counts) else {}

@@ -1,5 +1,6 @@
 """Streams an owner's chunks from live memory to the stores of their holders."""
 
+import time
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from typing import Any, NamedTuple
@@ -13,7 +14,6 @@ from soapstone.protocol.checkpoint import StateKey
 from soapstone.storage import messages
 from soapstone.storage.chain import LoggedUpdate, compute_checksum
 from soapstone.storage.errors import StoreWriteError
-from soapstone.storage.packed_gradient import count_link_bytes, encode_link
 from soapstone.storage.segment import PIECE_BYTES
 from soapstone.transport.address import Address
 from soapstone.transport.connection import Connection, open_connection
@@ -25,7 +25,6 @@ class AppliedGradient(NamedTuple):
 
     values: NDArray[np.float32]
     coefficients: tuple[float, ...]
-    is_packed: bool = False
 
 
 class StateWriter:
@@ -33,11 +32,11 @@ class StateWriter:
 
     One thread sends each piece to every store in turn, so it reads memory once, and the socket
     buffers keep all stores busy. After a StoreWriteError the writer is unusable. The last
-    write sent `sent_bytes` to each store.
+    write sent `sent_bytes` to each store, and spent `holder_seconds[holder]` on its connection.
     `base_key` is the stored state that `states` were loaded from, whose chains it may extend.
 
     `verify_chunks` gets the numbers of a segment's chunks after their memory was last read. If it
-    raises, no store keeps the segment. `wait_for_turn` may delay each read of a chunk.
+    raises, no store keeps the segment.
     """
 
     def __init__(
@@ -51,8 +50,8 @@ class StateWriter:
         verify_chunks: Callable[[Sequence[int]], None] = lambda numbers: None,
     ) -> None:
         self._verify_chunks = verify_chunks
-        self.wait_for_turn: Callable[[], None] = lambda: None
         self.progress_count = self.sent_bytes = 0
+        self.holder_seconds: dict[str, float] = {}
         self._job_id, self._holders, self._base_key = job_id, holders, base_key
         self._secret, self._timeout_seconds = secret, timeout_seconds
         self._connections: dict[str, Connection] = {}
@@ -72,7 +71,7 @@ class StateWriter:
         whose chain a store reports as broken. `groups` divide the chunks into files, which a store
         deletes separately.
         """
-        self.sent_bytes = 0
+        self.sent_bytes, self.holder_seconds = 0, dict.fromkeys(self._holders, 0.0)
         digests, broken = [], set[int]()
         for numbers in groups or [self._states]:
             digest, replies = self._write_segment(key, numbers, gradients)
@@ -101,12 +100,8 @@ class StateWriter:
         )
         self._send_message(messages.WriteSegment(self._job_id, key, links, base_generation))
         checksums, digests = [], []
-        for number, byte_count, update in map(astuple, links):
-            self.wait_for_turn()
-            arrays: Iterable[Any] = self._states[number]
-            if update is not None:
-                values = gradients[number].values
-                arrays = encode_link(values, byte_count) if update.is_packed else [values]
+        for number, _, update in map(astuple, links):
+            arrays = self._states[number] if update is None else [gradients[number].values]
             checksums.append(compute_checksum(number, key.step, update, self._send_pieces(arrays)))
             digests.append(checksums[-1] if update is None else update.digest)
         self._send_batch()
@@ -120,16 +115,12 @@ class StateWriter:
         state = self._states[number]
         if gradient is None:
             return messages.NewLink(number, sum(array.nbytes for array in state))
-        self.wait_for_turn()
         self.progress_count += 1
         digest = format_digest(hash_chunk(number, step, state))
-        update = LoggedUpdate(tuple(map(float, gradient.coefficients)), digest, gradient.is_packed)
-        byte_count = (
-            count_link_bytes(gradient.values) if update.is_packed else gradient.values.nbytes
-        )
-        return messages.NewLink(number, byte_count, update)
+        update = LoggedUpdate(tuple(map(float, gradient.coefficients)), digest)
+        return messages.NewLink(number, gradient.values.nbytes, update)
 
-    def _send_pieces(self, arrays: Iterable[Any]) -> Iterator[memoryview]:
+    def _send_pieces(self, arrays: Iterable[NDArray[np.float32]]) -> Iterator[memoryview]:
         for piece in _cut_pieces(arrays):
             yield piece
             self._batch.append(piece)
@@ -164,7 +155,9 @@ class StateWriter:
                 self._connections[holder] = open_connection(
                     self._holders[holder], self._secret, messages.STORE_LABEL, self._timeout_seconds
                 )
+            start_time = time.perf_counter()
             yield self._connections[holder]
+            self.holder_seconds[holder] += time.perf_counter() - start_time
         except OSError as error:
             raise StoreWriteError(holder, self._read_refusal(holder) or error) from error
 
@@ -177,10 +170,9 @@ class StateWriter:
         return None
 
 
-def _cut_pieces(arrays: Iterable[Any]) -> Iterator[memoryview]:
-    return (
+def _cut_pieces(arrays: Iterable[NDArray[np.float32]]) -> list[memoryview]:
+    return [
         view[start : start + PIECE_BYTES]
-        for array in arrays
-        for view in cast_to_bytes([array])
+        for view in cast_to_bytes(arrays)
         for start in range(0, len(view), PIECE_BYTES)
-    )
+    ]

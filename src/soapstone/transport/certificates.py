@@ -14,11 +14,6 @@ AUTHORITY_LIFETIME = timedelta(days=7300)
 HOST_LIFETIME = timedelta(days=825)
 """The longest that every browser accepts from a private authority."""
 CLOCK_TOLERANCE = timedelta(days=1)
-LOOPBACK_ADDRESS = "127.0.0.1"
-PERMITTED_PREFIX_LENGTH = 24
-"""An authority may also sign for the neighbours of its addresses, so controllers can be added."""
-RESERVED_DOMAIN = "invalid"
-"""An authority without any permitted domain could sign for all. No host is in this one."""
 
 
 class KeyPair(NamedTuple):
@@ -28,40 +23,11 @@ class KeyPair(NamedTuple):
     key: bytes
 
 
-def create_authority(addresses: Sequence[str] = (), dns_names: Sequence[str] = ()) -> KeyPair:
-    """Return a new authority for the networks of `addresses` and loopback, and for `dns_names`."""
+def create_authority() -> KeyPair:
+    """Return a new self-signed authority."""
     key = ec.generate_private_key(ec.SECP256R1())
     builder = _start_certificate("Soapstone authority", key, is_authority=True)
-    networks = {
-        ipaddress.IPv4Network((address, PERMITTED_PREFIX_LENGTH), strict=False)
-        for address in (*addresses, LOOPBACK_ADDRESS)
-    }
-    subtrees = [
-        *map(x509.IPAddress, sorted(networks)),
-        *map(x509.DNSName, dns_names or [RESERVED_DOMAIN]),
-    ]
-    builder = builder.add_extension(x509.NameConstraints(subtrees, None), critical=True)
     return _sign_certificate(builder.issuer_name(_build_name("Soapstone authority")), key, key)
-
-
-def list_forbidden_names(
-    authority: KeyPair, addresses: Sequence[str], dns_names: Sequence[str]
-) -> list[str]:
-    """Return those of `addresses` and `dns_names` that the constraints of `authority` exclude."""
-    extensions = x509.load_pem_x509_certificate(authority.certificate).extensions
-    try:
-        constraints = extensions.get_extension_for_class(x509.NameConstraints).value
-    except x509.ExtensionNotFound:  # The first release's authorities have none.
-        return []
-    permitted = x509.GeneralNames(constraints.permitted_subtrees or ())
-    networks = list(map(ipaddress.ip_network, permitted.get_values_for_type(x509.IPAddress)))
-    suffixes = tuple(f".{name.lower()}" for name in permitted.get_values_for_type(x509.DNSName))
-    forbidden = [
-        address
-        for address in addresses
-        if not any(ipaddress.ip_address(address) in network for network in networks)
-    ]
-    return forbidden + [name for name in dns_names if not f".{name.lower()}".endswith(suffixes)]
 
 
 def issue_certificate(authority: KeyPair, address: str, dns_names: Sequence[str]) -> KeyPair:
@@ -73,7 +39,7 @@ def issue_certificate(authority: KeyPair, address: str, dns_names: Sequence[str]
     authority_key = serialization.load_pem_private_key(authority.key, None)
     if not isinstance(authority_key, ec.EllipticCurvePrivateKey):
         raise ValueError("the authority's key is not an elliptic-curve key")
-    addresses = [x509.IPAddress(ipaddress.ip_address(text)) for text in (address, LOOPBACK_ADDRESS)]
+    addresses = [x509.IPAddress(ipaddress.ip_address(text)) for text in (address, "127.0.0.1")]
     builder = _start_certificate(f"Soapstone {address}", key, is_authority=False)
     builder = builder.issuer_name(x509.load_pem_x509_certificate(authority.certificate).subject)
     for extension in (

@@ -4,8 +4,7 @@ from xml.etree import ElementTree
 
 import pytest
 
-from soapstone.controller.dashboard.nominal_step import time_tasks
-from soapstone.controller.dashboard.picture import draw_job_plan, draw_plan
+from soapstone.controller.dashboard.picture import draw_job_plan, draw_plan, time_tasks
 from soapstone.planner.planning import plan_job
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.plan import Phase, Plan, Prediction, Schedule, Split, Stage, Strategy, Task
@@ -28,14 +27,13 @@ def test_a_pipeline_has_one_box_per_shard_and_task():
         nodes=("a", "<b>&", "c"),
         node_count=3,
         strategy=Strategy((Stage(splits, ((0, 1),)), Stage((Split(),), ((2,),))), 64),
-        schedule=Schedule(2, ((2,), (1,))),
+        schedule=Schedule(((0, 0), (0, 0)), tuple(Task(*task) for task in order)),
         owners=((1, 0),),
         predicted=Prediction(1.0, 1, 1.0),
         search_seconds=0.0,
     )
     expected = [(0, 1), (1, 2), (1, 2), (2, 4), (4, 6), (4, 5), (5, 7), (7, 9)]
-    times = {span.task: (span.start, span.end) for span in time_tasks(plan)}
-    assert [times[Task(*task)] for task in order] == expected
+    assert list(time_tasks(plan).values()) == expected
     names = ["layers.1.mlp.up", "layers.1.mlp.down", "layers.10.mlp.up", "layers.10.mlp.down"]
     svg = draw_plan(plan, names)
     counts = count_boxes(svg)

@@ -85,7 +85,6 @@ class StubSite:
         start_at = time.time() + 10 * 86400
         responses = {
             "nodes": self.nodes,
-            "events": [],
             "queue": [
                 api.build_queue_entry(job, start_at) for job in self.jobs if not job.is_final
             ],

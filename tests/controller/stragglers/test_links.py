@@ -124,17 +124,3 @@ def test_a_disturbed_probe_gets_a_bounded_deviation_and_each_node_keeps_its_cost
     request_link_measurements(environment, membership)
     figures = [(n.speed_deviation, n.network_cpu_seconds_per_gb) for n in membership.list_usable()]
     assert figures == [(0.12, 4.0), (0.12, 5.0), (0.12, 7.0)]
-
-
-def test_nodes_that_return_from_an_outage_keep_their_link_figures():
-    environment, membership = join_nodes(build_cluster(4).nodes)
-    joins = [member.join for member in membership.members.values()]
-    for join in joins:
-        membership.record_links(join.node.name, LINKS)
-        membership.remove_member(join.node.name)
-    environment.requests.clear()
-    for join in joins:
-        membership.add_member(join)
-    request_link_measurements(environment, membership)
-    assert (environment.requests, membership.is_settled()) == ([], True)
-    assert {node.network_gbit_s for node in membership.list_usable()} == {0.8}

@@ -4,41 +4,76 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller.stragglers.calibration import IDLE_HOST_CORES
-from soapstone.controller.stragglers.speeds import SpeedTracker, WorkSample
+from soapstone.controller.stragglers.speeds import SpeedSampler, SpeedTracker
 from soapstone.protocol.messages import StepStored, StepWork
 from soapstone.protocol.speed import Speed
 from tests.support.planning import describe_cluster
 
 NODES = {node.name: node for node in describe_cluster(6).nodes}
+STORED_BYTES = 10**9
 
 
-def add_sample(tracker, speed):
-    """Add a step in which node0 has `speed`."""
-    sample_work(tracker, {"node0": StepWork(5.0 / speed, 500.0)})
+def sample_stores(get_seconds):
+    """Return the speeds after a 10 s step in which each node also writes to the next one."""
+    names, sampler = list(NODES), SpeedSampler()
+    reports = {
+        name: StepStored(
+            job_id="job",
+            generation=1,
+            metrics=None,
+            partial_digest="",
+            holders=(name, partner),
+            work=StepWork(5.0, 500.0),
+            stored_bytes=STORED_BYTES,
+            store_seconds={holder: get_seconds(name, holder) for holder in (name, partner)},
+        )
+        for name, partner in zip(names, names[1:] + names[:1], strict=True)
+    }
+    sampler.add_step(reports, 10.0)
+    return {
+        n: speed
+        for n, speed in sampler.compute_sample(NODES, SpeedTracker()).items()
+        if speed != Speed()
+    }
 
 
-def test_the_recent_speed_jumps_at_once_and_the_median_after_three_samples():
-    tracker, recent, medians = SpeedTracker(), [], []
-    for speed in [1, 1, 1, 1, 1, 0.3, 0.3, 0.3]:
-        add_sample(tracker, speed)
-        recent.append(tracker.get_recent_speeds(NODES)["node0"].cpu)
-        medians.append(tracker.get_window_median("node0"))
-    assert recent == pytest.approx([1] * 5 + [0.3] * 3)
-    assert medians == pytest.approx([1] * 7 + [0.3])
+def test_a_slow_disk_is_not_blamed_on_links_or_on_its_writers():
+    speeds = sample_stores(lambda _, holder: 10.0 if holder == "node2" else 1.0)
+    assert list(speeds) == ["node2"]
+    assert speeds["node2"].get_departure(Speed(disk=0.1)) == pytest.approx(1)
+
+
+def test_a_slow_link_is_blamed_on_the_node_that_all_slow_writes_share():
+    speeds = sample_stores(lambda *ends: 8.2 if ends.count("node2") == 1 else 1.0)
+    assert list(speeds) == ["node2"]
+    assert speeds["node2"].get_departure(Speed(link=0.1)) == pytest.approx(1)
+
+
+def test_store_delays_that_are_short_beside_the_step_are_ignored():
+    assert sample_stores(lambda _, holder: 2.0 if holder == "node2" else 0.01) == {}
+
+
+def test_the_recent_speed_jumps_at_once_and_the_lasting_one_after_three_samples():
+    tracker, speeds = SpeedTracker(), []
+    for cpu in [1, 1, 1, 1, 1, 0.3, 0.3, 0.3]:
+        tracker.add_sample({"a": Speed(cpu)}, ["a"], 0.0)
+        speeds.append((tracker.get_recent(["a"])["a"].cpu, tracker.get_lasting(["a"]).get("a")))
+    assert [recent for recent, _ in speeds] == pytest.approx([1] * 5 + [0.3] * 3)
+    assert [lasting for _, lasting in speeds] == [None] * 2 + [Speed()] * 5 + [Speed(0.3)]
 
 
 def sample_work(tracker, work_by_name):
     """Add a 10 s step in which the other nodes compute at their profiles' rate."""
-    sample, fields = WorkSample(), {"metrics": None, "partial_digest": "", "holders": ()}
+    sampler, fields = SpeedSampler(), {"metrics": None, "partial_digest": "", "holders": ()}
     reports = {
         name: StepStored(
             job_id="job", generation=1, work=work_by_name.get(name, StepWork(5.0, 500.0)), **fields
         )
         for name in NODES
     }
-    sample.add_step(reports, 10.0)
-    tracker.add_work(sample.sum_work(NODES), NODES, 0.0)
-    speeds = tracker.apply_calibration(tracker.get_recent_speeds(NODES), [*NODES, "unmeasured"])
+    sampler.add_step(reports, 10.0)
+    tracker.add_sample(sampler.compute_sample(NODES, tracker), NODES, 0.0)
+    speeds = tracker.apply_calibration(tracker.get_recent(NODES), [*NODES, "unmeasured"])
     return {name: speed.scale_node(NODES["node0"]) for name, speed in speeds.items()}
 
 
@@ -51,14 +86,14 @@ def test_only_preemption_that_communication_cannot_explain_lowers_a_speed():
     disturbed = StepWork(9.0, 300.0, preempted_seconds=6.0)
     tracker = SpeedTracker()
     sample_work(tracker, {"node0": communicating, "node1": disturbed})
-    speeds = tracker.get_recent_speeds(NODES)
+    speeds = tracker.get_recent(NODES)
     assert (speeds["node0"].cpu, speeds["node1"].cpu) == pytest.approx((1, 1 / 3))
 
 
 def test_a_common_error_scales_every_node_and_makes_no_straggler():
     tracker = SpeedTracker()
     nodes = sample_work(tracker, dict.fromkeys(NODES, StepWork(10.0, 500.0)))
-    assert set(tracker.get_recent_speeds(NODES).values()) == {Speed()}
+    assert set(tracker.get_recent(NODES).values()) == {Speed()}
     assert [node.gflops_per_core for node in nodes.values()] == pytest.approx([50.0] * 7)
 
 
@@ -94,6 +129,6 @@ def test_a_straggler_and_its_recovery_show_when_traffic_hides_the_other_nodes_ra
 def test_plans_rely_on_a_speed_above_one_only_while_it_lasts():
     tracker, speeds = SpeedTracker(), []
     for cpu in [1.3, 1.3, 1.3, 1.0, 1.3]:
-        add_sample(tracker, cpu)
-        speeds.append(tracker.get_planning_speeds(NODES).get("node0", Speed()).cpu)
+        tracker.add_sample({"a": Speed(cpu)}, ["a"], 0.0)
+        speeds.append(tracker.discount_speeds(tracker.get_recent(["a"]))["a"].cpu)
     assert speeds == pytest.approx([1, 1, 1.3, 1, 1])

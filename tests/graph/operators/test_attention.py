@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 import torch
 
-from soapstone.spec.precision import Precision
 from tests.support.attention import CASES, DROPOUT_CASE, Case
 from tests.support.sharding import (
     get_relative_error,
@@ -45,53 +44,11 @@ def test_results_match_float64(name):
 
 @pytest.mark.parametrize("name", CASES)
 def test_bfloat16_results_match_float64_to_its_precision(name):
-    case = replace(CASES[name], magnitude=1.0, precision=Precision.BFLOAT16)
+    case = replace(CASES[name], magnitude=1.0, bfloat16=True)
     results, expected = case.run(), compute_expected(case)
     assert get_relative_error(results[0], expected[0]) > 1e-4
     for actual, exact in zip(results, expected, strict=True):
         np.testing.assert_allclose(actual, exact, atol=0.01 * max(abs(exact).max(), 1e-3))
-
-
-@pytest.mark.parametrize("name", CASES)
-def test_int8_results_match_float64_to_its_precision(name):
-    case = replace(CASES[name], magnitude=1.0, precision=Precision.INT8)
-    for actual, exact, tolerance in zip(
-        case.run(), compute_expected(case), (0.008, 0.03, 0.03, 0.015), strict=True
-    ):
-        # With one key, the exact gradients of queries and keys are zero.
-        assert np.std(actual - exact) < tolerance * (exact.std() or 0.5)
-
-
-@pytest.mark.parametrize("exponent", [-24, 40])
-def test_int8_gradients_keep_their_precision_at_any_scale_and_with_zero_rows(exponent):
-    case = Case((200,), 1, 2, 64, magnitude=1.0)
-    inputs = case.generate_inputs()
-    inputs[3] *= 2.0**exponent
-    for index, array in enumerate(inputs):
-        array[index::7] = 0
-    results = replace(case, precision=Precision.INT8).run(inputs=inputs)
-    for actual, expected in zip(results, case.run(inputs=inputs), strict=True):
-        assert np.std(actual - expected) < 0.03 * expected.std()
-
-
-@pytest.mark.parametrize("precision", Precision)
-def test_output_does_not_depend_on_later_tokens(precision):
-    case = Case((150,), 1, 2, 24, precision=precision)
-    inputs = case.generate_inputs()
-    for array in inputs:
-        array[101:] *= 100
-    np.testing.assert_array_equal(case.run(inputs=inputs)[0][:101], case.run()[0][:101])
-
-
-@pytest.mark.parametrize("value", [np.nan, np.inf])
-@pytest.mark.parametrize("input_index", range(4))
-def test_quantization_does_not_hide_non_finite_inputs(input_index, value):
-    case = Case((100,), 1, 1, 16, precision=Precision.INT8)
-    inputs = case.generate_inputs()
-    inputs[input_index][70, 3] = value
-    output, query_gradient, key_gradient, _ = case.run(inputs=inputs)
-    assert np.isfinite(output[70]).all() == (input_index == 3)
-    assert not np.isfinite(query_gradient[70]).any() and not np.isfinite(key_gradient[70]).any()
 
 
 def test_scores_beyond_the_range_of_exp_are_stable():
@@ -113,9 +70,9 @@ def test_long_sample_matches_float64_in_its_last_row():
 
 
 @pytest.mark.parametrize("case", [*CASES.values(), DROPOUT_CASE], ids=[*CASES, "dropout"])
-@pytest.mark.parametrize("precision", Precision)
-def test_bits_do_not_depend_on_cuts_or_threads(case, precision):
-    case = replace(case, precision=precision)
+@pytest.mark.parametrize("bfloat16", [False, True])
+def test_bits_do_not_depend_on_cuts_or_threads(case, bfloat16):
+    case = replace(case, bfloat16=bfloat16)
     expected, row_count = hash_arrays(case.run()), sum(case.lengths)
     generator = np.random.default_rng(0)
     for degree in range(1, case.group_count * case.group_heads + 1):
@@ -127,9 +84,8 @@ def test_bits_do_not_depend_on_cuts_or_threads(case, precision):
         assert hash_arrays(case.run()) == expected
 
 
-@pytest.mark.parametrize("precision", Precision)
-def test_sample_does_not_depend_on_its_neighbors(precision):
-    packed = Case((37, 200, 50), 2, 2, 16, window=90, precision=precision)
+def test_sample_does_not_depend_on_its_neighbors():
+    packed = Case((37, 200, 50), 2, 2, 16, window=90)
     inputs = [array[37:237] for array in packed.generate_inputs()]
     alone = replace(packed, lengths=(200,)).run(inputs=inputs)
     assert hash_arrays(alone) == hash_arrays(array[37:237] for array in packed.run())
@@ -143,13 +99,11 @@ def read_dropout_mask(case, seed=3):
     return output.reshape(case.head_size, -1, case.head_size).transpose(1, 0, 2) > 0
 
 
-@pytest.mark.parametrize(("precision", "tolerance"), [("fp32", 5e-6), ("int8", 0.04)])
-def test_dropout_applies_one_mask_in_both_directions(precision, tolerance):
+def test_dropout_applies_one_mask_in_both_directions():
     case = Case((150,), 1, 2, 150, dropout=0.25)
     kept = read_dropout_mask(case)
-    results = replace(case, precision=precision).run()
-    for actual, expected in zip(results, compute_expected(case, kept), strict=True):
-        assert get_relative_error(actual, expected) < tolerance
+    for actual, expected in zip(case.run(), compute_expected(case, kept), strict=True):
+        assert get_relative_error(actual, expected) < 5e-6
 
 
 def test_dropout_masks_are_independent_and_have_the_right_rate():
@@ -174,11 +128,10 @@ def test_nan_key_reaches_the_output():
     assert np.isnan(output[70:]).all() and np.isfinite(output[:70]).all()
 
 
-@pytest.mark.parametrize(("precision", "tolerance"), [("fp32", 1e-5), ("int8", 0.04)])
-def test_largest_head_size_fits_the_scratch_memory(precision, tolerance):
-    case = Case((300,), 1, 2, 1600, precision=precision)
+def test_largest_head_size_fits_the_scratch_memory():
+    case = Case((300,), 1, 2, 1600)
     with use_threads(2):
         for actual, expected in zip(case.run(), compute_expected(case), strict=True):
-            assert get_relative_error(actual, expected) < tolerance
-    with pytest.raises(ValueError, match="head_size=2048 exceeds"):
-        Case((3,), 1, 1, 2048, precision=precision).run()
+            assert get_relative_error(actual, expected) < 1e-5
+    with pytest.raises(ValueError, match="head_size=1602 exceeds"):
+        Case((3,), 1, 1, 1602).run()

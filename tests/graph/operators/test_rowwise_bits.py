@@ -34,7 +34,7 @@ EXPECTED_DIGESTS = {
     "gated_gelu": "036c97ee61ab3065",
     "gated_gelu_tanh": "15519ecd2c83d641",
     "gated_relu": "83a71b259e686521",
-    "optimizer": "358fa1b4eacd3f6c",
+    "optimizer": "e90892f405055c1d",
 }
 
 
@@ -49,7 +49,7 @@ def run_optimizer():
     arrays = [array.ravel() for array in (weights, first_moment, second_moment, gradient)]
     for _ in range(2):
         apply_adamw(*arrays, Coefficients(0.7, 0.9, 0.1, 0.95, 0.05, 0.999, 0.01, 3.0, 1e-8))
-    return [array.tobytes() for array in (*arrays, np.array(square_sums))]
+    return [array.tobytes() for array in (*arrays, packed, np.array(square_sums))]
 
 
 def run_operator(name):

@@ -2,7 +2,7 @@
 
 import threading
 import time
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable
 
 import msgspec
 
@@ -49,7 +49,7 @@ def summarize_row(row: HistoryRow) -> Point:
         min_loss=metrics.loss,
         max_loss=metrics.loss,
         validation_loss=metrics.validation_loss,
-        target_tokens=metrics.input_tokens,
+        target_tokens=metrics.target_tokens,
         step_seconds=row.step_seconds,
     )
 
@@ -73,21 +73,6 @@ def merge_points(first: Point, second: Point) -> Point:
         target_tokens=first.target_tokens + second.target_tokens,
         step_seconds=first.step_seconds + weight * (second.step_seconds - first.step_seconds),
     )
-
-
-def read_chained_history(
-    read_history: Callable[[str, int, int], list[HistoryRow]],
-    last_steps: Mapping[str, int],
-    after_step: int,
-    limit: int,
-) -> list[HistoryRow]:
-    """Read consecutive jobs as one. `last_steps` has the step at which each ends, by job id."""
-    rows: list[HistoryRow] = []
-    for job_id, last_step in sorted(last_steps.items(), key=lambda item: item[1]):
-        if after_step < last_step and len(rows) < limit:
-            page = read_history(job_id, after_step, limit - len(rows))
-            rows += [row for row in page if row.metrics.step <= last_step]
-    return rows
 
 
 class CurveBuilder:

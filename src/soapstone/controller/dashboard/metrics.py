@@ -15,15 +15,6 @@ JOB_GAUGES: dict[str, tuple[str, Callable[[JobStatus], float | None]]] = {
     "step": ("The last committed step.", lambda job: job.step),
     "last_step": ("The step at which the job finishes.", lambda job: job.last_step),
     "loss": ("The loss of the last step.", lambda job: job.loss),
-    "gradient_norm": (
-        "The last step's gradient norm, before clipping.",
-        lambda job: job.latest.metrics.gradient_norm if job.latest else None,
-    ),
-    "validation_loss": ("The last validation loss.", lambda job: job.validation_loss),
-    "loss_spike_step": (
-        "The step of the last loss spike.",
-        lambda job: job.loss_spikes[-1].step if job.loss_spikes else None,
-    ),
     "tokens_per_second": ("The rate of recent steps.", lambda job: job.tokens_per_second),
     "step_seconds": (
         "The last step's time.",

@@ -1,15 +1,15 @@
 """Draws a plan as SVG: one row per stage, with its layers, nodes, splits and order of tasks."""
 
 import re
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from html import escape
 from itertools import accumulate, groupby
 from math import prod
 
-from soapstone.controller.dashboard.nominal_step import time_tasks
 from soapstone.models.build import build_graph
 from soapstone.spec.job import Job
-from soapstone.spec.plan import Plan, Split, Stage
+from soapstone.spec.plan import Phase, Plan, Split, Stage, Task
 
 WIDTH, MARGIN, HEADER_HEIGHT, FOOTER_HEIGHT = 1100, 20, 72, 62
 SPLITS_LEFT, SPLITS_WIDTH = 20, 450
@@ -84,6 +84,27 @@ def draw_plan(plan: Plan, operator_names: Sequence[str]) -> str:
     )
 
 
+def time_tasks(plan: Plan) -> dict[Task, tuple[int, int]]:
+    """Return each task's start and end, if all stages had the same throughput."""
+    stages, routes = plan.strategy.stages, plan.schedule.routes
+    node_times: dict[int, int] = defaultdict(int)
+    micro_batch_times: dict[int, int] = defaultdict(int)
+    spans = {}
+    for task in plan.schedule.order:
+        stage = stages[task.stage]
+        nodes = stage.replicas[routes[task.stage][task.micro_batch]]
+        is_combined = task.phase == Phase.INPUT_GRADIENT and not stage.defer_weight_gradients
+        is_chained = task.phase != Phase.WEIGHT_GRADIENT
+        ready_time = micro_batch_times[task.micro_batch] if is_chained else 0
+        start = max(ready_time, *(node_times[node] for node in nodes))
+        end = start + len(stage.replicas) * (2 if is_combined else 1)
+        node_times.update(dict.fromkeys(nodes, end))
+        if is_chained:
+            micro_batch_times[task.micro_batch] = end
+        spans[task] = (start, end)
+    return spans
+
+
 def _describe_plan(plan: Plan) -> str:
     strategy = plan.strategy
     return (
@@ -149,15 +170,16 @@ def _build_split_boxes(stage: Stage, top: float, height: float) -> Iterator[Box]
 def _build_task_boxes(plan: Plan, tops: range, height: float) -> Iterator[Box]:
     """A stage's row has all tasks of one of its nodes, which may be in other stages too."""
     spans, kinds, stages = time_tasks(plan), list(PHASE_KINDS), plan.strategy.stages
-    drawn = [stage.replicas[0][0] for stage in stages]
+    routes = plan.schedule.routes
+    drawn = [stage.replicas[route[0]][0] for stage, route in zip(stages, routes, strict=True)]
     rows = {
         nodes: [row for row, node in enumerate(drawn) if node in nodes]
         for stage in stages
         for nodes in stage.replicas
     }
-    scale = TASKS_WIDTH / max(span.end for span in spans)
-    for task, nodes, start, end in spans:
-        for row in rows[nodes]:
+    scale = TASKS_WIDTH / max(end for _, end in spans.values())
+    for task, (start, end) in spans.items():
+        for row in rows[stages[task.stage].replicas[routes[task.stage][task.micro_batch]]]:
             kind = kinds[task.phase] if row == task.stage else "other"
             width = (end - start) * scale
             width -= 1 if width > 4 else 0

@@ -1,7 +1,6 @@
 """The page's files, which are public and hold no data, and the routes that need a token."""
 
 import asyncio
-import contextlib
 import functools
 from importlib.resources import files
 from weakref import WeakKeyDictionary
@@ -11,14 +10,12 @@ from aiohttp import web
 
 from soapstone.controller import status
 from soapstone.controller.active import ActiveController
-from soapstone.controller.commands import UnknownJobError
-from soapstone.controller.dashboard.curves import CurveBuilder, Curves, read_chained_history
+from soapstone.controller.dashboard.curves import CurveBuilder, Curves
 from soapstone.controller.dashboard.metrics import format_metrics
 from soapstone.controller.dashboard.picture import draw_job_plan
 from soapstone.controller.http import routes
-from soapstone.controller.http.listing_routes import find_listed_job, list_unfinished_jobs
+from soapstone.controller.http.listing_routes import list_unfinished_jobs
 from soapstone.controller.job.machine import JobMachine
-from soapstone.protocol.record import JobRecord
 from soapstone.spec.plan import Prediction
 
 CONTENT_TYPES = {"html": "text/html", "css": "text/css", "js": "text/javascript"}
@@ -55,24 +52,8 @@ async def _serve_file(text: str, content_type: str, request: web.Request) -> web
 async def get_curves(active: ActiveController, request: web.Request) -> Curves:
     machine = await routes.find_served_job(active, request)
     builder = _curve_builders.setdefault(machine, CurveBuilder())
-    last_steps = await _find_ancestors(active, machine.record)
-    last_steps[machine.record.job_id] = machine.record.last_step
-    read_history = functools.partial(read_chained_history, active.metadata.read_history, last_steps)
+    read_history = functools.partial(active.metadata.read_history, machine.record.job_id)
     return await asyncio.to_thread(builder.update_curves, read_history)
-
-
-async def _find_ancestors(active: ActiveController, record: JobRecord) -> dict[str, int]:
-    """Return the steps at which the stored ancestors of a job were resumed, by job id."""
-    last_steps: dict[str, int] = {}
-    parent_id = record.origin.job_id if record.origin else None
-    step = record.start_step
-    with contextlib.suppress(UnknownJobError):
-        while parent_id is not None and parent_id not in last_steps:
-            parent = active.listing.build_status(await find_listed_job(active, parent_id))
-            last_steps[parent_id] = step
-            parent_id = parent.parent
-            step = parent.start_step
-    return last_steps
 
 
 async def get_picture(active: ActiveController, request: web.Request) -> PlanPicture | None:

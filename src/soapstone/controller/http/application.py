@@ -14,7 +14,6 @@ from soapstone.controller.election import Controller
 from soapstone.controller.http.attachment_routes import ATTACHMENT_ROUTES
 from soapstone.controller.http.authorization import authorize_request
 from soapstone.controller.http.backup_access import BACKUP_ROUTES
-from soapstone.controller.http.event_routes import EVENT_ROUTES
 from soapstone.controller.http.listing_routes import LISTING_ROUTES
 from soapstone.controller.http.metadata_routes import METADATA_ROUTES, wait_for_restoration
 from soapstone.controller.http.queue_routes import QUEUE_ROUTES
@@ -50,7 +49,6 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
     for method, path, handler in (
         *ROUTES,
         *BACKUP_ROUTES,
-        *EVENT_ROUTES,
         *LISTING_ROUTES,
         *METADATA_ROUTES,
         *QUEUE_ROUTES,

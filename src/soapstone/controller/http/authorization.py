@@ -7,8 +7,6 @@ from soapstone.controller.active import ActiveController
 from soapstone.controller.queue import accounts
 from soapstone.protocol import api
 
-PIN_PATH = "/jobs/{job_id}/pins/{name}"
-
 
 async def authenticate_user(active: ActiveController, request: web.Request) -> str:
     """Return the user whose token the request carries."""
@@ -33,28 +31,15 @@ async def authorize_request(active: ActiveController, request: web.Request, path
     if "job_id" not in request.match_info or request.match_info.get("command") == "rebuild":
         route = request.path.removeprefix(api.API_PREFIX)
         raise web.HTTPForbidden(text=f"user {user} is not an operator: {request.method} {route}")
-    await check_owner(active, user, request.match_info["job_id"], allows_readers=path == PIN_PATH)
+    await check_owner(active, user, request.match_info["job_id"])
 
 
-def is_reader(active: ActiveController, user: str, job_id: str) -> bool:
-    """Return whether `user` has access to the loaded job `job_id` only because it is shared."""
-    registry = active.coordinator.queue.registry
-    machine = active.coordinator.jobs.get(job_id)
-    if machine is None or accounts.is_operator(registry, user):
-        return False
-    return machine.record.owner != registry.get_owner(user) in machine.record.shared_with
-
-
-async def check_owner(
-    active: ActiveController, user: str, job_id: str, allows_readers: bool = False
-) -> None:
-    """Refuse `user` unless it owns the job `job_id`, is an operator, or is an allowed reader."""
+async def check_owner(active: ActiveController, user: str, job_id: str) -> None:
+    """Refuse `user` unless it owns the job `job_id` or is an operator."""
     coordinator = active.coordinator
     await active.load_job(job_id)
     if job_id not in coordinator.jobs:
         await active.verify_term()
-    if allows_readers and is_reader(active, user, job_id):
-        return
     owner = commands.find_owner(coordinator, job_id)
     registry = coordinator.queue.registry
     if owner != registry.get_owner(user) and not accounts.is_operator(registry, user):

@@ -9,15 +9,10 @@ from typing import TypeVar
 import msgspec
 from aiohttp import web
 
-from soapstone.controller import commands, sharing, status
+from soapstone.controller import commands, status
 from soapstone.controller.active import ActiveController
 from soapstone.controller.http.admission import admit_job, check_metadata_space
-from soapstone.controller.http.authorization import (
-    PIN_PATH,
-    authenticate_user,
-    check_owner,
-    is_reader,
-)
+from soapstone.controller.http.authorization import authenticate_user, check_owner
 from soapstone.controller.http.listing_routes import find_listed_job
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.shared_calls import InProgressError
@@ -96,7 +91,7 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
         await active.load_job(submission.origin.job_id)
     if job_id not in active.coordinator.jobs:
         if submission.origin is not None:
-            await check_owner(active, user, submission.origin.job_id, allows_readers=True)
+            await check_owner(active, user, submission.origin.job_id)
         await check_metadata_space(active)
         sizing = await admit_job(active, submission.specification, user)
         await authenticate_user(active, request)  # The account may have been removed meanwhile.
@@ -151,17 +146,13 @@ async def get_plan(active: ActiveController, request: web.Request) -> Plan | Non
 
 
 async def get_timeline(active: ActiveController, request: web.Request) -> api.MeasuredStep | None:
-    plans = (await find_served_job(active, request)).plans
-    if (traced := plans.traced) is None:
+    if (traced := (await find_served_job(active, request)).plans.traced) is None:
         return None
     plan = await asyncio.to_thread(decompress_broadcast, traced.plan.outline.plan, Plan)
     spans = [traced.step.reports[name].work.spans for name in plan.nodes]
     cluster = scale_cluster(traced.cluster, traced.plan.speeds)
     calibrated = scale_cluster(traced.cluster, traced.speeds)
-    sent_bytes = [traced.step.reports[name].work.sent_bytes for name in plan.nodes]
-    step = traced.step.metrics.step
-    breakdowns = list(plans.breakdowns)
-    return api.MeasuredStep(step, plan, cluster, spans, calibrated, sent_bytes, breakdowns)
+    return api.MeasuredStep(traced.step.metrics.step, plan, cluster, spans, calibrated)
 
 
 async def get_history(active: ActiveController, request: web.Request) -> object:
@@ -208,28 +199,9 @@ async def delete_job(active: ActiveController, request: web.Request) -> None:
     await active.confirm_changes(writer)
 
 
-async def share_job(active: ActiveController, request: web.Request) -> api.JobStatus:
-    change = await read_body(request, api.ShareChange)
-    machine = await find_served_job(active, request)
-    sharing.share_job(active.coordinator, machine, change)
-    return await confirm_and_report(active, machine)
-
-
-async def _resolve_pin_name(active: ActiveController, request: web.Request) -> str:
-    user = await authenticate_user(active, request)
-    job_id = request.match_info["job_id"]
-    if is_reader(active, user, job_id):
-        return sharing.format_reader_pin(user, request.match_info["name"])
-    await check_owner(active, user, job_id)  # A share may have been revoked during the request.
-    return request.match_info["name"]
-
-
 async def pin_step(active: ActiveController, request: web.Request) -> api.PinnedState:
-    pin_request = await read_body(request, api.PinRequest)
+    pin_request, name = await read_body(request, api.PinRequest), request.match_info["name"]
     machine = await find_served_job(active, request)
-    name = await _resolve_pin_name(active, request)
-    if name != request.match_info["name"]:
-        sharing.check_reader_pin(machine.record, name, pin_request)
     commands.pin_step(machine, name, pin_request)
     await confirm_and_report(active, machine)
     await active.wait_until(lambda: machine.replicas.survey.is_complete)
@@ -250,7 +222,7 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
 
 async def unpin_step(active: ActiveController, request: web.Request) -> api.JobStatus:
     machine = await find_served_job(active, request)
-    commands.unpin_step(machine, await _resolve_pin_name(active, request))
+    commands.unpin_step(machine, request.match_info["name"])
     return await confirm_and_report(active, machine)
 
 
@@ -271,9 +243,8 @@ ROUTES: tuple[tuple[str, str, Handler], ...] = (
     ("GET", "/jobs/{job_id}/timeline", get_timeline),
     ("GET", "/jobs/{job_id}/history", get_history),
     ("GET", "/jobs/{job_id}/checkpoints", list_checkpoints),
-    ("PUT", PIN_PATH, pin_step),
-    ("DELETE", PIN_PATH, unpin_step),
-    ("POST", "/jobs/{job_id}/shares", share_job),
+    ("PUT", "/jobs/{job_id}/pins/{name}", pin_step),
+    ("DELETE", "/jobs/{job_id}/pins/{name}", unpin_step),
     ("POST", "/jobs/{job_id}/{command:" + "|".join(JOB_COMMANDS) + "}", run_command),
     ("GET", "/nodes", list_nodes),
     ("GET", "/cluster", get_cluster),

@@ -3,7 +3,6 @@
 from typing import TYPE_CHECKING
 
 from soapstone.controller.job.context import JobContext
-from soapstone.controller.job.loss_spikes import observe_loss
 from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job.supervision import find_preemption
@@ -15,7 +14,6 @@ from soapstone.protocol.record import StoredCheckpoint
 from soapstone.protocol.skip_steps import list_skipped_steps
 from soapstone.spec import checkpoint_steps
 from soapstone.spec.job import Job
-from soapstone.spec.metrics import StepMetrics
 
 if TYPE_CHECKING:
     from soapstone.controller.job.machine import JobMachine
@@ -25,26 +23,25 @@ def handle_stored_step(
     machine: "JobMachine", run: Run, step: StoredStep, checkpoint: Checkpoint
 ) -> Restart | None:
     """Commit `step` of `run`. Return the restart that is due at this step boundary, if any."""
+    planning = machine.specification.planning
     machine.policy.avoidance.exclude_defective_nodes(run.outline.nodes)
     machine.policy.reset()
     if not step.metrics.is_skipped:
-        machine.adaptation.observe_step(run, step)
-        machine.plans.observe_step(step, machine.queue_view.cluster)
+        machine.plans.observe_step(run, step, machine.queue_view.cluster, planning)
     if machine.record.is_recomputing:
-        return machine.recomputer.handle_step(run, step) or _find_move(machine, run)
+        step_count = machine.recomputer.current.last_step - step.metrics.step
+        return machine.recomputer.handle_step(run, step) or _find_move(machine, run, step_count)
     stored = StoredCheckpoint(checkpoint, machine.writer.add_blob(run.encoded_placement))
     is_due = checkpoint_steps.is_checkpoint_step(machine.job, stored.step)
-    previous = machine.record.latest
     commit_step(machine.context, machine.job, stored, is_due and _has_disk(machine.context, run))
-    machine.rollback_steps.handle_commit(previous, run.holdings)
     _record_workers(machine, run, step)
     if not step.metrics.is_skipped:
-        run.throughput.add_step(step.seconds, step.metrics.input_tokens)
+        run.throughput.add_step(step.seconds, step.metrics.target_tokens)
     key = StateKey(step.metrics.step, run.generation)
     machine.replicas.survey.add_step(key, run.holdings, run.placement)
     machine.show_state("running", None)
     run.record_peak_memory()
-    return _find_end(machine) or _find_move(machine, run)
+    return _find_end(machine) or _find_move(machine, run, machine.job.last_step - key.step)
 
 
 def _record_workers(machine: "JobMachine", run: Run, step: StoredStep) -> None:
@@ -65,12 +62,16 @@ def _find_end(machine: "JobMachine") -> Restart | None:
     return None
 
 
-def _find_move(machine: "JobMachine", run: Run) -> Restart | None:
-    """Return a restart if the remaining steps need other nodes or another plan."""
+def _find_move(machine: "JobMachine", run: Run, step_count: int) -> Restart | None:
+    """Return a restart if the remaining `step_count` steps need other nodes or another plan."""
     view = machine.queue_view
     if (preemption := find_preemption(run, view, machine.context.membership)) is not None:
         return preemption
-    return machine.adaptation.choose_next_plan(run, machine.count_remaining_steps())
+    is_searching = machine.specification.planning.is_searching
+    cost_seconds = 2 * run.start_seconds
+    if machine.plans.switch_to_candidate(view.cluster, step_count, cost_seconds, is_searching):
+        return Restart("starting", "switching to a faster plan")
+    return None
 
 
 def _has_disk(context: JobContext, run: Run) -> bool:
@@ -112,21 +113,3 @@ def commit_step(context: JobContext, job: Job, latest: StoredCheckpoint, has_dis
     writer.update(latest=latest, pins=pins, used_seconds=used_seconds)
     writer.append_row(latest.checkpoint.row)
     schedule_backup(writer, job, has_disk)
-    _record_losses(context, job, latest.checkpoint.row.metrics)
-
-
-def _record_losses(context: JobContext, job: Job, metrics: StepMetrics) -> None:
-    writer = context.writer
-    if metrics.validation_loss is not None:
-        writer.update(validation_loss=metrics.validation_loss)
-    if job.mixture and any(phase.start_step == metrics.step for phase in job.mixture.phases):
-        writer.update(loss_trend=None)  # Other sources or batch sizes have other losses.
-    if metrics.loss is not None:
-        record = writer.desired
-        trend, spikes = observe_loss(
-            record.loss_trend, record.loss_spikes, metrics.step, metrics.loss
-        )
-        writer.update(loss_trend=trend, loss_spikes=spikes)
-        if spikes and spikes[-1].step == metrics.step:
-            message = f"the loss rose from {trend.mean_loss:.3g} to {metrics.loss:.3g}"
-            context.add_event("loss_spike", message)

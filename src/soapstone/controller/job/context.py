@@ -1,6 +1,6 @@
 """What the state machines of one job share."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from itertools import count
 
@@ -9,7 +9,6 @@ from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.membership import Membership
 from soapstone.controller.restore.evidence import RollbackEvidence
 from soapstone.controller.timeouts import Timeouts
-from soapstone.protocol.events import EventKind
 
 
 @dataclass(frozen=True)
@@ -23,7 +22,3 @@ class JobContext:
     writer: RecordWriter
     copy_ids: Iterator[int] = field(default_factory=count)
     rollback: RollbackEvidence = field(default_factory=RollbackEvidence)
-
-    def add_event(self, kind: EventKind, message: str, nodes: Iterable[str] = ()) -> None:
-        """Record an event of this job that concerns `nodes`."""
-        self.membership.events.add_event(kind, message, nodes, self.writer.desired)

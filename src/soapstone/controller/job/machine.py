@@ -7,17 +7,10 @@ from typing import assert_never
 
 from soapstone.controller.job.commit import build_checkpoint, handle_stored_step
 from soapstone.controller.job.context import JobContext
-from soapstone.controller.job.events import JobEvents
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.faults import FaultPolicy
 from soapstone.controller.job.participation import Participation
-from soapstone.controller.job.phases import (
-    OTHER_CAUSE,
-    JobPhase,
-    Restart,
-    RestartCause,
-    get_initial_phase,
-)
+from soapstone.controller.job.phases import JobPhase, Restart, get_initial_phase
 from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.preparation import PendingCommit
 from soapstone.controller.job.queue_view import QueueView
@@ -41,8 +34,6 @@ from soapstone.controller.replication.retention import (
     count_next_step_bytes,
     find_backup_pin,
 )
-from soapstone.controller.replication.rollback_steps import RollbackSteps
-from soapstone.controller.stragglers.adaptation import Adaptation
 from soapstone.protocol import messages
 from soapstone.protocol.api import Specification
 from soapstone.protocol.record import FINAL_STATES, JobRecord, JobState
@@ -77,13 +68,10 @@ class JobMachine:
         self.phase = get_initial_phase(self.record)
         self.run: Run | None = None
         self.moved_bytes = 0
-        self.events = JobEvents(context)
         self.replicas = Replicas(context, self._count_reserved_bytes)
         self.plans = PlanSelector(context)
-        self.adaptation = Adaptation(self)
         self.backups = Backups(context)
         self.pin_timers = PinTimers()
-        self.rollback_steps = RollbackSteps(self)
         self.policy = FaultPolicy(context)
         self.participation = Participation(self.writer)
         self.recomputer = Recomputer(self)
@@ -128,11 +116,6 @@ class JobMachine:
         """Whether the job should train."""
         return self.phase not in (JobPhase.HELD, JobPhase.ENDED)
 
-    def count_remaining_steps(self) -> int:
-        """Return the steps that the job, or its running recomputation, has left."""
-        progress = self.recomputer.current if self.record.is_recomputing else self.record
-        return progress.last_step - progress.step
-
     def advance(self) -> None:
         """Apply timeouts, and start whatever can start."""
         if self.run is not None:
@@ -170,7 +153,6 @@ class JobMachine:
 
     def handle_disconnect(self, name: str) -> None:
         """Recover if the job was using node `name`."""
-        self.events.record_loss(name)
         self.replicas.forget_node(name)
         self.backups.forget_node(name)
         if self.run is not None and name in self.run.nodes:
@@ -178,18 +160,13 @@ class JobMachine:
 
     def handle_written(self) -> None:
         """Act on the record that the metadata store has just confirmed."""
-        previous = self.writer.confirmed
         self.writer.confirm()
         self.replicas.send_retain()
         record = self.writer.confirmed
         if self.run is not None and record is not None and self.run.is_awaiting_commit(record):
             self.run.release_step()
-        if previous is not None and record is not None:
-            self.events.record_confirmation(previous, record)
 
-    def restart(
-        self, state: JobState, reason: str | None, floor: int = 0, cause: RestartCause = OTHER_CAUSE
-    ) -> None:
+    def restart(self, state: JobState, reason: str | None, floor: int = 0) -> None:
         """Kill the workers, and enter `state` in a generation above the current one and `floor`.
 
         The next phase follows from `state` and the record's `is_held`. A job that stops also ends
@@ -199,7 +176,6 @@ class JobMachine:
             restart = self.recomputer.interrupt(state, reason)
             self.restart(restart.state, restart.reason, floor)
             return
-        self.events.record_restart(Restart(state, reason, floor, cause), self.run is not None)
         self._pending_commit = None
         if self.run is not None:
             self.run.stop(is_restarting=state == "starting")
@@ -212,7 +188,7 @@ class JobMachine:
     def apply_restart(self, restart: Restart | None) -> None:
         """Call `restart` with the arguments that a component has asked for, if any."""
         if restart is not None:
-            self.restart(restart.state, restart.reason, restart.floor, restart.cause)
+            self.restart(restart.state, restart.reason, restart.floor)
 
     def fail(self, reason: str, is_input_error: bool = False) -> None:
         """Fail the job, or only its recomputation if the job does not need that."""
@@ -250,8 +226,6 @@ class JobMachine:
             self.writer.update(state="paused", reason=self.policy.pause_reason)
         else:
             self.writer.update(state=state, reason=reason)
-        if state == "paused":
-            self.events.record_pause(reason)
 
     def _take_over(self) -> None:
         self._specifications.get_specification()  # The queue reads it outside of this job's events.
@@ -282,14 +256,11 @@ class JobMachine:
 
     def _step_preparing(self) -> None:
         membership = self.context.membership
-        if self.record.state == "starting" and membership.are_nodes_returning():
-            self.show_state("paused", "nodes are returning after an outage")
         is_recovering = self.record.state == "starting"
         if not membership.has_started() or not (is_recovering or membership.is_settled()):
             return
         if not membership.may_start_workers:
             return
-        self.events.record_takeover(self.plans)
         source = self.startup.find_source()
         if isinstance(source, BlockedReason) and self.record.is_recomputing:
             self.apply_restart(self.recomputer.finish(source.reason))
@@ -299,7 +270,6 @@ class JobMachine:
             self._show_blocked(outcome)
         elif outcome is not None:
             self.run = outcome
-            self.events.used_nodes = outcome.nodes
             self.phase = JobPhase.LOADING
             suffix = f"; {self.policy.warning}" if self.policy.warning else ""
             self.show_state("starting", f"loading step {outcome.start_step}{suffix}")
@@ -315,7 +285,10 @@ class JobMachine:
         activity = self.recomputer.describe() if self.record.is_recomputing else None
         self.show_state("running", self.policy.warning or activity or self.run.describe_overflow())
         if find_preemption(self.run, self.queue_view, self.context.membership) is None:
-            self.apply_restart(self.adaptation.advance(self.run, self.count_remaining_steps()))
+            cluster = self.queue_view.cluster
+            planning = self.specification.planning
+            self.plans.observe_progress(self.run, cluster, planning)
+            self.plans.search_in_background(cluster, planning.is_searching)
 
     def _step_backing_off(self) -> None:
         if self.context.environment.get_time() >= self._retry_at:
@@ -338,7 +311,6 @@ class JobMachine:
     def _maintain_stored_steps(self) -> None:
         now = self.context.environment.get_time()
         self.writer.update(pins=self.pin_timers.remove_expired_pins(self.record.pins, now))
-        self.rollback_steps.reclaim_space()
         is_overdue = not self.context.membership.is_awaiting_return()
         self.replicas.fence_stores()
         self.apply_restart(adopt_prepared_step(self))
@@ -363,9 +335,8 @@ class JobMachine:
 
     def _handle_worker_message(self, run: Run, name: str, message: messages.FromWorker) -> None:
         step = run.handle_message(name, message)
-        if run.is_running and self.phase is not JobPhase.RUNNING:
+        if run.is_running:
             self.phase = JobPhase.RUNNING
-            self.events.record_start(run)
         if step is not None:
             stored = build_checkpoint(self.context, self.job, self.job_hash, run, step)
             self._pending_commit = PendingCommit(self.context, run, step, stored.checkpoint)
@@ -404,13 +375,12 @@ class JobMachine:
         if reaction.pause_reason and self.policy.warning and self.recomputer.is_optional:
             self.fail(self.policy.warning)
             return
-        cause = RestartCause("node_lost" if fault.kind == "disconnect" else "fault", fault.suspects)
         if reaction.pause_reason is not None:
-            self.restart("paused", reaction.pause_reason, cause=cause)
+            self.restart("paused", reaction.pause_reason)
             self.policy.pause_reason = reaction.pause_reason
         else:
             self._count_recovery(fault.reason)
-            self.restart("starting", self.record.reason, cause=cause)
+            self.restart("starting", self.record.reason)
         batch_seconds = FAULT_BATCH_SECONDS_PER_NODE * len(self.queue_view.cluster.nodes)
         delay_seconds = max(reaction.delay_seconds, FAULT_BATCH_SECONDS, batch_seconds)
         self._retry_at = self.context.environment.get_time() + delay_seconds

@@ -4,7 +4,6 @@ from enum import Enum, auto
 
 import msgspec
 
-from soapstone.protocol.events import EventKind
 from soapstone.protocol.record import FINAL_STATES, JobRecord, JobState
 
 
@@ -29,23 +28,12 @@ class JobPhase(Enum):
     """Finished, failed or cancelled."""
 
 
-class RestartCause(msgspec.Struct, frozen=True):
-    """The kind and the nodes of the event that a restart records."""
-
-    kind: EventKind
-    nodes: tuple[str, ...] = ()
-
-
-OTHER_CAUSE = RestartCause("restart")
-
-
 class Restart(msgspec.Struct, frozen=True):
     """Kill the workers, and enter `state` in a generation above the current one and `floor`."""
 
     state: JobState
     reason: str | None
     floor: int = 0
-    cause: RestartCause = OTHER_CAUSE
 
 
 def get_initial_phase(record: JobRecord) -> JobPhase:

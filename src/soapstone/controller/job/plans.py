@@ -1,41 +1,48 @@
-"""Holds a job's plan, and asks the planner for a repair or a search."""
+"""Decides when a job needs a new plan, and whether by repair or by search."""
 
 from collections import deque
+from collections.abc import Sequence
 from functools import cached_property
-from typing import Any
+from statistics import median_low
 
 import msgspec
 
 from soapstone.controller.environment import PlanFailure, PlanOutline, PlanRequest
 from soapstone.controller.job.context import JobContext
-from soapstone.controller.job.run import StoredStep
-from soapstone.controller.stragglers.slow_resources import SlowResources
-from soapstone.controller.stragglers.speeds import Speeds
+from soapstone.controller.job.run import Run, StoredStep
+from soapstone.controller.stragglers.adaptation import (
+    MIN_RELATIVE_GAIN,
+    Rebalancer,
+    SearchTrigger,
+    compute_min_gain,
+    have_stragglers_recovered,
+)
+from soapstone.controller.stragglers.speeds import (
+    MIN_SAMPLE_SECONDS,
+    Speeds,
+    SpeedSampler,
+)
+from soapstone.protocol.api import Planning
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.identity import hash_bytes
-from soapstone.protocol.waits import KEPT_BREAKDOWN_COUNT, StepBreakdown, build_breakdown
 from soapstone.spec.cluster import Cluster
 
 # The nodes that the planner could choose from, as (name, cores, memory bytes).
 Offer = frozenset[tuple[str, int, int]]
 
 MAX_PLANNER_FAILURES = 3
-IDLE_MEMORY_TOLERANCE_BYTES = 8 << 20
-"""The idle memory of a node varies by less than this between starts with the same command."""
+LONG_STEP_STARTS = 2
+RECENT_STEP_COUNT = 3
 
 
 class StoredPlan(msgspec.Struct, frozen=True):
-    """A plan, and the specification, nodes and speeds that it was made for.
-
-    Its memory prediction includes `idle_memory_bytes`, by node name.
-    """
+    """A plan, and the specification, nodes and speeds that it was made for."""
 
     outline: PlanOutline
     specification_id: str
     offer: Offer
     is_repair: bool
     speeds: Speeds = {}
-    idle_memory_bytes: dict[str, int] = {}
 
 
 class TracedStep(msgspec.Struct, frozen=True):
@@ -53,27 +60,28 @@ def build_offer(cluster: Cluster) -> Offer:
 
 
 class PlanSelector:
-    """Holds a job's `current` plan, and a candidate that a background search has found.
+    """Holds a job's `current` plan, and a `candidate` that a background search has found.
 
     No plan fitted on `max_unfit_count` nodes. If the job `has_declined_growth`, the last larger
-    candidate was not worth a restart. `traced` is the last step with spans.
+    candidate was not worth a restart. `rebalancer` belongs to the last run that began a step.
+    `traced` is the last step with spans.
     """
 
     def __init__(self, context: JobContext) -> None:
-        self.max_unfit_count = 0
-        self.has_declined_growth = False
-        self.traced: TracedStep | None = None
-        self.breakdowns: deque[StepBreakdown] = deque(maxlen=KEPT_BREAKDOWN_COUNT)
-        self.slow_resources = SlowResources(context)
         self._context = context
-        self._candidate: StoredPlan | None = None
-        self._committed: StoredPlan | None = None
-        self._request: PlanRequest | None = None
-        self._background_request: PlanRequest | None = None
+        self.candidate: StoredPlan | None = None
+        self._awaited: dict[bool, PlanRequest] = {}
         self._requested_at = 0.0
         self._failure: tuple[Offer, str, PlanFailure] | None = None
         self._planner_failure_count = 0
+        self.max_unfit_count = 0
+        self.has_declined_growth = False
         self._searched_offer: Offer | None = None
+        self._search_trigger = SearchTrigger(context.environment.get_time())
+        self._sampler, self._has_long_steps = SpeedSampler(), False
+        self._step_seconds: deque[float] = deque(maxlen=RECENT_STEP_COUNT)
+        self.rebalancer: Rebalancer | None = None
+        self.traced: TracedStep | None = None
 
     @cached_property
     def current(self) -> StoredPlan | None:
@@ -83,155 +91,177 @@ class PlanSelector:
         return decompress_value(writer.blobs[plan_id], StoredPlan) if plan_id else None
 
     @cached_property
-    def searched_speeds(self) -> Speeds:
-        """The speeds of the last plan or background search."""
+    def _searched_speeds(self) -> Speeds:
         return self.current.speeds if self.current else {}
-
-    @property
-    def has_pending_search(self) -> bool:
-        """Whether a background search is running, or its candidate awaits a decision."""
-        return self._background_request is not None or self._candidate is not None
 
     def find_plan(self, cluster: Cluster, is_urgent: bool) -> PlanOutline | PlanFailure | None:
         """Return a plan for `cluster` or why there is none, or None while it is being planned.
 
-        If `is_urgent`, new nodes are left to a later background search. A search, but no repair,
-        waits until slow and old figures have been measured again.
+        If `is_urgent`, new nodes are left to a later background search.
         """
-        offer = build_offer(cluster)
-        self._drop_unused_repair(cluster)
-        current = self._get_valid_plan()
+        offer, current = build_offer(cluster), self._get_valid_plan()
         if current is not None and not is_urgent and not offer <= current.offer:
             current = None
-        if current is not None and self.can_run(current, cluster):
-            self._request = None  # Its late result would replace the plan of the running workers.
+        if current is not None and _can_run(current, offer):
             return current.outline
         specification_id = self._context.writer.desired.specification_id
         if self._failure is not None and self._failure[:2] == (offer, specification_id):
             return self._failure[2]
         self._abandon_stale_repair(offer)
-        if self._request is None and (
-            current is not None or self.slow_resources.measure_for_plan(cluster)
-        ):
-            previous = current.outline.plan if current else None
-            self._request = self._request_plan(cluster, previous=previous, is_background=False)
-            self._requested_at = self._context.environment.get_time()
+        self._request_plan(cluster, current.outline.plan if current else None, False)
         return None
 
-    def can_run(self, plan: StoredPlan, cluster: Cluster) -> bool:
-        """Return whether `cluster` has the nodes of `plan`, and its memory prediction holds there.
+    def search_in_background(self, cluster: Cluster, is_searching: bool) -> None:
+        """Plan for new nodes, and if the strategy `is_searching`, also improve on a repair."""
+        offer, current = build_offer(cluster), self.current
+        if current is None or offer == self._searched_offer:
+            return
+        if not offer <= current.offer or (current.is_repair and is_searching):
+            self._request_plan(cluster, None, True)
 
-        A node that was restarted alone no longer shares its libraries' pages with other nodes.
+    def observe_progress(self, run: Run, cluster: Cluster, planning: Planning) -> None:
+        """Ask for the schedule that the speeds in the unfinished step of `run` call for."""
+        if planning.plan is None:
+            rebalancer = self._get_rebalancer(run)
+            rebalancer.check_progress(
+                cluster, min(self._step_seconds or [run.outline.step_seconds])
+            )
+
+    def observe_step(
+        self, run: Run, step: StoredStep, cluster: Cluster, planning: Planning
+    ) -> None:
+        """Update the nodes' speeds, and ask for the schedule or the search that they call for.
+
+        A plan that the user has given runs as it is, and a fixed strategy keeps its shape.
         """
-        names = plan.idle_memory_bytes.keys() & plan.outline.nodes
-        return self._has_nodes(plan, cluster) and all(
-            n.idle_memory_bytes <= plan.idle_memory_bytes[n.name] + IDLE_MEMORY_TOLERANCE_BYTES
-            for n in cluster.nodes
-            if n.name in names
-        )
-
-    def needs_search(self, cluster: Cluster, is_searching: bool) -> bool:
-        """Return whether there are new nodes, or a repair that a search could improve on."""
-        offer = build_offer(cluster)
-        if self.current is None or offer == self._searched_offer:
-            return False
-        return not offer <= self.current.offer or (self.current.is_repair and is_searching)
-
-    def request_search(self, cluster: Cluster, search_seconds: float | None) -> None:
-        """Replace any background search and its candidate by a new search."""
-        self._candidate = None
-        self._background_request = self._request_plan(
-            cluster,
-            previous=None,
-            is_background=True,
-            running=self.current.outline.plan if self.current else None,
-            search_seconds=search_seconds,
-        )
-
-    def replace_search(self, candidate: StoredPlan | None) -> None:
-        """Ignore the background search, and take `candidate` as its result."""
-        self._background_request = None
-        self._candidate = candidate
-
-    def observe_step(self, step: StoredStep, cluster: Cluster) -> None:
-        """Note that the current plan has stored `step`."""
-        membership = self._context.membership
-        self._committed = self.current
-        reports = [report.work for report in step.reports.values()]
-        self.breakdowns.append(build_breakdown(step.metrics.step, reports))
-        if self.current is not None and reports[0].spans:
-            names = self.current.outline.nodes
-            nodes = cluster.select_nodes([membership.known[name] for name in names])
-            recent = membership.speeds.get_recent_speeds(names)
-            speeds = membership.speeds.apply_calibration(recent, names)
+        membership, now = self._context.membership, self._context.environment.get_time()
+        rebalancer = self._get_rebalancer(run)
+        self._step_seconds.append(step.seconds)
+        self._sampler.add_step(step.reports, step.seconds)
+        names, tracker = [node.name for node in cluster.nodes], membership.speeds
+        workers, sampler = run.outline.nodes, self._sampler
+        if sampler.seconds >= MIN_SAMPLE_SECONDS:
+            self._sampler = SpeedSampler()
+            sample = sampler.compute_sample(membership.known, tracker)
+            tracker.add_sample(sample, workers, now, sampler.compute_idle_limits())
+            tracker.expire_estimates(set(names).difference(workers), now, sampler.seconds)
+        if self.current is not None and step.reports[workers[0]].work.spans:
+            nodes = cluster.select_nodes([membership.known[name] for name in workers])
+            speeds = tracker.apply_calibration(tracker.get_recent(workers), workers)
             self.traced = TracedStep(step, self.current, nodes, speeds)
+        if sampler.seconds < MIN_SAMPLE_SECONDS:
+            return
+        self._has_long_steps = step.seconds > LONG_STEP_STARTS * run.start_seconds
+        if planning.plan is not None:
+            return
+        rebalancer.check_speeds(cluster, tracker.get_recent(workers))
+        may_search = planning.is_searching and True not in self._awaited
+        if may_search and self._search_trigger.check_departure(
+            self._searched_speeds, self._get_speeds(names), names, now, run
+        ):
+            self._request_plan(cluster, None, True)
 
     def handle_plan(self, request: PlanRequest, result: PlanOutline | PlanFailure) -> None:
         """Take the planner's `result`."""
-        if request is self._background_request:
-            self._searched_offer = build_offer(request.cluster)
-            self.searched_speeds = request.speeds
-            plan = _build_plan(request, result) if isinstance(result, PlanOutline) else None
-            self.replace_search(plan)
-        elif request is self._request:
-            self._request = None
-            if isinstance(result, PlanOutline):
-                committed = self._committed if request.previous else None
-                self.set_current(_build_plan(request, result))
-                self._committed = committed
+        if self._awaited.get(request.is_background) is not request:
+            return
+        del self._awaited[request.is_background]
+        specification_id = hash_bytes(request.specification)
+        offer = build_offer(request.cluster)
+        if request.is_background:
+            self._searched_offer, self._searched_speeds = offer, request.speeds
+        if isinstance(result, PlanOutline):
+            if self.current is None or request.running != self.current.outline.plan:
+                result = msgspec.structs.replace(
+                    result, running_step_seconds=None, unbalanced_step_seconds=None
+                )
+            is_repair = request.previous is not None
+            plan = StoredPlan(result, specification_id, offer, is_repair, request.speeds)
+            if request.is_background:
+                self.candidate = plan
             else:
-                self._record_failure(request, result)
+                self._set_current(plan)
+        elif not request.is_background:
+            self._planner_failure_count += 1
+            if (
+                result.is_input_error
+                and specification_id == self._context.writer.desired.specification_id
+            ):
+                self.max_unfit_count = max(self.max_unfit_count, len(offer))
+            if result.is_input_error or self._planner_failure_count >= MAX_PLANNER_FAILURES:
+                self._failure = (offer, specification_id, result)
 
-    def find_candidate(self, cluster: Cluster) -> StoredPlan | None:
-        """Return the result of the background search. Drop it if it cannot run on `cluster`."""
-        if self._candidate is not None and not self.can_run(self._candidate, cluster):
-            self._candidate = None
+    def switch_to_candidate(
+        self, cluster: Cluster, step_count: int, cost_seconds: float, is_searching: bool
+    ) -> bool:
+        """Take the candidate if that saves more than `cost_seconds` over `step_count` steps.
+
+        A strategy that the user has fixed always takes more nodes.
+        """
+        candidate, current, self.candidate = self.candidate, self.current, None
+        if candidate is None or current is None:
+            return False
+        if candidate.specification_id != current.specification_id:
+            return False
+        if not _can_run(candidate, build_offer(cluster)):
             self._searched_offer = None
-        return self._candidate
-
-    def decline_candidate(self) -> None:
-        """Drop the result of the background search, because it is not worth a restart."""
-        if self._candidate and self.current:
-            self.has_declined_growth |= len(self._candidate.offer) > len(self.current.offer)
-        self._candidate = None
-
-    def set_current(self, plan: StoredPlan) -> None:
-        """Make `plan` that of the next run."""
-        self.current = plan
-        self._committed = None
-        self.searched_speeds = plan.speeds
-        self._forget_searches()
-        self.forget_failure()
-        writer = self._context.writer
-        writer.update(plan_id=writer.add_blob(compress_value(plan)))
+            return False
+        running_seconds = candidate.outline.running_step_seconds or current.outline.step_seconds
+        gain_seconds = running_seconds - candidate.outline.step_seconds
+        if is_searching:
+            min_gain_seconds = self._get_min_gain(candidate, current) * running_seconds
+            is_better = gain_seconds > min_gain_seconds and gain_seconds * step_count > cost_seconds
+            speeds = self._context.membership.speeds.get_recent(candidate.speeds)
+            if is_better and have_stragglers_recovered(candidate.speeds, speeds):
+                self._searched_speeds = current.speeds
+                return False
+        else:
+            is_better = len(candidate.outline.nodes) > len(current.outline.nodes)
+        if is_better:
+            self._set_current(candidate)
+        elif len(candidate.offer) > len(current.offer):
+            self.has_declined_growth = True
+        return is_better
 
     def restore_plan(self, plan_id: str) -> None:
         """Return to the earlier plan `plan_id`, whose blob the writer still has."""
         self._context.writer.update(plan_id=plan_id)
         vars(self).pop("current", None)
-        self._committed = None
-        self._forget_searches()
+        self.candidate = None
+        self._searched_offer = None
+        self.cancel_requests()
+        self.has_declined_growth = False
 
     def cancel_requests(self) -> None:
         """Ignore the planner's pending answers, and ask again when a plan is needed."""
-        self._request = None
-        self._background_request = None
+        self._awaited.clear()
 
     def forget_failure(self) -> None:
         """Let the planner try again for a cluster that it has failed on."""
-        self._failure = None
-        self._planner_failure_count = 0
+        self._failure, self._planner_failure_count = None, 0
 
-    def _forget_searches(self) -> None:
-        self.cancel_requests()
-        self._candidate = None
-        self._searched_offer = None
-        self.has_declined_growth = False
+    def _get_rebalancer(self, run: Run) -> Rebalancer:
+        if self.rebalancer is None or self.rebalancer.run is not run:
+            speeds = self.current.speeds if self.current else {}
+            self.rebalancer, self._sampler = Rebalancer(self._context, run, speeds), SpeedSampler()
+            self._step_seconds.clear()
+        return self.rebalancer
 
-    def _has_nodes(self, plan: StoredPlan, cluster: Cluster) -> bool:
-        names = {name for name, _, _ in plan.offer & build_offer(cluster)}
-        is_valid = plan.specification_id == self._context.writer.desired.specification_id
-        return is_valid and names.issuperset(plan.outline.nodes)
+    def _get_min_gain(self, candidate: StoredPlan, current: StoredPlan) -> float:
+        """The part of a gain that added nodes explain needs no margin for prediction errors."""
+        outline, tracker = candidate.outline, self._context.membership.speeds
+        predicted = [outline.running_step_seconds or current.outline.step_seconds]
+        predicted.append(outline.unbalanced_step_seconds or predicted[0])
+        jitter = median_low(map(tracker.get_jitter, current.outline.nodes))
+        min_gain = compute_min_gain(predicted, median_low(self._step_seconds or predicted), jitter)
+        added_fraction = max(0.0, 1 - current.outline.node_count / outline.node_count)
+        return max(MIN_RELATIVE_GAIN, min_gain - added_fraction)
+
+    def _get_speeds(self, names: Sequence[str]) -> Speeds:
+        """Waiting for lasting speeds is not worth it if one step costs more than a restart."""
+        tracker = self._context.membership.speeds
+        speeds = tracker.get_recent(names) if self._has_long_steps else tracker.get_lasting(names)
+        return tracker.apply_calibration(tracker.discount_speeds(speeds), names)
 
     def _get_valid_plan(self) -> StoredPlan | None:
         specification_id = self._context.writer.desired.specification_id
@@ -239,51 +269,40 @@ class PlanSelector:
             return self.current
         return None
 
-    def _drop_unused_repair(self, cluster: Cluster) -> None:
-        """If the lost nodes are back before a repair has stored a step, their state is in place."""
-        committed = self._committed
-        if committed and committed is not self.current and self._has_nodes(committed, cluster):
-            self.set_current(committed)
-
-    def _record_failure(self, request: PlanRequest, failure: PlanFailure) -> None:
-        specification_id = hash_bytes(request.specification)
-        offer = build_offer(request.cluster)
-        self._planner_failure_count += 1
-        is_current = specification_id == self._context.writer.desired.specification_id
-        if failure.is_input_error and is_current:
-            self.max_unfit_count = max(self.max_unfit_count, len(offer))
-        if failure.is_input_error or self._planner_failure_count >= MAX_PLANNER_FAILURES:
-            self._failure = (offer, specification_id, failure)
+    def _set_current(self, plan: StoredPlan) -> None:
+        self.current, self.candidate, self._searched_offer = plan, None, None
+        self.has_declined_growth, self._searched_speeds = False, plan.speeds
+        self.forget_failure()
+        writer = self._context.writer
+        writer.update(plan_id=writer.add_blob(compress_value(plan)))
 
     def _abandon_stale_repair(self, offer: Offer) -> None:
         """Drop a slow repair that may use lost nodes. A first search can still be repaired."""
-        request = self._request
-        context = self._context
+        request, context = self._awaited.get(False), self._context
         if request is None or request.previous is None or build_offer(request.cluster) <= offer:
             return
         if context.environment.get_time() - self._requested_at > context.timeouts.retry_seconds:
-            self._request = None
+            del self._awaited[False]
 
-    def _request_plan(self, cluster: Cluster, **fields: Any) -> PlanRequest:
-        context = self._context
+    def _request_plan(self, cluster: Cluster, previous: bytes | None, is_background: bool) -> None:
+        if is_background in self._awaited:
+            return
+        writer = self._context.writer
+        specification_id = writer.desired.specification_id
         request = PlanRequest(
-            job_id=context.job_id,
-            specification=context.writer.blobs[context.writer.desired.specification_id],
+            job_id=self._context.job_id,
+            specification=writer.blobs[specification_id],
             cluster=cluster,
-            speeds=self.slow_resources.get_planning_speeds(cluster),
-            has_started=context.writer.desired.plan_id is not None,
-            **fields,
+            previous=previous,
+            is_background=is_background,
+            speeds=self._get_speeds([node.name for node in cluster.nodes]),
+            running=self.current.outline.plan if is_background and self.current else None,
         )
-        context.environment.request_plan(request)
-        return request
+        self._awaited[is_background] = request
+        if not is_background:
+            self._requested_at = self._context.environment.get_time()
+        self._context.environment.request_plan(request)
 
 
-def _build_plan(request: PlanRequest, outline: PlanOutline) -> StoredPlan:
-    return StoredPlan(
-        outline,
-        hash_bytes(request.specification),
-        build_offer(request.cluster),
-        is_repair=request.previous is not None,
-        speeds=request.speeds,
-        idle_memory_bytes={node.name: node.idle_memory_bytes for node in request.cluster.nodes},
-    )
+def _can_run(plan: StoredPlan, offer: Offer) -> bool:
+    return {name for name, _, _ in plan.offer & offer}.issuperset(plan.outline.nodes)

@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
-from functools import partial
 
 import msgspec
 
@@ -17,9 +16,6 @@ from soapstone.controller.replication.placement import (
 )
 from soapstone.controller.replication.replicas import Replicas
 from soapstone.controller.replication.survey import Survey
-from soapstone.controller.replication.twins import choose_twin_partners
-from soapstone.controller.stragglers.holders import select_fast_holders
-from soapstone.controller.stragglers.speeds import Speeds
 from soapstone.protocol.record import JobState, StoredCheckpoint
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.job import Job
@@ -65,7 +61,6 @@ class Recovery:
     cluster: Cluster
     waiting: BlockedReason
     find_plan: Callable[[], PlanOutline | PlanFailure | None]
-    get_planned_speeds: Callable[[], Speeds]
 
     def try_start(self) -> tuple[Run, Start] | BlockedReason | None:
         """Return a run to start, why none can start, or None while an answer is awaited."""
@@ -134,31 +129,26 @@ class Recovery:
         owners = [membership.known[name] for name, chunks in owned_chunks if chunks]
         writable = membership.list_writable()
         preferred = [member for member in writable if member.node.name not in self.avoided_nodes]
-        fast = select_fast_holders(preferred, self.get_planned_speeds())
-        choose = partial(choose_partners, previous=self.previous_partners)
-        for candidates in (fast, preferred, writable):
-            if (partners := choose_twin_partners(outline, owners, candidates, choose)) is not None:
-                break
-        else:
+        partners = choose_partners(owners, preferred, self.previous_partners)
+        if partners is None:
+            partners = choose_partners(owners, writable, self.previous_partners)
+        if partners is None:
             return self._wait_for_nodes("no other host can store a second copy")
         is_fenced = survey.fence(sorted({*outline.nodes, *partners.values()}))
         if not (is_fenced and self.replicas.is_verified):
             return None
-        run = Run(self.context, survey.generation, outline, partners)
-        return run, self._build_start(outline, run.mirrored_owners)
+        return Run(self.context, survey.generation, outline, partners), self._build_start(outline)
 
-    def _build_start(self, outline: PlanOutline, mirrored_owners: dict[str, str]) -> Start:
+    def _build_start(self, outline: PlanOutline) -> Start:
         if self.source is None:
             backup = self.job.initial_state
             digest = backup.digest if backup else None
             return Start(self.job.start_step, digest, None, self.job.start_gradient_exponent)
         survey, checkpoint = self.source.survey, self.source.stored.checkpoint
         parts = split_placement(survey.get_placement(checkpoint), outline.owned_chunks)
-        shards = dict(zip(outline.nodes, parts, strict=True))
-        locate = partial(survey.build_location, checkpoint.key)
-        sources = [locate(shards[name], reader=name) for name in outline.nodes]
-        mirrored = {t: locate(shards[owner], reader=t) for t, owner in mirrored_owners.items()}
+        sources = [
+            survey.build_location(checkpoint.key, shards, reader=name)
+            for name, shards in zip(outline.nodes, parts, strict=True)
+        ]
         row = checkpoint.row
-        return Start(
-            checkpoint.key.step, row.digest, sources, row.metrics.next_gradient_exponent, mirrored
-        )
+        return Start(checkpoint.key.step, row.digest, sources, row.metrics.next_gradient_exponent)

@@ -1,7 +1,6 @@
 """The workers of one generation: their start, and the reports that allow a step to commit."""
 
 from collections import Counter, defaultdict
-from collections.abc import Mapping
 
 import msgspec
 from msgspec.structs import replace
@@ -11,7 +10,6 @@ from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.throughput import ThroughputWindow
 from soapstone.controller.replication.placement import build_placement
-from soapstone.controller.replication.twins import select_mirrored_owners
 from soapstone.optimizer.state import sum_digests
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import Address, StateKey, StateLocation
@@ -31,16 +29,12 @@ class StoredStep(msgspec.Struct, frozen=True):
 
 
 class Start(msgspec.Struct, frozen=True):
-    """The state that a run begins with: `sources` by node index, or None to initialize it.
-
-    `mirrored_sources` has the chunks that each twin mirrors, by the twin's name.
-    """
+    """The state that a run begins with: `sources` by node index, or None to initialize it."""
 
     step: int
     digest: str | None = None
     sources: list[StateLocation] | None = None
     gradient_exponent: int = 0
-    mirrored_sources: dict[str, StateLocation] = {}
 
 
 BUSY_WEIGHT = 0.25
@@ -55,7 +49,7 @@ class Run:
     `step` is the last step that the workers were told to build on. `nodes` are the workers and
     the holders. `start_seconds` is the time that the workers took to load. `busy_seconds` is a
     moving average of each worker's compute time in a step. The first fault ends the run; the
-    job then raises its generation. `mirrored_owners` has the owner that each twin mirrors.
+    job then raises its generation.
     """
 
     def __init__(
@@ -64,8 +58,6 @@ class Run:
         self.generation = generation
         self.outline = outline
         self.partners = partners
-        self.mirrored_owners = select_mirrored_owners(outline, partners)
-        self._twins = {owner: twin for twin, owner in self.mirrored_owners.items()}
         self.nodes = {*outline.nodes, *partners.values()}
         self.is_running = False
         self.step = self.start_step = 0
@@ -88,7 +80,7 @@ class Run:
         self.encoded_placement = compress_value(self.placement)
         self._start = Start(0)
         self._addresses: dict[str, Address] = {}
-        self._loaded: dict[str, messages.WorkerLoaded] = {}
+        self._loaded: dict[str, str] = {}
         self._reports: dict[str, messages.StepStored] = {}
         self._progress: dict[str, messages.WorkerProgress] = {}
         self._progressed_at = self._phase_started_at = context.environment.get_time()
@@ -100,10 +92,7 @@ class Run:
         """Start a worker on every node of the plan."""
         self.step = self.start_step = start.step
         self._start = start
-        indices = {name: index for index, name in enumerate(self.outline.nodes)}
-        twin_indices = {owner: indices[twin] for owner, twin in self._twins.items()}
-        mirrored_indices = {twin: indices[owner] for owner, twin in self._twins.items()}
-        for name, index in indices.items():
+        for index, name in enumerate(self.outline.nodes):
             message = messages.StartWorker(
                 job_id=self._context.job_id,
                 generation=self.generation,
@@ -113,10 +102,7 @@ class Run:
                 step=start.step,
                 gradient_exponent=start.gradient_exponent,
                 source=start.sources[index] if start.sources else None,
-                holders=self._context.membership.get_addresses(self._list_stores(name)),
-                twin_index=twin_indices.get(name),
-                mirrored_index=mirrored_indices.get(name),
-                mirrored_source=start.mirrored_sources.get(name),
+                holders=self._context.membership.get_addresses(self._holders[name]),
             )
             self._context.environment.send([name], message)
 
@@ -142,7 +128,7 @@ class Run:
             case messages.WorkerListening():
                 self._handle_listening(name, message.address)
             case messages.WorkerLoaded():
-                self._handle_loaded(name, message)
+                self._handle_loaded(name, message.partial_digest)
             case messages.WorkerFailed():
                 self._handle_failure(name, message)
         return None
@@ -234,32 +220,15 @@ class Run:
                 addresses = tuple(self._addresses[node] for node in self.outline.nodes)
                 self._broadcast(messages.ConnectMesh, addresses=addresses)
 
-    def _list_stores(self, name: str) -> tuple[str, ...]:
-        """Return the holders to which the worker of `name` writes its own chunks."""
-        return (name,) if name in self._twins else self._holders[name]
-
-    def _check_twins(
-        self, reports: Mapping[str, messages.WorkerLoaded | messages.StepStored], step: int
-    ) -> bool:
-        """Return whether every twin has its owner's state. Otherwise the run ends."""
-        for twin, owner in self.mirrored_owners.items():
-            if reports[twin].mirrored_digest != reports[owner].partial_digest:
-                reason = f"{owner} and its twin {twin} disagree on the state of step {step}"
-                self.report_fault(Fault("corruption", reason, (twin, owner)))
-                return False
-        return True
-
-    def _handle_loaded(self, name: str, report: messages.WorkerLoaded) -> None:
-        self._loaded[name] = report
+    def _handle_loaded(self, name: str, partial_digest: str) -> None:
+        self._loaded[name] = partial_digest
         if self.is_running or len(self._loaded) < len(self._holders):
             return
-        digest = sum_digests(item.partial_digest for item in self._loaded.values())
+        digest = sum_digests(self._loaded.values())
         if self._start.digest not in (None, digest):
             kind, source = ("internal", "stored") if self._start.sources else ("input", "backed-up")
             reason = f"{source} step {self.step} has digest {digest}, expected {self._start.digest}"
             self.report_fault(Fault(kind, reason))  # type: ignore[arg-type]
-            return
-        if not self._check_twins(self._loaded, self.step):
             return
         self.is_running = True
         self.start_seconds = self._end_phase()
@@ -271,14 +240,10 @@ class Run:
             return None
         if self._fault is not None and self._fault.kind in ("corruption", "miscomputation"):
             return None
-        for holders, expected in (
-            (report.holders, self._list_stores(name)),
-            (report.mirrored_holders, (name,) if name in self.mirrored_owners else ()),
-        ):
-            if set(holders) != set(expected):
-                reason = f"{name} stored on {holders}, expected {expected}"
-                self.report_fault(Fault("store", reason, (name,)))
-                return None
+        if set(report.holders) != set(self._holders[name]):
+            reason = f"{name} stored on {report.holders}, expected {self._holders[name]}"
+            self.report_fault(Fault("store", reason, (name,)))
+            return None
         self._reports[name] = report
         average = self.busy_seconds.get(name, report.work.busy_seconds)
         self.busy_seconds[name] = average + BUSY_WEIGHT * (report.work.busy_seconds - average)
@@ -287,8 +252,6 @@ class Run:
         if suspects := self._find_deviating_workers():
             reason = f"the workers disagree on the metrics of step {self.step + 1}"
             self.report_fault(Fault("corruption", reason, suspects))
-            return None
-        if not self._check_twins(self._reports, self.step + 1):
             return None
         digest = sum_digests(item.partial_digest for item in self._reports.values())
         return StoredStep(report.metrics, digest, self._end_phase(), self._reports)

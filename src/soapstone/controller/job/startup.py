@@ -64,7 +64,6 @@ class Startup:
             view.cluster,
             BlockedReason("starting" if view.held_nodes else "queued", view.grant.reason),
             lambda: machine.plans.find_plan(view.cluster, self._is_urgent),
-            lambda: machine.plans.current.speeds if machine.plans.current else {},
         ).try_start()
         if isinstance(outcome, BlockedReason) and outcome.state == "queued":
             self._is_urgent = False

@@ -2,7 +2,7 @@
 
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.faults import FaultPolicy
-from soapstone.controller.job.phases import Restart, RestartCause
+from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.queue_view import QueueView
 from soapstone.controller.job.run import Run
 from soapstone.controller.membership import Membership
@@ -23,11 +23,9 @@ def find_preemption(run: Run, view: QueueView, membership: Membership) -> Restar
     drained = membership.drained - run.drained_at_start
     if view.grant.nodes.issuperset(run.outline.nodes) and drained.isdisjoint(run.nodes):
         return None
-    removed = set(run.outline.nodes).difference(view.grant.nodes) | (drained & run.nodes)
-    cause = RestartCause("preemption", tuple(sorted(removed)))
     if view.has_assigned_nodes:
-        return Restart("starting", "its nodes were reassigned", cause=cause)
-    return Restart("queued", view.grant.reason, cause=cause)
+        return Restart("starting", "its nodes were reassigned")
+    return Restart("queued", view.grant.reason)
 
 
 def can_reach_commit(run: Run, membership: Membership) -> bool:

@@ -196,8 +196,6 @@ def _build_client(endpoint: str, options: EtcdOptions) -> Etcd3Client:
         api_path="/v3/",
     )
     client.session.trust_env = False
-    # With client certificates, etcd logs a warning for each request that has this header.
-    del client.session.headers["Accept"]
     return client
 
 

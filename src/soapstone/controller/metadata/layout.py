@@ -10,7 +10,6 @@
 `jobs/ID`                  the job record, until it is archived
 `archive/...`              older ended and deleted jobs (`archive`)
 `attachments/`             tokenizer files, shared by jobs (`attachments`)
-`events/SEQUENCE`          batches of the event log (`controller.events`)
 `history/ID/STEP`          one row per committed step, packed later (`history`)
 `blobs/ID/BLOB_ID/PART`    specifications, plans and placements (`blobs`)
 =========================  =====================================================

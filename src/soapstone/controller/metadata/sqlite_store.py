@@ -7,8 +7,6 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
-import psutil
-
 from soapstone.controller.metadata.checksummed_store import ChecksummedStore, Entry, KeyRange
 from soapstone.controller.metadata.checksums import correct_entry
 from soapstone.controller.metadata.high_water_mark import HighWaterMark
@@ -24,22 +22,9 @@ logger = logging.getLogger(__name__)
 CACHE_KIBIBYTES = 256
 """A commit uses a few pages. The default cache of 2 MB would slowly fill with old history."""
 
-LOCAL_FILE_SYSTEMS = ("btrfs", "ext2", "ext3", "ext4", "f2fs", "overlay", "tmpfs", "xfs", "zfs")
-
-
-def is_on_local_disk(path: Path) -> bool:
-    """Return whether the mount that contains `path` is one of the `LOCAL_FILE_SYSTEMS`."""
-    types = {Path(mount.mountpoint): mount.fstype for mount in psutil.disk_partitions(all=True)}
-    mounted_types = (types[parent] for parent in path.resolve().parents if parent in types)
-    return next(mounted_types, None) in LOCAL_FILE_SYSTEMS
-
 
 class SqliteStore(ChecksummedStore):
-    """A `MetadataStore` that fsyncs its write-ahead log at every commit.
-
-    The log's index is a shared memory map, which a network file system does not keep coherent.
-    There the store locks the file exclusively, and SQLite keeps the index on the heap.
-    """
+    """A `MetadataStore` that fsyncs its write-ahead log at every commit."""
 
     def __init__(self, path: Path, mark: HighWaterMark | None = None) -> None:
         super().__init__(mark)
@@ -47,8 +32,6 @@ class SqliteStore(ChecksummedStore):
         self._lock = threading.Lock()
         with self._translate_errors():
             self._connection = sqlite3.connect(path, isolation_level=None, check_same_thread=False)
-            if not is_on_local_disk(path):
-                self._connection.execute("PRAGMA locking_mode = EXCLUSIVE")
             self._connection.executescript(
                 "PRAGMA journal_mode = WAL; PRAGMA synchronous = FULL;"
                 f"PRAGMA cache_size = -{CACHE_KIBIBYTES}; BEGIN;"

@@ -10,17 +10,18 @@ import msgspec
 from soapstone.controller.environment import (
     PlanFailure,
     PlanOutline,
-    PlanRequest,
+    Rebalance,
+    RebalanceRequest,
     Request,
     SizingRequest,
 )
-from soapstone.controller.planning.plan_choice import choose_plan
 from soapstone.controller.planning.sizing import size_job
 from soapstone.controller.stragglers.speeds import scale_cluster
 from soapstone.models.build import build_graph
 from soapstone.planner.cost.durability import get_log_bytes_per_element
 from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
-from soapstone.planner.planning import predict_step_seconds
+from soapstone.planner.planning import adapt_plan, plan_job
+from soapstone.planner.replan.rebalance import rebalance_plan, search_with_eviction
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import (
     compress_broadcast,
@@ -29,10 +30,25 @@ from soapstone.protocol.encoding import (
 )
 from soapstone.protocol.ranges import merge_ranges
 from soapstone.protocol.record import Sizing
+from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
-from soapstone.spec.plan import Plan
+from soapstone.spec.plan import Plan, Schedule
 from soapstone.transport.frames import PREFIX_BYTES, decode_body, decode_prefix, encode_frame
+
+
+def choose_plan(specification: Specification, cluster: Cluster, previous: Plan | None) -> Plan:
+    """Plan as the user asked. A given plan that has lost nodes is repaired like any other."""
+    job, planning = specification.job, specification.planning
+    if planning.plan is not None:
+        try:
+            plan = adapt_plan(job, cluster, planning.plan)
+            return msgspec.structs.replace(plan, may_reassign=planning.plan.may_reassign)
+        except InputError:
+            if previous is None:
+                raise
+    plan = plan_job(job, cluster, planning.strategy, planning.search_seed, previous)
+    return msgspec.structs.replace(plan, may_reassign=True)
 
 
 def outline_plan(job: Job, plan: Plan) -> PlanOutline:
@@ -49,31 +65,50 @@ def outline_plan(job: Job, plan: Plan) -> PlanOutline:
         node_count=plan.node_count,
         owned_chunks=tuple(merge_ranges(ranges) for ranges in spans),
         chunk_count=start,
-        twin_groups=plan.twin_groups,
         state_bytes=STATE_BYTES_PER_ELEMENT * parameter_count,
         log_bytes=get_log_bytes_per_element(plan.snapshot_interval) * parameter_count,
         step_seconds=plan.predicted.step_seconds,
     )
 
 
-def answer_plan_request(specification: Specification, request: PlanRequest) -> PlanOutline:
-    """Return a plan, and what the request's running plan achieves at the same speeds."""
-    outline = outline_plan(specification.job, choose_plan(specification, request))
-    running = decompress_broadcast(request.running, Plan) if request.running else None
-    cluster = scale_cluster(request.cluster, request.speeds)
-    if running is None or not {node.name for node in cluster.nodes}.issuperset(running.nodes):
+def find_replacement(specification: Specification, cluster: Cluster, running: Plan) -> PlanOutline:
+    """Return a searched plan, and what the `running` one achieves on the same `cluster`."""
+    job, seed = specification.job, specification.planning.search_seed
+    plan = search_with_eviction(job, cluster, seed)
+    outline = outline_plan(job, msgspec.structs.replace(plan, may_reassign=True))
+    if not {node.name for node in cluster.nodes}.issuperset(running.nodes):
         return outline
-    seconds = predict_step_seconds(specification.job, cluster, running)
-    return msgspec.structs.replace(outline, running_step_seconds=seconds)
+    _, seconds, unbalanced = rebalance_plan(job, cluster, running, running.schedule)
+    return msgspec.structs.replace(
+        outline, running_step_seconds=seconds, unbalanced_step_seconds=unbalanced
+    )
 
 
-def answer_request(request: Request) -> PlanOutline | Sizing | PlanFailure:
-    """Return the plan or sizing for `request`, or why there is none."""
+def find_rebalance(job: Job, cluster: Cluster, request: RebalanceRequest) -> Rebalance:
+    """Return the best schedule for the workers of `request.plan` on `cluster`."""
+    plan = decompress_broadcast(request.plan, Plan)
+    running = (
+        decompress_broadcast(request.schedule, Schedule) if request.schedule else plan.schedule
+    )
+    schedule, step_seconds, running_step_seconds = rebalance_plan(job, cluster, plan, running)
+    return Rebalance(compress_broadcast(schedule), 1 - step_seconds / running_step_seconds)
+
+
+def answer_request(request: Request) -> PlanOutline | Rebalance | Sizing | PlanFailure:
+    """Return the plan, schedule or sizing for `request`, or why there is none."""
     specification = decompress_value(request.specification, Specification)
     try:
         if isinstance(request, SizingRequest):
             return size_job(specification, request.cluster)
-        return answer_plan_request(specification, request)
+        cluster, planning = scale_cluster(request.cluster, request.speeds), specification.planning
+        if isinstance(request, RebalanceRequest):
+            return find_rebalance(specification.job, cluster, request)
+        if request.running and planning.is_searching:
+            return find_replacement(
+                specification, cluster, decompress_broadcast(request.running, Plan)
+            )
+        previous = decompress_broadcast(request.previous, Plan) if request.previous else None
+        return outline_plan(specification.job, choose_plan(specification, cluster, previous))
     except InputError as error:
         return PlanFailure(str(error), is_input_error=True)
     except Exception as error:

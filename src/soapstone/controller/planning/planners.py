@@ -14,11 +14,12 @@ from soapstone.controller.environment import (
     PlanFailure,
     PlanOutline,
     PlanRequest,
+    Rebalance,
+    RebalanceRequest,
     Request,
     SizingRequest,
 )
 from soapstone.controller.job.plans import MAX_PLANNER_FAILURES
-from soapstone.controller.stragglers.search_timers import LONG_SEARCH_SECONDS
 from soapstone.protocol.record import Sizing
 from soapstone.transport.frames import PREFIX_BYTES, decode_body, decode_prefix, encode_frame
 
@@ -26,6 +27,7 @@ COMMAND = (sys.executable, "-P", "-m", "soapstone.controller.planning.planner_pr
 MAX_FOREGROUND_PROCESSES = 4
 # Submissions leave the other foreground processes to recoveries.
 MAX_SIZING_PROCESSES = 2
+MAX_REBALANCING_PROCESSES = 2
 BACKGROUND_COMMAND = ("nice", *COMMAND)
 STALL_SECONDS = 30.0
 TIME_LIMIT_SECONDS = 900.0
@@ -104,13 +106,13 @@ class PlannerPool:
 class Planners:
     """One pool for the plans that jobs wait for, and one process for background searches.
 
-    Long searches have another process, so that they delay no job's reaction to a slow resource.
+    Rebalancing has its own pool, so a repair finds an idle process with the job's graph loaded.
     """
 
     def __init__(self) -> None:
         self._foreground = PlannerPool(COMMAND, MAX_FOREGROUND_PROCESSES)
         self._background = PlannerPool(BACKGROUND_COMMAND, 1)
-        self._long_searches = PlannerPool(BACKGROUND_COMMAND, 1)
+        self._rebalancing = PlannerPool(COMMAND, MAX_REBALANCING_PROCESSES)
         self._sizing_slots = asyncio.Semaphore(MAX_SIZING_PROCESSES)
 
     async def start(self) -> None:
@@ -119,9 +121,11 @@ class Planners:
 
     async def plan(self, request: PlanRequest) -> PlanOutline | PlanFailure:
         """Return the answer to `request`."""
-        if request.search_seconds in LONG_SEARCH_SECONDS:
-            return await self._long_searches.plan(request)
         return await (self._background if request.is_background else self._foreground).plan(request)
+
+    async def rebalance(self, request: RebalanceRequest) -> Rebalance | PlanFailure:
+        """Return the answer to `request`."""
+        return await self._rebalancing.plan(request)
 
     async def size_job(self, request: SizingRequest) -> Sizing | PlanFailure:
         """Return the answer to `request`. A planner that fails is replaced, as for a plan."""
@@ -134,7 +138,7 @@ class Planners:
 
     async def close(self) -> None:
         """Kill the idle processes."""
-        for pool in (self._foreground, self._background, self._long_searches):
+        for pool in (self._foreground, self._background, self._rebalancing):
             await pool.close()
 
 
@@ -143,7 +147,7 @@ async def _exchange_request(process: Process, request: Request) -> Any:
     process.stdin.write(encode_frame(request))
     await process.stdin.drain()
     prefix = decode_prefix(await process.stdout.readexactly(PREFIX_BYTES))
-    decoder = msgspec.msgpack.Decoder(PlanOutline | Sizing | PlanFailure)
+    decoder = msgspec.msgpack.Decoder(PlanOutline | Rebalance | Sizing | PlanFailure)
     return decode_body(decoder, prefix, await process.stdout.readexactly(prefix.body_bytes))
 
 

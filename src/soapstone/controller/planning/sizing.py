@@ -1,16 +1,16 @@
 """Estimates the node counts that a job can use. This runs in the planner's process."""
 
 from bisect import bisect_left
-from contextlib import suppress
 from functools import cache
 
 from soapstone.models.build import build_graph
 from soapstone.planner.cost.durability import choose_snapshot_interval, get_log_bytes_per_element
 from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
-from soapstone.planner.memory.fit import select_allowed_nodes
-from soapstone.planner.planning import adapt_plan, check_fit, estimate_step_seconds, pause_collector
+from soapstone.planner.memory.fit import check_totals, select_allowed_nodes
+from soapstone.planner.planning import adapt_plan, check_fit, pause_collector
 from soapstone.planner.problem import Problem
+from soapstone.planner.search.enumeration import Candidate, Enumerator
 from soapstone.protocol.api import Specification
 from soapstone.protocol.record import Sizing
 from soapstone.spec.cluster import Cluster
@@ -29,28 +29,23 @@ def size_job(specification: Specification, cluster: Cluster) -> Sizing:
     nodes = sorted(select_allowed_nodes(job, cluster).nodes, key=lambda node: -node.memory_bytes)
     cluster = cluster.select_nodes(nodes)
     parameter_count = build_graph(job).parameter_count
-    min_repair_nodes = None
     if planning.plan is None:
         min_nodes, max_nodes, node_seconds = _find_node_range(job, cluster, planning.strategy)
         counts = {max(min_nodes, count) for count in _list_node_counts(len(nodes))}
-        offers = (Hardware(cluster.select_nodes(nodes[:count]), job.precision) for count in counts)
-        structure = Problem(job, cluster).structure
+        offers = (Hardware(cluster.select_nodes(nodes[:count])) for count in counts)
         interval = job.checkpoint.snapshot_every or max(
-            choose_snapshot_interval(job, structure, hardware) for hardware in offers
+            choose_snapshot_interval(job, parameter_count, hardware) for hardware in offers
         )
     else:
         plan = adapt_plan(job, cluster, planning.plan)
         min_nodes = max_nodes = len(plan.nodes)
         node_seconds, interval = plan.predicted.step_seconds * min_nodes, plan.snapshot_interval
-        with suppress(InputError):  # No regular plan fits where this one does.
-            min_repair_nodes = min(min_nodes, _find_node_range(job, cluster, planning.strategy)[0])
     return Sizing(
         min_nodes,
         max_nodes,
         state_bytes=STATE_BYTES_PER_ELEMENT * parameter_count,
         step_node_seconds=node_seconds,
         log_bytes=get_log_bytes_per_element(interval) * parameter_count,
-        min_repair_nodes=min_repair_nodes,
     )
 
 
@@ -67,7 +62,18 @@ def _find_node_range(
 
     @cache
     def estimate_seconds(count: int) -> float | None:
-        return estimate_step_seconds(job, cluster.select_nodes(nodes[:count]), strategy)
+        """Return the step time on `count` nodes, or None if no regular plan fits."""
+        problem = Problem(job, cluster.select_nodes(nodes[:count]))
+        try:
+            check_totals(problem)
+        except InputError:
+            return None
+        enumerator = Enumerator(problem)
+        if strategy != "search" and strategy != "random":
+            return _find_best_seconds(enumerator.list_baseline(strategy))
+        # Uniform plans are estimated four times as fast, and a user waits for this answer.
+        uniform_seconds = _find_best_seconds(enumerator.list_baseline("3d"))
+        return uniform_seconds or _find_best_seconds(enumerator.list_regular())
 
     counts = _list_node_counts(len(nodes))
     count = next((count for count in counts if estimate_seconds(count) is not None), None)
@@ -83,3 +89,8 @@ def _find_node_range(
             return min_nodes, count, seconds * count
         count, seconds = 2 * count, doubled_seconds
     return min_nodes, None, seconds * count
+
+
+def _find_best_seconds(candidates: list[Candidate]) -> float | None:
+    estimates = (item.estimate for item in candidates if item.estimate.memory_ratio <= 1)
+    return min((estimate.step_seconds for estimate in estimates), default=None)

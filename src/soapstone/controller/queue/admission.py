@@ -7,6 +7,7 @@ from typing import NamedTuple
 from soapstone.controller.environment import PlanOutline
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.membership import Member
+from soapstone.controller.replication import retention
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.protocol.record import FINAL_STATES, Sizing
 from soapstone.protocol.registry import Limits, Registry
@@ -32,12 +33,9 @@ class DiskDemand(NamedTuple):
 def count_stored_bytes(machine: JobMachine) -> int:
     """Return the disk space of both copies of the job's committed and pinned steps.
 
-    A redo log counts at its longest. Lasting steps are full snapshots, and have none. Steps with
-    only reclaimable pins do not count, so that they never exceed a quota.
+    A redo log counts at its longest. Lasting steps are full snapshots, and have none.
     """
-    record = machine.record
-    steps = {record.step, *(pin.stored.step for pin in record.pins if not pin.is_reclaimable)}
-    checkpoints = [item for item in record.list_checkpoints() if item.step in steps]
+    checkpoints = machine.record.list_checkpoints()
     byte_count = 0
     with machine.isolate_errors():
         sizes = _get_sizes(machine)
@@ -50,7 +48,12 @@ def count_stored_bytes(machine: JobMachine) -> int:
 
 def count_peak_bytes(job: Job, sizes: Sizing | PlanOutline) -> int:
     """Return the disk space that `job` needs with its log and all checkpoints that it keeps."""
-    return _count_running_bytes(sizes, checkpoint_steps.count_kept_checkpoints(job))
+    settings, interval = job.checkpoint, checkpoint_steps.get_kept_interval(job)
+    limit = retention.MAX_KEPT_COUNT if settings.keep_every else checkpoint_steps.DEFAULT_KEPT_COUNT
+    if settings.keep_latest is not None:
+        limit = min(settings.keep_latest, retention.MAX_KEPT_COUNT)
+    kept_count = min(limit, (job.last_step - 1) // interval - job.start_step // interval)
+    return _count_running_bytes(sizes, kept_count + checkpoint_steps.count_listed_steps(job))
 
 
 def check_limits(

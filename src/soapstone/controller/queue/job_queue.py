@@ -65,7 +65,6 @@ class JobQueue:
             unix_time = self._environment.get_unix_time()
             versions = add_setting_versions(self.registry, registry, unix_time)
             registry = replace(registry, setting_versions=versions)
-        self._membership.events.add_registry_events(self.registry, registry)
         self.registry = registry
         self._membership.apply_registry(self.registry)
 
@@ -111,9 +110,7 @@ class JobQueue:
         ]
         stopping = {name for demand in blocked for name in demand.held_nodes}
         # A job's sizing assumes that it gets the largest nodes.
-        speeds = membership.speeds.get_recent_speeds(nodes)
-        slow_names = {name for name, speed in speeds.items() if speed.list_slow_resources()}
-        largest_first = sorted(usable, key=lambda n: (-n.memory_bytes, n.name in slow_names))
+        largest_first = sorted(usable, key=lambda node: -node.memory_bytes)
         names = [node.name for node in largest_first if node.name not in stopping]
         unix_time = self._read_unix_time()
         self.grants = self.scheduler.schedule_jobs(demands, names, self.registry, unix_time)
@@ -155,7 +152,6 @@ class JobQueue:
     ) -> dict[str, str]:
         disk_demands = [needs.disk for needs in self._needs.values()]
         obstacles = admission.find_disk_shortages(disk_demands, self._membership.list_writable())
-        self._membership.has_disk_shortage = bool(obstacles)
         exceeded = admission.find_exceeded_quotas(machines, archived_bytes, self.registry)
         for machine in self._needs if exceeded else ():
             if machine.record.user in exceeded:
@@ -186,10 +182,7 @@ def _resolve_resources(machine: JobMachine, usable_count: int, is_alone: bool) -
     A job that needs more nodes than it can have is offered those, so that the planner says why.
     """
     resources, sizing = machine.job.resources, machine.record.sizing
-    needed_count = sizing.min_nodes if sizing else 1
-    if sizing and sizing.min_repair_nodes and machine.record.plan_id is not None:
-        needed_count = sizing.min_repair_nodes
-    needed_count = max(needed_count, machine.plans.max_unfit_count + 1)
+    needed_count = max(sizing.min_nodes if sizing else 1, machine.plans.max_unfit_count + 1)
     needed_count = min(needed_count, usable_count, resources.max_nodes or usable_count)
     min_nodes, max_nodes = max(resources.min_nodes or 1, needed_count), resources.max_nodes
     if max_nodes is None and sizing is not None and sizing.max_nodes is not None and not is_alone:

@@ -4,11 +4,7 @@ from collections import deque
 from collections.abc import Iterable
 
 from soapstone.controller.job.writer import RecordWriter
-from soapstone.controller.replication.retention import (
-    BACKUP_PREFIX,
-    drop_layer_norms,
-    list_backup_pins,
-)
+from soapstone.controller.replication.retention import BACKUP_PREFIX, list_backup_pins
 from soapstone.protocol.record import FINAL_STATES, MissingBackups, Pin, StoredCheckpoint
 from soapstone.spec.checkpoint_steps import get_backup_interval
 from soapstone.spec.job import Job
@@ -92,7 +88,7 @@ def _is_due(job: Job, step: int) -> bool:
 def _pin_for_backup(writer: RecordWriter, stored: StoredCheckpoint) -> None:
     name = f"{BACKUP_PREFIX}{stored.step}"
     if all(pin.name != name for pin in writer.desired.pins):
-        writer.update(pins=(*writer.desired.pins, Pin(name, drop_layer_norms(stored))))
+        writer.update(pins=(*writer.desired.pins, Pin(name, stored)))
     missing = writer.desired.missing_backups
     spans = [range(*fields) for fields in missing.ranges]
     if any(stored.step in span for span in spans):

@@ -54,10 +54,7 @@ class Backups:
         if self._active is None or message.copy_id != self._active[0]:
             return
         if message.error is None:
-            _, transfer, pin = self._active
-            text = f"step {pin.stored.step} was backed up"
-            self._context.add_event("backup_written", text, [transfer.target])
-            self._remove_pin(pin)
+            self._remove_pin(self._active[2])
             self._active, self.error, self._failure_count = None, None, 0
         else:
             self._note_failure(f"{self._url}: {message.error}")
@@ -114,8 +111,6 @@ class Backups:
 
     def _note_failure(self, error: str) -> None:
         context = self._context
-        if self._failure_count == 0 and self._active is not None:
-            context.add_event("backup_failed", error, [self._active[1].target])
         seconds = context.timeouts.retry_seconds * self._get_backoff_factor()
         self._retry_at = context.environment.get_time() + seconds
         self._active, self.error = None, error

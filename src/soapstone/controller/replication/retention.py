@@ -2,8 +2,6 @@
 
 from collections.abc import Callable, Sequence
 
-from msgspec.structs import replace
-
 from soapstone.controller.environment import PlanOutline
 from soapstone.controller.membership import Member
 from soapstone.controller.replication.placement import COPY_COUNT
@@ -47,13 +45,6 @@ def count_next_step_bytes(job: Job, outline: PlanOutline, nodes: Sequence[Node])
     return int(sum(limits[-len(outline.nodes) :]))
 
 
-def drop_layer_norms(stored: StoredCheckpoint) -> StoredCheckpoint:
-    """Return `stored` as a pin holds it. Each commit writes all pins, so they must be small."""
-    row = stored.checkpoint.row
-    row = replace(row, metrics=replace(row.metrics, layer_norms=()))
-    return replace(stored, checkpoint=replace(stored.checkpoint, row=row))
-
-
 def keep_checkpoint(
     job: Job, pins: tuple[Pin, ...], stored: StoredCheckpoint, has_disk: bool
 ) -> tuple[Pin, ...]:
@@ -69,13 +60,13 @@ def keep_checkpoint(
         count = MAX_KEPT_COUNT if has_disk else max(len(kept), 1)
     else:
         count = DEFAULT_KEPT_COUNT if has_disk else len(kept)
-    return _limit_kept((*pins, Pin(f"{KEPT_PREFIX}{stored.step}", drop_layer_norms(stored))), count)
+    return _limit_kept((*pins, Pin(f"{KEPT_PREFIX}{stored.step}", stored)), count)
 
 
 def keep_listed_step(pins: tuple[Pin, ...], stored: StoredCheckpoint) -> tuple[Pin, ...]:
     """Return `pins` with one on `stored`, a step of `keep_steps`. Only a user releases it."""
     name = f"{LISTED_PREFIX}{stored.step}"
-    return (*(pin for pin in pins if pin.name != name), Pin(name, drop_layer_norms(stored)))
+    return (*(pin for pin in pins if pin.name != name), Pin(name, stored))
 
 
 def check_listed_steps(job: Job, record: JobRecord) -> None:
@@ -128,8 +119,7 @@ def add_pin(
     Without a `step`, an existing pin keeps its step and a new one takes the latest.
     """
     others = tuple(pin for pin in record.pins if pin.name != name)
-    exempt_count = len(list_backup_pins(others)) + sum(pin.is_reclaimable for pin in others)
-    if len(others) - exempt_count >= MAX_PIN_COUNT:
+    if len(others) - len(list_backup_pins(others)) >= MAX_PIN_COUNT:
         raise InputError(f"job {record.job_id} has the maximum of {MAX_PIN_COUNT} pins")
     if step is None:
         step = next((pin.stored.step for pin in record.pins if pin.name == name), record.step)
@@ -140,7 +130,7 @@ def add_pin(
     if stored is None:
         steps = sorted({item.step for item in checkpoints})
         raise InputError(f"step {step} of job {record.job_id} is not stored; stored steps: {steps}")
-    return (*others, Pin(name, drop_layer_norms(stored), lifetime_seconds))
+    return (*others, Pin(name, stored, lifetime_seconds))
 
 
 class PinTimers:

@@ -158,16 +158,11 @@ class Survey:
     def build_location(
         self, key: StateKey, shards: Iterable[Shard], reader: str | None = None
     ) -> StateLocation:
-        """Return where to read `shards`: from node `reader` first, slow and suspected ones last."""
+        """Return where to read `shards`: from node `reader` itself first, suspected nodes last."""
         membership = self._context.membership
-        known = membership.known
 
-        def rank_holder(name: str) -> tuple[bool, bool, bool, bool]:
-            speed = membership.speeds.get_probed_speed(name)
-            is_slow = speed.disk < 1 or (speed.link < 1 and name != reader)
-            is_remote = reader is None or known[name].rack != known[reader].rack
-            is_congested = is_remote and speed.uplink_gbit_s is not None
-            return membership.get_problem(name) is not None, is_slow, is_congested, name != reader
+        def rank_holder(name: str) -> tuple[bool, bool]:
+            return membership.get_problem(name) is not None, name != reader
 
         ordered = tuple(Shard(s.chunks, tuple(sorted(s.holders, key=rank_holder))) for s in shards)
         stores = membership.get_addresses(name for shard in ordered for name in shard.holders)

@@ -102,7 +102,6 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
     changes: dict[str, Any] = {}
     if get_version(stored.lineage) > get_version(record.lineage):
         changes = {name: getattr(stored, name) for name in _STATE_FIELDS + _SUSPICION_FIELDS}
-        changes["shared_with"] = stored.shared_with
         changes["is_verification_due"] = stored.suspect_steps is not None
         if stored.recomputation and stored.is_recomputing and stored.recomputation.previous:
             changes |= asdict(stored.recomputation.previous)

@@ -55,20 +55,18 @@ class NodeWork(NamedTuple):
 
     node: Node
     seconds: float
-    product_speedup: float
     gflop_per_core: float
     busy_seconds: float
     preempted_seconds: float
     background_seconds: float
     network_gb: float
     host_seconds: float
-    product_gflop_per_core: float
+    bfloat16_gflop_per_core: float
 
     @classmethod
     def sum_steps(cls, node: Node, seconds: float, steps: Sequence[StepWork]) -> "NodeWork":
         """Return the sums of `steps`."""
-        sums = (sum(getattr(step, key) for step in steps) for key in cls._fields[3:])
-        return cls(node, seconds, node.get_product_speedup(steps[0].precision), *sums)
+        return cls(node, seconds, *(sum(getattr(s, key) for s in steps) for key in cls._fields[2:]))
 
     @property
     def cpu_seconds(self) -> float:
@@ -102,7 +100,7 @@ class NodeWork(NamedTuple):
         The simulator charges communication to the cores, so only preemption that communication
         cannot explain lowers the rate.
         """
-        saved = self.product_gflop_per_core * (1 - 1 / self.product_speedup)
+        saved = self.bfloat16_gflop_per_core * (1 - 1 / self.node.bfloat16_speedup)
         gflops = (self.gflop_per_core - saved) / self.cpu_seconds
         return gflops * self.cpu_share / self.node.gflops_per_core
 

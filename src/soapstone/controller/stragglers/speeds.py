@@ -1,62 +1,66 @@
-"""Keeps the speed of each node's resources, relative to its profile.
+"""Estimates each node's speed from its workers' reports, relative to its profile.
 
-The median node of a job defines CPU speed 1. What all nodes have in common is estimated apart: it
+The median node of a job defines speed 1. What all nodes have in common is estimated apart: it
 corrects predictions, and makes no node a straggler. journal/stragglers.md explains the constants.
 """
 
 from collections import defaultdict, deque
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
+from copy import deepcopy
 from math import exp, log
-from statistics import median_high
-from typing import Any
+from statistics import fmean, median_high, median_low
 
-from msgspec.structs import replace
+import msgspec
 
 from soapstone.controller.stragglers.calibration import Calibrator, NodeWork, discount_slowdown
 from soapstone.protocol.messages import StepStored, StepWork
-from soapstone.protocol.speed import MAX_SLOW_SPEED, MIN_JUMP, Speed
+from soapstone.protocol.speed import MIN_JUMP, Speed
 from soapstone.spec.cluster import Cluster, Node
 
 MIN_SAMPLE_SECONDS = 0.5
 """Shorter steps are summed into one sample, because their times are mostly scheduling noise."""
 
-MEAN_WEIGHT = 0.3
-DEVIATION_WEIGHT = 0.15
+MEAN_WEIGHT, DEVIATION_WEIGHT = 0.3, 0.15
 JUMP_DEVIATIONS = 4.0
 INITIAL_DEVIATION = 0.08
 """The jitter that is assumed of a node before any is measured. It counts as one sample."""
 
-WINDOW_SAMPLE_COUNT = 5
-MAX_STRAGGLER_SPEED = exp(-MIN_JUMP)
+LASTING_SAMPLE_COUNT = 5
+MIN_STORE_DELAY_FRACTION = 0.25
+"""A store or link that delays a write by less than this part of a step counts as normal."""
+
+IDLE_RISE = log(1.5)
+"""The rise in each sample of the recent speed of a worker without a share, until it gets one."""
+
+MIN_RETRY_SECONDS, RETRY_SAMPLE_COUNT, MAX_RETRY_DOUBLINGS = 120.0, 40, 6
+
 
 Speeds = dict[str, Speed]
 """By node name. A node without an entry has the speed of its profile."""
 
-NORMAL_SPEED = Speed()
-
 
 def scale_cluster(cluster: Cluster, speeds: Speeds) -> Cluster:
-    """Return `cluster` with its nodes and uplinks at `speeds`."""
+    """Return `cluster` with its nodes at `speeds`."""
     nodes = (speeds[n.name].scale_node(n) if n.name in speeds else n for n in cluster.nodes)
-    uplinks = find_slow_uplinks(cluster.nodes, speeds)
-    return replace(cluster, nodes=tuple(nodes), slow_uplinks=tuple(uplinks.items()))
+    return msgspec.structs.replace(cluster, nodes=tuple(nodes))
 
 
-def find_slow_uplinks(nodes: Iterable[Node], speeds: Speeds) -> dict[str, float]:
-    """Return the Gb/s of each congested uplink of `nodes`, by rack."""
-    return {
-        node.rack: gbit_s
-        for node in nodes
-        if node.rack and (gbit_s := speeds.get(node.name, NORMAL_SPEED).uplink_gbit_s)
-    }
+def get_max_departure(first: Speeds, second: Speeds, names: Iterable[str]) -> float:
+    """Return the largest factor by which a rate of one of the nodes `names` differs."""
+    normal = Speed()
+    pairs = ((first.get(name, normal), second.get(name, normal)) for name in names)
+    return max((one.get_departure(other) for one, other in pairs), default=1.0)
 
 
-class WorkSample:
-    """Sums the reports of consecutive steps of one run."""
+class SpeedSampler:
+    """Sums the reports of consecutive steps of one run, until they make a sample."""
 
     def __init__(self) -> None:
         self.seconds = 0.0
         self._work: dict[str, list[StepWork]] = defaultdict(list)
+        self._idle_shares: dict[str, list[float]] = defaultdict(list)
+        self._stored_bytes: dict[str, int] = defaultdict(int)
+        self._store_seconds: dict[tuple[str, str], float] = defaultdict(float)
 
     def add_step(self, reports: Mapping[str, StepStored], step_seconds: float) -> None:
         """Add the `reports` of all workers, by node name."""
@@ -64,12 +68,67 @@ class WorkSample:
         for name, report in reports.items():
             if report.work.gflop_per_core > 0 and report.work.busy_seconds > 0:
                 self._work[name].append(report.work)
+            elif report.work.idle_cpu_share:
+                self._idle_shares[name].append(report.work.idle_cpu_share)
+            if report.stored_bytes:
+                self._stored_bytes[name] += report.stored_bytes
+                for holder, seconds in report.store_seconds.items():
+                    self._store_seconds[name, holder] += seconds
 
-    def sum_work(self, profiles: Mapping[str, Node]) -> dict[str, NodeWork]:
-        """Return the work of each node that has computed."""
+    def compute_sample(self, nodes: Mapping[str, Node], tracker: "SpeedTracker") -> Speeds:
+        """Return the speed of each node that has computed, and calibrate `tracker`.
+
+        `nodes` are the profiles.
+        """
+        works = {n: NodeWork.sum_steps(nodes[n], self.seconds, s) for n, s in self._work.items()}
+        recent = tracker.get_recent(works)
+        cpu_speeds = _compute_cpu_speeds(works, len(nodes), recent, tracker.calibrator)
+        disk_delays, link_delays = self._find_store_delays()
         return {
-            name: NodeWork.sum_steps(profiles[name], self.seconds, steps)
-            for name, steps in self._work.items()
+            name: Speed(
+                cpu,
+                1 / (1 + link_delays.get(name, 0.0) * nodes[name].network_gbit_s * 1e9 / 8),
+                1 / (1 + disk_delays.get(name, 0.0) * nodes[name].disk_write_mb_s * 1e6),
+            )
+            for name, cpu in cpu_speeds.items()
+        }
+
+    def compute_idle_limits(self) -> dict[str, float]:
+        """Return the highest speed that the probe of each worker without tasks allows."""
+        steps = (work for works in self._work.values() for work in works)
+        share = median_low([1 - s.preempted_seconds / s.busy_seconds for s in steps] or [1.0])
+        means = {name: fmean(shares) for name, shares in self._idle_shares.items()}
+        return {name: mean / max(mean, share) for name, mean in means.items()}
+
+    def _find_store_delays(self) -> tuple[dict[str, float], dict[str, float]]:
+        """Return the excess seconds per byte of each node's disk, and of its link.
+
+        A wait for the node's own store is its disk's. A wait for another store that the other's
+        disk does not explain is charged to a node's link if all of its remote writes have it.
+        """
+        delays = self._compute_delays(is_local=True)
+        disk_delays = {owner: delay for (owner, _), delay in delays.items()}
+        link_delays: dict[str, float] = {}
+        for (owner, holder), delay in self._compute_delays(is_local=False).items():
+            unexplained = 0.0 if disk_delays.get(holder) else delay
+            for name in (owner, holder):
+                link_delays[name] = min(link_delays.get(name, unexplained), unexplained)
+        return disk_delays, link_delays
+
+    def _compute_delays(self, is_local: bool) -> dict[tuple[str, str], float]:
+        """Return each write's seconds per byte beyond the median write's, or 0 if negligible."""
+        byte_seconds = {
+            (owner, holder): seconds / self._stored_bytes[owner]
+            for (owner, holder), seconds in self._store_seconds.items()
+            if (owner == holder) == is_local
+        }
+        common = median_low(byte_seconds.values() or [0.0])
+        min_seconds = MIN_STORE_DELAY_FRACTION * self.seconds
+        return {
+            key: value - common
+            if (value - common) * self._stored_bytes[key[0]] > min_seconds
+            else 0.0
+            for key, value in byte_seconds.items()
         }
 
 
@@ -86,7 +145,7 @@ def _compute_cpu_speeds(
     calibrator.add_traffic(works.values())
     bounds = {name: work.compute_rate() for name, work in works.items()}
     rates = {n: bounds[n] for n, work in works.items() if not work.is_rate_hidden}
-    previous = {name: recent.get(name, NORMAL_SPEED).cpu for name in works}
+    previous = {name: recent.get(name, Speed()).cpu for name in works}
     common_rate = median_high(bounds.values())
     if rates:
         median_speed = median_high(map(previous.__getitem__, rates))
@@ -101,160 +160,153 @@ def _compute_cpu_speeds(
     return speeds | {name: rate / common_rate for name, rate in rates.items()}
 
 
-class _CpuEstimate:
-    """One node's CPU samples. `mean` and `deviation` are of their logarithms."""
+class _Estimate:
+    """One node's samples. `mean` and `deviation` are of the logarithm of its CPU speed."""
 
     def __init__(self) -> None:
-        self.mean = 0.0
-        self.deviation = INITIAL_DEVIATION
-        self.sampled_at = 0.0
-        self.is_idle = False
-        self._deviation_count = 1
-        self._mean_count = 0
-        self._samples: deque[float] = deque(maxlen=WINDOW_SAMPLE_COUNT)
+        self.mean = self.sampled_at = 0.0
+        self.deviation, self._deviation_count = INITIAL_DEVIATION, 1
+        self.lasting: Speed | None = None
+        self._count = self._busy_sample_count = self._idle_period_count = 0
+        self._samples: deque[Speed] = deque(maxlen=LASTING_SAMPLE_COUNT)
 
-    @property
-    def window(self) -> Iterable[float]:
-        """The last samples, or only the profile's speed until there are three."""
-        return self._samples if len(self._samples) > WINDOW_SAMPLE_COUNT // 2 else [1.0]
-
-    def add_sample(self, speed: float, now: float) -> None:
-        """Move `mean` towards `speed`, or all the way if jitter cannot explain the difference."""
-        error = log(speed) - self.mean
-        limit = max(MIN_JUMP, JUMP_DEVIATIONS * self.deviation)
-        if self._mean_count:
+    def add_sample(self, sample: Speed, now: float) -> None:
+        """Update the estimate with `sample`."""
+        error, limit = abs(log(sample.cpu) - self.mean), self._get_jump_limit()
+        self.mean = self.compute_mean(sample.cpu)
+        if self._count:
             self._deviation_count += 1
             weight = max(DEVIATION_WEIGHT, 1 / self._deviation_count)
-            self.deviation += weight * (min(abs(error), limit) - self.deviation)
-        self._mean_count = 1 if abs(error) > limit else self._mean_count + 1
-        self.mean += error * max(MEAN_WEIGHT, 1 / self._mean_count)
-        self.sampled_at = now
-        self.is_idle = False
-        self._samples.append(speed)
+            self.deviation += weight * (min(error, limit) - self.deviation)
+        self._count = 1 if error > limit else self._count + 1
+        self.sampled_at, self._busy_sample_count = now, self._busy_sample_count + 1
+        if self._busy_sample_count > RETRY_SAMPLE_COUNT:
+            self._idle_period_count = 0
+        self._append_sample(sample)
 
-    def get_reliable_speed(self) -> float:
-        """Return the part of the speed that a plan can rely on.
+    def compute_mean(self, cpu: float) -> float:
+        """Return `mean` after a sample of `cpu`, or the sample if jitter cannot explain it."""
+        error = log(cpu) - self.mean
+        is_jump = abs(error) > self._get_jump_limit()
+        return self.mean + error * (1.0 if is_jump else max(MEAN_WEIGHT, 1 / (self._count + 1)))
+
+    def discount_speed(self, cpu: float) -> float:
+        """Return the part of the speed `cpu` that a plan can rely on.
 
         A step waits for its most overrated node, so a speed above 1 must have lasted, except for
         what exceeds a jump.
         """
-        if self.mean < 0:
-            return exp(discount_slowdown(self.mean, self.deviation))
-        return max(1.0, min(exp(self.mean), *self.window), exp(self.mean - MIN_JUMP))
+        if cpu < 1:
+            return exp(discount_slowdown(log(cpu), self.deviation))
+        least = min(sample.cpu for sample in self._samples) if self.lasting else 1.0
+        return max(1.0, min(cpu, least), cpu / exp(MIN_JUMP))
+
+    def repeat_sample(self, max_speed: float) -> None:
+        """Let the last sample stand for one without work, and raise `mean` towards a retry.
+
+        It rises up to `max_speed`, half as fast each time that the node loses its share again.
+        """
+        self._idle_period_count += self._busy_sample_count > 0
+        rise = IDLE_RISE / 2 ** min(self._idle_period_count - 1, MAX_RETRY_DOUBLINGS)
+        self.mean = max(self.mean, min(log(max_speed), self.mean + rise))
+        self._count = self._busy_sample_count = 0
+        self._append_sample(self._samples[-1])
+
+    def _get_jump_limit(self) -> float:
+        return max(MIN_JUMP, JUMP_DEVIATIONS * self.deviation)
+
+    def _append_sample(self, sample: Speed) -> None:
+        self._samples.append(sample)
+        if len(self._samples) > LASTING_SAMPLE_COUNT // 2:
+            columns = zip(*((s.cpu, s.link, s.disk) for s in self._samples), strict=True)
+            cpu, link, disk = map(median_high, columns)
+            self.lasting = Speed(cpu, link, disk)
 
 
-_NO_ESTIMATE = _CpuEstimate()
+_NO_ESTIMATE = _Estimate()
 
 
 class SpeedTracker:
-    """The speeds of all nodes of a controller, across generations and jobs.
-
-    CPU speeds come from workers' reports, and the others from probes. `probe_ratios` has what a
-    probe of a normal disk or link measures, over the profile's rate.
-    """
+    """The estimates for all nodes of a controller, across generations and jobs."""
 
     def __init__(self) -> None:
+        self._estimates: dict[str, _Estimate] = defaultdict(_Estimate)
         self.calibrator = Calibrator()
-        self.probe_ratios = {"disk": 1.0, "link": 0.5}  # A profile may sum both directions.
-        self._estimates: dict[str, _CpuEstimate] = defaultdict(_CpuEstimate)
-        self._probed: Speeds = {}
+        self._retries: dict[str, tuple[float, int]] = {}  # The last one's time, and the doublings.
 
-    def add_work(self, works: Mapping[str, NodeWork], workers: Iterable[str], now: float) -> None:
-        """Add a sample of the job with `workers`. Those without `works` have had no task."""
-        names = set(workers)
-        recent = self.get_recent_speeds(works)
-        for name, speed in _compute_cpu_speeds(works, len(names), recent, self.calibrator).items():
+    def add_sample(
+        self,
+        sample: Speeds,
+        workers: Iterable[str],
+        now: float,
+        idle_limits: Mapping[str, float] | None = None,
+    ) -> None:
+        """Update the estimates of `workers`. One that is not in `sample` has lost its share."""
+        for name in (self._estimates.keys() & workers) - sample.keys():
+            self._estimates[name].repeat_sample((idle_limits or {}).get(name, 1.0))
+        for name, speed in sample.items():
             self._estimates[name].add_sample(speed, now)
-        for name in (names & self._estimates.keys()) - works.keys():
-            self._estimates[name].is_idle = True
 
-    def add_partial_work(self, works: Mapping[str, NodeWork], now: float) -> None:
-        """Record the slow CPUs that `works`, of an unfinished step, show."""
-        recent = self.get_recent_speeds(works)
-        for name, speed in _compute_cpu_speeds(works, len(works), recent, Calibrator()).items():
-            if speed < MAX_SLOW_SPEED:
-                self._estimates[name].add_sample(speed, now)
+    def preview_speeds(self, names: Collection[str], works: Mapping[str, NodeWork]) -> Speeds:
+        """Return the recent speeds of `names` as if `works`, of part of a step, were a sample."""
+        speeds, normal = self.get_recent(names), Speed()
+        sample = _compute_cpu_speeds(works, len(names), speeds, deepcopy(self.calibrator))
+        for name, cpu in sample.items():
+            mean = self._estimates.get(name, _NO_ESTIMATE).compute_mean(cpu)
+            speeds[name] = msgspec.structs.replace(speeds.get(name, normal), cpu=exp(mean))
+        return speeds
 
-    def set_cpu_speed(self, name: str, speed: float, now: float) -> None:
-        """Replace the CPU samples of the idle node `name` by the `speed` that a probe has found."""
-        self._estimates.pop(name, None)
-        if speed < MAX_STRAGGLER_SPEED:
-            for _ in range(WINDOW_SAMPLE_COUNT // 2 + 1):
-                self._estimates[name].add_sample(speed, now)
-            self._estimates[name].is_idle = True
-        else:
-            self.calibrator.forget_node(name)
+    def discount_speeds(self, speeds: Speeds) -> Speeds:
+        """Return `speeds` without the differences that may not last until a plan uses them."""
+        return {
+            name: msgspec.structs.replace(
+                speed, cpu=self._estimates.get(name, _NO_ESTIMATE).discount_speed(speed.cpu)
+            )
+            for name, speed in speeds.items()
+        }
 
-    def update_probed_speed(self, name: str, **changes: Any) -> None:
-        """Change the fields `disk`, `link` or `uplink_gbit_s` of the speed of node `name`."""
-        speed = replace(self._probed.pop(name, NORMAL_SPEED), **changes)
-        if speed != NORMAL_SPEED:
-            self._probed[name] = speed
+    def apply_calibration(self, speeds: Speeds, names: Iterable[str]) -> Speeds:
+        """Return `speeds` with the calibration, which those of `names` without a speed get too."""
+        normal = Speed()
+        return speeds | {
+            name: msgspec.structs.replace(speeds.get(name, normal), calibration=calibration)
+            for name in names
+            if (calibration := self.calibrator.get_calibration(name)) != normal.calibration
+        }
 
-    def restore_speed(self, name: str, speed: Speed, now: float) -> None:
-        """Give node `name` the `speed` that a stored plan has for it."""
-        self.set_cpu_speed(name, speed.cpu, now)
-        self.update_probed_speed(
-            name, disk=speed.disk, link=speed.link, uplink_gbit_s=speed.uplink_gbit_s
-        )
+    def expire_estimates(self, names: Iterable[str], now: float, sample_seconds: float) -> None:
+        """Forget those of `names` that have long had no work, so that they are tried again.
 
-    def expire_estimates(self, names: Iterable[str], min_time: float) -> None:
-        """Forget the CPU samples of those of `names` that have had none since `min_time`."""
+        The interval doubles each time, unless the node has worked for four intervals since.
+        """
+        interval_seconds = max(MIN_RETRY_SECONDS, RETRY_SAMPLE_COUNT * sample_seconds)
         for name in self._estimates.keys() & names:
-            if self._estimates[name].sampled_at < min_time and not self.is_straggler(name):
-                del self._estimates[name]
-                self.calibrator.forget_node(name)
+            retried_at, doublings = self._retries.get(name, (now, 0))
+            sampled_at = self._estimates[name].sampled_at
+            if sampled_at - retried_at > 4 * interval_seconds * 2**doublings:
+                doublings = 0
+            if now - sampled_at > interval_seconds * 2**doublings:
+                self.forget_node(name)
+                self._retries[name] = (now, min(doublings + 1, MAX_RETRY_DOUBLINGS))
 
     def forget_node(self, name: str) -> None:
         """Return node `name` to the speed of its profile."""
         self._estimates.pop(name, None)
-        self._probed.pop(name, None)
         self.calibrator.forget_node(name)
 
-    def get_probed_speed(self, name: str) -> Speed:
-        """Return the speed of the disk, link and uplink of node `name`."""
-        return self._probed.get(name, NORMAL_SPEED)
+    def get_lasting(self, names: Iterable[str]) -> Speeds:
+        """Return the median of the last few samples of those of `names` that have enough."""
+        estimates = self._estimates
+        return {n: speed for n in names if n in estimates and (speed := estimates[n].lasting)}
 
-    def get_recent_speeds(self, names: Iterable[str]) -> Speeds:
-        """Return the speeds of the measured ones of `names`. They follow a jump at once."""
+    def get_recent(self, names: Iterable[str]) -> Speeds:
+        """Return the lasting speeds, but with CPU speeds that follow a jump within one sample."""
         return {
-            name: replace(self.get_probed_speed(name), cpu=exp(self._get_estimate(name).mean))
+            name: msgspec.structs.replace(estimate.lasting or Speed(), cpu=exp(estimate.mean))
             for name in names
-            if name in self._estimates or name in self._probed
+            if (estimate := self._estimates.get(name)) is not None
         }
-
-    def get_planning_speeds(self, names: Iterable[str]) -> Speeds:
-        """Return calibrated speeds, without the differences that may not last."""
-        speeds = {
-            n: replace(self.get_probed_speed(n), cpu=self._get_estimate(n).get_reliable_speed())
-            for n in names
-        }
-        speeds = self.apply_calibration(speeds, speeds)
-        return {name: speed for name, speed in speeds.items() if speed != NORMAL_SPEED}
-
-    def apply_calibration(self, speeds: Speeds, names: Iterable[str]) -> Speeds:
-        """Return `speeds` with the calibration, which those of `names` without a speed get too."""
-        return speeds | {
-            name: replace(speeds.get(name, NORMAL_SPEED), calibration=calibration)
-            for name in names
-            if (calibration := self.calibrator.get_calibration(name)) != NORMAL_SPEED.calibration
-        }
-
-    def get_window_median(self, name: str) -> float:
-        """Return the median of the last few CPU speeds of node `name`."""
-        return median_high(self._get_estimate(name).window)
 
     def get_jitter(self, name: str) -> float:
         """Return the mean relative deviation of the CPU samples of node `name`."""
-        return self._get_estimate(name).deviation
-
-    def is_straggler(self, name: str) -> bool:
-        """Return whether the recent CPU speed of node `name` is below `MAX_STRAGGLER_SPEED`."""
-        return self._get_estimate(name).mean < -MIN_JUMP
-
-    def is_idle(self, name: str) -> bool:
-        """Return whether node `name` has had no task since its last CPU sample."""
-        return self._get_estimate(name).is_idle
-
-    def _get_estimate(self, name: str) -> _CpuEstimate:
-        return self._estimates.get(name, _NO_ESTIMATE)
+        return self._estimates.get(name, _NO_ESTIMATE).deviation

@@ -17,7 +17,6 @@ class Activation(Operator):
     """Apply `function` to each element of `source`. The dimensions are (features,)."""
 
     output: Tensor
-    accepts_bfloat16 = True
 
     def __init__(self, name: str, source: Tensor, function: ActivationFunction) -> None:
         if function not in _FLOPS_PER_ELEMENT:

@@ -1,10 +1,8 @@
 """The elementwise sum of two activations."""
 
 from dataclasses import replace
-from functools import partial
 
 from soapstone.graph.batch import PassContext
-from soapstone.graph.encoding import Encoding
 from soapstone.graph.operator import Cost, Matrix, Operator, Pass, Shard
 from soapstone.graph.operators.rowwise import build_rowwise_pass, check_operands
 from soapstone.graph.tensor import Tensor
@@ -12,27 +10,21 @@ from soapstone.spec.plan import Phase
 
 
 class Add(Operator):
-    """Add two tensors. The dimensions are (features,).
-
-    With `is_mixed`, the sum is rounded to bfloat16, except in the micro-batch's wide rows.
-    """
+    """Add two tensors. The dimensions are (features,)."""
 
     output: Tensor
-    accepts_bfloat16 = True
 
-    def __init__(self, name: str, left: Tensor, right: Tensor, *, is_mixed: bool = False) -> None:
+    def __init__(self, name: str, left: Tensor, right: Tensor) -> None:
         check_operands(left, right)
         self.name, self.inputs, self.dimensions = name, (left, right), (left.features,)
         self.output = Tensor(name, left.features)
-        if is_mixed:
-            self.narrow_encoding = Encoding.MIXED
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the sum, and the copy of the output's gradient to both inputs."""
         tokens, (features,) = shard.tokens, shard.features
         forward = build_rowwise_pass(
             Phase.FORWARD,
-            partial(_add_mixed, tokens) if self.narrow_encoding == Encoding.MIXED else _add,
+            _add,
             tokens,
             features,
             reads=self.inputs,
@@ -54,14 +46,6 @@ def _add(_: PassContext, left: Matrix, right: Matrix, output: Matrix) -> None:
     from soapstone.kernels.rowwise.elementwise import add_matrices
 
     add_matrices(output, left, right)
-
-
-def _add_mixed(
-    tokens: range, context: PassContext, left: Matrix, right: Matrix, output: Matrix
-) -> None:
-    from soapstone.kernels.rowwise.elementwise import add_matrices
-
-    add_matrices(output, left, right, context.batch.get_mixed_rows(context.batch.get_rows(tokens)))
 
 
 def _copy_gradient(_: PassContext, gradient: Matrix, left: Matrix, right: Matrix) -> None:

@@ -1,17 +1,15 @@
-"""Causal self-attention within each document of a micro-batch."""
+"""Causal self-attention within each sample of a micro-batch."""
 
 from typing import TYPE_CHECKING
 
 from soapstone.graph.batch import PassContext
 from soapstone.graph.dimension import Subtree, TreePath, build_head_dimension
-from soapstone.graph.encoding import Encoding
 from soapstone.graph.operator import Access, Cost, Matrix, Operator, Pass, Shard, build_access
 from soapstone.graph.tensor import Region, Tensor
 from soapstone.spec.plan import Phase
-from soapstone.spec.precision import Precision
 
 if TYPE_CHECKING:
-    from soapstone.kernels.attention.blocks import AttentionProblem
+    from soapstone.kernels.attention.causal import AttentionProblem
 
 _TILE_PADDING_KEYS = 32
 """The mean number of masked keys per query that a tile on the edge of the mask still computes."""
@@ -21,13 +19,11 @@ class Attention(Operator):
     """Compute softmax(`scale` * query * key^T) * value for each query head.
 
     The one dimension is the query head dimension. With `sliding_window`, a token attends to that
-    many keys, its own included. `mean_sample_tokens` affects only the declared costs. The tile
-    products take float32, bfloat16 or integer operands, by `precision`.
+    many keys, its own included. `mean_sample_tokens` affects only the declared costs. With
+    `bfloat16`, the operands of all tile products are rounded to bfloat16.
     """
 
     output: Tensor
-    # The delta of a rounded output would not cancel the gradient of a weight near 1.
-    narrow_encoding = Encoding.FLOAT32
 
     def __init__(
         self,
@@ -41,18 +37,13 @@ class Attention(Operator):
         dropout: float,
         scale: float,
         mean_sample_tokens: float,
-        precision: Precision,
+        bfloat16: bool,
     ) -> None:
         self.name, self.inputs, self.dimensions = name, (query, key, value), (query.features,)
         self.output = Tensor(name, query.features)
-        self._precision = precision
-        self.accepts_bfloat16 = precision == Precision.INT8
-        if precision == Precision.INT8:
-            self.rounded_values = (query, key, value, self.output.gradient)
-        elif precision == Precision.BFLOAT16:  # Keys are scaled before they are rounded.
-            self.rounded_values = (query, value, self.output.gradient)
-        self._head_size = head_size
-        self._sliding_window = sliding_window
+        # Keys are scaled before they are rounded.
+        self.rounded_values = (query, value, self.output.gradient) if bfloat16 else ()
+        self._head_size, self._sliding_window, self._bfloat16 = head_size, sliding_window, bfloat16
         self._dropout, self._scale, self._mean_sample_tokens = dropout, scale, mean_sample_tokens
         kv_head_count = key.features.size // head_size
         self._group_size = query.features.size // kv_head_count
@@ -62,9 +53,7 @@ class Attention(Operator):
         self._log_sums = Tensor(f"{name}.log_sum_exp", heads)
         self._deltas = Tensor(f"{name}.delta", heads)
         # The backward pass's work arrays, for each head's term in the key and value gradients.
-        labels = ["key", "value"] if self._group_size > head_size else []
-        if precision == Precision.INT8:  # Key blocks add up a query's gradient in float32.
-            labels.append("query")
+        labels = ("key", "value") if self._group_size > head_size else ()
         self._terms = [Tensor(f"{name}.{label}_terms", query.features) for label in labels]
 
     def list_passes(self, shard: Shard) -> list[Pass]:
@@ -83,12 +72,10 @@ class Attention(Operator):
 
             compute_attention(self._build_problem(context, shard), *arrays)
 
-        own_pairs, earlier_key_pairs, _ = self._count_pairs(shard)
-        flops = 4 * (own_pairs + earlier_key_pairs) * heads.size
         return Pass(
             Phase.FORWARD,
             run,
-            Cost("attention", flops, 16.0 * len(tokens) * heads.size),
+            Cost("attention", 2 * self._get_product_flops(shard), 16.0 * len(tokens) * heads.size),
             reads=(
                 build_access(query, tokens, heads),
                 self._build_group_access(key, range(tokens.stop), heads),
@@ -106,7 +93,7 @@ class Attention(Operator):
         def run(_: PassContext, output: Matrix, gradient: Matrix, deltas: Matrix) -> None:
             from soapstone.kernels.attention.causal import compute_deltas
 
-            compute_deltas(output, gradient, deltas, self._precision)
+            compute_deltas(output, gradient, deltas, bfloat16=self._bfloat16)
 
         element_count = len(tokens) * heads.size
         return Pass(
@@ -135,8 +122,9 @@ class Attention(Operator):
             compute_attention_gradients(problem, group.merge_counts, *arrays)
 
         # A query and a key in different shards cost 3 products on one shard and 4 on the other.
-        own_pairs, earlier_key_pairs, later_query_pairs = self._count_pairs(shard)
-        flops = 2 * (5 * own_pairs + 3 * earlier_key_pairs + 4 * later_query_pairs) * heads.size
+        is_cut = len(tokens) < shard.batch_tokens
+        cut_fraction = max(0.0, 1 - len(tokens) / self._mean_sample_tokens) if is_cut else 0.0
+        flops = (5 + 2 * cut_fraction) * self._get_product_flops(shard)
         return Pass(
             Phase.INPUT_GRADIENT,
             run,
@@ -159,7 +147,7 @@ class Attention(Operator):
         )
 
     def _build_problem(self, context: PassContext, shard: Shard) -> "AttentionProblem":
-        from soapstone.kernels.attention.blocks import AttentionProblem
+        from soapstone.kernels.attention.causal import AttentionProblem
         from soapstone.kernels.attention.dropout import NO_DROPOUT, build_dropout
         from soapstone.kernels.random import derive_stream_key
 
@@ -170,8 +158,8 @@ class Attention(Operator):
             first_head = shard.features[0].start // self._head_size
             later = (values[rows.start :] for values in identities)
             dropout = build_dropout(self._dropout, key, first_head, *later)
-        settings = (self._head_size, self._scale, self._sliding_window, dropout, self._precision)
-        return AttentionProblem(batch.document_boundaries, range(rows.start, rows.stop), *settings)
+        settings = (self._head_size, self._scale, self._sliding_window, dropout, self._bfloat16)
+        return AttentionProblem(batch.sample_boundaries, range(rows.start, rows.stop), *settings)
 
     def _build_group_access(self, tensor: Tensor, tokens: range, heads: Subtree) -> Access:
         """Return the access to the key-value groups that the query features `heads` use."""
@@ -192,32 +180,9 @@ class Attention(Operator):
             subtree, path = subtree.children[path[0]], path[1:]
         return path
 
-    def _count_pairs(self, shard: Shard) -> tuple[float, float, float]:
-        """Return the query-key pairs within `shard`, with earlier keys, and with later queries.
-
-        If samples of the mean length do not fill the micro-batch exactly, the shard's positions
-        are unknown, and the counts are their means.
-        """
+    def _get_product_flops(self, shard: Shard) -> float:
+        """Return the FLOPs of one tile product over the shard, with samples of the mean length."""
         length = self._mean_sample_tokens
-        tokens = shard.tokens
-        if shard.batch_tokens % length:
-            pair_count = len(tokens) / length * self._count_causal_pairs(length)
-            is_cut = len(tokens) < shard.batch_tokens
-            cut_count = pair_count * max(0.0, 1 - len(tokens) / length) if is_cut else 0.0
-            return pair_count - cut_count, cut_count, cut_count
-        count = self._count_causal_pairs
-        start = tokens.start % length
-        stop = min(length, start + len(tokens))
-        sample_count, last_rows = divmod(len(tokens) - (stop - start), length)
-        first_pairs = count(stop - start)
-        later_query_pairs = count(length - start) - count(length - stop) - first_pairs
-        return (
-            first_pairs + sample_count * count(length) + count(last_rows),
-            count(stop) - count(start) - first_pairs,
-            later_query_pairs + count(length) - count(length - last_rows) - count(last_rows),
-        )
-
-    def _count_causal_pairs(self, row_count: float) -> float:
-        """Return the query-key pairs that are computed among `row_count` rows of one sample."""
-        window = min(self._sliding_window or row_count, row_count)
-        return row_count * (window + _TILE_PADDING_KEYS) - window * window / 2
+        window = min(self._sliding_window or length, length)
+        mean_key_count = window - window * window / (2 * length) + _TILE_PADDING_KEYS
+        return 2.0 * len(shard.tokens) * shard.features[0].size * mean_key_count

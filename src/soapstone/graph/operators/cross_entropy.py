@@ -2,8 +2,6 @@
 
 from dataclasses import replace
 
-import numpy as np
-
 from soapstone.graph.batch import Indices, PassContext
 from soapstone.graph.dimension import build_uncut_dimension
 from soapstone.graph.operator import Cost, Matrix, Operator, Pass, Shard, build_access
@@ -11,7 +9,6 @@ from soapstone.graph.operators.linear import Linear
 from soapstone.graph.tensor import Parameter, Tensor
 from soapstone.kernels.constants import OVERFLOW_MASK
 from soapstone.spec.plan import Phase
-from soapstone.spec.precision import Precision
 
 _MIN_TILE_TOKENS = 1024
 """Each tile packs the weights again. journal/tiled-loss.md compares sizes."""
@@ -23,8 +20,6 @@ class LinearCrossEntropy(Operator):
     The one dimension is the vocabulary, which is `weight.rows`. The gradients of the summed loss
     are computed in the forward phase, so only one tile of logits exists at a time. They include
     those of `z_loss` * log(sum of exp(logit)) ** 2 for each token, which the reported loss omits.
-    A token whose target is masked adds nothing to either loss or to the gradients.
-    With int8 `precision`, the logits are a bfloat16 product (journal/int8-recipe.md).
     """
 
     def __init__(
@@ -34,16 +29,14 @@ class LinearCrossEntropy(Operator):
         weight: Parameter,
         *,
         token_block: int,
-        precision: Precision,
+        bfloat16: bool,
         z_loss: float = 0.0,
     ) -> None:
         self.name, self.inputs, self.output = name, (source,), None
         self.parameters, self.dimensions = (weight,), (weight.rows,)
         self.tile_tokens = -(-_MIN_TILE_TOKENS // token_block) * token_block
-        logit_precision = Precision.BFLOAT16 if precision == Precision.INT8 else precision
-        self._projection = Linear(f"{name}.logits", source, weight, logit_precision)
-        self._gradient_projection = Linear(f"{name}.logits", source, weight, precision)
-        self.rounded_values = self._gradient_projection.rounded_values
+        self._projection = Linear(f"{name}.logits", source, weight, bfloat16)
+        self.rounded_values = (source, weight) if bfloat16 else ()
         self._z_loss = z_loss
         self._logits = self._projection.output
         self._maxima = Tensor(f"{name}.maximum", build_uncut_dimension("maximum", 1), "max")
@@ -53,9 +46,7 @@ class LinearCrossEntropy(Operator):
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the logits, the softmax passes, and the two gradient products."""
         features = (*shard.features, self.inputs[0].features.root)
-        product_shard = shard._replace(features=features)
-        logits, *_ = self._projection.list_passes(product_shard)
-        _, *gradients = self._gradient_projection.list_passes(product_shard)
+        logits, *gradients = self._projection.list_passes(shard._replace(features=features))
         return [
             logits,
             *self._list_softmax_passes(shard),
@@ -64,13 +55,11 @@ class LinearCrossEntropy(Operator):
 
     def _move_to_forward_phase(self, product: Pass) -> Pass:
         """Return a gradient product that reads the logit gradient from the logits' own buffer."""
-        gradient = self._gradient_projection.output.gradient
         reads = tuple(
-            read._replace(tensor=self._logits) if read.tensor is gradient else read
+            read._replace(tensor=self._logits) if read.tensor is self._logits.gradient else read
             for read in product.reads
         )
-        packings = tuple(packing._replace(has_forward=False) for packing in product.packings)
-        return replace(product, phase=Phase.FORWARD, reads=reads, packings=packings)
+        return replace(product, phase=Phase.FORWARD, reads=reads)
 
     def _list_softmax_passes(self, shard: Shard) -> list[Pass]:
         (vocabulary,), tokens = shard.features, shard.tokens
@@ -78,13 +67,6 @@ class LinearCrossEntropy(Operator):
 
         def get_targets(context: PassContext) -> Indices:
             return context.batch.targets[context.batch.get_rows(tokens)] - vocabulary.start
-
-        def clear_masked_rows(context: PassContext, gradient: Matrix) -> None:
-            rows = np.flatnonzero(~context.batch.loss_mask[context.batch.get_rows(tokens)])
-            if context.training and len(rows):
-                from soapstone.kernels.rowwise.masking import clear_rows
-
-                clear_rows(gradient, rows)
 
         def run_maxima(_: PassContext, logits: Matrix, maxima: Matrix) -> None:
             from soapstone.kernels.rowwise.cross_entropy import compute_row_maxima
@@ -101,10 +83,7 @@ class LinearCrossEntropy(Operator):
             from soapstone.kernels.threadpool.pool import submit_launch
 
             def add_loss() -> int:
-                batch = context.batch
-                rows = np.flatnonzero(batch.loss_mask[batch.get_rows(tokens)])
-                boundaries = np.searchsorted(rows, batch.get_block_boundaries(tokens))
-                loss_sum = sum_losses(maxima[rows], sums[rows], boundaries)
+                loss_sum = sum_losses(maxima, sums, context.batch.get_block_boundaries(tokens))
                 if loss_sum is None:
                     context.has_non_finite_loss = True
                     return OVERFLOW_MASK
@@ -123,7 +102,6 @@ class LinearCrossEntropy(Operator):
             convert_logits_to_gradient(
                 logits, maxima, sums, targets, context.gradient_scale, self._z_loss
             )
-            clear_masked_rows(context, logits)
 
         def run_fused(context: PassContext, logits: Matrix, maxima: Matrix, sums: Matrix) -> None:
             from soapstone.kernels.rowwise.cross_entropy import compute_softmax
@@ -139,7 +117,6 @@ class LinearCrossEntropy(Operator):
                 scale=context.gradient_scale,
                 z_loss=self._z_loss,
             )
-            clear_masked_rows(context, logits)
 
         def build_cost(flops_per_logit: float, bytes_per_logit: float) -> Cost:
             logit_count = len(tokens) * vocabulary.size

@@ -16,7 +16,6 @@ from soapstone.graph.operator import (
 )
 from soapstone.graph.tensor import Parameter, Region, Tensor
 from soapstone.spec.plan import Phase
-from soapstone.spec.precision import Precision
 
 
 class Embedding(Operator):
@@ -36,16 +35,13 @@ class Embedding(Operator):
         lookup: Literal["inputs", "positions"],
         token_block: int,
         padding_index: int | None = None,
-        precision: Precision = Precision.FLOAT32,
     ) -> None:
         if weight.columns is None:
             raise ValueError(f"{weight.name} is a vector, expected a matrix")
         self.name, self.inputs, self.parameters = name, (), (weight,)
         self.dimensions = (weight.rows, weight.columns)
         self.output = Tensor(name, weight.columns)
-        # The output is rounded in an int8 job, which equals rounding the table.
-        self.rounded_values = (weight,) if precision == Precision.INT8 else ()
-        self.lookup, self._token_block, self._padding_index = lookup, token_block, padding_index
+        self._lookup, self._token_block, self._padding_index = lookup, token_block, padding_index
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the look-up, and the accumulation of each token's gradient into its row."""
@@ -57,7 +53,7 @@ class Embedding(Operator):
 
         def get_indices(context: PassContext) -> Indices:
             batch = context.batch
-            indices = batch.inputs if self.lookup == "inputs" else batch.document_positions
+            indices = batch.inputs if self._lookup == "inputs" else batch.positions
             return indices[batch.get_rows(tokens)]
 
         def run_forward(context: PassContext, table: Matrix, output: Matrix) -> None:
@@ -75,22 +71,6 @@ class Embedding(Operator):
                 sums, gradient, get_indices(context), rows.start, token_limit, self._padding_index
             )
 
-        def run_dithered(context: PassContext, gradient: Matrix, sums: Accumulator) -> None:
-            from soapstone.kernels.dithering import build_target
-            from soapstone.kernels.rowwise.dithered_embedding import accumulate_dithered_rows
-
-            reach_failpoint("embedding.gradient", context=context, values=gradient)
-            blocks = context.batch.get_block_boundaries(tokens)
-            keys = context.batch.row_keys[context.batch.get_rows(tokens)][blocks[:-1]]
-            context.headroom_mask |= accumulate_dithered_rows(
-                build_target(sums, context.get_rounding(self.name, weight[0])),
-                gradient,
-                get_indices(context),
-                range(rows.start, rows.stop),
-                keys.repeat(blocks[1:] - blocks[:-1]),
-                self._padding_index,
-            )
-
         return [
             Pass(
                 Phase.FORWARD,
@@ -101,7 +81,7 @@ class Embedding(Operator):
             ),
             Pass(
                 Phase.INPUT_GRADIENT,
-                run_dithered if self.parameters[0].gradient_format.is_dithered else run_backward,
+                run_backward,
                 Cost("rowwise", element_count, 20.0 * element_count * row_fraction),
                 reads=(build_access(self.output.gradient, tokens, columns),),
                 accumulators=weight,

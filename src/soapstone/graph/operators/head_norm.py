@@ -17,7 +17,6 @@ class HeadRmsNorm(Operator):
     """
 
     output: Tensor
-    accepts_bfloat16 = True
 
     def __init__(
         self,

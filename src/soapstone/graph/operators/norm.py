@@ -21,7 +21,6 @@ class _Norm(Operator):
     """A norm with parameters (weight,), or with (weight, bias) if it also subtracts the mean."""
 
     output: Tensor
-    accepts_bfloat16 = True
 
     def __init__(
         self, name: str, source: Tensor, parameters: tuple[Parameter, ...], epsilon: float
@@ -63,7 +62,7 @@ class _Norm(Operator):
         def run_backward(
             context: PassContext, gradient: Matrix, values: Matrix, *arrays: Any
         ) -> None:
-            from soapstone.kernels.rowwise.norm_gradients import compute_norm_gradients
+            from soapstone.kernels.rowwise.norm import compute_norm_gradients
 
             weight, source_gradient, *sums = arrays[sum_count:]
             context.headroom_mask |= compute_norm_gradients(
@@ -191,19 +190,18 @@ class LayerNorm(_Norm):
 def _clear_padding(
     batch: MicroBatch, tokens: range, padding_index: int, values: Matrix, gradient: Matrix
 ) -> None:
-    """Zero the `gradient` of each document's leading padding, where its `values` are all zero."""
+    """Zero the `gradient` of each sample's leading padding, where its `values` are all zero."""
     from soapstone.kernels.threadpool.pool import submit_launch
 
-    if padding_index not in batch.inputs[batch.document_boundaries[:-1]]:
+    if padding_index not in batch.inputs[batch.sample_boundaries[:-1]]:
         return
     rows = np.arange(batch.row_count)
     last_text_rows = np.maximum.accumulate(np.where(batch.inputs == padding_index, -1, rows))
-    is_leading = last_text_rows < rows - batch.document_positions
+    is_leading = last_text_rows < rows - batch.positions
     leading_rows = np.flatnonzero(is_leading[batch.get_rows(tokens)])
 
     def clear_rows() -> int:
-        magnitude_bits = values[leading_rows].view(f"u{values.itemsize}") << 1
-        gradient[leading_rows[~magnitude_bits.any(axis=1)]] = 0
+        gradient[leading_rows[~values[leading_rows].any(axis=1)]] = 0
         return 0
 
     submit_launch(clear_rows)

@@ -1,7 +1,6 @@
 """Rotary position embedding, as Transformers defines it."""
 
 import math
-from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import Literal
@@ -118,7 +117,6 @@ class Rotary(Operator):
     """
 
     output: Tensor
-    accepts_bfloat16 = True
 
     def __init__(
         self, name: str, source: Tensor, *, head_size: int, settings: RotarySettings
@@ -126,12 +124,6 @@ class Rotary(Operator):
         self.name, self.inputs, self.dimensions = name, (source,), (source.features,)
         self.output = Tensor(name, source.features)
         self._head_size, self._settings = head_size, settings
-
-    @staticmethod
-    def count_table_bytes(operators: Iterable[Operator]) -> int:
-        """Return the size of the tables that a process keeps for running all of `operators`."""
-        keys = {(op._settings, op._head_size) for op in operators if isinstance(op, Rotary)}
-        return sum(4 * s.max_position_count * (s.feature_count or size) for s, size in keys)
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the rotation, and the transposed rotation of the gradient."""
@@ -144,7 +136,7 @@ class Rotary(Operator):
             def run(context: PassContext, values: Matrix, rotated: Matrix) -> None:
                 from soapstone.kernels.rowwise.rotary import rotate_heads
 
-                positions = context.batch.document_positions[context.batch.get_rows(tokens)]
+                positions = context.batch.positions[context.batch.get_rows(tokens)]
                 table = _get_table(self._settings, self._head_size)
                 rotate_heads(
                     rotated, values, positions, table, self._head_size, inverse=is_gradient

@@ -4,9 +4,8 @@ A query's gradient is one FMA chain over its keys, first to last. One head's ter
 value's gradient is one FMA chain over its queries, last to first. Masked pairs add zero, so no bit
 depends on the tiling.
 
-A work item is a block of keys, in panels with one column per key, for a subtree of one group's
-heads. Their terms combine on a stack in scratch memory. For each head, the item continues the query
-gradients that the document's previous block stored, and waits for each tile of them. Items
+A work item is a block of keys for one head, in panels with one column per key. It continues the
+query gradients that the sample's previous block stored, and waits for each tile of them. Items
 start in order (`run_in_order`), so the awaited item is always running or finished.
 """
 
@@ -23,12 +22,10 @@ from soapstone.kernels.attention.dropout import (
 )
 from soapstone.kernels.attention.tiles import (
     PANEL_ROW_BYTES,
-    PREFETCH_ROWS,
     SCORE_BYTES,
     TILE_SIZE,
     VECTOR_BYTES,
     Rows,
-    add_vectors,
     copy_rows,
     fill_vectors,
     get_head_stride,
@@ -48,7 +45,6 @@ from soapstone.kernels.jit.compiler import (
     inline_function,
     native_function,
 )
-from soapstone.kernels.rowwise.rows import store_columns
 from soapstone.kernels.simd import system
 from soapstone.kernels.threadpool.pool import kernel
 
@@ -95,10 +91,7 @@ class _Tiles(NamedTuple):
 
 
 @inline_function
-def _divide_scratch(
-    address: int, head_size: int, key_count: int, bfloat16: bool, depth: int
-) -> _Tiles:
-    """The key and value gradients are the entry `depth` of a stack."""
+def _divide_scratch(address: int, head_size: int, key_count: int, bfloat16: bool) -> _Tiles:
     stride = get_head_stride(head_size)
     tile_bytes = TILE_SIZE * stride
     size = -(-key_count // TILE_SIZE) * tile_bytes
@@ -108,8 +101,7 @@ def _divide_scratch(
     keys = queries + 5 * tile_bytes
     scores = (head_size, stride, bfloat16, address, address + SCORE_BYTES, statistics, streams)
     query_tiles = (queries, queries + tile_bytes, queries + 2 * tile_bytes)
-    terms = keys + (3 + 2 * depth) * size
-    key_blocks = (keys, keys + size, keys + 2 * size, terms, terms + size)
+    key_blocks = (keys, keys + size, keys + 2 * size, keys + 3 * size, keys + 4 * size)
     paired_queries = queries + 3 * tile_bytes * bfloat16
     paired = (address + SCORE_BYTES * (1 + bfloat16), paired_queries, paired_queries + tile_bytes)
     return _Tiles(*(scores + query_tiles + paired + key_blocks))
@@ -129,17 +121,12 @@ def _pack_panels(tiles: _Tiles, target: int, source: Rows, key_count: int, facto
 
 @native_function
 def _unpack_panels(tiles: _Tiles, target: Rows, source: int, key_count: int) -> None:
-    """Write the panels at `source` to `target`, -0 included. Overwrites the query tile."""
+    """Write the panels at `source` to `target`. Overwrites the query tile."""
     buffer = tiles.queries, tiles.stride
     for key in range(0, key_count, TILE_SIZE):
         count, panel = min(TILE_SIZE, key_count - key), source + key * tiles.stride
         transpose_rows(buffer, (panel, PANEL_ROW_BYTES), tiles.head_size, count)
-        for row in range(count):
-            address = skip_rows(target, key + row)[0]
-            for column in range(0, tiles.head_size, simd.LANE_COUNT):
-                simd.prefetch_for_write(address + PREFETCH_ROWS * target[1] + 4 * column)
-                values = simd.load(np.float32, skip_rows(buffer, row)[0] + 4 * column)
-                store_columns(address, column, tiles.head_size, values)
+        copy_rows(skip_rows(target, key), buffer, count, tiles.head_size, 1.0)
 
 
 @inline_function
@@ -237,8 +224,7 @@ def _add_query_gradients(tiles: _Tiles, keys: int, shape: tuple[int, int], upcom
 
 
 @inline_function
-def wait_for_progress(address: int, minimum: int) -> None:
-    """Wait until the counter at `address`, which a running item raises, reaches `minimum`."""
+def _wait_for_progress(address: int, minimum: int) -> None:
     round_index = 0
     while system.atomic_load(address) < minimum:
         round_index += 1
@@ -299,7 +285,6 @@ def differentiate_key_block(
     scratch: int,
     blocks: Int64Matrix,
     progress: Int64Matrix,
-    merge_counts: Int64Array,
     first_row: int,
     window: int,
     scale: float,
@@ -318,24 +303,29 @@ def differentiate_key_block(
     key_terms: Float32Matrix,
     value_terms: Float32Matrix,
 ) -> None:
-    """Process the heads of the subtree `merge_counts` for a block of keys.
+    """Process one head of a block of keys. The terms' columns are (head in group, group, feature).
 
-    The terms' columns are (subtree in group, group, feature).
     A block is (first key, key stop, query stop, stored stop, first key's position, previous block).
     The previous block stores the query gradients of the rows below the stored stop. Column 0 of
-    `progress` has, by block and head, the distance from the last stored row to the shard's end.
+    `progress` has, for each item, the distance from its last stored row to the end of the shard.
     """
     head_count, own_stop = log_sums.shape[1], len(query_gradient)
-    block, start_head = divmod(item * len(merge_counts), head_count)
-    size = query.shape[1] // head_count
-    group, head_in_group = divmod(start_head, query.shape[1] // key.shape[1])
+    block, head, size = item // head_count, item % head_count, query.shape[1] // head_count
+    group_heads, column = query.shape[1] // key.shape[1], head * size
     # Rows are relative to `first_row` from here on, so keys of earlier shards have negative rows.
     key_row, key_count = blocks[block, 0] - first_row, blocks[block, 1] - blocks[block, 0]
     query_stop, stored_stop = blocks[block, 2] - first_row, blocks[block, 3] - first_row
+    previous_progress = simd.get_row_address(progress, blocks[block, 5] * head_count + head)
     dropout = WeightDropout(token_keys, first_head, drop_threshold, kept_factor)
-    depth = np.int64(0)
-    tiles = _divide_scratch(scratch, size, key_count, bfloat16, depth)
-    key_column = group * size
+    tiles = _divide_scratch(scratch, size, key_count, bfloat16)
+    key_column = head // group_heads * size
+    operands = _QueryOperands(
+        get_rows(query, 0, column),
+        get_rows(output_gradient, 0, column),
+        get_rows(query_gradient, 0, column),
+        get_rows(log_sums, 0, head),
+        get_rows(deltas, 0, head),
+    )
 
     source = get_rows(key, blocks[block, 0], key_column)
     copy_rows((tiles.keys, tiles.stride), source, key_count, size, 1.0)
@@ -346,55 +336,28 @@ def differentiate_key_block(
     # A weight's gradient nearly cancels the delta, so values must round as in the forward pass.
     value_factor, factor = (1.0, scale) if bfloat16 else (scale, 1.0)
     _pack_panels(tiles, tiles.transposed_values, source, key_count, value_factor)
-    stack = tiles.key_gradients
-    entry_bytes = 2 * (tiles.value_gradients - stack)
+    fill_vectors(tiles.key_gradients, 2 * (tiles.value_gradients - tiles.key_gradients), 0.0)
 
     start, buffer = max(0, key_row), (tiles.query_gradients, tiles.stride)
-    for head in range(start_head, start_head + len(merge_counts)):
-        tiles = _divide_scratch(scratch, size, key_count, bfloat16, depth)
-        column = head * size
-        previous_progress = simd.get_row_address(progress, blocks[block, 5] * head_count + head)
-        own_progress = simd.get_row_address(progress, block * head_count + head)
-        operands = _QueryOperands(
-            get_rows(query, 0, column),
-            get_rows(output_gradient, 0, column),
-            get_rows(query_gradient, 0, column),
-            get_rows(log_sums, 0, head),
-            get_rows(deltas, 0, head),
-        )
-        fill_vectors(tiles.key_gradients, entry_bytes, 0.0)
-        for row in range(
-            query_stop - 1 - (query_stop - 1 - start) % TILE_SIZE, start - 1, -TILE_SIZE
-        ):
-            count, stored = (
-                min(TILE_SIZE, query_stop - row),
-                skip_rows(operands.query_gradients, row),
-            )
-            own_count = max(0, min(count, own_stop - row))
-            stored_count = max(0, min(own_count, stored_stop - row))
-            _load_queries(tiles, operands, row, count, scale)
-            store_streams(tiles.streams, dropout, row, count, head)
-            if stored_count:
-                wait_for_progress(previous_progress, own_stop - row)
-                copy_rows(buffer, stored, stored_count, size, 1.0)
-            new_bytes = (own_count - stored_count) * tiles.stride
-            fill_vectors(skip_rows(buffer, stored_count)[0], new_bytes, 0.0)
-            keys = key_row, key_count, blocks[block, 4]
-            _process_query_tile(
-                tiles, operands, (row, count, own_count), keys, window, factor, dropout
-            )
-            if own_count:
-                copy_rows(stored, buffer, own_count, size, 1.0)
-                system.atomic_exchange(own_progress, own_stop - row)
-        for address in range(tiles.key_gradients, tiles.key_gradients + entry_bytes, VECTOR_BYTES):
-            simd.store(address, simd.load(np.float32, address) + 0.0)  # -0 depends on the tiling.
-        for _ in range(merge_counts[head - start_head]):
-            add_vectors(stack + (depth - 1) * entry_bytes, stack + depth * entry_bytes, entry_bytes)
-            depth -= 1
-        depth += 1
+    for row in range(query_stop - 1 - (query_stop - 1 - start) % TILE_SIZE, start - 1, -TILE_SIZE):
+        count, stored = min(TILE_SIZE, query_stop - row), skip_rows(operands.query_gradients, row)
+        own_count = max(0, min(count, own_stop - row))
+        stored_count = max(0, min(own_count, stored_stop - row))
+        _load_queries(tiles, operands, row, count, scale)
+        store_streams(tiles.streams, dropout, row, count, head)
+        if stored_count:
+            _wait_for_progress(previous_progress, own_stop - row)
+            copy_rows(buffer, stored, stored_count, size, 1.0)
+        new_bytes = (own_count - stored_count) * tiles.stride
+        fill_vectors(skip_rows(buffer, stored_count)[0], new_bytes, 0.0)
+        keys = key_row, key_count, blocks[block, 4]
+        _process_query_tile(tiles, operands, (row, count, own_count), keys, window, factor, dropout)
+        if own_count:
+            copy_rows(stored, buffer, own_count, size, 1.0)
+            system.atomic_exchange(simd.get_row_address(progress, item), own_stop - row)
 
     if key_row >= 0:
-        column = head_in_group // len(merge_counts) * key.shape[1] + key_column
-        _unpack_panels(tiles, get_rows(key_terms, key_row, column), stack, key_count)
+        column = head % group_heads * key.shape[1] + key_column
+        _unpack_panels(tiles, get_rows(key_terms, key_row, column), tiles.key_gradients, key_count)
         target = get_rows(value_terms, key_row, column)
-        _unpack_panels(tiles, target, stack + entry_bytes // 2, key_count)
+        _unpack_panels(tiles, target, tiles.value_gradients, key_count)

@@ -1,22 +1,48 @@
-"""Tiled causal attention over the documents of a micro-batch: its entry points.
+"""Tiled causal attention over the samples of a micro-batch: its entry points and work items.
 
 Key and value arrays start at row 0 of the micro-batch; all others start at `problem.rows.start`.
+The size of a work item depends on the thread count, but no result does.
 """
+
+from collections.abc import Iterator
+from functools import lru_cache
+from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 
 from soapstone.kernels import simd
 from soapstone.kernels.attention.backward import differentiate_key_block
-from soapstone.kernels.attention.blocks import AttentionProblem
+from soapstone.kernels.attention.dropout import NO_DROPOUT, WeightDropout
 from soapstone.kernels.attention.forward import attend_query_block
-from soapstone.kernels.attention.integer import launches as integer
 from soapstone.kernels.attention.tiles import SCORE_BYTES, TILE_SIZE, get_head_stride, get_rows
-from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array
+from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
+from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matrix
 from soapstone.kernels.rowwise.combine import combine_tree
 from soapstone.kernels.rowwise.rows import count_row_items, get_item_rows, load_columns
 from soapstone.kernels.simd.bfloat16 import round_to_bfloat16
-from soapstone.kernels.threadpool.pool import kernel
-from soapstone.spec.precision import Precision
+from soapstone.kernels.threadpool.pool import get_thread_count, kernel
+
+_MAX_BLOCK_BYTES = 850 * 2**10
+_MIN_ITEMS_PER_THREAD = 4
+
+
+class AttentionProblem(NamedTuple):
+    """The `rows` of a micro-batch whose outputs and gradients are computed, and the settings."""
+
+    sample_boundaries: Int64Array
+    rows: range
+    head_size: int
+    scale: float
+    sliding_window: int | None
+    dropout: WeightDropout = NO_DROPOUT
+    bfloat16: bool = False
+
+    @property
+    def window(self) -> int:
+        """The largest number of keys of a query."""
+        row_count = int(self.sample_boundaries[-1])
+        return min(self.sliding_window or row_count, row_count)
 
 
 def compute_attention(
@@ -28,21 +54,25 @@ def compute_attention(
     log_sums: Float32Matrix,
 ) -> None:
     """Write `output`, and for each head the base-2 logarithm of the softmax's denominator."""
-    launch = integer.launch_forward if problem.precision == Precision.INT8 else _launch_forward
-    launch(problem, query, key, value, output, log_sums)
+    head_count = log_sums.shape[1]
+    block_size = _choose_block_size(problem, head_count, tiles_per_panel=2)
+    blocks = _list_query_blocks(tuple(problem.sample_boundaries.tolist()), problem.rows, block_size)
+    settings = (
+        problem.rows.start,
+        problem.window,
+        problem.scale,
+        problem.bfloat16,
+        *problem.dropout,
+    )
+    arrays = (query, key, value, output, log_sums)
+    attend_query_block.run_in_order(len(blocks) * head_count, blocks, *settings, *arrays)
 
 
 def compute_deltas(
-    output: Float32Matrix, gradient: Float32Matrix, deltas: Float32Matrix, precision: Precision
+    output: Float32Matrix, gradient: Float32Matrix, deltas: Float32Matrix, *, bfloat16: bool = False
 ) -> None:
     """Write the dot product of `output` and its `gradient` for each row and head."""
-    if precision == Precision.INT8:
-        integer.launch_deltas(output, gradient, deltas)
-    else:
-        item_count = count_row_items(output, gradient)
-        _compute_delta_rows.run(
-            item_count, output, gradient, deltas, precision == Precision.BFLOAT16
-        )
+    _compute_delta_rows.run(count_row_items(output, gradient), output, gradient, deltas, bfloat16)
 
 
 def compute_attention_gradients(
@@ -51,55 +81,88 @@ def compute_attention_gradients(
     """Write the gradients of the query, key and value rows `problem.rows`.
 
     `arrays` are query, key, value, output gradient, log sums and deltas, then the three gradients.
-    The query-side inputs extend to the end of the last document. `merge_counts` is the tree over
+    The query-side inputs extend to the end of the last sample. `merge_counts` is the sum tree over
     the heads of one key-value group. If it has several leaves, `arrays` ends with two work arrays
     of the query gradient's shape, for each head's term in the key and value gradients.
-    In int8, one more such array comes last in any case, for incomplete query gradients.
     """
-    launch = integer.launch_backward if problem.precision == Precision.INT8 else _launch_backward
-    term_tree = launch(problem, merge_counts, *arrays)
-    if len(term_tree) > 1:
-        for gradient, terms in zip(arrays[7:9], arrays[9:11], strict=True):
+    head_count, group_heads = arrays[4].shape[1], len(merge_counts)
+    gradients = arrays[7:9]
+    terms = arrays[9:] if group_heads > 1 else gradients
+    block_size = _choose_block_size(problem, head_count, tiles_per_panel=5)
+    boundaries = tuple(problem.sample_boundaries.tolist())
+    blocks = _list_key_blocks(boundaries, problem.rows, problem.window, block_size)
+    progress = np.zeros((len(blocks) * head_count, 16), np.int64)  # Two cache lines per item.
+    settings = (
+        problem.rows.start,
+        problem.window,
+        problem.scale,
+        problem.bfloat16,
+        *problem.dropout,
+    )
+    arguments = (blocks, progress, *settings, *arrays[:7], *terms)
+    differentiate_key_block.run_in_order(len(progress), *arguments)
+    if group_heads > 1:
+        for gradient, head_terms in zip(gradients, terms, strict=True):
             width = gradient.shape[1]
-            sources = [terms[:, i * width : (i + 1) * width] for i in range(len(term_tree))]
-            combine_tree(gradient, sources, term_tree, "sum")
+            sources = [head_terms[:, i * width : (i + 1) * width] for i in range(group_heads)]
+            combine_tree(gradient, sources, merge_counts, "sum")
 
 
-def _launch_forward(problem: AttentionProblem, *arrays: Float32Matrix) -> None:
-    head_count = arrays[4].shape[1]
-    group_heads = arrays[0].shape[1] // arrays[1].shape[1]
-    tile_bytes, shared_bytes = _get_scratch_bytes(problem.head_size)
-    blocks, item_heads = problem.divide_queries(
-        head_count, group_heads, 2 * tile_bytes, shared_bytes
-    )
-    item_count = len(blocks) * head_count // item_heads
-    attend_query_block.run_in_order(
-        item_count, blocks, item_heads, *_list_settings(problem), *arrays
-    )
+def _choose_block_size(problem: AttentionProblem, head_count: int, tiles_per_panel: int) -> int:
+    """Return the most rows per item that leave enough items and keep an item's tiles in cache."""
+    tile_bytes = TILE_SIZE * get_head_stride.py_func(problem.head_size)
+    # All panels of an item share up to 5 head tiles, 3 score tiles and a few rows.
+    if (5 + tiles_per_panel) * tile_bytes + 3.25 * SCORE_BYTES > SCRATCH_BYTES_PER_THREAD:
+        raise ValueError(f"head_size={problem.head_size} exceeds the scratch memory of a thread")
+    min_item_count = _MIN_ITEMS_PER_THREAD * get_thread_count()
+    tile_count = len(problem.rows) * head_count // (TILE_SIZE * min_item_count)
+    return TILE_SIZE * max(1, min(tile_count, _MAX_BLOCK_BYTES // (tiles_per_panel * tile_bytes)))
 
 
-def _launch_backward(
-    problem: AttentionProblem, merge_counts: Int64Array, *arrays: Float32Matrix
-) -> Int64Array:
-    tile_bytes, shared_bytes = _get_scratch_bytes(problem.head_size)
-    sizes = 3 * tile_bytes, 2 * tile_bytes, shared_bytes
-    items = problem.divide_keys(arrays[4].shape[1], merge_counts, *sizes)
-    terms = arrays[9:11] if len(items.term_tree) > 1 else arrays[7:9]
-    settings = items.blocks, items.progress, items.item_tree, *_list_settings(problem)
-    differentiate_key_block.run_in_order(items.item_count, *settings, *arrays[:7], *terms)
-    return items.term_tree
+def _list_samples(boundaries: tuple[int, ...], rows: range) -> Iterator[tuple[range, range]]:
+    """Yield the rows of each sample that intersects `rows`, and that intersection."""
+    for start, stop in pairwise(boundaries):
+        if own_rows := range(max(start, rows.start), min(stop, rows.stop)):
+            yield range(start, stop), own_rows
 
 
-def _list_settings(problem: AttentionProblem) -> tuple[object, ...]:
-    bfloat16 = problem.precision == Precision.BFLOAT16
-    return problem.rows.start, problem.window, problem.scale, bfloat16, *problem.dropout
+def _cut_rows(start: int, stop: int, block_size: int) -> list[tuple[int, int]]:
+    return list(pairwise([*range(start, stop, block_size), stop]))
 
 
-def _get_scratch_bytes(head_size: int) -> tuple[int, int]:
-    """Return the size of a head tile, and the scratch memory that all tiles of an item share."""
-    tile_bytes = TILE_SIZE * get_head_stride.py_func(head_size)
-    # They share up to 5 head tiles, 3 score tiles and a few rows.
-    return tile_bytes, 5 * tile_bytes + SCORE_BYTES * 13 // 4
+@lru_cache(maxsize=64)
+def _list_query_blocks(boundaries: tuple[int, ...], rows: range, block_size: int) -> Int64Matrix:
+    """Return the blocks of `attend_query_block`, with the most expensive first."""
+    blocks = [
+        (sample.start, start, stop)
+        for sample, own_rows in _list_samples(boundaries, rows)
+        for start, stop in _cut_rows(own_rows.start, own_rows.stop, block_size)
+    ]
+    blocks.sort(key=lambda block: (block[2] - block[1]) * (block[0] - block[2]))
+    return np.array(blocks, np.int64).reshape(-1, 3)
+
+
+@lru_cache(maxsize=64)
+def _list_key_blocks(
+    boundaries: tuple[int, ...], rows: range, window: int, block_size: int
+) -> Int64Matrix:
+    """Return the blocks of `differentiate_key_block`, farthest from their sample's end first."""
+    blocks = []
+    for sample, own_rows in _list_samples(boundaries, rows):
+        first_key, stored_stop = max(sample.start, own_rows.start - window + 1), own_rows.start
+        earlier_keys = _cut_rows(first_key, own_rows.start, block_size)
+        for start, stop in earlier_keys + _cut_rows(own_rows.start, own_rows.stop, block_size):
+            last_row = own_rows.stop if start < own_rows.start else sample.stop
+            query_stop = min(last_row, stop - 1 + window)
+            blocks.append(
+                (start - sample.stop, start, stop, query_stop, stored_stop, start - sample.start)
+            )
+            stored_stop = query_stop
+    blocks.sort()
+    indices = {block[2]: index for index, block in enumerate(blocks)}
+    # The first block of a sample has no stored rows to wait for, so any index serves.
+    table = [(*block[1:], indices.get(block[1], 0)) for block in blocks]
+    return np.array(table, np.int64).reshape(-1, 6)
 
 
 @kernel

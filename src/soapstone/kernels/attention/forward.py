@@ -17,7 +17,6 @@ from soapstone.kernels.attention.dropout import (
     store_streams,
 )
 from soapstone.kernels.attention.tiles import (
-    LOWEST_SCORE,
     PANEL_ROW_BYTES,
     SCORE_BYTES,
     TILE_SIZE,
@@ -42,6 +41,9 @@ from soapstone.kernels.jit.compiler import (
     native_function,
 )
 from soapstone.kernels.threadpool.pool import kernel
+
+# Finite, so that a query whose keys were all masked so far has no NaN in score - maximum.
+_INITIAL_MAXIMUM = float(np.finfo(np.float32).min)
 
 
 class _Panel(NamedTuple):
@@ -115,7 +117,6 @@ def attend_query_block(
     item: int,
     scratch: int,
     blocks: Int64Matrix,
-    item_heads: int,
     first_row: int,
     window: int,
     scale: float,
@@ -130,34 +131,30 @@ def attend_query_block(
     output: Float32Matrix,
     log_sums: Float32Matrix,
 ) -> None:
-    """Compute `item_heads` heads of one group for a block: (document start, first query, stop)."""
+    """Compute one head of a block, which is (the sample's first row, first query, query stop)."""
     head_count = log_sums.shape[1]
-    head_size = query.shape[1] // head_count
-    block, start_head = divmod(item * item_heads, head_count)
-    key_column = start_head // (query.shape[1] // key.shape[1]) * head_size
-    document_start, start, stop = blocks[block, 0], blocks[block, 1], blocks[block, 2]
+    head_size, block, head = query.shape[1] // head_count, item // head_count, item % head_count
+    key_column = head // (query.shape[1] // key.shape[1]) * head_size
+    sample_start, start, stop = blocks[block, 0], blocks[block, 1], blocks[block, 2]
     stride, scores = get_head_stride(head_size), scratch
     weights, keys = (scores, PANEL_ROW_BYTES), (scores + SCORE_BYTES, stride)
     values, panels = skip_rows(keys, TILE_SIZE), skip_rows(keys, 2 * TILE_SIZE)[0]
     dropout = WeightDropout(token_keys, first_head, drop_threshold, kept_factor)
-    panel_count = -(-(stop - start) // TILE_SIZE) * item_heads
 
-    for panel_index in range(panel_count):
-        row = start + panel_index // item_heads * TILE_SIZE
-        head = start_head + panel_index % item_heads
-        panel = _get_panel(panels, panel_index, head_size)
+    for row in range(start, stop, TILE_SIZE):
+        panel = _get_panel(panels, (row - start) // TILE_SIZE, head_size)
         source = get_rows(query, row - first_row, head * head_size)
         query_count = min(TILE_SIZE, stop - row)
         transpose_rows((panel.queries, PANEL_ROW_BYTES), source, query_count, head_size)
         if bfloat16:
             pair_rows((panel.queries, PANEL_ROW_BYTES), head_size, TILE_SIZE)
         store_streams(panel.streams, dropout, row - first_row, query_count, head)
-        fill_vectors(panel.maxima, PANEL_ROW_BYTES, LOWEST_SCORE)
+        fill_vectors(panel.maxima, PANEL_ROW_BYTES, _INITIAL_MAXIMUM)
         fill_vectors(panel.sums, PANEL_ROW_BYTES, 0.0)
         fill_vectors(panel.outputs, head_size * PANEL_ROW_BYTES, 0.0)
 
-    skipped_tiles = max(0, start - window + 1 - document_start) // TILE_SIZE
-    for key_row in range(document_start + skipped_tiles * TILE_SIZE, stop, TILE_SIZE):
+    skipped_tiles = max(0, start - window + 1 - sample_start) // TILE_SIZE
+    for key_row in range(sample_start + skipped_tiles * TILE_SIZE, stop, TILE_SIZE):
         key_count = min(TILE_SIZE, stop - key_row)
         key_rows, value_rows = (
             get_rows(key, key_row, key_column),
@@ -169,12 +166,11 @@ def attend_query_block(
             pair_columns(keys, keys, key_count, head_size)
             pair_rows(values, key_count, head_size)
         upcoming_bytes = 4 * head_size  # The first panel prefetches the next key tile.
-        for panel_index in range(panel_count):
-            row = start + panel_index // item_heads * TILE_SIZE
+        for row in range(start, min(stop, key_row + key_count - 1 + window), TILE_SIZE):
             count = min(key_count, row + TILE_SIZE - key_row)
-            if count <= 0 or row >= key_row + key_count - 1 + window:
+            if count <= 0:
                 continue
-            panel = _get_panel(panels, panel_index, head_size)
+            panel = _get_panel(panels, (row - start) // TILE_SIZE, head_size)
             queries, outputs = (panel.queries, PANEL_ROW_BYTES), (panel.outputs, PANEL_ROW_BYTES)
             shape, upcoming = (count, head_size), skip_rows(key_rows, TILE_SIZE)
             multiply_tiles(
@@ -183,7 +179,7 @@ def attend_query_block(
             mask_scores(scores, count, key_row - row, window)
             _update_softmax(panel, scores, count, head_size)
             if drop_threshold:
-                _drop_weights(panel, scores, count, key_row - document_start, dropout)
+                _drop_weights(panel, scores, count, key_row - sample_start, dropout)
             if bfloat16:
                 pair_rows(weights, count, TILE_SIZE)
             shape, upcoming = (head_size, count), skip_rows(value_rows, TILE_SIZE)
@@ -193,10 +189,8 @@ def attend_query_block(
             )
             upcoming_bytes = 0
 
-    for panel_index in range(panel_count):
-        row = start + panel_index // item_heads * TILE_SIZE
-        head = start_head + panel_index % item_heads
-        panel = _get_panel(panels, panel_index, head_size)
+    for row in range(start, stop, TILE_SIZE):
+        panel = _get_panel(panels, (row - start) // TILE_SIZE, head_size)
         query_count = min(TILE_SIZE, stop - row)
         _finish_softmax(panel, head_size)
         transpose_rows(keys, (panel.outputs, PANEL_ROW_BYTES), head_size, query_count)

@@ -34,10 +34,7 @@ VECTOR_BYTES = 4 * simd.LANE_COUNT
 PANEL_ROW_BYTES = 4 * TILE_SIZE
 SCORE_BYTES = TILE_SIZE * PANEL_ROW_BYTES
 
-LOWEST_SCORE = float(np.finfo(np.float32).min)
-"""The initial maximum. It is finite, so that a masked score minus it is not NaN."""
-
-PREFETCH_ROWS = 16
+_PREFETCH_ROWS = 16
 
 # The register tile is 4 x 64 with AVX-512 and 4 x 16 otherwise, where LLVM drops the unused sums.
 _IS_WIDE = has_cpu_feature("avx512f")
@@ -190,8 +187,8 @@ def copy_rows(target: Rows, source: Rows, row_count: int, column_count: int, fac
     for row in range(row_count):
         old, new = source[0] + row * source[1], target[0] + row * target[1]
         for offset in range(0, whole_bytes, VECTOR_BYTES):
-            simd.prefetch(old + PREFETCH_ROWS * source[1] + offset)
-            simd.prefetch_for_write(new + PREFETCH_ROWS * target[1] + offset)
+            simd.prefetch(old + _PREFETCH_ROWS * source[1] + offset)
+            simd.prefetch_for_write(new + _PREFETCH_ROWS * target[1] + offset)
             simd.store(new + offset, simd.fma(simd.load(np.float32, old + offset), factor, 0.0))
         if remainder:
             values = simd.load_masked(np.float32, old + whole_bytes, remainder)
@@ -206,7 +203,7 @@ def transpose_rows(target: Rows, source: Rows, row_count: int, column_count: int
             new = target[0] + column * target[1] + 4 * row
             old = source[0] + row * source[1] + 4 * column
             for index in range(simd.LANE_COUNT):
-                simd.prefetch(old + (PREFETCH_ROWS + index) * source[1])
+                simd.prefetch(old + (_PREFETCH_ROWS + index) * source[1])
             simd.transpose_tile(
                 new, target[1], old, source[1], row_count - row, column_count - column
             )
@@ -217,14 +214,6 @@ def fill_vectors(address: int, byte_count: int, value: float) -> None:
     """Set `byte_count` bytes, a multiple of `VECTOR_BYTES`, to the float32 `value`."""
     for offset in range(0, byte_count, VECTOR_BYTES):
         simd.store(address + offset, simd.broadcast(np.float32, value))
-
-
-@unspecialized_function
-def add_vectors(target: int, source: int, byte_count: int) -> None:
-    """Add `byte_count` bytes of float32 values, a multiple of `VECTOR_BYTES`, to `target`."""
-    for offset in range(0, byte_count, VECTOR_BYTES):
-        terms = simd.load(np.float32, source + offset)
-        simd.store(target + offset, simd.load(np.float32, target + offset) + terms)
 
 
 @unspecialized_function

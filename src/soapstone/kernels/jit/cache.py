@@ -21,12 +21,8 @@ from numba.core.serialize import dumps
 
 from soapstone import kernels
 from soapstone.disk_cache import get_cache_root, read_cache_file, write_cache_file
-from soapstone.kernels.jit.instruction_timing import measure_bfloat16_speedup
 
 PACKAGE_DIRECTORY = Path(kernels.__file__).parent
-
-_MIN_BFLOAT16_SPEEDUP = 0.8
-"""At equal rates, pairs win by their smaller operands. CPUs measure far from this threshold."""
 
 
 def get_target() -> tuple[str, str, str]:
@@ -41,16 +37,9 @@ def has_cpu_feature(name: str) -> bool:
 
 
 @functools.cache
-def has_fast_bfloat16_pairs() -> bool:
-    """Return whether bfloat16 products use `vdpbf16ps`: if the CPU has it, and FMA is no faster."""
-    return has_cpu_feature("avx512bf16") and measure_bfloat16_speedup() >= _MIN_BFLOAT16_SPEEDUP
-
-
-@functools.cache
 def get_cache_directory() -> Path:
-    """Return the cache directory for the present sources, compiler, CPU target and paths."""
-    settings = get_target(), has_fast_bfloat16_pairs(), numba.__version__, sys.version
-    digest = hashlib.sha256(repr(settings).encode())
+    """Return the cache directory for the present sources, compiler and CPU target."""
+    digest = hashlib.sha256(repr((get_target(), numba.__version__, sys.version)).encode())
     for path in sorted(PACKAGE_DIRECTORY.rglob("*.py")):
         digest.update(path.read_bytes())
     return get_cache_root() / "kernels" / digest.hexdigest()[:24]

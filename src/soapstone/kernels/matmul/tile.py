@@ -70,15 +70,14 @@ def _run_chain(
 
 
 @inline_function
-def prefetch_output(output: Region) -> None:
-    """Start to load `output` for writing."""
+def _prefetch_output(output: Region) -> None:
     for row in range(output.row_count):
         for offset in range(0, output.row_bytes, 64):
             simd.prefetch_for_write(output.address + row * output.stride + offset)
 
 
 @inline_function
-def write_output(output: Region, source: int, accumulate: bool, limit: float) -> tuple[int, int]:
+def _write_output(output: Region, source: int, accumulate: bool, limit: float) -> tuple[int, int]:
     """Copy a stored tile to the output, or add it; return the headroom mask and the checksum."""
     lane_sums = simd.broadcast(np.int64, 0)
     peaks = simd.broadcast(np.int32, 0)
@@ -156,7 +155,7 @@ def _multiply_tile(
             tiles.store_tile(stack + level * TILE_BYTES, PANEL_ROW_BYTES, tile)
             if destination == TO_OUTPUT:
                 source = stack + level * TILE_BYTES
-                tile_mask, tile_checksum = write_output(output, source, accumulate, limit)
+                tile_mask, tile_checksum = _write_output(output, source, accumulate, limit)
                 checksum += tile_checksum
         headroom_mask |= tile_mask
         if tile_locks:
@@ -212,7 +211,7 @@ def multiply_strip(
                 min(row_bytes, output.row_bytes - index * row_bytes),
             )
             if has_output:
-                prefetch_output(tile_output)
+                _prefetch_output(tile_output)
             for offset in range(stacks.first_byte, stacks.stop_byte, 64):
                 simd.prefetch_for_write(stack + stacks.stride + offset)
             tile_mask, tile_checksum, patches = _multiply_tile(

@@ -1,4 +1,4 @@
-"""Activation functions, plain or gated, and their gradients. Matrices may be bfloat16."""
+"""Activation functions, plain or gated, and their gradients."""
 
 import math
 from collections.abc import Sequence
@@ -10,22 +10,16 @@ from soapstone.kernels import simd
 from soapstone.kernels.constants import LANE_COUNT
 from soapstone.kernels.elementary import erf, exp
 from soapstone.kernels.jit.compiler import Float32Matrix, inline_function
-from soapstone.kernels.rowwise.elements import (
-    EncodedMatrix,
-    describe_matrix,
-    get_row,
-    get_shape,
-    load_elements,
-    store_elements,
-)
 from soapstone.kernels.rowwise.rows import (
     count_row_items,
     get_item_rows,
+    load_columns,
+    store_columns,
 )
 from soapstone.kernels.threadpool.pool import kernel
 
 _SILU, _GELU, _GELU_TANH, _RELU = range(4)
-FUNCTION_CODES = {"silu": _SILU, "gelu": _GELU, "gelu_tanh": _GELU_TANH, "relu": _RELU}
+_FUNCTION_CODES = {"silu": _SILU, "gelu": _GELU, "gelu_tanh": _GELU_TANH, "relu": _RELU}
 
 # (1 + tanh(u)) / 2 = sigmoid(2 * u), and GELU's 2 * u is this linear and cubic polynomial.
 _GELU_LINEAR = 2 * math.sqrt(2 / math.pi)
@@ -35,7 +29,7 @@ _INVERSE_SQRT_2_PI = math.sqrt(0.5 / math.pi)
 
 
 @inline_function
-def evaluate_function(code: int, x: Any) -> tuple[Any, Any]:
+def _evaluate_function(code: int, x: Any) -> tuple[Any, Any]:
     """Return the function's value and its derivative."""
     if code == _RELU:
         ones = simd.broadcast(np.float32, 1.0)
@@ -60,19 +54,19 @@ def _activate_rows(
     item: int,
     scratch: int,
     code: int,
-    output: EncodedMatrix,
-    source: EncodedMatrix,
-    up: EncodedMatrix,
+    output: Float32Matrix,
+    source: Float32Matrix,
+    up: Float32Matrix,
     is_gated: bool,
 ) -> None:
-    width = get_shape(output)[1]
-    for row in get_item_rows(item, get_shape(output)):
+    width = output.shape[1]
+    for row in get_item_rows(item, output.shape):
         for column in range(0, width, LANE_COUNT):
-            x = load_elements(get_row(source, row, 0), column, width)
-            values, _ = evaluate_function(code, x)
+            x = load_columns(simd.get_row_address(source, row), column, width)
+            values, _ = _evaluate_function(code, x)
             if is_gated:
-                values *= load_elements(get_row(up, row, 0), column, width)
-            store_elements(get_row(output, row, 0), column, width, values)
+                values *= load_columns(simd.get_row_address(up, row), column, width)
+            store_columns(simd.get_row_address(output, row), column, width, values)
 
 
 @kernel
@@ -80,25 +74,25 @@ def _differentiate_rows(
     item: int,
     scratch: int,
     code: int,
-    source_gradient: EncodedMatrix,
-    up_gradient: EncodedMatrix,
-    gradient: EncodedMatrix,
-    source: EncodedMatrix,
-    up: EncodedMatrix,
+    source_gradient: Float32Matrix,
+    up_gradient: Float32Matrix,
+    gradient: Float32Matrix,
+    source: Float32Matrix,
+    up: Float32Matrix,
     is_gated: bool,
 ) -> None:
-    width = get_shape(gradient)[1]
-    for row in get_item_rows(item, get_shape(gradient)):
+    width = gradient.shape[1]
+    for row in get_item_rows(item, gradient.shape):
         for column in range(0, width, LANE_COUNT):
-            x = load_elements(get_row(source, row, 0), column, width)
-            values, derivatives = evaluate_function(code, x)
-            terms = load_elements(get_row(gradient, row, 0), column, width)
+            x = load_columns(simd.get_row_address(source, row), column, width)
+            values, derivatives = _evaluate_function(code, x)
+            terms = load_columns(simd.get_row_address(gradient, row), column, width)
             if is_gated:
-                factors = load_elements(get_row(up, row, 0), column, width)
-                store_elements(get_row(up_gradient, row, 0), column, width, terms * values)
+                factors = load_columns(simd.get_row_address(up, row), column, width)
+                store_columns(simd.get_row_address(up_gradient, row), column, width, terms * values)
                 terms *= factors
             terms *= derivatives
-            store_elements(get_row(source_gradient, row, 0), column, width, terms)
+            store_columns(simd.get_row_address(source_gradient, row), column, width, terms)
 
 
 def apply_activation(function: str, output: Float32Matrix, inputs: Sequence[Float32Matrix]) -> None:
@@ -106,9 +100,8 @@ def apply_activation(function: str, output: Float32Matrix, inputs: Sequence[Floa
 
     `output` may be one of `inputs`.
     """
-    item_count, code = count_row_items(output, *inputs), FUNCTION_CODES[function]
-    matrices = map(describe_matrix, (output, inputs[0], inputs[-1]))
-    _activate_rows.run(item_count, code, *matrices, len(inputs) == 2)
+    item_count, code = count_row_items(output, *inputs), _FUNCTION_CODES[function]
+    _activate_rows.run(item_count, code, output, inputs[0], inputs[-1], len(inputs) == 2)
 
 
 def compute_activation_gradients(
@@ -120,8 +113,11 @@ def compute_activation_gradients(
     """Write the gradients of the `inputs` of `apply_activation`. Each may replace an operand."""
     _differentiate_rows.run(
         count_row_items(*input_gradients, gradient, *inputs),
-        FUNCTION_CODES[function],
-        *map(describe_matrix, (input_gradients[0], input_gradients[-1])),
-        *map(describe_matrix, (gradient, inputs[0], inputs[-1])),
+        _FUNCTION_CODES[function],
+        input_gradients[0],
+        input_gradients[-1],
+        gradient,
+        inputs[0],
+        inputs[-1],
         len(inputs) == 2,
     )

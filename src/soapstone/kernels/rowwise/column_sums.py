@@ -10,21 +10,8 @@ from soapstone.kernels import simd
 from soapstone.kernels.checksums import add_checksum_terms, get_accumulator_checksum
 from soapstone.kernels.constants import LANE_COUNT
 from soapstone.kernels.headroom import compute_headroom_mask, update_peaks
-from soapstone.kernels.jit.compiler import (
-    Float32Matrix,
-    Int64Array,
-    Int64Matrix,
-    inline_function,
-    native_function,
-)
-from soapstone.kernels.rowwise.elements import (
-    EncodedMatrix,
-    describe_matrix,
-    get_row,
-    load_elements,
-    prefetch_elements,
-)
-from soapstone.kernels.rowwise.rows import get_vector
+from soapstone.kernels.jit.compiler import Float32Matrix, Int64Array, Int64Matrix
+from soapstone.kernels.rowwise.rows import get_vector, load_columns
 from soapstone.kernels.simd import system
 from soapstone.kernels.threadpool.pool import get_thread_count, kernel
 
@@ -34,52 +21,14 @@ _PREFETCH_COLUMNS = 1024
 """The prefetch distance, in elements of the strip."""
 
 
-@native_function
-def round_block_sums(
-    totals: int, integers: int, width: int, limit: float, checksum: Int64Array
-) -> int:
-    """Add a block's float32 `totals` to `integers` in fixed point; return the headroom mask.
-
-    The totals become +0. `checksum` is that of the accumulator which `publish_sums` updates.
-    """
-    peaks = simd.broadcast(np.int32, 0)
-    lane_sums = simd.broadcast(np.int64, 0)
-    for column in range(0, width, LANE_COUNT):
-        total = simd.load(np.float32, totals + 4 * column)
-        simd.store(totals + 4 * column, simd.broadcast(np.float32, 0.0))
-        lane_sums += simd.accumulate_fixed_point(
-            integers + 8 * column, total, limit, width - column
-        )
-        peaks = update_peaks(peaks, total)
-    add_checksum_terms(checksum, 0, lane_sums)
-    return compute_headroom_mask(peaks, limit)
-
-
-@inline_function
-def clear_sums(address: int, width: int) -> tuple[int, int]:
-    """Return the zeroed `totals` and `integers`, which take 12 bytes for each padded column."""
-    total_bytes = 4 * LANE_COUNT * -(-width // LANE_COUNT)
-    for offset in range(0, 3 * total_bytes, 4 * LANE_COUNT):
-        simd.store(address + offset, simd.broadcast(np.float32, 0.0))
-    return address, address + total_bytes
-
-
-@inline_function
-def publish_sums(sums: Int64Array, start: int, integers: int, width: int) -> None:
-    """Add `width` `integers` to the accumulator `sums` from `start` on, atomically."""
-    for column in range(width):
-        integer = simd.load_scalar(np.int64, integers + 8 * column)
-        system.atomic_add(simd.get_address(sums) + 8 * (start + column), integer)
-
-
 @kernel
 def _accumulate_strip(
     item: int,
     scratch: int,
     sums: Int64Array,
     checksum: Int64Array,
-    gradient: EncodedMatrix,
-    source: EncodedMatrix,
+    gradient: Float32Matrix,
+    source: Float32Matrix,
     statistics: Float32Matrix,
     is_weighted: bool,
     boundaries: Int64Array,
@@ -88,36 +37,41 @@ def _accumulate_strip(
     item_blocks: int,
 ) -> int:
     block_range, strip = divmod(item, -(-len(sums) // strip_columns))
-    start = strip * strip_columns
-    first_block = block_range * item_blocks
+    start, first_block = strip * strip_columns, block_range * item_blocks
     width = min(strip_columns, len(sums) - start)
+    peaks = simd.broadcast(np.int32, 0)
+    lane_sums = simd.broadcast(np.int64, 0)
     rows_ahead = _PREFETCH_COLUMNS // width + 1
-    totals, integers = clear_sums(scratch, width)
-    mask = 0
+    integers = scratch + 4 * _MAX_STRIP_COLUMNS
+    for column in range(0, width, LANE_COUNT):
+        simd.store(integers + 8 * column, simd.broadcast(np.int64, 0))
     for block in range(first_block, min(first_block + item_blocks, len(boundaries) - 1)):
+        for column in range(0, width, LANE_COUNT):
+            simd.store(scratch + 4 * column, simd.broadcast(np.float32, 0.0))
         for row in range(boundaries[block], boundaries[block + 1]):
-            gradient_row = get_row(gradient, row, start)
-            source_row = get_row(source, row, start)
+            gradient_row = simd.get_row_address(gradient, row) + 4 * start
+            source_row = simd.get_row_address(source, row) + 4 * start
             for column in range(0, width, LANE_COUNT):
-                prefetch_elements(gradient, row + rows_ahead, start + column)
-                prefetch_elements(source, row + rows_ahead, start + column)
-                total = simd.load(np.float32, totals + 4 * column)
-                terms = load_elements(gradient_row, column, width)
+                simd.prefetch(gradient_row + rows_ahead * gradient.strides[0] + 4 * column)
+                simd.prefetch(source_row + rows_ahead * source.strides[0] + 4 * column)
+                total = simd.load(np.float32, scratch + 4 * column)
+                terms = load_columns(gradient_row, column, width)
                 if is_weighted:
-                    centered = load_elements(source_row, column, width) - statistics[row, 0]
+                    centered = load_columns(source_row, column, width) - statistics[row, 0]
                     total = simd.fma(terms, centered * statistics[row, 1], total)
                 else:
                     total += terms
-                simd.store(totals + 4 * column, total)
-        mask |= round_block_sums(totals, integers, width, limit, checksum)
-    publish_sums(sums, start, integers, width)
-    return mask
-
-
-def check_blocks(boundaries: Int64Array, row_count: int) -> None:
-    """Raise ValueError unless the token blocks cover `row_count` rows."""
-    if boundaries[0] != 0 or boundaries[-1] != row_count:
-        raise ValueError(f"boundaries={boundaries.tolist()} do not cover {row_count} rows")
+                simd.store(scratch + 4 * column, total)
+        for column in range(0, width, LANE_COUNT):
+            total = simd.load(np.float32, scratch + 4 * column)
+            address = integers + 8 * column
+            lane_sums += simd.accumulate_fixed_point(address, total, limit, width - column)
+            peaks = update_peaks(peaks, total)
+    for column in range(width):
+        integer = simd.load_scalar(np.int64, integers + 8 * column)
+        system.atomic_add(simd.get_address(sums) + 8 * (start + column), integer)
+    add_checksum_terms(checksum, 0, lane_sums)
+    return compute_headroom_mask(peaks, limit)
 
 
 def accumulate_column_sums(
@@ -133,7 +87,8 @@ def accumulate_column_sums(
     `(source - mean) * scale`, where a row of `statistics` is (mean, scale).
     """
     row_count, column_count = gradient.shape
-    check_blocks(boundaries, row_count)
+    if boundaries[0] != 0 or boundaries[-1] != row_count:
+        raise ValueError(f"boundaries={boundaries.tolist()} do not cover {row_count} rows")
     item_count = max(1, min(get_thread_count(), gradient.size // _MIN_ITEM_ELEMENTS))
     block_count = max(1, len(boundaries) - 1)
     item_blocks = -(-block_count // item_count)
@@ -141,14 +96,12 @@ def accumulate_column_sums(
     strip_count = item_count // range_count
     strip_vectors = -(-column_count // (LANE_COUNT * strip_count))
     strip_columns = min(_MAX_STRIP_COLUMNS, LANE_COUNT * strip_vectors)
-    source, statistics = normalization or (gradient, np.empty((0, 2), np.float32))
     return _accumulate_strip.run(
         range_count * -(-column_count // strip_columns),
         get_vector(sums, column_count),
         get_accumulator_checksum(sums),
-        describe_matrix(gradient),
-        describe_matrix(source),
-        statistics,
+        gradient,
+        *(normalization or (gradient, gradient)),
         normalization is not None,
         boundaries,
         limit,

@@ -35,7 +35,7 @@ def sum_exponentials(
     merge_counts: Int64Array,
 ) -> None:
     """Write `sums` for the subtree with these leaves. A target outside `logits` gives +0."""
-    _sum_row.run(len(logits), sums, logits, maxima, targets, boundaries, merge_counts, False)
+    _sum_row.run(len(logits), sums, logits, maxima, targets, boundaries, merge_counts)
 
 
 def sum_losses(
@@ -65,7 +65,7 @@ def convert_logits_to_gradient(
     It includes the gradient of `z_loss` * log(sum of exp(logit)) ** 2, and is multiplied by
     `scale`, which is a power of two.
     """
-    _convert_row.run(len(logits), logits, maxima, sums, targets, scale, z_loss, False)
+    _convert_row.run(len(logits), logits, maxima, sums, targets, scale, z_loss)
 
 
 def compute_softmax(
@@ -102,25 +102,15 @@ def _find_row_maximum(row: int, scratch: int, maxima: Float32Matrix, logits: Flo
 
 
 @inline_function
-def _sum_leaf(
-    address: int, count: int, maximum: np.float32, row_stride: int, replaces: bool
-) -> np.float32:
-    """Return the sum of exp(logit - `maximum`). With `replaces`, those overwrite the logits."""
+def _sum_leaf(address: int, count: int, maximum: np.float32) -> np.float32:
     remainder = count % simd.LANE_COUNT
     total = simd.broadcast(np.float32, 0.0)
     for column in range(0, count - remainder, simd.LANE_COUNT):
-        simd.prefetch(address + row_stride + 4 * column)
-        terms = exp(simd.load(np.float32, address + 4 * column) - maximum)
-        if replaces:
-            simd.store(address + 4 * column, terms)
-        total += terms
+        total += exp(simd.load(np.float32, address + 4 * column) - maximum)
     if remainder:
-        last_address = address + 4 * (count - remainder)
-        terms = exp(simd.load_masked(np.float32, last_address, remainder) - maximum)
-        if replaces:
-            simd.store_masked(last_address, terms, remainder)
+        values = simd.load_masked(np.float32, address + 4 * (count - remainder), remainder)
         is_valid = simd.get_lane_indices(np.int32) < remainder
-        total = simd.select(is_valid, total + terms, total)
+        total = simd.select(is_valid, total + exp(values - maximum), total)
     return simd.sum_lanes(total)
 
 
@@ -134,24 +124,19 @@ def _sum_row(
     targets: Int64Array,
     boundaries: Int64Array,
     merge_counts: Int64Array,
-    replaces_logits: bool,
 ) -> None:
-    address = simd.get_row_address(logits, row)
-    stack_top = scratch
-    sums[row, 1] = 0
-    if 0 <= targets[row] < logits.shape[1]:
-        sums[row, 1] += logits[row, targets[row]]
+    address, stack_top = simd.get_row_address(logits, row), scratch
     for leaf in range(len(merge_counts)):
         start, stop = boundaries[leaf], boundaries[leaf + 1]
-        total = _sum_leaf(
-            address + 4 * start, stop - start, maxima[row, 0], logits.strides[0], replaces_logits
-        )
+        total = _sum_leaf(address + 4 * start, stop - start, maxima[row, 0])
         for _ in range(merge_counts[leaf]):
             stack_top -= 4
             total = simd.load_scalar(np.float32, stack_top) + total
         simd.store(stack_top, total)
         stack_top += 4
-    sums[row, 0] = simd.load_scalar(np.float32, scratch)
+    sums[row, 0], sums[row, 1] = simd.load_scalar(np.float32, scratch), 0
+    if 0 <= targets[row] < logits.shape[1]:
+        sums[row, 1] += logits[row, targets[row]]
 
 
 @kernel
@@ -179,7 +164,6 @@ def _convert_row(
     targets: Int64Array,
     scale: np.float32,
     z_loss: np.float32,
-    has_exponentials: bool,
 ) -> None:
     start, count = simd.get_row_address(logits, row), logits.shape[1]
     maximum = maxima[row, 0]
@@ -190,11 +174,9 @@ def _convert_row(
     remainder = count % simd.LANE_COUNT
     stop = start + 4 * (count - remainder)
     for address in range(start, stop, 4 * simd.LANE_COUNT):
-        values = simd.load(np.float32, address)
-        simd.store(address, (values if has_exponentials else exp(values - maximum)) * factor)
+        simd.store(address, exp(simd.load(np.float32, address) - maximum) * factor)
     values = simd.load_masked(np.float32, stop, remainder)
-    terms = values if has_exponentials else exp(values - maximum)
-    simd.store_masked(stop, terms * factor, remainder)
+    simd.store_masked(stop, exp(values - maximum) * factor, remainder)
     if 0 <= targets[row] < count:
         logits[row, targets[row]] -= scale
 
@@ -220,8 +202,6 @@ def _run_fused_row(
     z_loss: np.float32,
 ) -> None:
     _find_maximum(row, scratch, maxima, logits)
-    _sum_exponentials(
-        row, scratch, sums, logits, maxima, targets, boundaries, merge_counts, convert
-    )
+    _sum_exponentials(row, scratch, sums, logits, maxima, targets, boundaries, merge_counts)
     if convert:
-        _convert_logits(row, scratch, logits, maxima, sums, targets, scale, z_loss, convert)
+        _convert_logits(row, scratch, logits, maxima, sums, targets, scale, z_loss)

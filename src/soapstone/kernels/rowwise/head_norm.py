@@ -19,20 +19,13 @@ from soapstone.kernels.jit.compiler import (
     Int64Matrix,
     inline_function,
 )
-from soapstone.kernels.rowwise.elements import (
-    EncodedMatrix,
-    describe_matrix,
-    get_row,
-    get_shape,
-    load_elements,
-    prefetch_elements,
-    store_elements,
-)
 from soapstone.kernels.rowwise.norm import compute_scale, load_weights
 from soapstone.kernels.rowwise.rows import (
     count_row_items,
     get_item_rows,
     get_vector,
+    load_columns,
+    store_columns,
 )
 from soapstone.kernels.simd import system
 from soapstone.kernels.threadpool.pool import get_thread_count, kernel
@@ -42,11 +35,11 @@ _MAX_ITEM_COLUMNS = 16384
 
 
 @inline_function
-def _compute_head_scale(head: tuple[int, int], size: int, epsilon: np.float32) -> Any:
-    """Return 1 / sqrt(mean square + `epsilon`) of the `size` values of `head`."""
+def _compute_head_scale(head: int, size: int, epsilon: np.float32) -> Any:
+    """Return 1 / sqrt(mean square + `epsilon`) of the `size` values at the address `head`."""
     squares = simd.broadcast(np.float32, 0.0)
     for column in range(0, size, LANE_COUNT):
-        values = load_elements(head, column, size)
+        values = load_columns(head, column, size)
         squares = simd.fma(values, values, squares)
     return compute_scale(simd.sum_lanes(squares), size, epsilon)
 
@@ -55,33 +48,33 @@ def _compute_head_scale(head: tuple[int, int], size: int, epsilon: np.float32) -
 def _normalize_rows(
     item: int,
     scratch: int,
-    output: EncodedMatrix,
-    source: EncodedMatrix,
+    output: Float32Matrix,
+    source: Float32Matrix,
     weight: Float32Array,
     has_unit_offset: bool,
     epsilon: np.float32,
 ) -> None:
     size = len(weight)
-    for row in get_item_rows(item, get_shape(source)):
-        for start in range(0, get_shape(source)[1], size):
-            head = get_row(source, row, start)
+    for row in get_item_rows(item, source.shape):
+        for offset in range(0, 4 * source.shape[1], 4 * size):
+            head = simd.get_row_address(source, row) + offset
             scale = _compute_head_scale(head, size, epsilon)
             for column in range(0, size, LANE_COUNT):
-                prefetch_elements(source, row + 1, start + column)
-                values = load_elements(head, column, size) * scale
+                simd.prefetch(head + source.strides[0] + 4 * column)
+                values = load_columns(head, column, size) * scale
                 values *= load_weights(weight, column, has_unit_offset)
-                store_elements(get_row(output, row, start), column, size, values)
+                store_columns(simd.get_row_address(output, row) + offset, column, size, values)
 
 
 @kernel
 def _differentiate_block(
     item: int,
     scratch: int,
-    source_gradient: EncodedMatrix,
+    source_gradient: Float32Matrix,
     sums: Int64Array,
     checksum: Int64Array,
-    gradient: EncodedMatrix,
-    source: EncodedMatrix,
+    gradient: Float32Matrix,
+    source: Float32Matrix,
     weight: Float32Array,
     has_unit_offset: bool,
     epsilon: np.float32,
@@ -91,34 +84,34 @@ def _differentiate_block(
 ) -> int:
     size = len(weight)
     padded_size = LANE_COUNT * ((size + LANE_COUNT - 1) // LANE_COUNT)
-    block, strip = divmod(item, -(-get_shape(source)[1] // (item_heads * size)))
+    block, strip = divmod(item, -(-source.shape[1] // (item_heads * size)))
     first_head = strip * item_heads
-    head_count = min(item_heads, get_shape(source)[1] // size - first_head)
+    head_count = min(item_heads, source.shape[1] // size - first_head)
     totals = scratch + 8 * padded_size  # The integer sums come first.
     for column in range(0, (2 + head_count) * padded_size, LANE_COUNT):
         simd.store(scratch + 4 * column, simd.broadcast(np.float32, 0.0))
     for row in range(boundaries[block], boundaries[block + 1]):
         for index in range(head_count):
-            start = size * (first_head + index)
-            head = get_row(source, row, start)
-            head_gradient = get_row(gradient, row, start)
-            result = get_row(source_gradient, row, start)
+            offset = 4 * size * (first_head + index)
+            head = simd.get_row_address(source, row) + offset
+            head_gradient = simd.get_row_address(gradient, row) + offset
+            result = simd.get_row_address(source_gradient, row) + offset
             products = simd.broadcast(np.float32, 0.0)
             for column in range(0, size, LANE_COUNT):
-                terms = load_elements(head_gradient, column, size)
+                terms = load_columns(head_gradient, column, size)
                 terms *= load_weights(weight, column, has_unit_offset)
-                products = simd.fma(terms, load_elements(head, column, size), products)
+                products = simd.fma(terms, load_columns(head, column, size), products)
             scale = _compute_head_scale(head, size, epsilon)
             slope = simd.sum_lanes(products) / np.float32(size) * scale * scale
             for column in range(0, size, LANE_COUNT):
-                prefetch_elements(source, row + 1, start + column)
-                prefetch_elements(gradient, row + 1, start + column)
-                values = load_elements(head, column, size)
-                terms = load_elements(head_gradient, column, size)
+                simd.prefetch(head + source.strides[0] + 4 * column)
+                simd.prefetch(head_gradient + gradient.strides[0] + 4 * column)
+                values = load_columns(head, column, size)
+                terms = load_columns(head_gradient, column, size)
                 address = totals + 4 * (index * padded_size + column)
                 simd.store(address, simd.fma(terms, values * scale, simd.load(np.float32, address)))
                 terms *= load_weights(weight, column, has_unit_offset)
-                store_elements(result, column, size, simd.fma(values, -slope, terms) * scale)
+                store_columns(result, column, size, simd.fma(values, -slope, terms) * scale)
     peaks = simd.broadcast(np.int32, 0)
     lane_sums = simd.broadcast(np.int64, 0)
     for index in range(head_count):
@@ -155,8 +148,7 @@ def normalize_heads(
     _count_heads(source, len(weight))
     vector = get_vector(weight, len(weight))
     item_count = count_row_items(output, source)
-    matrices = map(describe_matrix, (output, source))
-    _normalize_rows.run(item_count, *matrices, vector, has_unit_offset, epsilon)
+    _normalize_rows.run(item_count, output, source, vector, has_unit_offset, epsilon)
 
 
 def compute_head_norm_gradients(
@@ -183,11 +175,11 @@ def compute_head_norm_gradients(
     item_heads = min(-(-head_count // strip_count), _MAX_ITEM_COLUMNS // head_size)
     return _differentiate_block.run(
         block_count * -(-head_count // item_heads),
-        describe_matrix(source_gradient),
+        source_gradient,
         get_vector(sums, head_size),
         get_accumulator_checksum(sums),
-        describe_matrix(gradient),
-        describe_matrix(source),
+        gradient,
+        source,
         get_vector(weight, head_size),
         has_unit_offset,
         epsilon,

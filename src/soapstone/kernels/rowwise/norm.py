@@ -15,32 +15,25 @@ from soapstone.kernels.jit.compiler import (
     Float32Array,
     Float32Matrix,
     Int64Array,
+    Int64Matrix,
     inline_function,
 )
-from soapstone.kernels.rowwise.elements import (
-    EncodedMatrix,
-    describe_matrix,
-    get_row,
-    get_shape,
-    load_elements,
-    prefetch_elements,
-    store_elements,
-)
+from soapstone.kernels.rowwise.column_sums import accumulate_column_sums
 from soapstone.kernels.rowwise.rows import (
     count_row_items,
     get_item_rows,
     get_vector,
     load_columns,
+    store_columns,
 )
 from soapstone.kernels.threadpool.pool import kernel
 
 SumTree = tuple[Int64Array, Int64Array]
 """The leaf boundaries and merge counts of the feature dimension."""
 
-# Scratch memory holds the stack of the sum tree, the source's row, the weighted gradient's row, and
-# the sums of the weight's gradient.
+# Scratch memory holds the stack of the sum tree, the centered row and the weighted gradient's row.
 _STACK_BYTES = 1024
-_MAX_COLUMNS = (SCRATCH_BYTES_PER_THREAD - _STACK_BYTES) // 20 - LANE_COUNT
+_MAX_COLUMNS = (SCRATCH_BYTES_PER_THREAD - _STACK_BYTES) // 8 - LANE_COUNT
 
 
 class RowSums(NamedTuple):
@@ -48,9 +41,6 @@ class RowSums(NamedTuple):
 
     values: Float32Matrix
     column_count: int
-
-
-NO_ROW_SUMS = RowSums(np.empty((0, 0), np.float32), 0)
 
 
 @inline_function
@@ -63,7 +53,7 @@ def load_weights(weight: Float32Array, column: int, has_unit_offset: bool) -> An
 
 
 @inline_function
-def sum_row(left: int, right: int, is_product: bool, tree: SumTree, scratch: int) -> Any:
+def _sum_row(left: int, right: int, is_product: bool, tree: SumTree, scratch: int) -> Any:
     """Return the sum of the row `left`, or of its products with the row `right`."""
     boundaries, merge_counts = tree
     stack_top, total = scratch, np.float32(0.0)
@@ -85,32 +75,12 @@ def sum_row(left: int, right: int, is_product: bool, tree: SumTree, scratch: int
 
 
 @inline_function
-def get_buffer(scratch: int, index: int, width: int) -> int:
-    """Return the address of the float32 row `index` in scratch memory."""
-    return scratch + _STACK_BYTES + index * 4 * LANE_COUNT * -(-width // LANE_COUNT)
-
-
-@inline_function
-def widen_row(source: EncodedMatrix, row: int, scratch: int) -> int:
-    """Return the address of a row's float32 values: a copy if `source` is bfloat16."""
-    elements = get_row(source, row, 0)
-    if elements[1] == 4:
-        return elements[0]
-    width = get_shape(source)[1]
-    for column in range(0, width, LANE_COUNT):
-        simd.store(scratch + _STACK_BYTES + 4 * column, load_elements(elements, column, width))
-    return scratch + _STACK_BYTES
-
-
-@inline_function
-def multiply_gradient(
-    row: tuple[int, int], weight: Float32Array, has_unit_offset: bool, scratch: int
-) -> int:
-    """Multiply a `row` of the gradient by the factors; return the result's address."""
+def _multiply_gradient(row: int, weight: Float32Array, has_unit_offset: bool, scratch: int) -> int:
+    """Multiply the gradient at the address `row` by the factors; return the result's address."""
     width = len(weight)
-    weighted = get_buffer(scratch, 1, width)
+    weighted = scratch + _STACK_BYTES + 4 * LANE_COUNT * ((width + LANE_COUNT - 1) // LANE_COUNT)
     for column in range(0, width, LANE_COUNT):
-        values = load_elements(row, column, width) * load_weights(weight, column, has_unit_offset)
+        values = load_columns(row, column, width) * load_weights(weight, column, has_unit_offset)
         simd.store(weighted + 4 * column, values)
     return weighted
 
@@ -122,17 +92,17 @@ def compute_scale(square_sum: Any, width: int, epsilon: np.float32) -> Any:
 
 
 @inline_function
-def compute_statistics(
+def _compute_statistics(
     row: int, width: int, is_centered: bool, tree: SumTree, epsilon: np.float32, scratch: int
 ) -> tuple[int, Any, Any]:
     """Return the address of the centered row, the mean and 1 / sqrt(variance + epsilon)."""
     centered, mean = row, np.float32(0.0)
     if is_centered:
         centered = scratch + _STACK_BYTES
-        mean = sum_row(row, row, False, tree, scratch) / np.float32(width)
+        mean = _sum_row(row, row, False, tree, scratch) / np.float32(width)
         for column in range(0, width, LANE_COUNT):
             simd.store(centered + 4 * column, load_columns(row, column, width) - mean)
-    square_sum = sum_row(centered, centered, True, tree, scratch)
+    square_sum = _sum_row(centered, centered, True, tree, scratch)
     return centered, mean, compute_scale(square_sum, width, epsilon)
 
 
@@ -141,29 +111,29 @@ def _sum_products(
     item: int,
     scratch: int,
     row_sums: Float32Matrix,
-    source: EncodedMatrix,
-    gradient: EncodedMatrix,
+    source: Float32Matrix,
+    gradient: Float32Matrix,
     weight: Float32Array,
     has_unit_offset: bool,
     boundaries: Int64Array,
     merge_counts: Int64Array,
 ) -> None:
     tree = (boundaries, merge_counts)
-    for row in get_item_rows(item, get_shape(source)):
-        address = widen_row(source, row, scratch)
-        row_sums[row, 0] = sum_row(address, address, True, tree, scratch)
+    for row in get_item_rows(item, source.shape):
+        address = simd.get_row_address(source, row)
+        row_sums[row, 0] = _sum_row(address, address, True, tree, scratch)
         if row_sums.shape[1] == 2:
-            gradient_row = get_row(gradient, row, 0)
-            weighted = multiply_gradient(gradient_row, weight, has_unit_offset, scratch)
-            row_sums[row, 1] = sum_row(weighted, address, True, tree, scratch)
+            gradient_row = simd.get_row_address(gradient, row)
+            weighted = _multiply_gradient(gradient_row, weight, has_unit_offset, scratch)
+            row_sums[row, 1] = _sum_row(weighted, address, True, tree, scratch)
 
 
 @kernel
 def _normalize_rows(
     item: int,
     scratch: int,
-    output: EncodedMatrix,
-    source: EncodedMatrix,
+    output: Float32Matrix,
+    source: Float32Matrix,
     weight: Float32Array,
     bias: Float32Array,
     is_centered: bool,
@@ -174,28 +144,72 @@ def _normalize_rows(
     row_sums: Float32Matrix,
     summed_width: int,
 ) -> None:
-    width, tree = get_shape(source)[1], (boundaries, merge_counts)
-    for row in get_item_rows(item, get_shape(source)):
-        address = widen_row(source, row, scratch)
+    width, tree = source.shape[1], (boundaries, merge_counts)
+    for row in get_item_rows(item, source.shape):
+        address = simd.get_row_address(source, row)
         if summed_width:
             centered = address
             scale = compute_scale(row_sums[row, 0], summed_width, epsilon)
         else:
-            centered, _, scale = compute_statistics(
+            centered, _, scale = _compute_statistics(
                 address, width, is_centered, tree, epsilon, scratch
             )
         for column in range(0, width, LANE_COUNT):
             # The sums only read and this loop only writes memory: prefetching overlaps the two.
-            prefetch_elements(source, row + 1, column)
+            simd.prefetch(simd.get_row_address(source, row + 1) + 4 * column)
             values = load_columns(centered, column, width) * scale
             values *= load_weights(weight, column, has_unit_offset)
             if is_centered:
                 values += load_columns(simd.get_address(bias), column, width)
-            store_elements(get_row(output, row, 0), column, width, values)
+            store_columns(simd.get_row_address(output, row), column, width, values)
 
 
-def check_tree(tree: SumTree, width: int) -> None:
-    """Raise ValueError unless `tree` covers `width` columns, which fit in scratch memory."""
+@kernel
+def _differentiate_rows(
+    item: int,
+    scratch: int,
+    source_gradient: Float32Matrix,
+    statistics: Float32Matrix,
+    gradient: Float32Matrix,
+    source: Float32Matrix,
+    weight: Float32Array,
+    is_centered: bool,
+    has_unit_offset: bool,
+    boundaries: Int64Array,
+    merge_counts: Int64Array,
+    epsilon: np.float32,
+    row_sums: Float32Matrix,
+    summed_width: int,
+) -> None:
+    width, tree = source.shape[1], (boundaries, merge_counts)
+    for row in get_item_rows(item, source.shape):
+        gradient_row = simd.get_row_address(gradient, row)
+        weighted = _multiply_gradient(gradient_row, weight, has_unit_offset, scratch)
+        address = simd.get_row_address(source, row)
+        if summed_width:
+            centered = address
+            mean = np.float32(0.0)
+            scale = compute_scale(row_sums[row, 0], summed_width, epsilon)
+            product_mean = row_sums[row, 1] / np.float32(summed_width)
+        else:
+            centered, mean, scale = _compute_statistics(
+                address, width, is_centered, tree, epsilon, scratch
+            )
+            product_mean = _sum_row(weighted, centered, True, tree, scratch) / np.float32(width)
+        statistics[row, 0], statistics[row, 1] = mean, scale
+        slope = product_mean * scale * scale
+        offset = np.float32(0.0)
+        if is_centered:
+            offset = _sum_row(weighted, weighted, False, tree, scratch) / np.float32(width)
+        for column in range(0, width, LANE_COUNT):
+            simd.prefetch(simd.get_row_address(source, row + 1) + 4 * column)
+            simd.prefetch(simd.get_row_address(gradient, row + 1) + 4 * column)
+            values = simd.load(np.float32, weighted + 4 * column) - offset
+            values = simd.fma(load_columns(centered, column, width), -slope, values) * scale
+            store_columns(simd.get_row_address(source_gradient, row), column, width, values)
+
+
+def _check_tree(tree: SumTree, width: int) -> None:
     if not tree[0][-1] == width <= _MAX_COLUMNS:
         raise ValueError(
             f"rows of {width} columns differ from the sum tree's {tree[0][-1]}, "
@@ -216,15 +230,15 @@ def sum_row_products(
     With `gradient_operands` = (gradient, weight), column 1 gets the sum of their products with it.
     """
     row_count, width = source.shape
-    check_tree(tree, width)
+    _check_tree(tree, width)
     if row_sums.shape != (expected := (row_count, 2 if gradient_operands else 1)):
         raise ValueError(f"expected row_sums of shape {expected}, got {row_sums.shape}")
-    gradient, weight = gradient_operands or (source, np.zeros((width, 1), np.float32))
+    gradient, weight = gradient_operands or (source, source[:1].T)
     _sum_products.run(
         count_row_items(source, gradient),
         row_sums,
-        describe_matrix(source),
-        describe_matrix(gradient),
+        source,
+        gradient,
         get_vector(weight, width),
         has_unit_offset,
         *tree,
@@ -243,17 +257,59 @@ def normalize_rows(
 ) -> None:
     """Write RMSNorm for `parameters` = (weight,), or LayerNorm for (weight, bias)."""
     width = source.shape[1]
-    check_tree(tree, width)
+    _check_tree(tree, width)
     weight, bias = get_vector(parameters[0], width), get_vector(parameters[-1], width)
     _normalize_rows.run(
         count_row_items(output, source),
-        describe_matrix(output),
-        describe_matrix(source),
+        output,
+        source,
         weight,
         bias,
         len(parameters) == 2,
         has_unit_offset,
         *tree,
         epsilon,
-        *(row_sums or NO_ROW_SUMS),
+        *(row_sums or RowSums(source, 0)),
     )
+
+
+def compute_norm_gradients(
+    source_gradient: Float32Matrix,
+    sums: Sequence[Int64Matrix],
+    gradient: Float32Matrix,
+    source: Float32Matrix,
+    weight: Float32Matrix,
+    tree: SumTree,
+    epsilon: float,
+    boundaries: Int64Array,
+    limit: float,
+    row_sums: RowSums | None = None,
+    *,
+    has_unit_offset: bool = False,
+) -> int:
+    """Write `source_gradient` and add to `sums`; return the headroom mask.
+
+    `sums` holds the accumulators of (weight,) for RMSNorm, or of (weight, bias) for LayerNorm.
+    `source_gradient` must not share memory with `gradient` or `source`.
+    """
+    row_count, width = source.shape
+    _check_tree(tree, width)
+    is_centered = len(sums) == 2
+    statistics = np.empty((row_count, 2), np.float32)
+    _differentiate_rows.run(
+        count_row_items(source_gradient, gradient, source),
+        source_gradient,
+        statistics,
+        gradient,
+        source,
+        get_vector(weight, width),
+        is_centered,
+        has_unit_offset,
+        *tree,
+        epsilon,
+        *(row_sums or RowSums(source, 0)),
+    )
+    mask = accumulate_column_sums(sums[0], gradient, boundaries, limit, (source, statistics))
+    if is_centered:
+        mask |= accumulate_column_sums(sums[1], gradient, boundaries, limit)
+    return mask

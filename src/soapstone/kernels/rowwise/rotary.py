@@ -5,18 +5,11 @@ import numpy as np
 from soapstone.kernels import simd
 from soapstone.kernels.elementary import compute_cos, compute_sin
 from soapstone.kernels.jit.compiler import Float32Array, Float32Matrix, Int64Array
-from soapstone.kernels.rowwise.elements import (
-    EncodedMatrix,
-    describe_matrix,
-    get_row,
-    get_shape,
-    load_elements,
-    store_elements,
-)
 from soapstone.kernels.rowwise.rows import (
     count_row_items,
     get_item_rows,
     load_columns,
+    store_columns,
 )
 from soapstone.kernels.threadpool.pool import kernel
 
@@ -45,8 +38,7 @@ def rotate_heads(
         raise ValueError(f"position {positions.max()} is outside a table of {len(table)} positions")
     item_count = count_row_items(target, source)
     sign = -1.0 if inverse else 1.0
-    matrices = map(describe_matrix, (target, source))
-    _rotate_rows.run(item_count, *matrices, positions, table, head_size, sign)
+    _rotate_rows.run(item_count, target, source, positions, table, head_size, sign)
 
 
 @kernel
@@ -63,26 +55,27 @@ def _fill_table_row(
 def _rotate_rows(
     item: int,
     scratch: int,
-    target: EncodedMatrix,
-    source: EncodedMatrix,
+    target: Float32Matrix,
+    source: Float32Matrix,
     positions: Int64Array,
     table: Float32Matrix,
     head_size: int,
     sign: float,
 ) -> None:
     count = table.shape[1] // 2
-    for row in get_item_rows(item, get_shape(source)):
+    half_bytes = 4 * count
+    for row in get_item_rows(item, source.shape):
         angles = simd.get_row_address(table, positions[row])
-        for start in range(0, get_shape(source)[1], head_size):
-            old = get_row(source, row, start)
-            new = get_row(target, row, start)
+        for head in range(source.shape[1] // head_size):
+            old = simd.get_row_address(source, row) + 4 * head * head_size
+            new = simd.get_row_address(target, row) + 4 * head * head_size
             for pair in range(0, count, simd.LANE_COUNT):
                 cosines = load_columns(angles, pair, count)
-                sines = load_columns(angles + 4 * count, pair, count) * sign
-                first = load_elements(old, pair, count)
-                second = load_elements(get_row(source, row, start + count), pair, count)
-                store_elements(new, pair, count, simd.fma(first, cosines, -second * sines))
+                sines = load_columns(angles + half_bytes, pair, count) * sign
+                first = load_columns(old, pair, count)
+                second = load_columns(old + half_bytes, pair, count)
+                store_columns(new, pair, count, simd.fma(first, cosines, -second * sines))
                 rotated = simd.fma(second, cosines, first * sines)
-                store_elements(get_row(target, row, start + count), pair, count, rotated)
+                store_columns(new + half_bytes, pair, count, rotated)
             for column in range(2 * count, head_size, simd.LANE_COUNT):
-                store_elements(new, column, head_size, load_elements(old, column, head_size))
+                store_columns(new, column, head_size, load_columns(old, column, head_size))

@@ -1,6 +1,6 @@
 """Rounding to bfloat16, and products of *words*.
 
-A word is one float32 value, or a pair of bfloat16 values on a CPU with a fast `vdpbf16ps`. That
+A word is one float32 value, or a pair of bfloat16 values on a CPU with `vdpbf16ps`. That
 instruction equals two FMAs: one for the high halves of the words, then one for the low halves.
 Other CPUs get the same bits from float32 words that hold rounded values.
 """
@@ -8,23 +8,20 @@ Other CPUs get the same bits from float32 words that hold rounded values.
 from typing import Any
 
 from llvmlite import ir
-from numba import types
 from numba.extending import intrinsic
 
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.jit.cache import has_cpu_feature, has_fast_bfloat16_pairs
+from soapstone.kernels.jit.cache import has_cpu_feature
 from soapstone.kernels.simd.codegen import (
     FLOAT32_VECTOR,
     INT32,
-    Vector,
     emit_broadcast,
     emit_call,
     emit_math,
     emit_shuffle,
 )
 
-HAS_BFLOAT16_PAIRS = has_fast_bfloat16_pairs()
-_HAS_CONVERSION = has_cpu_feature("avx512bf16")
+HAS_BFLOAT16_PAIRS = has_cpu_feature("avx512bf16")
 
 _FLOATS = ir.VectorType(ir.FloatType(), LANE_COUNT)
 _WORDS = ir.VectorType(INT32, LANE_COUNT)
@@ -65,17 +62,6 @@ def emit_pairs(builder: Any, first: Any, second: Any, *, interleave: bool) -> An
     return builder.bitcast(values, _FLOATS)
 
 
-def emit_narrowing(builder: Any, vector: Any) -> Any:
-    """Emit the 16 bits of each lane of `emit_rounding`."""
-    halves = ir.VectorType(ir.IntType(16), LANE_COUNT)
-    if _HAS_CONVERSION:
-        result_type = ir.VectorType(_BFloat16Type(), LANE_COUNT)
-        name = "llvm.x86.avx512bf16.cvtneps2bf16.512"
-        return builder.bitcast(emit_call(builder, name, result_type, [vector]), halves)
-    bits = builder.bitcast(emit_rounding(builder, vector), _WORDS)
-    return builder.trunc(builder.lshr(bits, _WORDS([16] * LANE_COUNT)), halves)
-
-
 def emit_product(builder: Any, left: Any, right: Any, addend: Any, bfloat16: bool) -> Any:
     """Emit `addend` plus the lane-wise product of two vectors of words."""
     if not (bfloat16 and HAS_BFLOAT16_PAIRS):
@@ -89,22 +75,9 @@ def round_to_bfloat16(typing: Any, vector: Any) -> Any:
     """Return the nearest bfloat16 values, ties to even, as float32."""
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        if not _HAS_CONVERSION:
-            return emit_rounding(builder, values[0])
-        halves = builder.zext(emit_narrowing(builder, values[0]), _WORDS)
-        return builder.bitcast(builder.shl(halves, _WORDS([16] * LANE_COUNT)), _FLOATS)
+        return emit_rounding(builder, values[0])
 
     return FLOAT32_VECTOR(FLOAT32_VECTOR), lower
-
-
-@intrinsic
-def narrow_to_bfloat16(typing: Any, vector: Any) -> Any:
-    """Return the uint16 bits of `round_to_bfloat16`."""
-
-    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        return emit_narrowing(builder, values[0])
-
-    return Vector(types.uint16)(FLOAT32_VECTOR), lower
 
 
 @intrinsic

@@ -8,13 +8,11 @@ from numba import types
 from numba.extending import intrinsic
 
 from soapstone.kernels.constants import LANE_COUNT
-from soapstone.kernels.jit.cache import has_cpu_feature
 from soapstone.kernels.simd.codegen import (
     FLOAT32_VECTOR,
     INT32,
     INT64,
     MASK,
-    Vector,
     emit_any,
     emit_extremum,
     emit_lane_mask,
@@ -47,28 +45,6 @@ def sum_lanes(typing: Any, vector: Any) -> Any:
 def max_lanes(typing: Any, vector: Any) -> Any:
     """Return the largest lane: lane i = maximum(lane i, lane i + width), for width = 8, 4, 2, 1."""
     return _define_reduction(vector, lambda b, *x: emit_extremum(b, vector.element, ">", *x))
-
-
-@intrinsic
-def multiply_and_fold(typing: Any, left: Any, right: Any) -> Any:
-    """Return int64 lanes whose sum is that of the 64-bit products of two uint32 vectors.
-
-    All lanes outside the first register are zero, so a running sum needs only one register.
-    """
-
-    def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        pair_type = ir.VectorType(INT64, LANE_COUNT // 2)
-        pairs = [builder.bitcast(value, pair_type) for value in values]
-        low = [builder.and_(pair, pair_type([0xFFFFFFFF] * pair_type.count)) for pair in pairs]
-        high = [builder.lshr(pair, pair_type([32] * pair_type.count)) for pair in pairs]
-        sums = builder.add(builder.mul(*low), builder.mul(*high))
-        if not has_cpu_feature("avx512f"):
-            halves = [emit_shuffle(builder, sums, sums, range(lane, lane + 4)) for lane in (0, 4)]
-            sums = builder.add(*halves)
-        lanes = [min(lane, sums.type.count) for lane in range(LANE_COUNT)]
-        return emit_shuffle(builder, sums, sums.type(None), lanes)
-
-    return Vector(types.int64)(Vector(types.uint32), Vector(types.uint32)), lower
 
 
 @intrinsic

@@ -17,7 +17,6 @@ from soapstone.kernels.jit.cache import has_cpu_feature
 from soapstone.kernels.simd.arithmetic import emit_fixed_point_scaling, emit_int64_rounding
 from soapstone.kernels.simd.bfloat16 import (
     HAS_BFLOAT16_PAIRS,
-    emit_narrowing,
     emit_pairs,
     emit_product,
     emit_rounding,
@@ -77,34 +76,24 @@ def add_tile(typing: Any, address: Any, tile: Any) -> Any:
     """Return the sum of the contiguous tile at `address` and `tile`."""
 
     def lower(context: Any, builder: Any, signature: Any, values: Any) -> Any:
-        stored = _emit_vector_loads(builder, values[0], len(tile))
+        stored = _emit_vector_loads(builder, values[0], len(_TILE))
         sums = map(builder.fadd, stored, cgutils.unpack_tuple(builder, values[1]))
         return cgutils.pack_array(builder, list(sums))
 
-    return tile(types.int64, tile), lower
-
-
-def _define_tile_store(tile: Any, is_narrow: bool) -> Any:
-    def lower(context: Any, builder: Any, signature: Any, values: Any) -> None:
-        for index, vector in enumerate(cgutils.unpack_tuple(builder, values[2])):
-            row, column = divmod(index, TILE_VECTORS)
-            address = _emit_offset(builder, values[0], row, values[1])
-            address = builder.add(address, INT64((32 if is_narrow else 64) * column))
-            emit_store(builder, address, emit_narrowing(builder, vector) if is_narrow else vector)
-
-    return types.none(types.int64, types.int64, tile), lower
+    return _TILE(types.int64, _TILE), lower
 
 
 @intrinsic
 def store_tile(typing: Any, address: Any, row_stride: Any, tile: Any) -> Any:
     """Store a tile whose rows are `row_stride` bytes apart."""
-    return _define_tile_store(tile, is_narrow=False)
 
+    def lower(context: Any, builder: Any, signature: Any, values: Any) -> None:
+        for index, vector in enumerate(cgutils.unpack_tuple(builder, values[2])):
+            row, column = divmod(index, TILE_VECTORS)
+            address = _emit_offset(builder, values[0], row, values[1])
+            emit_store(builder, builder.add(address, INT64(64 * column)), vector)
 
-@intrinsic
-def store_bfloat16_tile(typing: Any, address: Any, row_stride: Any, tile: Any) -> Any:
-    """Like `store_tile`, as bfloat16."""
-    return _define_tile_store(tile, is_narrow=True)
+    return types.none(types.int64, types.int64, _TILE), lower
 
 
 @intrinsic
@@ -118,7 +107,7 @@ def get_tile_peaks(typing: Any, tile: Any) -> Any:
         ]
         return functools.reduce(functools.partial(emit_math, builder, "smax"), magnitudes)
 
-    return Vector(types.int32)(tile), lower
+    return Vector(types.int32)(_TILE), lower
 
 
 @intrinsic
@@ -140,7 +129,7 @@ def accumulate_tile(typing: Any, address: Any, row_stride: Any, tile: Any) -> An
             lane_sums = builder.add(lane_sums, integers)
         return lane_sums
 
-    return Vector(types.int64)(types.int64, types.int64, tile), lower
+    return Vector(types.int64)(types.int64, types.int64, _TILE), lower
 
 
 @intrinsic(prefer_literal=True)

@@ -1,13 +1,13 @@
 """Runs launches in order while the caller's Python code runs ahead of them.
 
-The other pool threads would otherwise idle between two kernels (journal/preemption.md). A
-single thread runs its queued jobs in one native call, and so gives up the GIL less often.
+The other pool threads would otherwise idle between two kernels (journal/preemption.md).
 """
 
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
-from soapstone.kernels.threadpool.pool import Job, Launch, LaunchRecorder
+from soapstone.kernels.threadpool.pool import Job, Launch, record_launches
 
 
 class LaunchStream:
@@ -19,7 +19,7 @@ class LaunchStream:
 
     def start_launch(self, launch: Launch) -> None:
         """Start `launch`. Its arrays are in use until `finish_launches`, or a callback after it."""
-        if type(launch) is not Job:
+        if type(launch) is not Job or launch.pool.thread_count == 1:
             self.finish_launches()
             self._result |= launch()
             return
@@ -29,16 +29,19 @@ class LaunchStream:
         self._jobs.append((launch, []))
         self._remove_ended_jobs()
 
-    def capture_launches(self) -> LaunchRecorder:
+    @contextmanager
+    def capture_launches(self) -> Iterator[None]:
         """Start the body's kernel calls on this stream, instead of waiting for each."""
-        return _Capture(self)
+        with record_launches() as launches:
+            yield
+        for launch in launches:
+            self.start_launch(launch)
 
     def add_callback(self, callback: Callable[[], object]) -> None:
         """Call `callback` on this thread, once the launches so far are known to have ended."""
-        if self._jobs and self._jobs[-1][0].pool.thread_count > 1:
+        if self._jobs:
             self._jobs[-1][1].append(callback)
         else:
-            self.finish_launches()
             callback()
 
     def finish_launches(self) -> None:
@@ -61,15 +64,3 @@ class LaunchStream:
             for callback in callbacks:
                 callback()
             self._result |= job.get_result()
-
-
-class _Capture(LaunchRecorder):
-    """Starts the recorded launches on `stream`, unless the body has raised."""
-
-    def __init__(self, stream: LaunchStream) -> None:
-        self._stream = stream
-
-    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
-        super().__exit__(error_type)
-        for launch in () if error_type else self.launches:
-            self._stream.start_launch(launch)

@@ -24,7 +24,6 @@ import ctypes
 import functools
 import mmap
 import os
-import reprlib
 import sys
 import threading
 from collections import deque
@@ -169,26 +168,18 @@ class Pool:
             thread.join()
 
 
-class _ThreadState(threading.local):
-    """A thread's serial pool, whether it uses only that, and the launches that it is recording."""
-
-    pool: Pool | None = None
-    is_serial = False
-    launches: "list[Launch] | None" = None
-
-
 class _State:
     """The process's pool and each thread's serial pool."""
 
     def __init__(self) -> None:
         self.pool: Pool | None = None
-        self.local = _ThreadState()
+        self.local = threading.local()
 
     def get_shared_pool(self) -> Pool | None:
-        return None if self.local.is_serial else self.pool
+        return None if hasattr(self.local, "is_serial") else self.pool
 
     def get_serial_pool(self) -> Pool:
-        if self.local.pool is None:
+        if not hasattr(self.local, "pool"):
             self.local.pool = Pool(1)
         return self.local.pool
 
@@ -243,36 +234,30 @@ def use_calling_thread() -> Iterator[None]:
     try:
         yield
     finally:
-        _state.local.is_serial = False
+        del _state.local.is_serial
 
 
 Launch = Callable[[], int]
 """A kernel's job with checked arguments. It returns the bitwise OR of its items' results."""
 
 
-class LaunchRecorder:
-    """The context of `record_launches`. A generator would cost as much as a small kernel."""
-
-    def __enter__(self) -> list[Launch]:
-        self.launches: list[Launch] = []
-        _state.local.launches = self.launches
-        return self.launches
-
-    def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
-        _state.local.launches = None
-
-
-def record_launches() -> LaunchRecorder:
+@contextlib.contextmanager
+def record_launches() -> Iterator[list[Launch]]:
     """Collect this thread's jobs instead of running them, except those of `run_serial`.
 
     The recorded calls return 0. The same thread must then call each launch once, in order.
     """
-    return LaunchRecorder()
+    launches: list[Launch] = []
+    _state.local.launches = launches
+    try:
+        yield launches
+    finally:
+        del _state.local.launches
 
 
 def submit_launch(launch: Launch) -> int:
     """Call `launch` now, or record it. Python code that reads a job's output goes through this."""
-    if (launches := _state.local.launches) is None:
+    if (launches := getattr(_state.local, "launches", None)) is None:
         return launch()
     launches.append(launch)
     return 0
@@ -313,11 +298,6 @@ class Kernel:
             (index, as_dtype(parameter.dtype), parameter.ndim)
             for index, parameter in enumerate(self.parameter_types[2:])
             if isinstance(parameter, types.Array)
-        ]
-        self._tuple_lengths = [
-            (index, len(parameter))
-            for index, parameter in enumerate(self.parameter_types[2:])
-            if isinstance(parameter, types.BaseTuple)
         ]
         self._launch: Callable[..., int] | None = None
 
@@ -366,12 +346,6 @@ class Kernel:
         return Job(self.name, pool, launch, arguments)
 
     def _check_arrays(self, arguments: tuple[Any, ...]) -> None:
-        for index, length in self._tuple_lengths:
-            if not isinstance(value := arguments[index], tuple) or len(value) != length:
-                raise TypeError(
-                    f"{self.name}: {self.function.__code__.co_varnames[index + 2]} must be a "
-                    f"tuple of {length} items, got {reprlib.repr(value)}"
-                )
         for index, dtype, dimension_count in self._array_parameters:
             array = arguments[index]
             if (

@@ -1,13 +1,56 @@
 """The time that a step loses because nodes run faster or slower than their estimates."""
 
+from collections.abc import Sequence
 from math import erf, sqrt
 
 import numpy as np
 from numpy.typing import NDArray
 
+from soapstone.planner.assembly import Assembly
+from soapstone.planner.cost.hardware import Hardware
+from soapstone.spec.plan import can_reassign
+
 _SCORES = np.linspace(-5.0, 5.0, 101)
 _NORMAL_PROBABILITIES = np.array([(1 + erf(score / sqrt(2))) / 2 for score in _SCORES])
 _POINT_COUNT = 64
+
+
+def get_drift_seconds(
+    hardware: Hardware, assembly: Assembly, busy_seconds: Sequence[float], may_reassign: bool
+) -> float:
+    """Return the expected loss of a step that uses each resource for `busy_seconds`.
+
+    It is negative if reassignment balances the nodes better than the schedule does.
+    """
+    core_seconds = np.array([busy_seconds[node.cores] for node in hardware.node_resources])
+    seconds = compute_expected_rise(core_seconds, hardware.speed_deviation)
+    stages, count = assembly.strategy.stages, assembly.program.schedule.micro_batch_count
+    if seconds and may_reassign and can_reassign(stages, count):
+        task_seconds = [
+            sum(sum(profile.get_seconds(hardware, nodes)) for profile in assembly.profiles[0])
+            for nodes in stages[0].replicas
+        ]
+        shares = np.bincount(assembly.program.schedule.routes[0], minlength=len(task_seconds))
+        traffic_seconds = core_seconds[np.ravel(stages[0].replicas)] - shares * task_seconds
+        end_seconds = get_reassigned_seconds(task_seconds, count, traffic_seconds)
+        return min(seconds, end_seconds - float((traffic_seconds + shares * task_seconds).max()))
+    return seconds
+
+
+def get_reassigned_seconds(
+    task_seconds: Sequence[float],
+    micro_batch_count: int,
+    traffic_seconds: NDArray[np.float64] | float = 0.0,
+) -> float:
+    """Return the largest busy time of replicas that take each other's work, at varying speeds.
+
+    They end about half a micro-batch after perfectly divisible work would (journal/stragglers.md).
+    Half of a replica's `traffic_seconds` is its flush, which follows its last claim. The longest
+    flush hides that half micro-batch (journal/search.md).
+    """
+    rates, flush_seconds = 1 / np.array(task_seconds), traffic_seconds / 2
+    divisible_seconds = (micro_batch_count + (rates * flush_seconds).sum()) / rates.sum()
+    return float(divisible_seconds + max(1 / rates.mean() / 2, np.max(flush_seconds)))
 
 
 def compute_expected_rise(busy_seconds: NDArray[np.float64], deviation: float) -> float:

@@ -1,14 +1,12 @@
 """What storing every step costs, and the choice between full state and the redo log."""
 
-import numpy as np
+from statistics import fmean
 
 from soapstone.planner.cost import rates
-from soapstone.planner.cost.hardware import NETWORK_DOMAINS, Floats, Hardware, Resource, Traffic
-from soapstone.planner.cost.structure import GraphStructure
+from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.workload import get_step_tokens
 from soapstone.spec.checkpoint_steps import count_required_checkpoints
 from soapstone.spec.job import Job
-from soapstone.spec.precision import Precision
 
 _SHORT_INTERVALS = (2, 3, 4)
 _LONG_INTERVAL = 8
@@ -18,7 +16,7 @@ _MAX_CORE_FRACTION = 0.01
 _MAX_TRANSFER_FRACTION = 0.5
 """The parts of a step for which storing it may occupy the cores, and the disks or links."""
 
-RATED_DRIVE_WRITES_PER_DAY = 1.0
+_DRIVE_WRITES_PER_DAY = 1.0
 _NEGLIGIBLE_DRIVE_WRITES = 10.0
 """The wear that a job may cause: the usual rating of a server's SSD, or this much in all."""
 
@@ -31,15 +29,13 @@ _MAX_SPARE_DISK_FRACTION = 0.75
 _MIN_LOGGED_NODE_BYTES = 8 << 20
 """For a smaller state on each node, a commit's fixed costs exceed those of its bytes."""
 
-_MIN_TWIN_SAVING_SECONDS = 15e-9
-"""Five times what a twin spends on updating, hashing and verifying an element."""
+_FLOPS_PER_PARAMETER_AND_TOKEN = 6
 
 
-def get_written_bytes_per_element(job: Job, snapshot_interval: int) -> float:
+def get_written_bytes_per_element(snapshot_interval: int) -> float:
     """Return the mean bytes that a step adds to one copy."""
-    is_dithered = job.precision == Precision.INT8
-    size = rates.PACKED_DITHERED_BYTES if is_dithered else rates.GRADIENT_BYTES_PER_ELEMENT
-    return (rates.STATE_BYTES_PER_ELEMENT + (snapshot_interval - 1) * size) / snapshot_interval
+    gradient_bytes = (snapshot_interval - 1) * rates.GRADIENT_BYTES_PER_ELEMENT
+    return (rates.STATE_BYTES_PER_ELEMENT + gradient_bytes) / snapshot_interval
 
 
 def get_log_bytes_per_element(snapshot_interval: int) -> int:
@@ -56,43 +52,17 @@ def get_disk_bytes_per_element(job: Job, snapshot_interval: int) -> int:
     return 2 * (snapshot_bytes + get_log_bytes_per_element(snapshot_interval))
 
 
-def measure_store_usage(hardware: Hardware, byte_counts: Floats, sent_bytes: Floats) -> Floats:
-    """Return the usage of storing each node's `byte_counts` there and on a distant, like node."""
-    parts = np.array([[sent_bytes * (hardware.domain_counts[d] > 1)] for d in NETWORK_DOMAINS])
-    usage = hardware.measure_usage(Traffic(parts, parts), np.ones(1), np.zeros(1))
-    write_seconds = 2 * byte_counts * rates.STORE_SECONDS_PER_BYTE * hardware.thread_scales
-    usage[Resource.CORES] += write_seconds / hardware.core_counts
-    usage[Resource.DISK] = min(2, len(hardware)) * byte_counts * hardware.disk_byte_seconds
-    return usage
-
-
-def choose_snapshot_interval(job: Job, structure: GraphStructure, hardware: Hardware) -> int:
+def choose_snapshot_interval(job: Job, parameter_count: int, hardware: Hardware) -> int:
     """Return the shortest interval that is cheap in time and wear, or the longest that fits."""
-    disk_bytes = hardware.disk_bytes[hardware.disk_bytes > 0]
-    node_elements = structure.graph.parameter_count / max(1, len(disk_bytes))
-    is_small = node_elements * rates.STATE_BYTES_PER_ELEMENT < _MIN_LOGGED_NODE_BYTES
-    if is_small or not len(disk_bytes):
+    if not hardware.nodes:
         return 1
-    fitting = _list_fitting_intervals(job, float(disk_bytes.min()) / node_elements, len(disk_bytes))
-    # The choice precedes the search, so the step time is that of the products alone.
-    step_gflop = sum(structure.operator_flops) * get_step_tokens(job) / 1e9
-    step_seconds = step_gflop / hardware.gflops.sum()
-    owned = node_elements * (hardware.disk_bytes > 0)
-    for interval in fitting:
-        if _is_cheap(
-            job, hardware, owned * get_written_bytes_per_element(job, interval), step_seconds
-        ):
-            return interval
-    return max(fitting)
-
-
-def is_mirroring_cheaper(hardware: Hardware, written_bytes_per_element: float) -> bool:
-    """Return whether sending a commit costs most nodes much more than a twin's update does."""
-    min_byte_seconds = _MIN_TWIN_SAVING_SECONDS / written_bytes_per_element
-    cpu_seconds = np.array([2e-9 * node.network_cpu_seconds_per_gb for node in hardware.nodes])
-    is_remote = [not node.loopback for node in hardware.nodes]
-    byte_seconds = (cpu_seconds + hardware.nic_byte_seconds)[is_remote]
-    return bool(2 * sum(seconds >= min_byte_seconds for seconds in byte_seconds) > len(hardware))
+    node_elements = parameter_count / len(hardware)
+    if node_elements * rates.STATE_BYTES_PER_ELEMENT < _MIN_LOGGED_NODE_BYTES:
+        return 1
+    disk_bytes = min(node.disk_bytes for node in hardware.nodes) / node_elements
+    fitting = _list_fitting_intervals(job, disk_bytes, len(hardware))
+    cheap = (i for i in fitting if _is_cheap(job, parameter_count, hardware, i))
+    return next(cheap, max(fitting))
 
 
 def _list_fitting_intervals(job: Job, disk_bytes: float, node_count: int) -> list[int]:
@@ -110,14 +80,27 @@ def _list_fitting_intervals(job: Job, disk_bytes: float, node_count: int) -> lis
     return [1, *short[-1:], *[_LONG_INTERVAL] * has_space]
 
 
-def _is_cheap(job: Job, hardware: Hardware, byte_counts: Floats, step_seconds: float) -> bool:
-    usage = measure_store_usage(hardware, byte_counts, byte_counts)
-    seconds = hardware.sum_shared_usage(usage)[:, 0]
+def _is_cheap(job: Job, parameter_count: int, hardware: Hardware, snapshot_interval: int) -> bool:
+    """The choice precedes the search, so the step time is that of matrix products alone."""
+    nodes = range(len(hardware))
+    gflops = sum(map(hardware.get_gflops, nodes))
+    step_seconds = (
+        _FLOPS_PER_PARAMETER_AND_TOKEN * parameter_count * get_step_tokens(job) / (gflops * 1e9)
+    )
+    step_bytes = 2 * parameter_count * get_written_bytes_per_element(snapshot_interval)
+    core_seconds = step_bytes * rates.STORE_SECONDS_PER_BYTE * rates.REFERENCE_GFLOPS / gflops
+    # One copy is both sent and received.
+    core_seconds += fmean(hardware.get_driver_seconds(n, step_bytes / len(nodes), 0) for n in nodes)
+    disk_rate = sum(1 / (hardware.disk_byte_seconds[n] * hardware.nodes_per_disk[n]) for n in nodes)
+    link_rates = {
+        node.host: 1 / hardware.nic_byte_seconds[n] for n, node in enumerate(hardware.nodes)
+    }
+    transfer_seconds = step_bytes / min(disk_rate, 2 * sum(link_rates.values()))
     step_count = job.last_step - job.start_step
-    drive_writes = 2 * step_count * byte_counts.sum() / hardware.disk_bytes.sum()
-    rated_writes = RATED_DRIVE_WRITES_PER_DAY * step_count * step_seconds / 86400
-    return bool(
-        seconds[Resource.CORES].mean() <= _MAX_CORE_FRACTION * step_seconds
-        and np.median(seconds, axis=1).max() <= _MAX_TRANSFER_FRACTION * step_seconds
+    drive_writes = step_count * step_bytes / sum(node.disk_bytes for node in hardware.nodes)
+    rated_writes = _DRIVE_WRITES_PER_DAY * step_count * step_seconds / 86400
+    return (
+        core_seconds <= _MAX_CORE_FRACTION * step_seconds
+        and transfer_seconds <= _MAX_TRANSFER_FRACTION * step_seconds
         and drive_writes <= max(rated_writes, _NEGLIGIBLE_DRIVE_WRITES)
     )

@@ -1,196 +1,229 @@
-"""A cluster as arrays over its nodes, and the time for which traffic occupies each resource."""
+"""A cluster as shared resources: cores, threads, network links and disks."""
 
-from collections.abc import Hashable, Iterable
-from enum import IntEnum
+from collections import Counter, defaultdict
+from collections.abc import Hashable, Iterable, Mapping, Sequence
+from operator import attrgetter
 from statistics import median
-from typing import NamedTuple
-
-import numpy as np
-from numpy.typing import NDArray
+from typing import Literal, NamedTuple
 
 from soapstone.kernels.constants import SCRATCH_BYTES_PER_THREAD
-from soapstone.planner.cost import rates
+from soapstone.planner.cost.rates import MESSAGE_BYTES, MESSAGE_SECONDS, REFERENCE_GFLOPS, Work
 from soapstone.spec.cluster import DEFAULT_NETWORK_CPU_SECONDS_PER_GB, Cluster, Node
-from soapstone.spec.precision import Precision
 
 WORKER_BYTES = 175 * 10**6
 """An upper bound on a worker's memory without its arena, kernel scratch and programs."""
 
-Floats = NDArray[np.float64]
-Indices = NDArray[np.int64]
-Replicas = tuple[tuple[int, ...], ...]
+_get_rates = attrgetter(
+    "cores", "gflops_per_core", "network_gbit_s", "network_cpu_seconds_per_gb", "bfloat16_speedup"
+)
+
+Usage = defaultdict[int, float]
+"""The seconds for which an activity would occupy each resource if it had it alone."""
+
+ResourceKind = Literal[
+    "cores", "I/O thread", "packer", "adder", "NIC out", "NIC in", "uplink out", "uplink in", "disk"
+]
+LINK_KINDS = ("NIC out", "NIC in", "uplink out", "uplink in")
 
 
-class Domain(IntEnum):
-    """A set of nodes that share a resource."""
+class Resource(NamedTuple):
+    """One resource of the node, host or rack `location`."""
 
-    NODE = 0
-    HOST = 1
-    RACK = 2
-    DISK = 3
+    kind: ResourceKind
+    location: str
 
 
-class Resource(IntEnum):
-    """The first axis of a usage array, which has seconds, and whose last axis is the node."""
+class NodeResources(NamedTuple):
+    """The indices of the resources that a node uses."""
 
-    CORES = 0
-    IO_THREAD = 1
-    NIC_OUT = 2
-    NIC_IN = 3
-    UPLINK_OUT = 4
-    UPLINK_IN = 5
-    DISK = 6
-
-    @property
-    def domain(self) -> Domain:
-        """The nodes that share one resource of this kind."""
-        return Domain(self // 2)
+    cores: int
+    io_thread: int
+    packer: int
+    adder: int
+    nic_out: int
+    nic_in: int
+    uplink_out: int
+    uplink_in: int
+    disk: int
 
 
-NETWORK_DOMAINS = (Domain.NODE, Domain.HOST, Domain.RACK)
+def create_usage() -> Usage:
+    """Return a usage of no resource."""
+    return defaultdict(float)
 
 
-class Traffic(NamedTuple):
-    """`[domain, flow, node]`: the part of a flow that leaves or enters the domain at that node."""
-
-    sent: Floats
-    received: Floats
-
-    def reverse(self) -> "Traffic":
-        """Return the same flows in the opposite direction."""
-        return Traffic(self.received, self.sent)
-
-
-class ByteSeconds(NamedTuple):
-    """The time in which a node sends and receives one byte, and the time of its cores in that."""
-
-    elapsed: float
-    cores: float
-
-
-def number_values(values: Iterable[Hashable]) -> list[int]:
-    """Return a number for each of `values`, which is equal for equal values."""
-    numbers: dict[Hashable, int] = {}
-    return [numbers.setdefault(value, len(numbers)) for value in values]
-
-
-def get_node_gflops(node: Node, precision: Precision) -> float:
-    """Return the rate of all cores of `node` in products of `precision`."""
-    return node.cores * node.gflops_per_core * node.get_product_speedup(precision)
+def _number_names(names: Sequence[str | None]) -> tuple[int, ...]:
+    numbers: dict[str | None, int] = {}
+    return tuple(numbers.setdefault(name, len(numbers)) for name in names)
 
 
 class Hardware:
-    """Costs are times on `reference`, the median node. `speeds` are relative to it."""
+    """Translates computing, sending and storing into the usage of `resources`."""
 
-    def __init__(self, cluster: Cluster, precision: Precision = Precision.FLOAT32) -> None:
-        self.cluster = cluster
-        self.nodes = nodes = cluster.nodes
-        self.precision = precision
-        self.gflops = np.array([get_node_gflops(node, precision) for node in nodes])
-        self._reference_index = int(np.argsort(self.gflops, kind="stable")[len(nodes) // 2])
-        self.reference = nodes[self._reference_index]
-        self.speeds: Floats = self.gflops / self.gflops[self._reference_index]
-        self.speed_deviation = median(node.speed_deviation for node in nodes)
-        names = [(n.name, n.host, n.rack, None if n.loopback else n.host) for n in nodes]
-        self.domains: Indices = np.array(list(map(number_values, zip(*names, strict=True))))
-        self.domain_counts: list[int] = (self.domains.max(axis=1) + 1).tolist()
-        self._domain_sizes = [int(np.bincount(numbers).max()) for numbers in self.domains]
-        self.core_counts = self._collect("cores")
-        self.thread_scales = rates.REFERENCE_GFLOPS / self._collect("gflops_per_core")
-        self.memory_bytes = self._collect("memory_bytes")
-        self.disk_bytes = self._collect("disk_bytes")
-        self.fixed_bytes = self._collect("idle_memory_bytes") + WORKER_BYTES
-        self.fixed_bytes += self.core_counts * SCRATCH_BYTES_PER_THREAD
-        # What an interface costs above the default is for its driver or tunnel, not for loopback.
-        cpu_seconds = self._collect("network_cpu_seconds_per_gb") / 1e9
-        self._socket_seconds = np.minimum(cpu_seconds, DEFAULT_NETWORK_CPU_SECONDS_PER_GB / 1e9)
-        self._driver_seconds = cpu_seconds - self._socket_seconds
-        self.nic_byte_seconds = 8e-9 / self._collect("network_gbit_s")
-        uplinks = dict(cluster.slow_uplinks)
-        uplink_rates = [uplinks.get(n.rack or "", cluster.rack_uplink_gbit_s) for n in nodes]
-        self.uplink_byte_seconds = 8e-9 / np.array([rate or np.inf for rate in uplink_rates])
+    def __init__(self, cluster: Cluster, is_bfloat16: bool = False) -> None:
+        self.cluster, self.nodes = cluster, cluster.nodes
+        self._indices: dict[Resource, int] = {}
+        self.node_resources = [self._add_node(node) for node in self.nodes]
+        self.resources = list(self._indices)
+        self.host_numbers = _number_names([node.host for node in self.nodes])
+        self.rack_numbers = _number_names([node.rack for node in self.nodes])
+        self.round_trip_seconds = cluster.round_trip_ms / 1e3
+        uplink = cluster.rack_uplink_gbit_s
+        self.uplink_byte_seconds = 8e-9 / uplink if uplink else 0.0
+        self.nic_byte_seconds = [8e-9 / node.network_gbit_s for node in self.nodes]
+        self.message_seconds = [self.scale_seconds(i, MESSAGE_SECONDS) for i in range(len(self))]
+        self.product_speedups = [n.bfloat16_speedup if is_bfloat16 else 1.0 for n in self.nodes]
+        self.speed_deviation = median(node.speed_deviation for node in self.nodes)
+        disk_rates: dict[int, list[float]] = defaultdict(list)
+        for node, resources in zip(self.nodes, self.node_resources, strict=True):
+            disk_rates[resources.disk].append(node.disk_write_mb_s)
         # Nodes that share a disk may have measured it at the same time, so the best rate counts.
-        disk_rates = np.zeros(len(nodes))
-        np.maximum.at(disk_rates, self.domains[Domain.DISK], self._collect("disk_write_mb_s"))
-        self.disk_byte_seconds = 1e-6 / disk_rates[self.domains[Domain.DISK]]
+        self.disk_byte_seconds = [1e-6 / max(disk_rates[r.disk]) for r in self.node_resources]
+        self.nodes_per_disk = [len(disk_rates[r.disk]) for r in self.node_resources]
 
     def __len__(self) -> int:
         return len(self.nodes)
 
-    def _collect(self, field: str) -> Floats:
-        return np.array([getattr(node, field) for node in self.nodes], np.float64)
+    def get_seconds(self, node: int, work: Work) -> float:
+        """Return the time that `node` takes for `work`."""
+        spec = self.nodes[node]
+        return work.get_seconds(spec.cores, spec.gflops_per_core, self.product_speedups[node])
 
-    def get_seconds(self, work: rates.Work) -> float:
-        """Return the time of `work` on the reference node."""
-        node = self.reference
-        speedup = node.get_product_speedup(self.precision)
-        return work.get_seconds(node.cores, node.gflops_per_core, speedup)
+    def scale_seconds(self, node: int, reference_seconds: float) -> float:
+        """Return the time of one thread of `node` for `reference_seconds` of a reference core."""
+        return reference_seconds * REFERENCE_GFLOPS / self.nodes[node].gflops_per_core
 
-    def get_round_trip_seconds(self, nodes: Iterable[int] = ()) -> float:
+    def get_gflops(self, node: int) -> float:
+        """Return the matmul rate of all cores of `node`."""
+        return self.nodes[node].cores * self.nodes[node].gflops_per_core
+
+    def get_driver_seconds(self, node: int, byte_count: float, message_count: float) -> float:
+        """Return the time of all cores that traffic to other hosts takes outside the worker."""
+        seconds = self.get_cpu_byte_seconds(node, False) - self.get_cpu_byte_seconds(node, True)
+        return (byte_count + message_count * MESSAGE_BYTES) * seconds / self.nodes[node].cores
+
+    def get_round_trip_seconds(self, nodes: Iterable[int]) -> float:
         """Return the longest round trip among `nodes`."""
         cross_rack_ms = self.cluster.cross_rack_round_trip_ms
         if cross_rack_ms is None or len({self.nodes[node].rack for node in nodes}) < 2:
-            return self.cluster.round_trip_ms / 1e3
+            return self.round_trip_seconds
         return cross_rack_ms / 1e3
 
-    def sum_by_domain(self, domain: Domain, values: Floats) -> Floats:
-        """Return `values[flow, node]`, each replaced by the sum over the node's `domain`."""
-        if self.domain_counts[domain] == len(self):
-            return values
-        keys = self.domains[domain] + len(self) * np.arange(len(values))[:, None]
-        return np.asarray(np.bincount(keys.ravel(), values.ravel())[keys], np.float64)
-
-    def sum_shared_usage(self, usage: Floats) -> Floats:
-        """Return `usage[resource, flow, node]` with the total of each resource at all its nodes."""
-        return np.array([self.sum_by_domain(kind.domain, usage[kind]) for kind in Resource])
-
-    def measure_usage(
-        self,
-        traffic: Traffic,
-        byte_counts: Floats,
-        message_counts: Floats,
-        thread_seconds: Floats | float = 0.0,
-    ) -> Floats:
-        """Return the usage of flows with these totals, which are columns with a row for each flow.
-
-        Each end also spends `thread_seconds` of a reference core, on a thread of its own.
-        """
-        sent, received = traffic
-        moved = sent + received
-        usage = np.zeros((len(Resource), *sent.shape[1:]))
-        socket = byte_counts * self._socket_seconds
-        socket = socket + message_counts * rates.MESSAGE_SECONDS * self.thread_scales
-        thread = thread_seconds * self.thread_scales
-        driver = (byte_counts + message_counts * rates.MESSAGE_BYTES) * self._driver_seconds
-        core_seconds = moved[Domain.NODE] * (socket + thread) + moved[Domain.HOST] * driver
-        usage[Resource.CORES] = core_seconds / self.core_counts
-        usage[Resource.IO_THREAD] = moved[Domain.NODE] * np.maximum(socket, thread / 2)
-        for direction, part in enumerate(traffic):
-            nic_bytes = part[Domain.HOST] * byte_counts
-            uplink_bytes = part[Domain.RACK] * byte_counts
-            usage[Resource.NIC_OUT + direction] = nic_bytes * self.nic_byte_seconds
-            usage[Resource.UPLINK_OUT + direction] = uplink_bytes * self.uplink_byte_seconds
-        return usage
-
-    def estimate_byte_seconds(self, peer_count: int) -> ByteSeconds:
-        """Return a byte's cost in simultaneous all-to-alls among `peer_count` adjacent nodes."""
-        node = self._reference_index
-        _, host_size, rack_size, _ = self._domain_sizes
-        remote, cross_rack = (max(0.0, 1 - size / peer_count) for size in (host_size, rack_size))
-        remote = remote * peer_count / max(1, peer_count - 1)
-        cpu_seconds = self._socket_seconds[node] + remote * self._driver_seconds[node]
-        core_seconds = 2 * cpu_seconds / self.core_counts[node]
-        elapsed_seconds = max(
-            core_seconds,
-            2 * self._socket_seconds[node],
-            remote * host_size * np.median(self.nic_byte_seconds),
-            cross_rack * rack_size * self.uplink_byte_seconds[node],
+    def describe_replica(self, nodes: Sequence[int]) -> Hashable:
+        """Return a value that is equal for replicas on which a task takes equally long."""
+        specs = [self.nodes[node] for node in nodes]
+        return (
+            _number_names([spec.host for spec in specs]),
+            _number_names([spec.rack for spec in specs]),
+            *map(_get_rates, specs),
         )
-        return ByteSeconds(float(elapsed_seconds), float(core_seconds))
 
-    def estimate_hop_seconds(self, node_count: int) -> ByteSeconds:
-        """Return a byte's cost when groups of `node_count` adjacent nodes send to each other."""
-        rack_size = self._domain_sizes[Domain.RACK]
-        elapsed, cores = self.estimate_byte_seconds(rack_size if rack_size > 4 else len(self))
-        uplink_seconds = min(node_count, rack_size) * np.median(self.uplink_byte_seconds)
-        return ByteSeconds(max(elapsed, float(uplink_seconds)), cores)
+    def get_fixed_bytes(self, node: int) -> int:
+        """Return the memory that `node` needs besides its arena."""
+        spec = self.nodes[node]
+        return spec.idle_memory_bytes + WORKER_BYTES + spec.cores * SCRATCH_BYTES_PER_THREAD
+
+    def get_arena_limit(self, node: int) -> int:
+        """Return the size of the largest arena that `node` can allocate."""
+        return self.nodes[node].memory_bytes - self.get_fixed_bytes(node)
+
+    def share_host(self, first: int, second: int) -> bool:
+        """Return whether traffic between two nodes bypasses the network interface."""
+        return self.nodes[first].host == self.nodes[second].host
+
+    def get_cpu_byte_seconds(self, node: int, is_local: bool) -> float:
+        """Return the CPU time to send or receive a byte, within the host if `is_local`.
+
+        What an interface costs above the default is for its driver or tunnel, not for loopback.
+        """
+        seconds = self.nodes[node].network_cpu_seconds_per_gb
+        return 1e-9 * (min(seconds, DEFAULT_NETWORK_CPU_SECONDS_PER_GB) if is_local else seconds)
+
+    def add_thread_time(self, usage: Usage, node: int, thread: int, seconds: float) -> None:
+        """Charge `seconds` of a background thread, which takes one core from the executor."""
+        usage[thread] += seconds
+        usage[self.node_resources[node].cores] += seconds / self.nodes[node].cores
+
+    def add_transfer(
+        self, usage: Usage, source: int, target: int, byte_count: float, message_count: float
+    ) -> None:
+        """Charge `message_count` transfers of `byte_count` bytes in all to both ends and links."""
+        if source != target:
+            sender, receiver = self.node_resources[source], self.node_resources[target]
+            host_bytes = byte_count * (sender.nic_out != receiver.nic_out)
+            rack_bytes = byte_count * (sender.uplink_out != receiver.uplink_out)
+            self._add_end(usage, source, True, byte_count, message_count, host_bytes, rack_bytes)
+            self._add_end(usage, target, False, byte_count, message_count, host_bytes, rack_bytes)
+
+    def add_collective(
+        self,
+        usage: Usage,
+        nodes: Sequence[int],
+        transfers: Mapping[int, tuple[float, float]],
+        is_outbound: bool,
+    ) -> None:
+        """Charge the (bytes, messages) `transfers[peer]` between each peer and each of `nodes`.
+
+        This equals `add_transfer` for every pair, and takes time for each end only.
+        """
+        resources, members = self.node_resources, set(nodes)
+        node_counts = Counter(
+            r for n in nodes for r in (resources[n].nic_in, resources[n].uplink_in)
+        )
+        local_bytes, total_bytes, total_count = create_usage(), 0.0, 0.0
+        for peer, (byte_count, count) in transfers.items():
+            host, rack = resources[peer].nic_in, resources[peer].uplink_in
+            local_bytes[host] += byte_count
+            local_bytes[rack] += byte_count
+            total_bytes, total_count = total_bytes + byte_count, total_count + count
+            pair_count = len(nodes) - (peer in members)
+            remote = (byte_count * (len(nodes) - node_counts[r]) for r in (host, rack))
+            self._add_end(
+                usage, peer, not is_outbound, byte_count * pair_count, count * pair_count, *remote
+            )
+        for node in nodes:
+            own_bytes, own_count = transfers.get(node, (0.0, 0.0))
+            host, rack = resources[node].nic_in, resources[node].uplink_in
+            remote = (total_bytes - local_bytes[r] for r in (host, rack))
+            self._add_end(
+                usage, node, is_outbound, total_bytes - own_bytes, total_count - own_count, *remote
+            )
+
+    def _add_end(
+        self,
+        usage: Usage,
+        node: int,
+        is_sender: bool,
+        byte_count: float,
+        message_count: float,
+        host_bytes: float,
+        rack_bytes: float,
+    ) -> None:
+        """Charge one node's traffic, of which `host_bytes` and `rack_bytes` cross those borders."""
+        resources = self.node_resources[node]
+        seconds = byte_count * self.get_cpu_byte_seconds(node, is_local=True)
+        seconds += message_count * self.message_seconds[node]
+        self.add_thread_time(usage, node, resources.io_thread, seconds)
+        if host_bytes >= 1:
+            remote_count = message_count * host_bytes / byte_count
+            usage[resources.cores] += self.get_driver_seconds(node, host_bytes, remote_count)
+            nic = resources.nic_out if is_sender else resources.nic_in
+            usage[nic] += host_bytes * self.nic_byte_seconds[node]
+        if rack_bytes >= 1 and self.uplink_byte_seconds:
+            uplink = resources.uplink_out if is_sender else resources.uplink_in
+            usage[uplink] += rack_bytes * self.uplink_byte_seconds
+
+    def _add_node(self, node: Node) -> NodeResources:
+        rack, machine = node.rack or "no rack", "this machine" if node.loopback else node.host
+        resources = [
+            Resource("cores", node.name),
+            Resource("I/O thread", node.name),
+            Resource("packer", node.name),
+            Resource("adder", node.name),
+            Resource("NIC out", node.host),
+            Resource("NIC in", node.host),
+            Resource("uplink out", rack),
+            Resource("uplink in", rack),
+            Resource("disk", machine),
+        ]
+        return NodeResources(*(self._indices.setdefault(r, len(self._indices)) for r in resources))

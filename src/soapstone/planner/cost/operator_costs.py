@@ -1,287 +1,245 @@
-"""The costs of split operators, and of the changes of distribution between them."""
+"""Approximate costs of stages, summed from cached costs of operators and their outputs."""
 
 from collections import Counter, defaultdict
-from collections.abc import Hashable, Mapping, Sequence
-from dataclasses import dataclass
-from functools import cache
-from itertools import product
+from collections.abc import Hashable, Iterable, Sequence
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
-import numpy as np
-
-from soapstone.graph.operator import Cost, Operator, Pass, Shard
-from soapstone.graph.tensor import Tensor
-from soapstone.kernels.int8.packed_weights import count_weight_bytes
+from soapstone.graph.operator import Operator, ParameterShard, Pass
+from soapstone.graph.tensor import Region, Tensor
 from soapstone.planner.cost import rates
-from soapstone.planner.cost.distributions import (
-    Distribution,
-    get_distribution,
-    measure_redistribution,
-)
-from soapstone.planner.cost.hardware import Floats, Hardware
 from soapstone.planner.cost.structure import GraphStructure
-from soapstone.planner.effort import Effort, Operation
-from soapstone.planner.workload import get_fill, get_lookup_table
-from soapstone.program.shards import TokenBudget
+from soapstone.planner.workload import get_fill
+from soapstone.program.shards import TokenBudget, list_tiles
+from soapstone.spec.cluster import Node
 from soapstone.spec.job import Job
 from soapstone.spec.plan import Phase, Split
 
+_Pieces = list[tuple[int, Region]]
+"""Regions of one tensor, each with the rank that reads or writes it."""
 
-class Costs(NamedTuple):
-    """One micro-batch on the busiest rank of a replica of reference nodes. All fields add up.
 
-    The transfers are those between ranks, which wait for each other `round_count` times. A slot
-    holds `saved_bytes` after the forward phase, and `deferred_bytes` after the input gradient.
-    `weight_bytes`, `gradient_bytes` and `shard_elements` omit the table of row look-ups.
-    `regathered_bytes` are the weights that the backward phase reads.
+class StageCost(NamedTuple):
+    """One micro-batch on the busiest rank of a replica of reference nodes.
+
+    Deferred weight gradients keep `deferred_bytes` of gradients, and do not need `released_bytes`
+    of the saved ones. Transfers are those between the ranks. The last two fields are maxima, the
+    others sums.
     """
 
-    forward_seconds: float = 0.0
-    input_gradient_seconds: float = 0.0
-    weight_gradient_seconds: float = 0.0
-    useful_seconds: float = 0.0  # Of all ranks: the kernels alone.
-    recomputed_seconds: float = 0.0  # Of all ranks.
-    merged_seconds: float = 0.0  # What a batch of weight gradients spends only once.
-    forward_bytes: float = 0.0
-    backward_bytes: float = 0.0
-    message_count: float = 0.0
-    round_count: float = 0.0
-    saved_bytes: float = 0.0
-    deferred_bytes: float = 0.0
-    scratch_bytes: float = 0.0  # A stage needs the maximum, not the sum.
-    resident_weight_bytes: float = 0.0
-    resident_accumulator_bytes: float = 0.0
-    weight_bytes: float = 0.0
-    regathered_bytes: float = 0.0
-    gradient_bytes: float = 0.0
-    shard_elements: float = 0.0
-    parameter_elements: float = 0.0  # Of all ranks, each element once.
-    parameter_count: float = 0.0
-
-    @property
-    def compute_seconds(self) -> float:
-        """The time of all phases with free transfers."""
-        return self.forward_seconds + self.input_gradient_seconds + self.weight_gradient_seconds
+    forward_seconds: float
+    input_gradient_seconds: float
+    weight_gradient_seconds: float
+    transfer_bytes: float
+    transfer_count: float
+    transfer_rounds: float
+    saved_bytes: float
+    deferred_bytes: float
+    released_bytes: float
+    weight_elements: float
+    weight_count: float
+    gathered_elements: float
+    scratch_bytes: float
+    largest_weight_elements: float
 
 
-class Use(NamedTuple):
-    """A read or write by all shards of a pass."""
-
-    phase: Phase
-    distribution: Distribution
-
-
-@dataclass(frozen=True, eq=False)
-class OperatorProfile:
-    """A split operator: its `costs` without inputs and output, and the seconds of each rank.
+@dataclass
+class _Accesses:
+    """The passes of one split operator, by tensor.
 
     Tensors are keyed by their index in (*inputs, output), and gradients by its complement ~index.
     """
 
-    split: Split
-    costs: Floats
-    rank_seconds: Floats
-    reads: Mapping[int | Tensor, list[Use]]
-    writes: Mapping[int | Tensor, list[Use]]
+    cost: StageCost = field(init=False)
+    reads: dict[tuple[int, Phase], _Pieces] = field(default_factory=lambda: defaultdict(list))
+    writes: dict[int, _Pieces] = field(default_factory=lambda: defaultdict(list))
+
+    def get_reads(self, key: int, phases: Iterable[Phase]) -> _Pieces:
+        return [piece for phase in phases for piece in self.reads.get((key, phase), ())]
 
 
 class OperatorCosts:
-    """`Costs`, as arrays, for micro-batches of `tokens`. Like operators share cache entries."""
+    """Costs on replicas of the node `reference`. Like operators share their cache entries."""
 
-    def __init__(
-        self, job: Job, structure: GraphStructure, hardware: Hardware, tokens: int, effort: Effort
-    ) -> None:
-        self._job = job
-        self._structure = structure
-        self._hardware = hardware
-        self._effort = effort
-        self.budget = TokenBudget(job, tokens)
-        self.fill = get_fill(job, tokens)
-        self._get_pass_seconds = cache(self._compute_pass_seconds)
-        self._profiles: dict[Hashable, OperatorProfile] = {}
-        self._outputs: dict[Hashable, Floats] = {}
+    def __init__(self, job: Job, structure: GraphStructure, reference: Node) -> None:
+        self._job, self._structure, self.reference = job, structure, reference
+        self._accesses: dict[Hashable, _Accesses] = {}
+        self._rows: dict[Hashable, StageCost] = {}
+        self._stages: dict[Hashable, StageCost] = {}
 
-    def get_profile(self, index: int, split: Split) -> OperatorProfile:
-        """Return the profile of operator `index` under `split`."""
-        key = (self._structure.kinds[index], split)
-        if (profile := self._profiles.get(key)) is None:
-            self._effort.add(Operation.PROFILE_SHARD, 2 + len(split.ranks))
-            profile = self._build_profile(self._structure.operators[index], split)
-            self._profiles[key] = profile
-        return profile
+    def get_seconds(self, work: rates.Work) -> float:
+        """Return the time of `work` on the reference node."""
+        node = self.reference
+        speedup = node.bfloat16_speedup if self._job.precision == "bf16" else 1.0
+        return work.get_seconds(node.cores, node.gflops_per_core, speedup)
 
-    def list_costs(self, start: int, splits: Sequence[Split]) -> Floats:
-        """Return a row for each operator of a stage, with its output's way within the stage."""
-        self._effort.add(Operation.SUM_OPERATOR, len(splits))
-        profiles = {i: self.get_profile(i, split) for i, split in enumerate(splits, start)}
-        outputs = [self.get_output_costs(index, profiles) for index in profiles]
-        return np.add(outputs, [profile.costs for profile in profiles.values()], dtype=np.float64)
+    def get_stage_cost(self, start: int, splits: tuple[Split, ...], tokens: int) -> StageCost:
+        """Return the cost of the operators from number `start` on, without stage boundaries."""
+        key = (start, splits, tokens)
+        if (cost := self._stages.get(key)) is None:
+            columns = list(zip(*self.list_operator_costs(start, splits, tokens), strict=True))
+            cost = StageCost(*map(sum, columns[:-2]), *map(max, columns[-2:]))
+            self._stages[key] = cost
+        return cost
 
-    def get_output_costs(self, index: int, profiles: Mapping[int, OperatorProfile]) -> Floats:
-        """Return the costs of operator `index`'s output, for its consumers in `profiles`."""
-        structure = self._structure
-        producer = profiles[index]
-        key = (structure.roles[index], producer, *map(profiles.get, structure.consumers[index]))
-        if (costs := self._outputs.get(key)) is None:
-            self._effort.add(Operation.MEASURE_EDGE)
-            costs = self._outputs[key] = np.zeros(len(Costs._fields))
-            if output := structure.operators[index].output:
-                own = len(structure.producers[index])
-                reads, gradient_writes = self.list_consumer_uses(index, profiles)
-                reads += producer.reads[own]
-                costs += self._measure_tensor(output, producer.writes[own], reads, producer.split)
-                costs += self._measure_value(output.gradient, gradient_writes, producer.reads[~own])
-        return costs
+    def list_operator_costs(
+        self, start: int, splits: Sequence[Split], tokens: int
+    ) -> list[StageCost]:
+        """Return each operator's cost, with that of moving its output within the stage."""
+        structure, stop, rows = self._structure, start + len(splits), []
+        for index, split in enumerate(splits, start):
+            consumers = [splits[c - start] for c in structure.consumers[index] if c < stop]
+            key = (structure.roles[index], tokens, split, *consumers)
+            if (row := self._rows.get(key)) is None:
+                row = self._rows[key] = self._build_row(index, split, consumers, tokens)
+            rows.append(row)
+        return rows
 
-    def list_consumer_uses(
-        self, index: int, profiles: Mapping[int, OperatorProfile]
-    ) -> tuple[list[Use], list[Use]]:
-        """Return how `profiles` read the output of operator `index`, and write its gradient."""
-        reads: list[Use] = []
-        writes: list[Use] = []
-        for consumer in self._structure.consumers[index]:
-            if profile := profiles.get(consumer):
-                key = self._structure.producers[consumer].index(index)
-                reads += profile.reads[key]
-                writes += profile.writes[~key]
-        return reads, writes
-
-    def _measure_tensor(
-        self, tensor: Tensor, writes: list[Use], reads: list[Use], split: Split
-    ) -> Floats:
-        """A tensor that `split` recomputes is two values: one for each direction."""
-        if not split.recompute or writes[0].phase != Phase.FORWARD:
-            return self._measure_value(tensor, writes, reads)
-        forward = [use for use in reads if use.phase == Phase.FORWARD]
-        backward = [use for use in reads if use.phase != Phase.FORWARD]
-        repeated = [use._replace(phase=Phase.INPUT_GRADIENT) for use in writes]
-        costs = self._measure_value(tensor, writes, forward)
-        return costs + self._measure_value(tensor, repeated, backward)
-
-    def _measure_value(self, tensor: Tensor, writes: list[Use], reads: list[Use]) -> Floats:
-        byte_counts = [0.0, 0.0]  # Forward and backward.
-        seconds = [0.0, 0.0]
-        message_count = round_count = 0.0
-        first_phases = {use.distribution: use.phase for use in writes}
-        last_phases = dict(first_phases)
-        buffers: dict[Distribution, Distribution] = {}
-        for phase, read in sorted(reads, key=lambda use: use.phase) if writes else ():
-            if read not in buffers:
-                buffers[read] = writes[0].distribution
-                for _, written in writes:
-                    elements, messages, _, _ = measure_redistribution(written, read)
-                    size = 4 if written.is_partial else self._structure.graph.get_sent_bytes(tensor)
-                    # A piece is copied or added on one side: a read and a write of four bytes.
-                    copied = elements + (len(writes) > 1) * read.element_count
-                    work = rates.get_memory_work(8 * self.fill * copied, messages, 2 * messages)
-                    seconds[phase > 0] += self._hardware.get_seconds(work)
-                    byte_counts[phase > 0] += self.fill * size * elements
-                    message_count += messages
-                    if messages:
-                        round_count += 1
-                        buffers[read] = read
-                        first_phases.setdefault(read, phase)
-            last_phases[buffers[read]] = phase
-        stored_bytes = self._structure.graph.get_stored_encoding(tensor).element_bytes
-        sizes = {buffer: stored_bytes * buffer.element_count for buffer in last_phases}
-        saved = [b for b in sizes if first_phases[b] == Phase.FORWARD != last_phases[b]]
-        deferred = [b for b in sizes if last_phases[b] == Phase.WEIGHT_GRADIENT != first_phases[b]]
-        costs = Costs(
-            forward_seconds=seconds[0],
-            input_gradient_seconds=seconds[1],
-            forward_bytes=byte_counts[0],
-            backward_bytes=byte_counts[1],
-            message_count=message_count,
-            round_count=round_count,
-            saved_bytes=sum(map(sizes.__getitem__, saved)),
-            deferred_bytes=sum(map(sizes.__getitem__, deferred)),
-            scratch_bytes=sum(size for buffer, size in sizes.items() if buffer not in saved),
+    def _build_row(
+        self, index: int, split: Split, consumer_splits: list[Split], tokens: int
+    ) -> StageCost:
+        structure, producer = self._structure, self._get_accesses(index, split, tokens)
+        output, own = structure.operators[index].output, len(structure.operators[index].inputs)
+        backward = [Phase.INPUT_GRADIENT, Phase.WEIGHT_GRADIENT]
+        reads, saved = producer.get_reads(own, backward), producer.get_reads(own, backward)
+        gradient_writes: _Pieces = []
+        kept = producer.get_reads(own, backward[1:])
+        for number, other in zip(structure.consumers[index], consumer_splits, strict=False):
+            consumer = self._get_accesses(number, other, tokens)
+            key = structure.operators[number].inputs.index(output)
+            reads += consumer.get_reads(key, Phase)
+            saved += consumer.get_reads(key, Phase if other.recompute else backward)
+            kept += consumer.get_reads(key, Phase if other.recompute else backward[1:])
+            gradient_writes += consumer.writes[~key]
+        sent_bytes = structure.sent_bytes[index]
+        moves = [_measure_transfers(producer.writes[own], reads, sent_bytes[0])] * (
+            1 + split.recompute
         )
-        return np.array(costs)
+        moves.append(
+            _measure_transfers(gradient_writes, producer.get_reads(~own, Phase), sent_bytes[1])
+        )
+        fill = get_fill(self._job, tokens)
+        byte_count, count, combined_bytes, combine_count = map(sum, zip(*moves, strict=True))
+        combine_work = rates.get_memory_work(fill * combined_bytes, combine_count)
+        extra_seconds = self.get_seconds(
+            combine_work.add(rates.Work(0.0, 4 * count * rates.INSTRUCTION_SECONDS))
+        )
+        cost, held_bytes = producer.cost, _get_largest_rank_bytes(saved)
+        deferred_bytes = _get_largest_rank_bytes(producer.get_reads(~own, backward[1:]))
+        return cost._replace(
+            forward_seconds=cost.forward_seconds + extra_seconds / 2,
+            input_gradient_seconds=cost.input_gradient_seconds + extra_seconds / 2,
+            transfer_bytes=fill * byte_count,
+            transfer_count=cost.transfer_count + count,
+            transfer_rounds=cost.transfer_rounds + sum(bool(move[1]) for move in moves),
+            saved_bytes=0 if split.recompute else held_bytes,
+            deferred_bytes=deferred_bytes,
+            released_bytes=0 if split.recompute else held_bytes - _get_largest_rank_bytes(kept),
+            scratch_bytes=cost.scratch_bytes + 5 * _get_largest_rank_bytes(reads),
+        )
 
-    def _build_profile(self, operator: Operator, split: Split) -> OperatorProfile:
-        degrees = split.feature_degrees or (1,) * len(operator.dimensions)
-        cuts = [d.cut(degree) for d, degree in zip(operator.dimensions, degrees, strict=True)]
-        ranges = self.budget.cut(range(self.budget.tokens), split.token_degree)
-        shards = (Shard(r, self.budget.tokens, f) for r, f in product(ranges, product(*cuts)))
-        rounds = list(zip(*map(operator.list_passes, shards), strict=True))
+    def _get_accesses(self, index: int, split: Split, tokens: int) -> _Accesses:
+        key = (self._structure.kinds[index], split, tokens)
+        if key not in self._accesses:
+            operator = self._structure.operators[index]
+            tiles = list_tiles(operator, split, TokenBudget(self._job, tokens))
+            passes = [
+                (tile_index, rank, work)
+                for tile_index, tile in enumerate(tiles)
+                for shard, rank in tile
+                for work in operator.list_passes(shard)
+            ]
+            self._accesses[key] = self._build_accesses(operator, split, passes, tokens)
+        return self._accesses[key]
+
+    def _build_accesses(
+        self, operator: Operator, split: Split, passes: list[tuple[int, int, Pass]], tokens: int
+    ) -> _Accesses:
         keys: dict[Tensor, int] = {}
-        for key, tensor in reversed(list(enumerate((*operator.inputs, operator.output)))):
+        for key, tensor in enumerate((*operator.inputs, operator.output)):
             keys |= {tensor: key, tensor.gradient: ~key} if tensor else {}
-        reads: dict[int | Tensor, list[Use]] = defaultdict(list)
-        writes: dict[int | Tensor, list[Use]] = defaultdict(list)
-        for passes in rounds:
-            phase = passes[0].phase
-            for uses, field in ((reads, "reads"), (writes, "writes")):
-                for accesses in zip(*(getattr(work, field) for work in passes), strict=False):
-                    distribution = get_distribution(zip(split.ranks, accesses, strict=True))
-                    listed = uses[keys.get(accesses[0].tensor, accesses[0].tensor)]
-                    listed.append(Use(phase, distribution))
-                    if split.recompute and phase == Phase.FORWARD and uses is reads:
-                        listed.append(Use(Phase.INPUT_GRADIENT, distribution))
-        private = np.zeros(len(Costs._fields))
-        for name, written in writes.items():
-            if isinstance(name, Tensor):
-                private += self._measure_tensor(name, written, reads[name], split)
-        tile_fraction = min(1.0, (operator.tile_tokens or np.inf) / len(ranges[0]))
-        private[Costs._fields.index("scratch_bytes")] *= tile_fraction
-        kernels, rank_seconds = self._measure_kernels(split, rounds)
-        costs = private + kernels + self._measure_parameters(operator, split, rounds)
-        return OperatorProfile(split, costs, rank_seconds, reads, writes)
+        accesses, fill = _Accesses(), get_fill(self._job, tokens)
+        seconds: list[dict[int, float]] = [defaultdict(float) for _ in Phase]
+        private_bytes, partial_counts = Counter[tuple[int, int]](), Counter[int]()
+        weights: set[tuple[int, Phase, ParameterShard]] = set()
+        for tile, rank, work in passes:
+            pass_seconds = self.get_seconds(rates.get_kernel_work(work.cost, fill))
+            seconds[work.phase][rank] += pass_seconds
+            if split.recompute and work.phase == Phase.FORWARD:
+                seconds[Phase.INPUT_GRADIENT][rank] += pass_seconds
+            weights.update((rank, work.phase, shard) for shard in work.weights)
+            for tensor, region, _ in work.reads:
+                if tensor in keys:
+                    accesses.reads[keys[tensor], work.phase].append((rank, region))
+            for tensor, region, path in work.writes:
+                if tensor in keys:
+                    accesses.writes[keys[tensor]].append((rank, region))
+                else:
+                    private_bytes[tile, rank] += 4 * region.element_count
+                    partial_counts[rank] += bool(path)
+        elements, gathered = Counter[int](), Counter[int]()
+        for rank, phase, shard in weights:
+            elements[rank] += shard.region.element_count * (phase == Phase.FORWARD)
+            gathered[rank] += shard.region.element_count
+        weight_elements, peer_count = max(elements.values(), default=0), len(set(split.ranks)) - 1
+        rounds = max(partial_counts.values(), default=0) if peer_count else 0
+        forward, input_gradient, weight_gradient = (max(s.values(), default=0.0) for s in seconds)
+        accesses.cost = StageCost(
+            forward,
+            input_gradient,
+            weight_gradient,
+            transfer_bytes=0.0,
+            transfer_count=rounds * peer_count,
+            transfer_rounds=rounds,
+            saved_bytes=0.0,
+            deferred_bytes=0.0,
+            released_bytes=0.0,
+            weight_elements=weight_elements,
+            weight_count=len(operator.parameters),
+            gathered_elements=max(gathered.values(), default=0) + split.recompute * weight_elements,
+            scratch_bytes=max(private_bytes.values(), default=0),
+            largest_weight_elements=weight_elements,
+        )
+        return accesses
 
-    def _compute_pass_seconds(self, cost: Cost) -> float:
-        seconds = self._hardware.get_seconds(rates.get_kernel_work(cost, self._job, self.fill))
-        memory_gb_s = self._hardware.reference.memory_gb_s or np.inf
-        return max(seconds, cost.memory_bytes / 1e9 / memory_gb_s)
 
-    def _measure_kernels(
-        self, split: Split, rounds: list[tuple[Pass, ...]]
-    ) -> tuple[Costs, Floats]:
-        seconds = np.zeros((len(Phase), max(split.ranks) + 1))
-        call_seconds = self._hardware.get_seconds(rates.get_memory_work(0))
-        merged = np.zeros(max(split.ranks) + 1)
-        for passes in rounds:
-            for rank, work in zip(split.ranks, passes, strict=True):
-                pass_seconds = 0.0 if work.is_identity else self._get_pass_seconds(work.cost)
-                seconds[work.phase, rank] += pass_seconds
-                if work.run_merged:
-                    arithmetic = work.cost._replace(memory_bytes=0)
-                    merged[rank] += pass_seconds - self._get_pass_seconds(arithmetic)
-        call_count = len(split.ranks) * sum(not passes[0].is_identity for passes in rounds)
-        useful_seconds = seconds.sum() - call_count * call_seconds
-        repeated = split.recompute * seconds[Phase.FORWARD]
-        seconds[Phase.INPUT_GRADIENT] += repeated
-        costs = Costs(*np.r_[seconds.max(axis=1), useful_seconds, repeated.sum(), merged.max()])
-        return costs, seconds.sum(axis=0)
+def _list_distinct(pieces: _Pieces) -> _Pieces:
+    """Return `pieces` without those that lie inside another one on the same rank."""
+    regions: dict[int, list[Region]] = defaultdict(list)
+    for rank, region in sorted(set(pieces), key=lambda piece: -piece[1].element_count):
+        if not any(kept.contains(region) for kept in regions[rank]):
+            regions[rank].append(region)
+    return [(rank, region) for rank, kept in regions.items() for region in kept]
 
-    def _measure_parameters(
-        self, operator: Operator, split: Split, rounds: list[tuple[Pass, ...]]
-    ) -> Floats:
-        graph = self._structure.graph
-        costs = np.zeros(len(Costs._fields))
-        placed = [pair for passes in rounds for pair in zip(split.ranks, passes, strict=True)]
-        shards = {(rank, shard) for rank, work in placed for shard in work.weights}
-        reread = {s.parameter for _, work in placed if work.phase for s in work.weights}
-        packed_bytes = {
-            shard.parameter: count_weight_bytes(packing) / shard.region.element_count
-            for work, *_ in rounds
-            for shard, packing in zip(work.weights, work.packings, strict=False)
-        }
-        for parameter in operator.parameters:
-            counts = Counter[int]()
-            for rank, shard in shards:
-                counts[rank] += shard.region.element_count * (shard.parameter is parameter)
-            count = max(counts.values())
-            is_sent = operator.inputs != () or parameter is not get_lookup_table(graph)
-            weight_bytes = is_sent * count * graph.get_sent_bytes(parameter)
-            costs += Costs(
-                resident_weight_bytes=count * packed_bytes.get(parameter, 4),
-                resident_accumulator_bytes=parameter.gradient_format.element_bytes * count,
-                weight_bytes=weight_bytes,
-                regathered_bytes=weight_bytes * ((parameter in reread) + split.recompute),
-                gradient_bytes=is_sent * count * rates.get_packed_bytes(parameter),
-                shard_elements=is_sent * count,
-                parameter_elements=is_sent * parameter.region.element_count,
-                parameter_count=1,
-            )
-        return costs
+
+def _get_largest_rank_bytes(pieces: _Pieces) -> int:
+    byte_counts = Counter[int]()
+    for rank, region in _list_distinct(pieces):
+        byte_counts[rank] += 4 * region.element_count
+    return max(byte_counts.values(), default=0)
+
+
+def _measure_transfers(
+    writes: _Pieces, reads: _Pieces, sent_bytes: int
+) -> tuple[int, int, int, int]:
+    """Return the bytes and messages of the busiest direction of any rank, and its combines."""
+    byte_counts, message_counts = Counter[tuple[int, bool]](), Counter[tuple[int, bool]]()
+    combined_bytes, combine_counts = Counter[int](), Counter[int]()
+    for reader, region in _list_distinct(reads):
+        sources = [(rank, common) for rank, part in writes if (common := part.intersect(region))]
+        is_partial = sum(common.element_count for _, common in sources) > region.element_count
+        for writer, common in sources:
+            if writer != reader:
+                for end in ((writer, True), (reader, False)):
+                    byte_counts[end] += (4 if is_partial else sent_bytes) * common.element_count
+                    message_counts[end] += 1
+        if len(sources) > 1:
+            source_elements = sum(common.element_count for _, common in sources)
+            combined_bytes[reader] += 4 * (source_elements + region.element_count)
+            combine_counts[reader] += 1
+    return (
+        max(byte_counts.values(), default=0),
+        max(message_counts.values(), default=0),
+        max(combined_bytes.values(), default=0),
+        max(combine_counts.values(), default=0),
+    )

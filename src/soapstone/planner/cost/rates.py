@@ -3,41 +3,46 @@
 A node's times scale with its `gflops_per_core`. journal/simulator.md has the measurements.
 """
 
-from collections.abc import Iterable
-from math import ceil, log2
+from math import log2
 from typing import NamedTuple
 
 from soapstone.graph.operator import Cost
-from soapstone.graph.tensor import Parameter
-from soapstone.program.instructions import Combine, Compute, Gather, Instruction, Receive, Send
-from soapstone.spec.job import Job
 
 REFERENCE_GFLOPS = 100.0
 
-KERNEL_CALL_SECONDS = 37e-6
-"""Time to interpret an instruction, bind its kernel's arguments and call it."""
+INSTRUCTION_SECONDS = 15e-6
+"""Interpreter time of one instruction."""
+
+KERNEL_CALL_SECONDS = 22e-6
+"""Further time to bind a kernel's arguments and call it."""
 
 THREAD_WAKE_SECONDS = 15e-6
 """Time to start and join the threads of one kernel call, for each doubling of their count."""
 
-MESSAGE_SECONDS = 120e-6
-"""Time of one transfer on each side: of the executor to post it, and again of the I/O thread."""
+MESSAGE_SECONDS = 100e-6
+"""CPU time of one transfer on each side, with the request or credit that precedes it."""
 
 MESSAGE_BYTES = 50e3
 """The bytes that cost a network driver or tunnel as much as the small packets of one transfer."""
 
+POST_SECONDS = 130e-6
+"""Executor time to start a transfer or a gather: locks, a system call and a thread's wake-up."""
+
 MEMORY_SECONDS_PER_BYTE = 0.1e-9
-"""Time in which one core reads or writes a byte."""
+"""Time of a core's share of the memory bandwidth."""
 
 PACKED_GRADIENT_BYTES = 3.7
-PACKED_DITHERED_BYTES = 1.4
-"""Bytes that one element of a fixed-point, and of a dithered gradient takes on the network."""
+"""Bytes that one int64 gradient element takes on the network."""
 
-PACK_SECONDS_PER_ELEMENT = 0.45e-9
+PACK_SECONDS_PER_ELEMENT = 1.0e-9
 """Time of the packing thread, and again of the adding thread."""
 
-UPDATE_BYTES_PER_ELEMENT = 28
-"""The memory traffic that takes as long as converting a gradient and applying AdamW."""
+UNPACKED_SECONDS_PER_ELEMENT = 0.6e-9
+"""The same without packing: the mean of zeroing and adding."""
+
+CONVERT_BYTES_PER_ELEMENT = 12
+UPDATE_BYTES_PER_ELEMENT = 16
+"""The memory traffic that takes as long as converting a gradient, and as AdamW."""
 
 STATE_BYTES_PER_ELEMENT = 12
 GRADIENT_BYTES_PER_ELEMENT = 4
@@ -48,26 +53,38 @@ STORE_SECONDS_PER_BYTE = 0.8e-9
 COMMIT_SECONDS = 0.015
 """Latency of a commit besides its bytes: fsyncs, acknowledgements and the metadata write."""
 
-STEP_SECONDS = 4e-3
-"""CPU time of a node's step and commit besides their tasks and bytes."""
+COMMIT_CPU_SECONDS = 3e-3
+"""CPU time of a node's part in a commit besides its bytes."""
 
-OVERHEAD_ROWS = 26
-"""Each token slice of a forward phase, and each block of a weight gradient, adds these rows."""
+STEP_SECONDS = 1e-3
+"""Executor time of a step besides its tasks."""
+
+TASK_JITTER = 0.02
+"""Relative standard deviation of a task's time around the node's lasting speed."""
 
 _KIND_RATES = {
     "matmul": (0.9, 0.2, 1.0),
-    "accumulate": (0.97, 0.2, 0.9),
-    "attention": (0.82, 1.0, 0.7),
+    "accumulate": (0.89, 0.2, 0.9),
+    "attention": (0.82, 0.9, 0.7),
     "rowwise": (2.4, 0.75, 0.0),
 }
 """For each kind: its multiple of the matmul rate, the unhidden part of its memory time, and the
-part of its arithmetic time that a lower precision shortens.
+part of its arithmetic time that bfloat16 shortens.
 """
 
 
-def get_packed_bytes(parameter: Parameter) -> float:
-    """Return the bytes in which an element of the gradient of `parameter` travels."""
-    return PACKED_DITHERED_BYTES if parameter.gradient_format.is_dithered else PACKED_GRADIENT_BYTES
+class GradientFormat(NamedTuple):
+    """An element's bytes on the network, and its CPU time on each side besides the network's."""
+
+    element_bytes: float
+    element_seconds: float
+
+
+def get_gradient_format(is_packed: bool) -> GradientFormat:
+    """Return the costs of packed or of plain int64 gradients."""
+    if is_packed:
+        return GradientFormat(PACKED_GRADIENT_BYTES, PACK_SECONDS_PER_ELEMENT)
+    return GradientFormat(8.0, UNPACKED_SECONDS_PER_ELEMENT)
 
 
 class Work(NamedTuple):
@@ -78,7 +95,7 @@ class Work(NamedTuple):
 
     parallel_seconds: float = 0.0
     serial_seconds: float = 0.0
-    kernel_count: float = 0
+    kernel_count: int = 0
     product_seconds: float = 0.0
 
     def add(self, other: "Work") -> "Work":
@@ -99,32 +116,16 @@ class Work(NamedTuple):
         return seconds * REFERENCE_GFLOPS / gflops_per_core
 
 
-def get_kernel_work(cost: Cost, job: Job, fill: float = 1.0) -> Work:
+def get_kernel_work(cost: Cost, fill: float = 1.0) -> Work:
     """Return the work of one pass on a micro-batch that uses `fill` of its token budget."""
     efficiency, exposed_fraction, product_fraction = _KIND_RATES[cost.kind]
-    if cost.kind == "accumulate":  # Short documents have short token blocks.
-        length = job.data.mean_sample_tokens
-        efficiency /= 1 + OVERHEAD_ROWS * ceil(length / job.token_block) / length
     seconds = fill * cost.flops / (efficiency * REFERENCE_GFLOPS * 1e9)
     memory_seconds = fill * exposed_fraction * cost.memory_bytes * MEMORY_SECONDS_PER_BYTE
-    return Work(seconds + memory_seconds, KERNEL_CALL_SECONDS, 1, product_fraction * seconds)
+    call_seconds = INSTRUCTION_SECONDS + KERNEL_CALL_SECONDS
+    return Work(seconds + memory_seconds, call_seconds, 1, product_fraction * seconds)
 
 
-def get_memory_work(byte_count: float, kernel_count: float = 1, post_count: float = 0) -> Work:
-    """Return the work of calls that read or write `byte_count` bytes, and of posting transfers."""
-    serial_seconds = kernel_count * KERNEL_CALL_SECONDS + post_count * MESSAGE_SECONDS
+def get_memory_work(byte_count: float, kernel_count: int = 1) -> Work:
+    """Return the work of `kernel_count` calls that read or write `byte_count` bytes in all."""
+    serial_seconds = kernel_count * (INSTRUCTION_SECONDS + KERNEL_CALL_SECONDS)
     return Work(byte_count * MEMORY_SECONDS_PER_BYTE, serial_seconds, kernel_count)
-
-
-def sum_instruction_work(instructions: Iterable[Instruction], job: Job) -> Work:
-    """Return the work of `instructions` on a full micro-batch."""
-    work = Work()
-    for instruction in instructions:
-        if isinstance(instruction, Compute):
-            work = work.add(get_kernel_work(instruction.work.cost, job))
-        elif isinstance(instruction, Combine):
-            byte_count = 4 * instruction.output.region.element_count
-            work = work.add(get_memory_work(byte_count * (1 + len(instruction.sources))))
-        elif isinstance(instruction, Send | Receive | Gather):
-            work = work.add(get_memory_work(0, 0, 1))
-    return work

@@ -1,127 +1,195 @@
-"""The costs of whole stages, summed from those of their operators."""
+"""The estimator's view of one stage: its times and memory on a group of nodes."""
 
-from collections.abc import Hashable, Sequence
-from itertools import accumulate
+from dataclasses import dataclass
 from typing import NamedTuple
 
-import numpy as np
-
-from soapstone.planner.cost.distributions import measure_redistribution
-from soapstone.planner.cost.hardware import Floats
-from soapstone.planner.cost.operator_costs import Costs, OperatorCosts
-from soapstone.planner.cost.structure import GraphStructure
-from soapstone.spec.plan import Split, Stage
-
-_LIVE_OPERATOR_COUNT = 2
-"""The temporary buffers of about this many consecutive operators exist at the same time."""
+from soapstone.planner.cost import rates
+from soapstone.planner.cost.node_groups import NodeGroup, NodeGroups
+from soapstone.planner.cost.operator_costs import StageCost
+from soapstone.planner.problem import Problem
+from soapstone.planner.workload import get_fill
+from soapstone.spec.plan import ExchangeName, Stage
 
 
-class Boundary(NamedTuple):
-    """What all ranks send to later stages for one micro-batch, and what they get back."""
+class Exchange(NamedTuple):
+    """The elapsed time of moving a rank's parameters once, and the executor time that it takes."""
 
-    forward_bytes: float
-    backward_bytes: float
-    message_count: float  # In each direction.
-    rank_bytes: float  # Of the busiest rank, in both directions.
+    seconds: float = 0.0
+    executor_seconds: float = 0.0
 
 
-class StageLoad(NamedTuple):
-    """A stage that starts at operator `start`. Its sizes are estimates for the largest rank.
+_NO_EXCHANGE = Exchange()
 
-    `rank_shares` has the compute time of each rank over that of the busiest one.
+
+class ExchangeOptions(NamedTuple):
+    """The strategy's `gradient_exchange` and `pack_gradients`."""
+
+    name: ExchangeName
+    is_packed: bool
+
+
+@dataclass(slots=True)
+class StageLoad:
+    """Seconds per micro-batch on a replica of the group's mean speed, and bytes per node.
+
+    `boundary_seconds` is the latency of the stage's input, and `link_seconds` the time that its
+    links are busy. `fetch` and `flush` happen once a step.
     """
 
     stage: Stage
-    start: int
-    costs: Costs
-    rank_shares: Floats
-    outbound: Boundary
-    slot_bytes: float
-    scratch_bytes: float
-    resident_bytes: float
+    group: NodeGroup
+    forward_seconds: float
+    backward_seconds: float
+    deferred_seconds: float
+    boundary_seconds: float = 0.0
+    link_seconds: float = 0.0
+    fetch: Exchange = _NO_EXCHANGE
+    flush: Exchange = _NO_EXCHANGE
+    owned_elements: float = 0.0
+    owned_bytes: float = 0.0
+    state_bytes: float = 0.0
+    frame_bytes: float = 0.0
+    scratch_bytes: float = 0.0
 
-    def get_replica_speeds(self, node_speeds: Floats) -> Floats:
-        """Return the speed of each replica, which waits for the rank that takes longest."""
-        seconds: Floats = self.rank_shares / node_speeds[np.array(self.stage.replicas)]
-        return np.asarray(1 / seconds.max(axis=1))
-
-
-def list_starts(stages: Sequence[Stage]) -> list[int]:
-    """Return the first operator of each stage, and then the number of operators."""
-    return list(accumulate((len(stage.splits) for stage in stages), initial=0))
+    @property
+    def task_seconds(self) -> float:
+        """The time of all phases of one micro-batch."""
+        return self.forward_seconds + self.backward_seconds + self.deferred_seconds
 
 
 class StageLoads:
     """Builds and caches the loads of stages."""
 
-    def __init__(self, structure: GraphStructure, costs: OperatorCosts) -> None:
-        self._structure = structure
-        self.costs = costs
-        self._sums: dict[Hashable, tuple[Costs, Costs, Floats]] = {}
-        self._last_consumers = np.array([max(c, default=0) for c in structure.consumers])
+    def __init__(self, problem: Problem) -> None:
+        self._problem, self._costs, graph = problem, problem.costs, problem.graph
+        reference = self._costs.reference
+        self.groups = NodeGroups(problem.hardware, reference.cores * reference.gflops_per_core)
+        self.mean_chunk_elements = graph.parameter_count / len(graph.chunks)
+        sent_bytes = sum(graph.get_sent_bytes(p) * p.region.element_count for p in graph.parameters)
+        self._weight_bytes = sent_bytes / graph.parameter_count
+        self._tied_elements = sum(
+            parameter.region.element_count for parameter, n in graph.use_counts.items() if n > 1
+        )
+        self._loads: dict[tuple[Stage, int, int, bool, ExchangeOptions], StageLoad] = {}
 
-    def list_loads(self, stages: Sequence[Stage]) -> list[StageLoad]:
-        """Return the load of each of `stages`, which cover the graph."""
-        splits = [split for stage in stages for split in stage.splits]
-        loads = []
-        inbound_bytes = 0.0
-        for stage, start in zip(stages, list_starts(stages), strict=False):
-            total, window, rank_shares = self._sum_operators(start, stage)
-            outbound = self._measure_boundary(start, start + len(stage.splits), splits)
-            outbound_bytes = outbound.rank_bytes / self.costs.fill
-            frame_bytes = total.saved_bytes
-            if stage.defer_weight_gradients:  # Gradients reuse what earlier operators released.
-                frame_bytes = max(frame_bytes, total.deferred_bytes) + window.deferred_bytes / 2
-            resident_bytes = stage.resident_weights * total.resident_weight_bytes
-            resident_bytes += stage.resident_accumulators * total.resident_accumulator_bytes
-            scratch_bytes = window.scratch_bytes
-            scratch_bytes += (not stage.resident_weights) * window.resident_weight_bytes
-            scratch_bytes += (not stage.resident_accumulators) * window.resident_accumulator_bytes
-            # Inputs that arrive in pieces are copied, and so is the gradient of the head's input.
-            is_copied = stage.width > 1 or stage is stages[-1]
-            slot_bytes = frame_bytes + inbound_bytes * (1.5 if is_copied else 1) + outbound_bytes
-            sizes = (slot_bytes, scratch_bytes, resident_bytes)
-            loads.append(StageLoad(stage, start, total, rank_shares, outbound, *sizes))
-            inbound_bytes = outbound_bytes
-        return loads
+    def get_task_seconds(self, cost: StageCost, group: NodeGroup) -> tuple[float, float, float]:
+        """Return the time of each phase on `group`, with the transfers between its ranks."""
+        transfer_seconds = (
+            cost.transfer_bytes * group.byte_seconds.between_ranks
+            + cost.transfer_count * group.message_seconds
+            + cost.transfer_rounds * self._problem.hardware.round_trip_seconds
+        )
+        return (
+            cost.forward_seconds / group.mean_speed + transfer_seconds / 2,
+            cost.input_gradient_seconds / group.mean_speed + transfer_seconds / 2,
+            cost.weight_gradient_seconds / group.mean_speed,
+        )
 
-    def _sum_operators(self, start: int, stage: Stage) -> tuple[Costs, Costs, Floats]:
-        """Return the sums, the largest sums of consecutive operators, and the ranks' shares."""
-        key = (tuple(self._structure.roles[start : start + len(stage.splits)]), stage.splits)
-        if (sums := self._sums.get((key, stage.width))) is None:
-            prefix = self.costs.list_costs(start, stage.splits).cumsum(axis=0)
-            windows = prefix.copy()
-            windows[_LIVE_OPERATOR_COUNT:] -= prefix[:-_LIVE_OPERATOR_COUNT]
-            seconds = np.full(stage.width, 1e-12)
-            for index, split in enumerate(stage.splits, start) if stage.width > 1 else ():
-                rank_seconds = self.costs.get_profile(index, split).rank_seconds
-                seconds[: len(rank_seconds)] += rank_seconds
-            total = Costs(*prefix[-1].tolist())
-            sums = (total, Costs(*windows.max(axis=0).tolist()), seconds / seconds.max())
-            self._sums[key, stage.width] = sums
-        return sums
+    def get_load(
+        self,
+        stage: Stage,
+        start: int,
+        tokens: int,
+        is_on_first_group: bool,
+        options: ExchangeOptions,
+    ) -> StageLoad:
+        """Return the load of `stage`, which starts at operator `start`."""
+        key = (stage, start, tokens, is_on_first_group, options)
+        if (load := self._loads.get(key)) is None:
+            cost = self._costs.get_stage_cost(start, stage.splits, tokens)
+            group = self.groups.get_group(stage.replicas)
+            forward, backward, weight = self.get_task_seconds(cost, group)
+            deferred = weight * stage.defer_weight_gradients
+            load = StageLoad(stage, group, forward, backward + weight - deferred, deferred)
+            self._add_activations(load, cost, start, tokens)
+            is_last = start + len(stage.splits) == len(self._problem.graph.operators)
+            tied = min(cost.weight_elements, self._tied_elements / stage.width) if is_last else 0.0
+            self._add_parameters(load, cost, tied, is_on_first_group, options)
+            self._loads[key] = load
+        return load
 
-    def _measure_boundary(self, start: int, stop: int, splits: Sequence[Split]) -> Boundary:
-        structure = self._structure
-        byte_counts = [0.0, 0.0]
-        message_count = rank_bytes = 0.0
-        for index in (start + np.flatnonzero(self._last_consumers[start:stop] >= stop)).tolist():
-            later = (consumer for consumer in structure.consumers[index] if consumer >= stop)
-            profiles = {other: self.costs.get_profile(other, splits[other]) for other in later}
-            reads, gradient_writes = self.costs.list_consumer_uses(index, profiles)
-            producer = self.costs.get_profile(index, splits[index])
-            own = len(structure.producers[index])
-            output = structure.operators[index].output
-            assert output
-            for direction, tensor, sources, targets in (
-                (0, output, producer.writes[own], reads),
-                (1, output.gradient, gradient_writes, producer.reads[~own]),
-            ):
-                for written in dict.fromkeys(use.distribution for use in sources):
-                    size = 4 if written.is_partial else structure.graph.get_sent_bytes(tensor)
-                    for read in dict.fromkeys(use.distribution for use in targets):
-                        most, _, elements, messages = measure_redistribution(written, read, False)
-                        byte_counts[direction] += self.costs.fill * size * elements
-                        rank_bytes += self.costs.fill * size * most
-                        message_count += messages / 2
-        return Boundary(byte_counts[0], byte_counts[1], message_count, rank_bytes)
+    def _add_activations(self, load: StageLoad, cost: StageCost, start: int, tokens: int) -> None:
+        stage, group, live = load.stage, load.group, self._problem.structure.live_features
+        inbound = 4 * tokens * live[start] / stage.splits[0].token_degree
+        outbound = 4 * tokens * live[start + len(stage.splits)] / stage.splits[-1].token_degree
+        fill = get_fill(self._problem.job, tokens)
+        moved, message_seconds = fill * (inbound + outbound), group.message_seconds
+        seconds = self._costs.get_seconds(rates.get_memory_work(moved, bool(moved)))
+        seconds = seconds / group.mean_speed + moved * group.io_byte_seconds * group.core_share
+        seconds += (bool(inbound) + bool(outbound)) * message_seconds * group.core_share
+        load.forward_seconds += seconds
+        load.backward_seconds += seconds
+        load.link_seconds = moved * group.byte_seconds.between_groups
+        if inbound:
+            load.boundary_seconds = self._problem.hardware.round_trip_seconds + message_seconds
+            load.boundary_seconds += fill * inbound * group.byte_seconds.between_groups / 2
+        load.frame_bytes = cost.saved_bytes + inbound + outbound
+        # Deferred gradients reuse the memory of released tensors, except in the first layer.
+        reused_bytes = max(0.0, cost.released_bytes - 0.6 * cost.scratch_bytes)
+        load.frame_bytes += stage.defer_weight_gradients * max(
+            0, cost.deferred_bytes - reused_bytes
+        )
+        load.scratch_bytes = cost.scratch_bytes + inbound + outbound
+
+    def _add_parameters(
+        self,
+        load: StageLoad,
+        cost: StageCost,
+        tied_elements: float,
+        is_on_first_group: bool,
+        options: ExchangeOptions,
+    ) -> None:
+        """Charge parameter traffic once a step if it is resident, and to every task otherwise."""
+        stage, group, replica_count = load.stage, load.group, len(load.stage.replicas)
+        elements = cost.weight_elements - tied_elements * is_on_first_group
+        load.owned_elements = elements / replica_count
+        resident_bytes = 4 * stage.resident_weights + 8 * stage.resident_accumulators
+        load.owned_bytes = (24 - resident_bytes) * load.owned_elements
+        load.state_bytes = resident_bytes * elements + load.owned_bytes
+        load.scratch_bytes += 1.5 * (12 - resident_bytes) * cost.largest_weight_elements
+        remote = elements - load.owned_elements
+        remote += 0.0 if is_on_first_group else tied_elements / replica_count
+        piece_count = cost.weight_count * remote / max(1.0, elements)
+        piece_count = max(piece_count, remote / self.mean_chunk_elements)
+        name = options.name if stage.resident_weights else "direct"
+        fetch = _get_exchange(group, self._weight_bytes * remote, piece_count, 0.0, name)
+        gradient_format = rates.get_gradient_format(options.is_packed)
+        flush = _get_exchange(
+            group,
+            gradient_format.element_bytes * remote,
+            1.5 * piece_count,
+            remote * gradient_format.element_seconds * group.thread_scale,
+            options.name if stage.resident_accumulators else "direct",
+        )
+        latency = cost.weight_count * self._problem.hardware.round_trip_seconds / 2 * bool(remote)
+        byte_seconds = rates.MEMORY_SECONDS_PER_BYTE * group.thread_scale
+        if stage.resident_weights:
+            load.fetch = fetch
+        else:
+            seconds = fetch.executor_seconds + 8 * load.owned_elements * byte_seconds
+            load.forward_seconds = max(load.forward_seconds + seconds, fetch.seconds + latency)
+            seconds *= cost.gathered_elements / max(1.0, cost.weight_elements) - 1
+            load.backward_seconds = max(load.backward_seconds + seconds, fetch.seconds + latency)
+        if stage.resident_accumulators:
+            load.flush = flush
+        else:
+            seconds = flush.executor_seconds + 8 * cost.weight_elements * byte_seconds
+            seconds += 32 * load.owned_elements * byte_seconds * group.core_share
+            elapsed = flush.seconds + latency + (0.0 if stage.resident_weights else fetch.seconds)
+            load.backward_seconds = max(load.backward_seconds + seconds, elapsed)
+
+
+def _get_exchange(
+    group: NodeGroup,
+    byte_count: float,
+    message_count: float,
+    pack_seconds: float,
+    name: ExchangeName,
+) -> Exchange:
+    """Return an all-to-all in which each node sends and receives `byte_count` bytes."""
+    link_seconds, thread_byte_seconds = group.get_exchange(name)
+    thread_seconds = byte_count * thread_byte_seconds + message_count * group.message_seconds
+    return Exchange(
+        max(byte_count * link_seconds, thread_seconds, pack_seconds),
+        (thread_seconds + 2 * pack_seconds) * group.core_share,
+    )

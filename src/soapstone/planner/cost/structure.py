@@ -5,59 +5,55 @@ from itertools import accumulate
 
 from soapstone.graph.graph import Graph
 from soapstone.graph.tensor import Tensor
-from soapstone.planner.cost.hardware import number_values
 from soapstone.spec.plan import Phase
 
 
 class GraphStructure:
     """Edges, repeated operators and the tensors that the backward pass reads.
 
-    Operators of one `kind` have the same costs. Those of one `role` also have like neighbors.
-    `live_features[i]` counts the features that cross a cut before operator i, and `live_bytes[i]`
-    has their bytes for one token, as the mean of both directions.
+    Operators of one `kind` have the same costs. Those of one `role` also have the same consumers.
+    `live_features[i]` counts the features that cross a cut before operator i. `sent_bytes[i]` has
+    the bytes of a sent element of its output and of that output's gradient.
     """
 
     def __init__(self, graph: Graph, tokens: int) -> None:
-        self.graph = graph
         self.operators = operators = graph.operators
-        indices = {op.output: index for index, op in enumerate(operators) if op.output}
-        self.producers = [[indices[tensor] for tensor in op.inputs] for op in operators]
+        self.producers = {op.output: index for index, op in enumerate(operators) if op.output}
         self.consumers: list[list[int]] = [[] for _ in operators]
         self.backward_reads: list[set[Tensor]] = []
-        self.kernel_kinds: list[set[str]] = []
-        self.operator_flops: list[float] = []  # Of products, for one token.
-        self.has_merged_passes = False
+        self.is_rowwise: list[bool] = []
         kinds: list[Hashable] = []
         for index, operator in enumerate(operators):
-            for producer in dict.fromkeys(self.producers[index]):
-                self.consumers[producer].append(index)
+            for tensor in operator.inputs:
+                self.consumers[self.producers[tensor]].append(index)
             passes = operator.list_passes(operator.get_whole_shard(tokens))
             backward = [work for work in passes if work.phase != Phase.FORWARD]
             self.backward_reads.append({read.tensor for work in backward for read in work.reads})
-            self.kernel_kinds.append({work.cost.kind for work in passes})
+            self.is_rowwise.append(all(work.cost.kind == "rowwise" for work in passes))
             costs = tuple(work.cost for work in passes)
-            self.operator_flops.append(sum(c.flops for c in costs if c.kind != "rowwise") / tokens)
-            self.has_merged_passes |= any(work.run_merged for work in passes)
-            tensors = [access.tensor for work in passes for access in work.reads + work.writes]
-            formats = [(graph.get_sent_encoding(t), graph.get_stored_encoding(t)) for t in tensors]
-            shapes = [(p.region, p.gradient_format) for p in operator.parameters]
-            kinds.append((type(operator), operator.dimensions, costs, *formats, *shapes))
-        self.kinds = number_values(kinds)
-        self.roles = number_values(map(self._describe_role, range(len(operators))))
-        features = [0] * (len(operators) + 1)
-        byte_counts = [0.0] * (len(operators) + 1)
-        for tensor, index in indices.items():
-            size = (graph.get_sent_bytes(tensor) + graph.get_sent_bytes(tensor.gradient)) / 2
-            for cut, sign in ((index + 1, 1), (max(self.consumers[index], default=index) + 1, -1)):
-                features[cut] += sign * tensor.features.size
-                byte_counts[cut] += sign * tensor.features.size * size
-        self.live_features = list(accumulate(features))
-        self.live_bytes = list(accumulate(byte_counts))
+            kinds.append((type(operator), operator.dimensions, costs))
+        self.sent_bytes = [
+            (graph.get_sent_bytes(op.output), graph.get_sent_bytes(op.output.gradient))
+            if op.output
+            else (4, 4)
+            for op in operators
+        ]
+        self.kinds = _number_values(kinds)
+        self.roles = _number_values([self._describe_role(i) for i in range(len(operators))])
+        changes = [0] * (len(operators) + 1)
+        for tensor, index in self.producers.items():
+            changes[index + 1] += tensor.features.size
+            changes[max(self.consumers[index], default=index) + 1] -= tensor.features.size
+        self.live_features = list(accumulate(changes))
 
     def _describe_role(self, index: int) -> Hashable:
-        producers = tuple((other - index, self.kinds[other]) for other in self.producers[index])
-        consumers = tuple(
-            (other - index, self.kinds[other], self.producers[other].index(index))
-            for other in self.consumers[index]
+        output = self.operators[index].output
+        return self.kinds[index], tuple(
+            (consumer - index, self.kinds[consumer], self.operators[consumer].inputs.index(output))
+            for consumer in self.consumers[index]
         )
-        return self.kinds[index], producers, consumers
+
+
+def _number_values(values: list[Hashable]) -> list[int]:
+    numbers: dict[Hashable, int] = {}
+    return [numbers.setdefault(value, len(numbers)) for value in values]

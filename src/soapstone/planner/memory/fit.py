@@ -4,7 +4,7 @@ from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
 
-from soapstone.planner.cost.hardware import Hardware, get_node_gflops
+from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.problem import Problem
 from soapstone.program.ownership import OWNER_BYTES_PER_ELEMENT
 from soapstone.spec.cluster import Cluster
@@ -24,22 +24,23 @@ class DoesNotFitError(InputError):
 
 
 def select_allowed_nodes(job: Job, cluster: Cluster) -> Cluster:
-    """Return `cluster` with `resources.max_nodes` nodes: the largest, and of those the fastest."""
+    """Return `cluster` with its largest `resources.max_nodes` nodes, in their original order."""
     min_nodes, max_nodes = job.resources.min_nodes, job.resources.max_nodes
     if min_nodes is not None and min_nodes > len(cluster.nodes):
         raise InputError(
             f"resources.min_nodes = {min_nodes}: the cluster has {len(cluster.nodes)} nodes"
         )
-    fastest = sorted(cluster.nodes, key=lambda node: -get_node_gflops(node, job.precision))
-    largest = set(sorted(fastest, key=lambda node: -(node.memory_bytes >> 26))[:max_nodes])
+    largest = set(sorted(cluster.nodes, key=lambda node: -node.memory_bytes)[:max_nodes])
     return replace(cluster, nodes=tuple(node for node in cluster.nodes if node in largest))
 
 
 def check_totals(problem: Problem) -> None:
     """Raise InputError if the state alone exceeds all nodes' memory or disks together."""
-    hardware = problem.hardware
-    count = problem.graph.parameter_count
-    memory_bytes = count * OWNER_BYTES_PER_ELEMENT + int(hardware.fixed_bytes.sum())
+    hardware, count = problem.hardware, problem.graph.parameter_count
+    nodes = range(len(hardware))
+    if not nodes:
+        raise InputError("the cluster has no nodes")
+    memory_bytes = count * OWNER_BYTES_PER_ELEMENT + sum(map(hardware.get_fixed_bytes, nodes))
     disk_bytes = count * problem.disk_bytes_per_element
     for kind, needed, available in (
         ("memory", memory_bytes, sum(node.memory_bytes for node in hardware.nodes)),
@@ -48,14 +49,14 @@ def check_totals(problem: Problem) -> None:
         if needed > available:
             raise InputError(
                 f"{_describe_job(problem)} does not fit: it needs at least {format_bytes(needed)} "
-                f"of {kind}, and {len(hardware)} nodes have {format_bytes(available)}. {_ADVICE}"
+                f"of {kind}, and {len(nodes)} nodes have {format_bytes(available)}. {_ADVICE}"
             )
 
 
-def check_limits(
+def find_excess(
     hardware: Hardware, memory_bytes: Sequence[int], disk_bytes: Sequence[int]
-) -> None:
-    """Raise DoesNotFitError for the limit that the nodes' needs exceed most, if they exceed any."""
+) -> DoesNotFitError | None:
+    """Return the error for the limit that the nodes' needs exceed most, if they exceed any."""
     excesses = [
         (needed / max(1, limit), kind, node.name, needed, limit)
         for index, node in enumerate(hardware.nodes)
@@ -66,10 +67,10 @@ def check_limits(
         if needed > limit
     ]
     if not excesses:
-        return
+        return None
     ratio, kind, name, needed, limit = max(excesses)
     message = f"{name} needs {format_bytes(needed)} of {kind} and has {format_bytes(limit)}"
-    raise DoesNotFitError(message, ratio)
+    return DoesNotFitError(message, ratio)
 
 
 def build_fit_error(problem: Problem, errors: Iterable[DoesNotFitError]) -> InputError:

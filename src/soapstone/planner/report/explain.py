@@ -1,32 +1,30 @@
 """What a plan does and why it takes its time. All figures are simulated."""
 
 from collections import Counter
+from math import prod
 
 import msgspec
-import numpy as np
-from msgspec.structs import replace
 
 from soapstone.graph.operator import Operator
-from soapstone.planner.cost import rates
-from soapstone.planner.cost.durability import get_log_bytes_per_element
-from soapstone.planner.cost.hardware import Domain, Resource
-from soapstone.planner.cost.stage_load import list_starts
-from soapstone.planner.memory.slots import infer_policy
+from soapstone.planner.assembly import Assembly
+from soapstone.planner.cost.hardware import LINK_KINDS
 from soapstone.planner.planning import SimulatedPlan, pause_collector
 from soapstone.planner.problem import Problem
-from soapstone.planner.search import baselines
-from soapstone.planner.search.bounds import compute_lower_bound
-from soapstone.planner.search.constraints import get_degrees
-from soapstone.planner.search.evaluation import Evaluator, count_nodes
-from soapstone.planner.search.neighbors import ShapeSpace
-from soapstone.planner.simulator.step import MAX_VISIT_COUNT
-from soapstone.planner.workload import get_micro_batch_count, get_step_tokens
-from soapstone.spec.checkpoint_steps import count_kept_checkpoints, count_required_checkpoints
+from soapstone.planner.search.enumeration import (
+    BASELINE_NAMES,
+    BaselineName,
+    Enumerator,
+    count_nodes,
+)
+from soapstone.planner.search.finalists import get_effort, select_baseline
+from soapstone.planner.search.moves import list_starts
+from soapstone.planner.simulator.step import Simulation
+from soapstone.planner.workload import get_step_tokens
+from soapstone.spec.errors import InputError
 from soapstone.spec.plan import Split, Strategy
-from soapstone.spec.precision import Precision
 
-_DETECTION_SECONDS = 5.0
-"""The timeout after which the controller takes a silent machine for lost."""
+_MAX_BASELINE_EFFORT = 1.5
+"""A baseline that would take more seconds than this to simulate gets its closed-form estimate."""
 
 
 class StageSummary(msgspec.Struct, frozen=True):
@@ -61,7 +59,7 @@ class TimeFractions(msgspec.Struct, frozen=True):
 
 
 class NodeSummary(msgspec.Struct, frozen=True):
-    """What one node needs, beside what it has. `disk_bytes` include all kept checkpoints."""
+    """What one node needs, beside what it has."""
 
     name: str
     memory_bytes: int
@@ -81,18 +79,14 @@ class LinkSummary(msgspec.Struct, frozen=True):
 class Baseline(msgspec.Struct, frozen=True):
     """A named strategy on the same nodes. `step_seconds` is None if it does not fit."""
 
-    name: baselines.BaselineName
+    name: BaselineName
     node_count: int
     step_seconds: float | None
-    is_estimate: bool = False  # A lower bound, where a simulation would take too long.
+    is_estimate: bool
 
 
 class Explanation(msgspec.Struct, frozen=True, kw_only=True):
-    """The report of `soapstone plan`. `busiest_link` is None if no bytes leave a host.
-
-    `recovery_seconds` lie between a machine's failure and the restart of the step.
-    `time_limit_tokens` are what this strategy trains within `resources.time_limit`, if that is set.
-    """
+    """The report of `soapstone plan`. `busiest_link` is None if no bytes leave a host."""
 
     job_name: str
     parameter_count: int
@@ -106,12 +100,6 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     tokens_per_second: float
     job_seconds: float
     search_seconds: float
-    lower_bound_seconds: float
-    lower_bound_resource: str
-    bottleneck: str
-    kept_checkpoint_count: int
-    recovery_seconds: float
-    time_limit_tokens: dict[Precision, float]
     stages: list[StageSummary]
     time_fractions: TimeFractions
     nodes: list[NodeSummary]
@@ -122,10 +110,8 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
 @pause_collector()
 def explain_plan(simulated: SimulatedPlan) -> Explanation:
     """Return the explanation of `simulated`, which compares it with the baselines."""
-    plan, problem, _, simulation = simulated
-    job = problem.job
-    bound = compute_lower_bound(problem)
-    fractions = measure_time_fractions(simulated)
+    plan, problem, assembly, simulation = simulated
+    job, enumerator = problem.job, Enumerator(problem)
     return Explanation(
         job_name=job.name,
         parameter_count=problem.graph.parameter_count,
@@ -140,94 +126,47 @@ def explain_plan(simulated: SimulatedPlan) -> Explanation:
         job_seconds=plan.predicted.job_seconds,
         search_seconds=plan.search_seconds,
         stages=_summarize_stages(problem, plan.strategy),
-        lower_bound_seconds=bound.seconds,
-        lower_bound_resource=bound.resource,
-        bottleneck=_describe_bottleneck(simulated, fractions),
-        kept_checkpoint_count=count_kept_checkpoints(job),
-        recovery_seconds=_estimate_recovery_seconds(simulated),
-        time_limit_tokens=_count_time_limit_tokens(simulated),
-        time_fractions=fractions,
-        nodes=_summarize_nodes(simulated),
-        busiest_link=_find_busiest(simulated, range(Resource.NIC_OUT, Resource.DISK)),
-        baselines=[_summarize_baseline(problem, name) for name in baselines.BASELINE_NAMES],
+        time_fractions=measure_time_fractions(problem, assembly, simulation),
+        nodes=_summarize_nodes(problem, assembly, simulation.step_seconds),
+        busiest_link=_find_busiest_link(problem, simulation),
+        baselines=[_evaluate_baseline(problem, enumerator, name) for name in BASELINE_NAMES],
     )
 
 
-def measure_time_fractions(simulated: SimulatedPlan) -> TimeFractions:
-    """Return where the cores' time goes in the simulated step."""
-    plan, problem, _, simulation = simulated
-    speeds = problem.hardware.speeds
-    costs = [load.costs for load in problem.list_loads(plan.strategy)]
-    useful = plan.schedule.micro_batch_count * sum(cost.useful_seconds for cost in costs)
-    recomputed = plan.schedule.micro_batch_count * sum(cost.recomputed_seconds for cost in costs)
-    overhead = simulation.task_seconds @ speeds - useful - recomputed
-    background = simulation.busy_seconds[Resource.CORES] @ speeds
-    parts = [useful, recomputed, overhead, simulation.update_seconds @ speeds, background]
-    total = simulation.step_seconds * speeds.sum()
-    return TimeFractions(*(float(part / total) for part in (*parts, total - sum(parts))))
-
-
-def _find_busiest(simulated: SimulatedPlan, resources: range) -> LinkSummary | None:
-    simulation = simulated.simulation
-    seconds = simulation.busy_seconds[resources]
-    row, index = np.unravel_index(seconds.argmax(), seconds.shape)
-    resource = Resource(resources[row])
-    node = simulated.problem.hardware.nodes[index]
-    location = {Domain.NODE: node.name, Domain.RACK: node.rack}.get(resource.domain, node.host)
-    kind = resource.name.lower().replace("_", " ").replace("nic", "NIC").replace("io ", "I/O ")
-    utilization = float(seconds.max() / simulation.step_seconds)
-    return LinkSummary(f"{kind} of {location}", utilization) if utilization else None
-
-
-def _describe_bottleneck(simulated: SimulatedPlan, fractions: TimeFractions) -> str:
-    """Name a link or disk that is busier than the cores, or else their largest loss."""
-    busiest = _find_busiest(simulated, range(Resource.IO_THREAD, len(Resource)))
-    if busiest and busiest.utilization > max(0.5, 1 - fractions.idle):
-        return f"{busiest.name}, busy {busiest.utilization:.0%} of a step"
-    fraction, cause = max(
-        (fractions.recomputation, "memory: recomputation takes"),
-        (fractions.overhead, "copies and kernel calls take"),
-        (fractions.optimizer, "the optimizer takes"),
-        (fractions.background, "sending and storing take"),
-        (fractions.idle, "waits for other nodes take"),
+def measure_time_fractions(
+    problem: Problem, assembly: Assembly, simulation: Simulation
+) -> TimeFractions:
+    """Return where the cores' time goes in `simulation`."""
+    hardware, nodes = problem.hardware, range(len(problem.hardware))
+    useful = recomputed = executor = optimizer = 0.0
+    speedup = max(hardware.product_speedups)
+    for stage, route, profiles in zip(
+        assembly.strategy.stages, assembly.program.schedule.routes, assembly.profiles, strict=True
+    ):
+        for profile in profiles:
+            useful += len(route) * profile.useful_work.get_seconds(1, 1.0, speedup)
+            recomputed += len(route) * profile.recomputed_work.get_seconds(1, 1.0, speedup)
+            executor += sum(
+                count * hardware.get_seconds(node, work) * hardware.get_gflops(node)
+                for replica, count in Counter(route).items()
+                for node, work in zip(stage.replicas[replica], profile.work, strict=True)
+            )
+    for label, (node, *_), first, _ in simulation.executor_spans:
+        if isinstance(label, str):
+            optimizer += simulation.graph.seconds[first] * hardware.get_gflops(node)
+    busy = sum(
+        simulation.busy_seconds[hardware.node_resources[node].cores] * hardware.get_gflops(node)
+        for node in nodes
     )
-    return f"{cause} {fraction:.1%} of the core time"
-
-
-def _estimate_recovery_seconds(simulated: SimulatedPlan) -> float:
-    """Each node touches its arena, then reads its chunks' snapshot and replays their log."""
-    plan, problem, assembly, simulation = simulated
-    hardware = problem.hardware
-    log_bytes = get_log_bytes_per_element(plan.snapshot_interval)
-    element_bytes = rates.STATE_BYTES_PER_ELEMENT + log_bytes
-    byte_seconds = np.maximum(hardware.disk_byte_seconds, hardware.nic_byte_seconds)
-    read_seconds = element_bytes * assembly.ownership.elements * byte_seconds
-    seconds = hardware.sum_by_domain(Domain.HOST, read_seconds[None])[0]
-    seconds += simulation.update_seconds * (plan.snapshot_interval - 1)
-    touch_seconds = hardware.get_seconds(rates.get_memory_work(1, 0)) / hardware.speeds
-    seconds += touch_seconds * assembly.memory_bytes
-    return float(_DETECTION_SECONDS + assembly.lowering_seconds + seconds.max())
-
-
-def _count_time_limit_tokens(simulated: SimulatedPlan) -> dict[Precision, float]:
-    plan, problem, _, simulation = simulated
-    job = problem.job
-    if (limit_seconds := job.resources.time_limit_seconds) is None:
-        return {}
-    policy = infer_policy(plan.strategy.stages, plan.schedule)
-    counts = {}
-    for precision in Precision:
-        seconds = simulation.step_seconds
-        if precision != job.precision:
-            other = Problem(replace(job, precision=precision), problem.hardware.cluster)
-            seconds = Evaluator(other).evaluate_strategy(plan.strategy, policy).step_seconds
-        counts[precision] = limit_seconds // seconds * get_step_tokens(job)
-    return counts
+    total = simulation.step_seconds * sum(map(hardware.get_gflops, nodes))
+    background = max(0.0, busy - executor - optimizer)
+    parts = [useful, recomputed, executor - useful - recomputed, optimizer, background]
+    return TimeFractions(*(part / total for part in (*parts, total - sum(parts))))
 
 
 def _summarize_stages(problem: Problem, strategy: Strategy) -> list[StageSummary]:
     summaries = []
-    for stage, start in zip(strategy.stages, list_starts(strategy.stages), strict=False):
+    for stage, start in zip(strategy.stages, list_starts(strategy), strict=False):
         operators = problem.graph.operators[start : start + len(stage.splits)]
         parameters = {parameter for operator in operators for parameter in operator.parameters}
         summaries.append(
@@ -250,37 +189,51 @@ def _summarize_stages(problem: Problem, strategy: Strategy) -> list[StageSummary
 
 def _describe_split(operator: Operator, split: Split) -> str:
     """Return the cut dimensions and their degrees, such as `tokens/2 x heads/4`."""
-    degrees = get_degrees(operator, split).items()
-    return " x ".join(f"{name}/{degree}" for name, degree in degrees if degree > 1) or "whole"
+    if prod(split.feature_degrees, start=split.token_degree) == 1:
+        return "whole"
+    names = ("tokens", *(dimension.name for dimension in operator.dimensions))
+    degrees = zip(names, (split.token_degree, *split.feature_degrees), strict=False)
+    return " x ".join(f"{name}/{degree}" for name, degree in degrees if degree > 1)
 
 
-def _summarize_nodes(simulated: SimulatedPlan) -> list[NodeSummary]:
-    """Each node stores its own chunks and about as many of a partner's."""
-    _, problem, assembly, simulation = simulated
-    daily_bytes = 2 * problem.written_bytes_per_element * 86400 / simulation.step_seconds
-    further_count = count_kept_checkpoints(problem.job) - count_required_checkpoints(problem.job)
-    kept_bytes = 2 * rates.STATE_BYTES_PER_ELEMENT * max(0, further_count)
+def _summarize_nodes(
+    problem: Problem, assembly: Assembly, step_seconds: float
+) -> list[NodeSummary]:
+    """Each node writes its own chunks and about as many of a partner's in every step."""
+    daily_bytes = 2 * problem.written_bytes_per_element * 86400 / step_seconds
     return [
         NodeSummary(
             node.name,
             assembly.memory_bytes[index],
             node.memory_bytes,
-            assembly.disk_bytes[index] + int(assembly.ownership.elements[index]) * kept_bytes,
+            assembly.disk_bytes[index],
             node.disk_bytes,
-            float(assembly.ownership.elements[index] * daily_bytes),
+            assembly.owned_elements[index] * daily_bytes,
         )
         for index, node in enumerate(problem.hardware.nodes)
     ]
 
 
-def _summarize_baseline(problem: Problem, name: baselines.BaselineName) -> Baseline:
-    space = ShapeSpace(problem)
-    shape = baselines.list_baseline_shapes(problem, space, name)[0]
-    count = get_micro_batch_count(problem.job, problem.job.max_sample_tokens)
-    if count * shape.stage_count**2 / shape.replica_count > MAX_VISIT_COUNT:
-        seconds = space.get_bound(shape).seconds
-        return Baseline(name, shape.node_count, seconds if seconds < np.inf else None, True)
-    evaluator = baselines.evaluate_baseline(problem, name)
-    best = evaluator.best
-    step_seconds = best.step_seconds if evaluator.has_fit else None
-    return Baseline(name, count_nodes(best.strategy), step_seconds)
+def _find_busiest_link(problem: Problem, simulation: Simulation) -> LinkSummary | None:
+    seconds, (kind, location) = max(
+        (seconds, resource)
+        for seconds, resource in zip(
+            simulation.busy_seconds, problem.hardware.resources, strict=True
+        )
+        if resource.kind in LINK_KINDS
+    )
+    utilization = seconds / simulation.step_seconds
+    return LinkSummary(f"{kind} of {location}", utilization) if seconds else None
+
+
+def _evaluate_baseline(problem: Problem, enumerator: Enumerator, name: BaselineName) -> Baseline:
+    candidates = enumerator.list_baseline(name)
+    _, strategy, estimate = best = candidates[0]
+    if estimate.memory_ratio > 1.5 or get_effort(problem, best) > _MAX_BASELINE_EFFORT:
+        seconds = estimate.step_seconds if estimate.memory_ratio <= 1 else None
+        return Baseline(name, count_nodes(strategy), seconds, is_estimate=True)
+    try:
+        assembly, simulation = select_baseline(problem, candidates)
+    except InputError:
+        return Baseline(name, count_nodes(strategy), None, is_estimate=False)
+    return Baseline(name, count_nodes(assembly.strategy), simulation.step_seconds, False)

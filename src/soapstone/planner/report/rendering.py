@@ -8,7 +8,6 @@ from rich.console import Group, RenderableType
 from rich.table import Table
 from rich.text import Text
 
-from soapstone.planner.cost.durability import RATED_DRIVE_WRITES_PER_DAY
 from soapstone.planner.report.explain import Baseline, Explanation, StageSummary
 from soapstone.spec.units import format_bytes, format_seconds
 
@@ -24,8 +23,13 @@ def render_explanation(explanation: Explanation) -> RenderableType:
     summary = Table.grid(padding=(0, 2))
     for label, value in _list_summary_rows(explanation):
         summary.add_row(Text(label, style="bold"), Text(value))
-    tables = _render_stages(explanation.stages), _render_baselines(explanation)
-    return Group(Text(title, style="bold"), "", summary, *tables)
+    return Group(
+        Text(title, style="bold"),
+        "",
+        summary,
+        _render_stages(explanation.stages),
+        _render_baselines(explanation),
+    )
 
 
 def _list_summary_rows(explanation: Explanation) -> Iterator[tuple[str, str]]:
@@ -33,14 +37,7 @@ def _list_summary_rows(explanation: Explanation) -> Iterator[tuple[str, str]]:
     yield "Nodes", f"{explanation.node_count} of {explanation.worker_count} compute"
     step, rate = format_seconds(explanation.step_seconds), explanation.tokens_per_second
     yield "Step", f"{step}, {rate:,.0f} tokens/s"
-    bound = explanation.lower_bound_seconds
-    distance = f"the step is {explanation.step_seconds / bound - 1:.1%} longer"
-    resource = explanation.lower_bound_resource
-    yield "Lower bound", f"{format_seconds(bound)}, from {resource}; {distance}"
-    yield "Bottleneck", explanation.bottleneck
     yield "Job duration", format_seconds(explanation.job_seconds)
-    if counts := explanation.time_limit_tokens.items():
-        yield "Tokens in time limit", ", ".join(f"{count:,.0f} in {name}" for name, count in counts)
     count, tokens = explanation.micro_batch_count, explanation.micro_batch_tokens
     yield "Micro-batches", f"{count:,} of up to {tokens:,} tokens"
     yield "Gradient exchange", explanation.gradient_exchange
@@ -49,19 +46,12 @@ def _list_summary_rows(explanation: Explanation) -> Iterator[tuple[str, str]]:
     memory = [(node.memory_bytes, node.memory_limit_bytes, node.name) for node in nodes]
     yield "Memory per node", _describe_usage(memory)
     disk = [(node.disk_bytes, node.disk_limit_bytes, node.name) for node in nodes]
-    kept = f"{explanation.kept_checkpoint_count} kept checkpoints included"
-    yield "Disk per node", f"{_describe_usage(disk)}; {kept}"
+    yield "Disk per node", _describe_usage(disk)
     interval = explanation.snapshot_interval
     redo_log = f"redo log with a snapshot every {interval} steps"
     yield "Durable format", redo_log if interval > 1 else "full state every step"
     written = max(node.disk_write_bytes_per_day for node in nodes)
-    wear = max(node.disk_write_bytes_per_day / max(1, node.disk_limit_bytes) for node in nodes)
-    yield "Disk writes", f"up to {format_bytes(written)} per node and day, {wear:.2f} drive writes"
-    if wear > RATED_DRIVE_WRITES_PER_DAY and wear * explanation.job_seconds > 86400:
-        rating = f"{wear / RATED_DRIVE_WRITES_PER_DAY:.1f} times the usual rating of a server's SSD"
-        yield "Warning", f"disk wear is {rating}; a larger batch lowers it"
-    recovery = format_seconds(explanation.recovery_seconds)
-    yield "Recovery", f"about {recovery} after a machine fails, and the interrupted step again"
+    yield "Disk writes", f"up to {format_bytes(written)} per node and day"
     yield "Busiest link", f"{link.name}, busy {link.utilization:.0%} of a step" if link else "none"
 
 
@@ -110,5 +100,5 @@ def _render_baselines(explanation: Explanation) -> Table:
 def _describe_baseline(baseline: Baseline, step_seconds: float) -> tuple[str, str]:
     if baseline.step_seconds is None:
         return "does not fit", ""
-    text = format_seconds(baseline.step_seconds) + " or more" * baseline.is_estimate
+    text = format_seconds(baseline.step_seconds) + " (estimate)" * baseline.is_estimate
     return text, f"{baseline.step_seconds / step_seconds:.2f}x"

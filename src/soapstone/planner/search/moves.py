@@ -1,160 +1,186 @@
-"""Random changes to a strategy, which reach what no shape describes."""
+"""Changes to a strategy, as data. Each keeps stages on the same replicas or on disjoint nodes."""
 
 from collections.abc import Mapping
-from itertools import chain, pairwise
-from random import Random
+from dataclasses import dataclass
+from itertools import accumulate
+from typing import Literal
 
 from msgspec.structs import replace
 
-from soapstone.planner.cost.hardware import Replicas
-from soapstone.planner.cost.stage_load import list_starts
-from soapstone.planner.problem import Problem
-from soapstone.planner.search.shapes import ShapeBuilder
-from soapstone.planner.search.splits import list_splits
-from soapstone.planner.search.styles import Style
-from soapstone.spec.plan import Split, Stage, Strategy
+from soapstone.planner.cost.hardware import Hardware
+from soapstone.planner.cost.node_groups import Replicas
+from soapstone.spec.plan import ExchangeName, Split, Stage, Strategy
 
-_STAGE_OPTIONS = ("resident_weights", "resident_accumulators", "defer_weight_gradients")
+StageOption = Literal["resident_weights", "resident_accumulators", "defer_weight_gradients"]
 
 
-class MoveSampler:
-    """Draws valid neighbors of a strategy. Each move changes `stages` around the one at `index`."""
+def list_starts(strategy: Strategy) -> list[int]:
+    """Return the first operator of each stage, and then the number of operators."""
+    return list(accumulate((len(stage.splits) for stage in strategy.stages), initial=0))
 
-    def __init__(self, problem: Problem, builder: ShapeBuilder, random: Random) -> None:
-        self._problem = problem
-        self._builder = builder
-        self._random = random
-        self._weights = {
-            self._move_cuts: 8,
-            self._swap_nodes: 4,
-            self._move_replica: 2,
-            self._change_split: 2,
-            self._change_width: 1,
-            self._divide_stage: 3,
-            self._toggle_option: 1,
-        }
 
-    def draw_neighbor(self, strategy: Strategy) -> Strategy:
-        """Return `strategy` after one or two random moves, which may change nothing."""
-        stages = list(strategy.stages)
-        weights = list(self._weights.values())
-        count = self._random.choice([1, 1, 2])
-        for move in self._random.choices(list(self._weights), weights, k=count):
-            move(stages, self._random.randrange(len(stages)), strategy.micro_batch_tokens)
-            stages = [stage for stage in stages if stage.splits]
-        if any(a.replicas == b.replicas and len(a.replicas) > 1 for a, b in pairwise(stages)):
-            return strategy  # Such a cut gains only by chance, through the simulated routing.
+def _replace_stages(strategy: Strategy, stages: Mapping[int, Stage]) -> Strategy:
+    """Return `strategy` with some stages replaced, and without those that have no operator."""
+    merged = (stages.get(index, stage) for index, stage in enumerate(strategy.stages))
+    return replace(strategy, stages=tuple(stage for stage in merged if stage.splits))
+
+
+@dataclass(frozen=True)
+class SetSplits:
+    """Give the operators at `offsets` in a stage the split `split`."""
+
+    stage: int
+    offsets: tuple[int, ...]
+    split: Split
+
+    def apply(self, strategy: Strategy) -> Strategy:
+        """Return the changed strategy."""
+        splits = list(strategy.stages[self.stage].splits)
+        for offset in self.offsets:
+            splits[offset] = self.split
+        stage = replace(strategy.stages[self.stage], splits=tuple(splits))
+        return _replace_stages(strategy, {self.stage: stage})
+
+
+@dataclass(frozen=True)
+class SetOption:
+    """Set a residency or deferral option of some stages."""
+
+    stages: tuple[int, ...]
+    option: StageOption
+    value: bool
+
+    def apply(self, strategy: Strategy) -> Strategy:
+        """Return the changed strategy."""
+        change = {self.option: self.value}
+        return _replace_stages(
+            strategy, {index: replace(strategy.stages[index], **change) for index in self.stages}
+        )
+
+
+@dataclass(frozen=True)
+class MoveOperators:
+    """Move operators from stage `source` to its neighbor `target`, where they get `splits`."""
+
+    source: int
+    target: int
+    splits: tuple[Split, ...]
+
+    def apply(self, strategy: Strategy) -> Strategy:
+        """Return the changed strategy, without the source stage if nothing is left of it."""
+        source, target = strategy.stages[self.source], strategy.stages[self.target]
+        count = len(self.splits)
+        if self.target < self.source:
+            kept, grown = source.splits[count:], target.splits + self.splits
+        else:
+            kept, grown = source.splits[:-count], self.splits + target.splits
+        stages = {self.source: replace(source, splits=kept)}
+        return _replace_stages(strategy, stages | {self.target: replace(target, splits=grown)})
+
+
+@dataclass(frozen=True)
+class DivideStage:
+    """Cut a stage before the operator at `offset`, and run one part on `replicas`."""
+
+    stage: int
+    offset: int
+    replicas: Replicas
+    is_start_moved: bool
+
+    def apply(self, strategy: Strategy) -> Strategy:
+        """Return the changed strategy. The stage's old group loses any replicas of `replicas`."""
+        old = strategy.stages[self.stage]
+        kept = tuple(nodes for nodes in old.replicas if nodes not in self.replicas)
+        stages = list(SetGroups({old.replicas: kept}, {}).apply(strategy).stages)
+        first, second = (self.replicas, kept) if self.is_start_moved else (kept, self.replicas)
+        stages[self.stage : self.stage + 1] = [
+            replace(old, splits=old.splits[: self.offset], replicas=first),
+            replace(old, splits=old.splits[self.offset :], replicas=second),
+        ]
         return replace(strategy, stages=tuple(stages))
 
-    def _move_cuts(self, stages: list[Stage], index: int, tokens: int) -> None:
-        """Pass operators on through a few stages, each time up to a cut that few bytes cross."""
-        live = self._problem.structure.live_bytes
-        step = self._random.choice([-1, 1])
-        for source in range(index, index + step * self._random.choice([1, 1, 2, 3]), step):
-            if not 0 <= (target := source + step) < len(stages) or not stages[source].splits:
-                return
-            start, stop = list_starts(stages)[source : source + 2]
-            cuts = (range(start + 1, stop + 1) if step < 0 else range(stop - 1, start - 1, -1))[:8]
-            cut = min(self._random.choices(cuts, k=2), key=live.__getitem__)
-            kept = moved = stages[source].splits
-            if stages[source].width != stages[target].width:
-                moved = self._draw_splits(tokens, stages[target].width)[start:stop]
-            first, second = slice(cut - start), slice(cut - start, None)
-            splits = stages[target].splits
-            splits = splits + moved[first] if step < 0 else moved[second] + splits
-            stages[target] = replace(stages[target], splits=splits)
-            stages[source] = replace(stages[source], splits=kept[second if step < 0 else first])
 
-    def _swap_nodes(self, stages: list[Stage], index: int, tokens: int) -> None:
-        """Exchange the roles of two unlike nodes, one of which may be idle."""
-        nodes = self._problem.hardware.nodes
-        first = self._random.choice(self._random.choice(stages[index].replicas))
-        second = self._random.randrange(len(nodes))
-        if replace(nodes[first], name="", host="") != replace(nodes[second], name="", host=""):
-            swap = {first: second, second: first}
-            for changed, stage in enumerate(stages):
-                replicas = tuple(tuple(swap.get(node, node) for node in r) for r in stage.replicas)
-                stages[changed] = replace(stage, replicas=replicas)
+@dataclass(frozen=True)
+class SetGroups:
+    """Replace each group of replicas in `groups`, and the splits of the stages in `splits`.
 
-    def _move_replica(self, stages: list[Stage], index: int, tokens: int) -> None:
-        """Move a replica to another group, leave it idle, or form one from idle nodes."""
-        source = stages[index].replicas
-        target = self._random.choice(stages).replicas
-        idle = self._list_idle_nodes(stages)
-        if len(idle) >= len(source[0]) and self._random.random() < 0.5:
-            added = tuple(self._random.sample(idle, len(source[0])))
-            _set_groups(stages, {source: (*source, added)})
-        elif len(source) > 1:
-            moved = self._random.choice(source)
-            groups = {source: tuple(nodes for nodes in source if nodes != moved)}
-            if all(set(moved).isdisjoint(nodes) for nodes in target):
-                groups[target] = target + _form_replicas([*moved, *idle], len(target[0]))[:1]
-            _set_groups(stages, groups)
+    The stages in `splits` must end up in one group. Those that are adjacent become one stage.
+    """
 
-    def _change_split(self, stages: list[Stage], index: int, tokens: int) -> None:
-        """Change one operator's split or recomputation in all layers of one or all stages."""
-        roles = self._problem.structure.roles
-        starts = list_starts(stages)
-        width = stages[index].width
-        number = self._random.randrange(starts[index], starts[index + 1])
-        operator = self._problem.graph.operators[number]
-        split = stages[index].splits[number - starts[index]]
-        if width > 1 and self._random.random() < 0.7:
-            block_count = self._problem.get_costs(tokens).budget.max_degree
-            options = list_splits(operator, width, block_count)
-            split = replace(self._random.choice(options), recompute=split.recompute)
-        elif operator.output:
-            split = replace(split, recompute=not split.recompute)
-        for changed in self._random.choice([range(index, index + 1), range(len(stages))]):
-            if stages[changed].width == width:
-                pairs = enumerate(stages[changed].splits, starts[changed])
-                splits = tuple(split if roles[i] == roles[number] else old for i, old in pairs)
-                stages[changed] = replace(stages[changed], splits=splits)
+    groups: Mapping[Replicas, Replicas]
+    splits: Mapping[int, tuple[Split, ...]]
 
-    def _change_width(self, stages: list[Stage], index: int, tokens: int) -> None:
-        """Form replicas of another width from a group's nodes and the idle ones."""
-        old = stages[index].replicas
-        nodes = [node for replica in old for node in replica] + self._list_idle_nodes(stages)
-        width = self._random.choice([len(old[0]) // 2, len(old[0]) + 1, 2 * len(old[0])])
-        if 1 <= width <= min(len(nodes), 16):
-            splits = self._draw_splits(tokens, width)
-            replicas = _form_replicas(nodes, width)
-            for changed, (start, stop) in enumerate(pairwise(list_starts(stages))):
-                if (stage := stages[changed]).replicas == old:
-                    stages[changed] = replace(stage, splits=splits[start:stop], replicas=replicas)
-
-    def _divide_stage(self, stages: list[Stage], index: int, tokens: int) -> None:
-        """Give one end of a stage, often an end of the model, to another group or to idle nodes."""
-        index = self._random.choice([0, index, len(stages) - 1])
-        stage = stages[index]
-        idle = _form_replicas(self._list_idle_nodes(stages), 1)
-        replicas = self._random.choice([idle, ()]) or self._random.choice(stages).replicas
-        moved = replace(stage, replicas=replicas)
-        if moved.width != stage.width:
-            span = slice(*list_starts(stages)[index : index + 2])
-            moved = replace(moved, splits=self._draw_splits(tokens, moved.width)[span])
-        cut = self._random.choice([1, 1, self._random.randrange(len(stage.splits))])
-        cut *= self._random.choice([1, -1])
-        first, second = (moved, stage) if cut > 0 else (stage, moved)
-        stages[index] = replace(second, splits=second.splits[cut:])
-        stages.insert(index, replace(first, splits=first.splits[:cut]))
-
-    def _toggle_option(self, stages: list[Stage], index: int, tokens: int) -> None:
-        option = self._random.choice(_STAGE_OPTIONS)
-        stages[index] = replace(stages[index], **{option: not getattr(stages[index], option)})
-
-    def _draw_splits(self, tokens: int, width: int) -> tuple[Split, ...]:
-        style = Style(tokens, width, self._random.choice([None, 0, 1, 2]))
-        return self._builder.styles.get_splits(style).splits
-
-    def _list_idle_nodes(self, stages: list[Stage]) -> list[int]:
-        used = set(chain(*chain(*{stage.replicas for stage in stages})))
-        return [node for node in self._builder.pools[0].tolist() if node not in used]
+    def apply(self, strategy: Strategy) -> Strategy:
+        """Return the changed strategy."""
+        stages = {
+            index: replace(stage, replicas=replicas, splits=self.splits.get(index, stage.splits))
+            for index, stage in enumerate(strategy.stages)
+            if (replicas := self.groups.get(stage.replicas))
+        }
+        for index in sorted(self.splits, reverse=True):
+            if index - 1 in self.splits:
+                stages[index - 1] = replace(
+                    stages[index - 1], splits=stages[index - 1].splits + stages[index].splits
+                )
+                stages[index] = replace(stages[index], splits=())
+        return _replace_stages(strategy, stages)
 
 
-def _set_groups(stages: list[Stage], groups: Mapping[Replicas, Replicas]) -> None:
-    stages[:] = [replace(s, replicas=groups.get(s.replicas, s.replicas)) for s in stages]
+@dataclass(frozen=True)
+class SetTokens:
+    """Change the token budget of a micro-batch."""
+
+    tokens: int
+
+    def apply(self, strategy: Strategy) -> Strategy:
+        """Return the changed strategy."""
+        return replace(strategy, micro_batch_tokens=self.tokens)
 
 
-def _form_replicas(nodes: list[int], width: int) -> Replicas:
-    return tuple(tuple(nodes[i : i + width]) for i in range(0, len(nodes) - width + 1, width))
+@dataclass(frozen=True)
+class SetExchange:
+    """Exchange resident weights and gradients over the topology `name` of `hardware`."""
+
+    name: ExchangeName
+    hardware: Hardware
+
+    def apply(self, strategy: Strategy) -> Strategy:
+        """Return the changed strategy."""
+        hosts = self.hardware.host_numbers if self.name in ("host", "rack") else ()
+        racks = self.hardware.rack_numbers if self.name == "rack" else ()
+        if racks and len(set(hosts)) == len(hosts):
+            hosts = ()
+        return replace(strategy, gradient_exchange=self.name, racks=racks, hosts=hosts)
+
+
+@dataclass(frozen=True)
+class SetPacking:
+    """Send gradients packed, or as 8-byte integers."""
+
+    is_packed: bool
+
+    def apply(self, strategy: Strategy) -> Strategy:
+        """Return the changed strategy."""
+        return replace(strategy, pack_gradients=self.is_packed)
+
+
+def list_exchange_names(hardware: Hardware) -> list[ExchangeName]:
+    """Return the topologies that can be the fastest. A ring never is (journal/relays.md)."""
+    names: list[ExchangeName] = ["direct"]
+    if 1 < len(set(hardware.host_numbers)) < len(hardware):
+        names.append("host")
+    if hardware.uplink_byte_seconds:
+        names.append("rack")
+    return names
+
+
+Move = (
+    SetSplits
+    | SetOption
+    | MoveOperators
+    | DivideStage
+    | SetGroups
+    | SetTokens
+    | SetExchange
+    | SetPacking
+)

@@ -7,7 +7,6 @@ from typing import get_args
 
 from soapstone.graph.graph import Graph
 from soapstone.graph.operator import Operator
-from soapstone.planner.memory.slots import Policy
 from soapstone.program.shards import TokenBudget
 from soapstone.spec.job import Job
 from soapstone.spec.plan import ExchangeName, Split, Stage, Strategy
@@ -35,7 +34,7 @@ def draw_strategy(job: Job, graph: Graph, node_count: int, random: Random) -> St
         stages.append(
             Stage(
                 tuple(
-                    _draw_split(operator, width, block_count, recompute_probability, random)
+                    draw_split(operator, width, block_count, recompute_probability, random)
                     for operator in graph.operators[start:stop]
                 ),
                 tuple(tuple(nodes[i : i + width]) for i in range(0, len(nodes), width)),
@@ -58,13 +57,7 @@ def draw_strategy(job: Job, graph: Graph, node_count: int, random: Random) -> St
     )
 
 
-def draw_policy(random: Random) -> Policy:
-    """Return any slices, workspaces, weight-gradient batches and slots."""
-    counts = [random.randint(1, limit) for limit in (3, 3, 2, 3)]
-    return Policy._make([*counts, random.choice([0.25, 1.0, 2.0]), random.random() < 0.5, True])
-
-
-def _draw_split(
+def draw_split(
     operator: Operator, width: int, block_count: int, recompute_probability: float, random: Random
 ) -> Split:
     """Return any degrees for `operator`, on distinct or repeated ranks below `width`."""

@@ -1,30 +1,42 @@
-"""A tensor split over a few nodes of unequal speed, in which fast ranks compute several shards."""
-
-from collections.abc import Iterator
+"""A tensor split over nodes of unequal speed, in which fast ranks compute several shards."""
 
 from msgspec.structs import replace
 
 from soapstone.planner.problem import Problem
-from soapstone.planner.search.styles import build_tensor_splits
-from soapstone.spec.plan import Stage, Strategy
+from soapstone.planner.search.enumeration import Candidate, Enumerator
+from soapstone.planner.search.styles import Style
 
 _SHARD_COUNTS = (4, 8)
 """Dimensions are halved recursively, so only powers of two give shards of equal size."""
 
+_MAX_TIME_RATIO = 0.85
+"""More shards cost more partial sums, which a smaller gain does not cover (journal/search.md)."""
 
-def list_unequal_strategies(problem: Problem) -> Iterator[Strategy]:
-    """Yield one replica of all nodes, with shards by speed, if that beats equal shards."""
-    speeds = problem.hardware.speeds.tolist()
-    tokens = problem.job.max_sample_tokens
-    block_count = problem.get_costs(tokens).budget.max_degree
-    for count in (count for count in _SHARD_COUNTS if count > len(speeds)):
+
+def list_unequal_variants(
+    problem: Problem, enumerator: Enumerator, tensor: Candidate
+) -> list[Candidate]:
+    """Return variants of the `tensor` baseline that give each rank shards by its speed.
+
+    The estimator takes all ranks to be as slow as the slowest, so only the simulator ranks these.
+    """
+    (stage,), tokens = tensor.strategy.stages, tensor.strategy.micro_batch_tokens
+    speeds = [problem.hardware.get_gflops(node) for node in stage.replicas[0]]
+    variants, best_ratio = [], 1.0
+    for shard_count in (count for count in _SHARD_COUNTS if count > stage.width):
         ends = sorted(
-            (n / speed, rank) for rank, speed in enumerate(speeds) for n in range(1, count + 1)
-        )
-        if ends[count - 1][0] / count < 1 / (len(speeds) * min(speeds)):
-            ranks = sorted((rank for _, rank in ends[:count]), key=lambda r: (-speeds[r], r))
+            (count / speed, rank)
+            for rank, speed in enumerate(speeds)
+            for count in range(1, shard_count + 1)
+        )[:shard_count]
+        ratio = ends[-1][0] / shard_count * stage.width * min(speeds)
+        if ratio < _MAX_TIME_RATIO * best_ratio:
+            ranks = sorted((rank for _, rank in ends), key=lambda rank: (-speeds[rank], rank))
             splits = tuple(
                 replace(split, ranks=tuple(ranks[shard] for shard in split.ranks))
-                for split in build_tensor_splits(problem.structure, count, block_count)
+                for split in enumerator.builder.get_splits(Style(1, shard_count), tokens)
             )
-            yield Strategy((Stage(splits, (tuple(range(len(speeds))),)),), tokens)
+            strategy = replace(tensor.strategy, stages=(replace(stage, splits=splits),))
+            variants.append(Candidate(tensor.cost * ratio, strategy, tensor.estimate))
+            best_ratio = ratio
+    return variants

@@ -1,230 +1,321 @@
-"""The simulation of one steady-state step: the planner's only model of a step's time."""
+"""The simulation of one steady-state step, built from the programs that the workers run."""
 
 from collections import defaultdict
+from collections.abc import Hashable, Sequence
 from dataclasses import dataclass
-from itertools import chain, compress
+from itertools import chain
 from math import ceil, log2
+from random import Random
+from typing import NamedTuple
 
-import numpy as np
-from msgspec.structs import replace
-
+from soapstone.graph.operator import ParameterShard
+from soapstone.planner.assembly import Assembly
 from soapstone.planner.cost import rates
-from soapstone.planner.cost.drift import compute_expected_rise
-from soapstone.planner.cost.hardware import Floats, Resource
-from soapstone.planner.cost.stage_load import StageLoad
-from soapstone.planner.effort import Operation
-from soapstone.planner.memory.estimate import Ownership
-from soapstone.planner.memory.slots import count_workspaces
+from soapstone.planner.cost.drift import get_drift_seconds
+from soapstone.planner.cost.stage_profile import ShardUse, UseKind, get_traffic_usage
 from soapstone.planner.problem import Problem
-from soapstone.planner.simulator.events import EventLoop, Executor, Replica, Span
-from soapstone.planner.simulator.flows import Flow, FlowKind, FlowTable, StepTraffic
-from soapstone.planner.simulator.folding import Nodes, fold_replicas, list_groups
-from soapstone.program.router import list_preferred_replicas
-from soapstone.program.task_parts import list_row_slices
-from soapstone.program.task_policy import TaskPolicy
-from soapstone.spec.plan import Schedule, Strategy
+from soapstone.planner.simulator.events import ActivityGraph, Load, Timeline, run_activities
+from soapstone.planner.simulator.exchange import ExchangeModel
+from soapstone.planner.workload import get_step_tokens
+from soapstone.program.node_program import ActionKind
+from soapstone.spec.cluster import BACKGROUND_COST_RATIO
+from soapstone.spec.plan import Phase, Task
 
-MAX_VISIT_COUNT = 20_000
-"""A step in which the micro-batches visit more stages in all is folded."""
+_MAX_SEGMENT_COUNT = 8
+"""A task that fetches or flushes resident shards runs in several parts, each with its flow."""
 
-_MAX_PART_COUNT = 3
-"""The matrices of a node's deferred weight gradients are simulated as about this many tasks."""
+_MAX_BUNDLE_COUNT = 16
+_JITTER_COUNT = 1021
+
+
+class Span(NamedTuple):
+    """The activities `first` to `last`: a task, or a named part of the step, on `nodes`."""
+
+    label: Task | str
+    nodes: Sequence[int]
+    first: int
+    last: int
 
 
 @dataclass(frozen=True)
 class Simulation:
-    """`executor_seconds` is the step without a wait for the stores.
+    """`executor_spans` occupy their nodes' executors, and `background_spans` overlap them.
 
-    `busy_seconds[resource, node]` is the time for which traffic and storing occupy a resource.
-    The cores also spend `task_seconds` and `update_seconds`.
+    `busy_seconds` has the time for which each of the hardware's resources is fully used.
+    `step_seconds` exceeds the timeline by the expected wait for nodes slower than their estimates.
     """
 
     step_seconds: float
-    executor_seconds: float
-    busy_seconds: Floats
-    task_seconds: Floats
-    update_seconds: Floats
+    busy_seconds: list[float]
+    graph: ActivityGraph
+    timeline: Timeline
+    executor_spans: list[Span]
+    background_spans: list[Span]
+
+    @property
+    def executor_seconds(self) -> float:
+        """The step without the wait for the stores after the last activity, the final sum."""
+        return self.step_seconds - max(self.timeline.ends) + self.timeline.ends[-1]
 
 
-def get_update_seconds(problem: Problem, element_count: float) -> float:
-    """Return the reference node's time to update `element_count` owned elements."""
-    chunk_count = element_count * len(problem.chunk_sizes) / problem.graph.parameter_count
-    work = rates.get_memory_work(element_count * rates.UPDATE_BYTES_PER_ELEMENT, 2 * chunk_count)
-    return problem.hardware.get_seconds(work)
+class _TaskLoads(NamedTuple):
+    """What each task of one phase takes on one replica."""
+
+    compute: Load
+    transfers: Load | None
+    exchange: Load | None
 
 
-class StepSimulator:
-    """The executors and replicas of a step. A replica's ranks run each task together."""
+class _Request(NamedTuple):
+    """The activity on the replica `nodes` that a fetch precedes or a flush follows."""
 
-    def __init__(
-        self,
-        problem: Problem,
-        strategy: Strategy,
-        schedule: Schedule,
-        ownership: Ownership,
-        max_visit_count: float = MAX_VISIT_COUNT,
-    ) -> None:
-        self._problem = problem
-        self._hardware = hardware = problem.hardware
-        self._tokens = strategy.micro_batch_tokens
-        self._schedule = schedule
-        self._ownership = ownership
-        self._loads = loads = problem.list_loads(strategy)
-        count = schedule.micro_batch_count
-        self._factors, self._count = fold_replicas(loads, hardware.speeds, count, max_visit_count)
-        self._stages = [
-            replace(stage, replicas=tuple(filter(self._factors.__contains__, stage.replicas)))
-            for stage in strategy.stages
+    activity: int
+    nodes: tuple[int, ...]
+
+
+def simulate_step(
+    problem: Problem, assembly: Assembly, contention: bool = True, may_reassign: bool = True
+) -> Simulation:
+    """Simulate from the start of one AdamW update to the start of the next.
+
+    Turn `contention` off only for comparison: it gives each activity all its resources alone,
+    which underestimates all-to-all traffic (journal/simulator.md).
+    """
+    builder = _StepBuilder(problem, assembly)
+    graph = builder.graph
+    solve_count = min(1500, 100 + len(graph.loads) // 4)
+    busy_seconds = graph.sum_busy_seconds().tolist()
+    timeline = run_activities(graph, max(busy_seconds) / solve_count, contention)
+    spans = builder.spans, builder.background_spans
+    drift_seconds = get_drift_seconds(problem.hardware, assembly, busy_seconds, may_reassign)
+    return Simulation(max(timeline.ends) + drift_seconds, busy_seconds, graph, timeline, *spans)
+
+
+class _StepBuilder:
+    """Builds the activities of a step. The ranks of a replica start and end each task together."""
+
+    def __init__(self, problem: Problem, assembly: Assembly) -> None:
+        self._problem, self._hardware, self._assembly = problem, problem.hardware, assembly
+        self._stages, self._schedule = assembly.strategy.stages, assembly.program.schedule
+        self._exchange = ExchangeModel(problem, assembly.owners, assembly.program.lowering)
+        self._batch_tokens = get_step_tokens(problem.job) / self._schedule.micro_batch_count
+        self.graph = ActivityGraph(len(self._hardware.resources))
+        self.spans: list[Span] = []
+        self.background_spans: list[Span] = []
+        random = Random(0)
+        self._jitter = [random.lognormvariate(0, rates.TASK_JITTER) for _ in range(_JITTER_COUNT)]
+        self._round_trips = [
+            self._hardware.get_round_trip_seconds(chain(*stage.replicas)) for stage in self._stages
         ]
-        self._traffic = traffic = StepTraffic(problem, strategy, loads, ownership, count)
-        totals = traffic.sum_usage()
-        self._tables = {
-            kind: FlowTable(problem, traffic, kind, totals, self._count_events(kind))
-            for kind in traffic.usages
-        }
-        self._executors: dict[Nodes, Executor] = {}
+        self._task_counts = [0] * len(self._hardware)
+        self._loads: dict[Hashable, _TaskLoads] = {}
+        self._transfer_loads: dict[Hashable, Load] = {}
+        self._tasks: dict[Task, Span] = {}
+        self._inbound: dict[Task, list[int]] = defaultdict(list)
+        self._outbound: dict[tuple[Task, int], int] = {}  # By sending task and receiving stage.
+        self._requests: dict[tuple[int, tuple[ShardUse, ...]], list[_Request]] = defaultdict(list)
+        order = self._schedule.order
+        fetches = self._select_uses(order, UseKind.FETCH)
+        flushes = self._select_uses(order[::-1], UseKind.LAST_FLUSH)
+        for task in order:
+            self._add_task(task, fetches.get(task, []), flushes.get(task, []))
+        self._request_idle_fetches()
+        last_activities = self._add_resident_flows()
+        for task in order:
+            self._add_transfers(task)
+        self._add_step_end(last_activities + list(map(self._add_node, range(len(self._hardware)))))
 
-    def _count_events(self, kind: FlowKind) -> list[int]:
-        if kind == FlowKind.STORE:
-            return [len(self._factors)]
-        return [self._count if kind < FlowKind.FETCH else len(s.replicas) for s in self._stages]
+    def _get_nodes(self, task: Task) -> tuple[int, ...]:
+        replica = self._schedule.routes[task.stage][task.micro_batch]
+        return self._stages[task.stage].replicas[replica]
 
-    def run(self, spans: list[Span] | None = None) -> Simulation:
-        """Simulate from one AdamW update to the next. Add its tasks and flows to any `spans`."""
-        hardware = self._hardware
-        loop = self._run_events(spans)
-        for kind in (FlowKind.ACTIVATIONS, FlowKind.ACTIVATION_GRADIENTS):
-            if kind in self._tables:
-                self._traffic.usages[kind] *= np.array(loop.remote_counts)[:, None] / self._count
-        busy_seconds = self._traffic.sum_usage()
-        task_seconds = np.zeros(len(hardware))
-        for load in self._loads:
-            speeds = load.get_replica_speeds(hardware.speeds)
-            seconds = self._schedule.micro_batch_count * load.costs.compute_seconds / speeds.sum()
-            nodes = np.array(load.stage.replicas)
-            task_seconds[nodes] += seconds * np.outer(speeds, load.rank_shares)
-        task_seconds /= hardware.speeds
-        element_seconds = get_update_seconds(self._problem, 1)
-        update_seconds = self._ownership.elements * element_seconds / hardware.speeds
-        level_seconds = hardware.get_round_trip_seconds(range(len(hardware)))
-        serial_seconds = (level_seconds + 2 * rates.MESSAGE_SECONDS) * log2(len(hardware))
-        serial_seconds += update_seconds.max() + rates.STEP_SECONDS
-        core_seconds = task_seconds + busy_seconds[Resource.CORES]
-        executor_seconds = max(loop.executor_seconds, self._get_collision_seconds(core_seconds))
-        executor_seconds += self._get_drift_seconds(core_seconds)
-        store_seconds = max(loop.store_seconds, busy_seconds.max()) + rates.COMMIT_SECONDS
-        ends = serial_seconds + np.array([max(executor_seconds, store_seconds), executor_seconds])
-        return Simulation(ends.item(0), ends.item(1), busy_seconds, task_seconds, update_seconds)
+    def _select_uses(self, order: Sequence[Task], kind: UseKind) -> dict[Task, list[ShardUse]]:
+        """Return the first use of `kind` in `order` of each shard on each node, by task."""
+        selected: dict[Task, list[ShardUse]] = defaultdict(list)
+        visited: set[tuple[int, int, int]] = set()
+        seen: set[tuple[int, ParameterShard]] = set()
+        for task in order:
+            key = (task.stage, task.phase, self._schedule.routes[task.stage][task.micro_batch])
+            if key not in visited:
+                visited.add(key)
+                nodes = self._get_nodes(task)
+                for use in self._assembly.profiles[task.stage][task.phase].uses:
+                    if use.kind == kind and (nodes[use.rank], use.shard) not in seen:
+                        seen.add((nodes[use.rank], use.shard))
+                        selected[task].append(use)
+        return selected
 
-    def _run_events(self, spans: list[Span] | None) -> EventLoop:
-        schedule = self._schedule
-        replicas = list(map(self._build_replicas, range(len(self._loads))))
-        by_node = defaultdict[int, list[Executor]](list)
-        for nodes, executor in self._executors.items():
-            for node in nodes:
-                by_node[node].append(executor)
-        for nodes, executor in self._executors.items():
-            others = (other for node in nodes for other in by_node[node] if other is not executor)
-            executor.neighbors = list(dict.fromkeys(others))
-        slot_counts = [
-            list(compress(counts, map(self._factors.get, load.stage.replicas)))
-            for counts, load in zip(schedule.slot_counts, self._loads, strict=True)
-        ]
-        slice_counts = np.ones(schedule.micro_batch_count, np.int64)
-        for index, count in enumerate(schedule.forward_slice_counts[: len(slice_counts)]):
-            slice_counts[index] = len(list_row_slices(self._tokens, count))
-        kept = (2 * np.arange(self._count) + 1) * len(slice_counts) // (2 * self._count)
-        loop = EventLoop(replicas, slot_counts, slice_counts[kept].tolist(), spans)
-        loop.run()
-        effort = self._problem.effort
-        effort.add(Operation.SIMULATE_EVENT, loop.event_count + 10 * sum(map(len, replicas)))
-        effort.add(Operation.PREPARE_NODE, len(replicas) * len(self._hardware))
-        return loop
-
-    def _build_replicas(self, index: int) -> list[Replica]:
-        load = self._loads[index]
-        stage = self._stages[index]
-        is_last = index + 1 == len(self._stages)
-        following = stage if is_last else self._stages[index + 1]
-        speeds = load._replace(stage=stage).get_replica_speeds(self._hardware.speeds)
-        speeds /= 1 + compute_expected_rise(load.rank_shares, self._hardware.speed_deviation)
-        seconds = np.array(load.costs[:3]) + 1e-9
-        lap_count = sum(other.replicas[0] == stage.replicas[0] for other in self._stages)
-        part_count = min(ceil(_MAX_PART_COUNT / lap_count), round(load.costs.parameter_count))
-        if not (stage.defer_weight_gradients and load.costs.weight_gradient_seconds):
-            seconds = np.array([seconds[0], seconds[1:].sum(), 0.0])
-            part_count = 0
-        can_slice = stage.width == 1 and stage.resident_weights and not is_last
-        slice_seconds = seconds[0] * rates.OVERHEAD_ROWS / self._tokens
-        members = chain(*stage.replicas, *following.replicas)
-        round_trip = self._hardware.get_round_trip_seconds(members)
-        preferred = list_preferred_replicas(stage, following)
-        replicas: list[Replica] = []
-        for nodes, speed in zip(stage.replicas, speeds.tolist(), strict=True):
-            speed *= self._factors[nodes]
-            executor = self._get_executor(load, nodes)
-            executor.replicas[index] = replica = Replica(
-                index,
-                len(replicas),
-                executor,
-                (seconds / speed).tolist(),
-                float(slice_seconds / speed) if can_slice else None,
-                part_count,
-                load.costs.merged_seconds / speed,
-                self._list_flows(index, nodes),
-                round_trip,
-                preferred[len(replicas)],
+    def _get_loads(self, task: Task, nodes: tuple[int, ...]) -> _TaskLoads:
+        key = (task.stage, task.phase, nodes)
+        if key not in self._loads:
+            hardware, profile = self._hardware, self._assembly.profiles[task.stage][task.phase]
+            seconds = profile.get_seconds(hardware, nodes)
+            cores = {
+                hardware.node_resources[node].cores: hardware.get_seconds(node, work)
+                for node, work in zip(nodes, profile.work, strict=True)
+            }
+            traffic = get_traffic_usage(hardware, profile.traffic, nodes, nodes)
+            for resource in traffic.keys() & cores.keys():
+                traffic[resource] /= BACKGROUND_COST_RATIO
+            uses = [use for use in profile.uses if use.kind in (UseKind.GATHER, UseKind.FLUSH)]
+            self._loads[key] = _TaskLoads(
+                Load(cores, seconds.compute),
+                Load(traffic, seconds.transfer) if traffic else None,
+                self._exchange.build_load(uses, [nodes], self._batch_tokens) if uses else None,
             )
-            replicas.append(replica)
-        return replicas
+        return self._loads[key]
 
-    def _get_executor(self, load: StageLoad, nodes: Nodes) -> Executor:
-        if nodes not in self._executors:
-            schedule = self._schedule
-            policy = TaskPolicy(schedule.weight_gradient_batch_size, schedule.is_breadth_first)
-            count = count_workspaces(load.stage, schedule.workspace_count)
-            store = self._tables[FlowKind.STORE].get_flow(0, nodes)
-            self._executors[nodes] = Executor(nodes, policy, count, store)
-        return self._executors[nodes]
+    def _add_task(self, task: Task, fetches: list[ShardUse], flushes: list[ShardUse]) -> None:
+        graph, nodes = self.graph, self._get_nodes(task)
+        loads, jitter = self._get_loads(task, nodes), 0.0
+        for node in nodes:
+            self._task_counts[node] += 1
+            jitter = max(
+                jitter, self._jitter[(node * 131 + self._task_counts[node]) % _JITTER_COUNT]
+            )
+        if not (fetches or flushes or loads.exchange or loads.transfers):
+            first = last = graph.add_activity(loads.compute, scale=jitter)
+        else:
+            first = graph.add_activity(Load({}))
+            last = self._add_segments(task, loads, jitter, first, fetches + flushes)
+        if loads.exchange:
+            flow = graph.add_activity(loads.exchange, [first], self._round_trips[task.stage])
+            # The first gather and the last flush of a task overlap no computation.
+            use_count = len(self._assembly.profiles[task.stage][task.phase].uses) / len(nodes)
+            exposed = min(loads.exchange.seconds, loads.compute.seconds) / max(1.0, use_count)
+            last = graph.add_activity(Load({}, exposed), [last, flow])
+        self._tasks[task] = span = Span(task, nodes, first, last)
+        self.spans.append(span)
 
-    def _list_flows(self, index: int, nodes: Nodes) -> list[Flow | None]:
-        """Return a flow of each kind, and then the replica's part in the previous stage's two."""
-        costs = self._loads[index].costs
-        round_trip = self._hardware.get_round_trip_seconds(nodes) + 2 * rates.MESSAGE_SECONDS
-        # Two shards that are not resident are under way at a time.
-        round_counts = (0, costs.round_count / 2, costs.parameter_count / 2, 1.5)
-        flows: list[Flow | None] = []
-        kinds = list(FlowKind)[: FlowKind.STORE]
-        for stage, kind in [*((index, k) for k in kinds), *((index - 1, k) for k in kinds[:2])]:
-            table = self._tables.get(kind)
-            scale = 1 / self._factors[nodes] if kind < FlowKind.FETCH else 1.0
-            if table and kind < FlowKind.FORWARD_RANKS:  # One rank may send or receive it all.
-                forward_bytes, backward_bytes, _, rank_bytes = self._loads[stage].outbound
-                width = min(len(nodes), self._loads[stage].stage.width)
-                scale *= max(1.0, width * rank_bytes / max(1.0, forward_bytes + backward_bytes))
-            if flow := table.get_flow(stage, nodes, scale) if table else None:
-                least_seconds = flow.least_seconds + round_counts[kind // 2] * round_trip
-                flow = flow._replace(least_seconds=least_seconds)
-            flows.append(flow)
-        return flows
+    def _add_segments(
+        self, task: Task, loads: _TaskLoads, jitter: float, previous: int, uses: list[ShardUse]
+    ) -> int:
+        """Add the task in parts, with fetches before and flushes after the parts that use them."""
+        count = self._count_segments(task, uses)
+        groups: dict[tuple[int, UseKind], list[ShardUse]] = defaultdict(list)
+        for use in uses:
+            groups[min(count - 1, int(use.fraction * count)), use.kind].append(use)
+        for segment in range(count):
+            current = self.graph.add_activity(loads.compute, [previous], scale=jitter / count)
+            previous = current
+            if loads.transfers:
+                previous = self.graph.add_activity(loads.transfers, [current], scale=1 / count)
+            for kind, activity in ((UseKind.FETCH, current), (UseKind.LAST_FLUSH, previous)):
+                if segment_uses := groups.get((segment, kind)):
+                    key = (task.stage, tuple(segment_uses))
+                    self._requests[key].append(_Request(activity, self._get_nodes(task)))
+        return previous
 
-    def _get_collision_seconds(self, core_seconds: Floats) -> float:
-        """A group's stages route independently, so some replica gets a task more than its share."""
-        seconds = 0.0
-        for stages, replicas in list_groups(self._loads).items():
-            if len(stages) > 1 and len(nodes := np.array(replicas)) > 1:
-                longest = max(self._loads[stage].costs.compute_seconds for stage in stages)
-                used_count = min(len(nodes), self._schedule.micro_batch_count)
-                share = core_seconds[nodes].mean(axis=1).sum() / used_count
-                seconds = max(seconds, share + longest / self._hardware.speeds[nodes].mean())
-        return seconds
+    def _count_segments(self, task: Task, uses: list[ShardUse]) -> int:
+        """Give each segment a few chunks of every owner, since all owners send at once."""
+        graph, stage = self._problem.graph, self._stages[task.stage]
+        element_count = sum(use.shard.region.element_count for use in uses)
+        chunk_count = element_count * len(graph.chunks) / graph.parameter_count
+        if len(stage.replicas) == 1 or not uses:
+            return 1 + bool(uses)
+        owner_count = len(stage.replicas) * stage.width
+        return min(_MAX_SEGMENT_COUNT, max(2, round(chunk_count / owner_count / 2)))
 
-    def _get_drift_seconds(self, core_seconds: Floats) -> float:
-        """Return the expected waits for the slowest group, and for the slowest last backlog."""
-        deviation = self._hardware.speed_deviation
-        groups = list(map(np.array, list_groups(self._loads).values()))
-        seconds = np.array([core_seconds[nodes].max(axis=1).mean() for nodes in groups])
-        size = sum(map(len, groups)) / len(groups)
-        backlogs = [executor.final_backlog_seconds for executor in self._executors.values()]
-        backlog_rise = compute_expected_rise(np.resize(backlogs, sum(map(len, groups))), deviation)
-        return compute_expected_rise(seconds, deviation / size**0.5) + backlog_rise * (1 - 1 / size)
+    def _request_idle_fetches(self) -> None:
+        """A replica without micro-batches still fetches its resident weights, to relay them."""
+        for index, route in enumerate(self._schedule.routes):
+            stage, profile = self._stages[index], self._assembly.profiles[index][Phase.FORWARD]
+            if uses := tuple(use for use in profile.uses if use.kind == UseKind.FETCH):
+                for replica in sorted(set(range(len(stage.replicas))).difference(route)):
+                    request = _Request(self.graph.add_activity(Load({})), stage.replicas[replica])
+                    self._requests[index, uses].append(request)
+
+    def _add_resident_flows(self) -> list[int]:
+        """Add the requested fetches and flushes, and return the latter. Fetches are in order.
+
+        Replicas that are close in the schedule share one flow, which bounds the number of flows.
+        """
+        last_fetches: dict[int, int] = {}
+        flushes = []
+        bundles = [
+            (requests[start : start + size], stage, uses)
+            for (stage, uses), requests in self._requests.items()
+            for size in [ceil(len(requests) / _MAX_BUNDLE_COUNT)]
+            for start in range(0, len(requests), size)
+        ]
+        for requests, stage, uses in sorted(bundles, key=lambda bundle: bundle[0][-1].activity):
+            kind, (activities, replicas) = uses[0].kind, zip(*requests, strict=True)
+            nodes = [node for replica in replicas for node in replica]
+            tokens = get_step_tokens(self._problem.job) / len(self._stages[stage].replicas)
+            load = self._exchange.build_load(uses, replicas, tokens)
+            round_trip = self._round_trips[stage]
+            if kind == UseKind.FETCH:
+                earlier = {last_fetches[node] for node in nodes if node in last_fetches}
+                flow = self.graph.add_activity(load, earlier, 0.0 if earlier else round_trip)
+                last_fetches.update(dict.fromkeys(nodes, flow))
+                for activity in activities:
+                    self.graph.add_dependencies([flow], activity)
+            else:
+                flow = self.graph.add_activity(load, activities, 1.5 * round_trip)
+                flushes.append(flow)
+            label = "fetch weights" if kind == UseKind.FETCH else "flush gradients"
+            self.background_spans.append(Span(label, nodes, flow, flow))
+        return flushes
+
+    def _add_transfers(self, task: Task) -> None:
+        """Add one flow to each stage that reads what `task` wrote."""
+        span, hardware = self._tasks[task], self._hardware
+        profile = self._assembly.profiles[task.stage][task.phase]
+        for stage, traffic in profile.outbound.items():
+            target_task = Task(stage, task.micro_batch, task.phase)
+            target = self._tasks[target_task]
+            key = (task.stage, task.phase, stage, span.nodes, target.nodes)
+            if (load := self._transfer_loads.get(key)) is None:
+                usage = get_traffic_usage(hardware, traffic, span.nodes, target.nodes)
+                load = self._transfer_loads[key] = Load(usage)
+            round_trip = hardware.get_round_trip_seconds((span.nodes[0], target.nodes[0]))
+            flow = self.graph.add_activity(load, [span.last], round_trip / 2)
+            self.graph.add_dependencies([flow], target.first)
+            self._inbound[target_task].append(flow)
+            self._outbound[task, stage] = flow
+
+    def _add_node(self, node: int) -> int:
+        """Order the node's activities as its program does, and return its last one."""
+        graph, element_count = self.graph, self._assembly.owned_elements[node]
+        update = self._add_owner_work("AdamW", node, rates.UPDATE_BYTES_PER_ELEMENT, [])
+        if element_count:
+            store = graph.add_activity(
+                self._exchange.build_store_load(node, element_count), [update]
+            )
+            self.background_spans.append(Span("store state", [node], store, store))
+            graph.add_activity(Load({}, rates.COMMIT_SECONDS), [store])
+        finished = [update]
+        for kind, task, template, _ in self._assembly.node_programs[node].actions:
+            if kind == ActionKind.RUN:
+                span = self._tasks[task]
+                graph.add_dependencies(finished, span.first)
+                finished = [span.last]
+            elif kind == ActionKind.CLOSE_OUTBOX:
+                stages = {send.peer.stage for send in template.outbox[task.phase]}
+                finished += [self._outbound[task, stage] for stage in stages]
+            else:
+                for flow in self._inbound[task]:
+                    graph.add_dependencies(finished, flow)
+        return self._add_owner_work("convert", node, rates.CONVERT_BYTES_PER_ELEMENT, finished)
+
+    def _add_owner_work(
+        self, label: str, node: int, element_bytes: int, predecessors: list[int]
+    ) -> int:
+        element_count, graph = self._assembly.owned_elements[node], self._problem.graph
+        chunk_count = ceil(element_count * len(graph.chunks) / graph.parameter_count)
+        work = rates.get_memory_work(element_count * element_bytes, chunk_count)
+        seconds = self._hardware.get_seconds(node, work.add(rates.Work(0, rates.STEP_SECONDS / 2)))
+        load = Load({self._hardware.node_resources[node].cores: seconds})
+        activity = self.graph.add_activity(load, predecessors)
+        self.spans.append(Span(label, [node], activity, activity))
+        return activity
+
+    def _add_step_end(self, last_activities: list[int]) -> None:
+        """Add the last relays, then the sum of the gradient norm over a tree of all nodes."""
+        hardware = self._hardware
+        level_seconds = hardware.get_round_trip_seconds(range(len(hardware)))
+        level_seconds += 2 * max(hardware.message_seconds)
+        replica_count = max(len(s.replicas) * s.resident_accumulators for s in self._stages)
+        relay_seconds = self._exchange.get_relay_seconds(replica_count)
+        barrier = Load({}, relay_seconds + level_seconds * log2(len(hardware)))
+        self.graph.add_activity(barrier, last_activities)

@@ -23,7 +23,6 @@ class AccumulatorCheck(IntegrityCheck):
         self._kernel_sums = {parameter: np.zeros(1, np.int64) for parameter in parameters}
         self._other_sums: Counter[Parameter] = Counter()
         self._lock = threading.Lock()
-        self._reported_int32_sum = 0
 
     def get_kernel_checksum(self, parameter: Parameter) -> NDArray[np.int64]:
         """Return the checksum that kernels update when they add to `parameter`'s accumulators."""
@@ -38,21 +37,10 @@ class AccumulatorCheck(IntegrityCheck):
         """Record that integers whose sum is `checksum` left. Any thread may call this."""
         self.add_checksum(parameter, -checksum)
 
-    def pop_added_int32_sum(self) -> int:
-        """Return the sum of what kernels have added to int32 accumulators since the last call."""
-        previous_sum = self._reported_int32_sum
-        self._reported_int32_sum = sum(
-            kernel_sum.item()
-            for parameter, kernel_sum in self._kernel_sums.items()
-            if parameter.gradient_format.dtype == np.int32
-        )
-        return self._reported_int32_sum - previous_sum
-
     def verify_batch(self) -> None:
         """Raise CorruptionError unless all that entered has left."""
         for parameter, kernel_sum in self._kernel_sums.items():
-            modulus = 1 << 8 * parameter.gradient_format.element_bytes
-            if (kernel_sum.item() + self._other_sums[parameter]) % modulus:
+            if (kernel_sum.item() + self._other_sums[parameter]) % (1 << 64):
                 raise CorruptionError(
                     f"the accumulated gradient of {parameter.name} does not match its checksum"
                 )

@@ -20,12 +20,11 @@ class PassArrays(NamedTuple):
 
 
 class PassCall(NamedTuple):
-    """An instruction on one micro-batch, whose launches also cover those of `merged_calls`."""
+    """An instruction on one micro-batch."""
 
     compute: Compute
     context: PassContext
     get_arrays: Callable[[], PassArrays]
-    merged_calls: "tuple[PassCall, ...]" = ()
 
 
 class IntegrityCheck:

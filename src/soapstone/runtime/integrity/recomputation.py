@@ -56,11 +56,9 @@ class _Recomputation:
         batch = call.context.batch
         rows = batch.get_rows(call.compute.tokens)
         self._part = part
-        has_all_rows = len(part.shard.tokens) >= rows.stop - rows.start
+        has_all_rows = len(part.shard.tokens) == rows.stop - rows.start
         self._has_all_terms = has_all_rows and part.work.term_count == call.compute.work.term_count
-        cut_batch = batch if has_all_rows else batch.cut_blocks(part.shard.tokens)
-        self._context = dataclasses.replace(call.context, batch=cut_batch)
-        self._merged_calls = call.merged_calls
+        self._context = dataclasses.replace(call.context, batch=batch.cut_blocks(part.shard.tokens))
         self._originals = select_arrays(call.get_arrays(), call.compute.work, part.work, batch)
         self._copies = self._copy_arrays(self._originals, scratch.allocate_like)
 
@@ -102,9 +100,6 @@ class _Recomputation:
 
     def _run_slice(self, arrays: PassArrays) -> None:
         self._part.work.run(self._context, *chain(*arrays))
-        for compute, context, get_arrays, _ in self._merged_calls:
-            reads = select_arrays(get_arrays(), compute.work, self._part.work, context.batch).reads
-            self._part.work.run(dataclasses.replace(context), *reads, *arrays.accumulators)
         _reach_failpoint(self._part.operator, self._part.work, arrays, is_repetition=True)
 
     def _list_results(self, arrays: PassArrays) -> list[NDArray[Any]]:
@@ -115,7 +110,7 @@ class _Recomputation:
             results += arrays.accumulators
         if not work.allows_in_place:
             reads = zip(arrays.reads, work.reads, strict=True)
-            results += [array for array, read in reads if self._part.needs_copy(read)]
+            results += [array for array, read in reads if self._part.is_private(read)]
         return results
 
 
@@ -186,8 +181,6 @@ class RecomputationCheck(IntegrityCheck):
     ) -> list[_Recomputation]:
         rows = call.context.batch.get_rows(call.compute.tokens)
         shard = call.compute.shard._replace(tokens=range(rows.start, rows.stop))
-        if call.merged_calls:  # Their row counts differ, and all start at row 0.
-            shard = call.compute.shard
         whole = find_same_pass(PassSlice(operator, call.compute.shard, call.compute.work), shard)
         if whole is None:
             return []
@@ -206,11 +199,7 @@ def _is_same_result(first: NDArray[Any], second: NDArray[Any]) -> bool:
     """Compare the bits, except those of two NaNs, which may depend on a kernel's tiling."""
     word_type = f"u{first.itemsize}"
     is_equal = first.view(word_type) == second.view(word_type)
-    return bool(is_equal.all() or (is_equal | _is_nan(first) & _is_nan(second)).all())
-
-
-def _is_nan(values: NDArray[Any]) -> NDArray[np.bool_]:
-    return (values & 0x7FFF) > 0x7F80 if values.dtype == np.uint16 else np.isnan(values)
+    return bool(is_equal.all() or (is_equal | np.isnan(first) & np.isnan(second)).all())
 
 
 def _reach_failpoint(

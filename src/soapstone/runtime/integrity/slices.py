@@ -44,7 +44,7 @@ class PassSlice(NamedTuple):
 
     def needs_copy(self, read: Access) -> bool:
         """Return whether the pass may overwrite the memory of `read`."""
-        return self.work.allows_in_place or (self.is_private(read) and not self.work.choose_part)
+        return self.work.allows_in_place or self.is_private(read)
 
     def is_private(self, access: Access) -> bool:
         """Return whether the tensor of `access` is private to the operator, which may modify it."""
@@ -78,8 +78,6 @@ def choose_slice(
         return max(time_ratio, part.count_scratch_bytes() / max(1, scratch_bytes))
 
     part = whole
-    if whole.work.choose_part:
-        part = whole._replace(work=whole.work.choose_part(generator))
     dimension_count = len(whole.shard.features)
     for index in generator.sample(range(dimension_count), dimension_count):
         while smaller := _cut_features(part, index, get_excess_ratio(part), generator):

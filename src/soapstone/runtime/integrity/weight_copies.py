@@ -1,6 +1,6 @@
 """Verifies a node's copies of weights against their owners' checksums, after their last use."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Iterable, Sequence
 from functools import partial
 from itertools import chain
 
@@ -11,15 +11,20 @@ from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.kernels.threadpool.pool import Launch
 from soapstone.program.instructions import Compute, ParameterUse, Template
 from soapstone.runtime.integrity.check import IntegrityCheck, PassCall
-from soapstone.runtime.parameters import Parameters
+from soapstone.runtime.weight_exchange import WeightCopy
 from soapstone.spec.errors import CorruptionError
 
 
 class WeightCopyCheck(IntegrityCheck):
-    """Checks resident weights after each batch, and gathered ones after their last pass."""
+    """Checks resident weights after each batch, and gathered ones before their memory is reused.
 
-    def __init__(self, templates: Sequence[Template], parameters: Parameters) -> None:
-        self._parameters = parameters
+    `list_copies` returns the pieces of a use of `templates` whose fetch is complete.
+    """
+
+    def __init__(
+        self, templates: Sequence[Template], list_copies: Callable[[ParameterUse], list[WeightCopy]]
+    ) -> None:
+        self._list_copies = list_copies
         self._last_users = {
             use: instruction
             for template in templates
@@ -36,23 +41,20 @@ class WeightCopyCheck(IntegrityCheck):
 
     def verify_batch(self) -> None:
         """Verify the resident weights."""
-        self._verify_uses([use for use in self._last_users if not use.buffer])
+        self._verify_uses(use for use in self._last_users if not use.buffer)
 
-    def _verify_uses(self, uses: Sequence[ParameterUse]) -> int:
-        copies = [(use, copy) for use in uses for copy in self._parameters.list_weight_copies(use)]
+    def _verify_uses(self, uses: Iterable[ParameterUse]) -> int:
+        copies = [(use, copy) for use in uses for copy in self._list_copies(use)]
         checksums = np.zeros((len(copies), 1), np.int64)
         stream = LaunchStream()
         for (_, copy), checksum in zip(copies, checksums, strict=True):
             with stream.capture_launches():
                 add_checksum(checksum, copy.matrix)
-        changed = [use for use in uses if not self._parameters.has_valid_rows(use)]
         stream.finish_launches()
         for (use, copy), checksum in zip(copies, checksums, strict=True):
             if checksum.item() != copy.checksum:
-                changed.append(use)
-        if changed:
-            raise CorruptionError(
-                f"a {'gathered' if changed[0].buffer else 'resident'} copy of"
-                f" {changed[0].shard.parameter.name} does not match its owner's checksum"
-            )
+                raise CorruptionError(
+                    f"a {'gathered' if use.buffer else 'resident'} copy of"
+                    f" {use.shard.parameter.name} does not match its owner's checksum"
+                )
         return 0

@@ -19,5 +19,3 @@ export const formatRatio = allowMissing((ratio) => `${ratio.toFixed(2)}×`);
 export const formatSeconds = allowMissing((seconds) => formatQuantity(seconds, DURATION_UNITS));
 export const formatTimeUntil = (unixTime) => formatSeconds(Math.max(1, unixTime - Date.now() / 1000));
 export const formatBytes = allowMissing((byteCount) => formatQuantity(byteCount, BYTE_UNITS));
-
-export const listOverrides = (job) => Object.entries(job.overrides).map((pair) => pair.join("="));

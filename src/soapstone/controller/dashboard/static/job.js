@@ -2,8 +2,7 @@
 
 import { computeChartWidth, createChart } from "./chart.js";
 import { createCard, createElement, createLabel, createNote, createTiles } from "./elements.js";
-import { createEventCard, fetchRecentEvents } from "./events.js";
-import { formatBytes, formatCompact, formatInteger, formatLoss, formatRatio, formatSeconds, formatTimeUntil, listOverrides } from "./formats.js";
+import { formatBytes, formatCompact, formatInteger, formatLoss, formatRatio, formatSeconds, formatTimeUntil } from "./formats.js";
 import { createNodeTable } from "./nodes.js";
 import { createProblemCard } from "./problems.js";
 
@@ -31,12 +30,6 @@ async function fetchWaitCard(fetchJson, job) {
   return createCard("Waiting",
     createElement("p", {}, startAt ? `Starts in about ${formatTimeUntil(startAt)}` : "No estimated start yet"),
     createNote([job.reason, `priority ${job.priority}`].filter(Boolean).join(" · ")));
-}
-
-function createParentLine({ parent, start_step }) {
-  if (parent === null) return null;
-  const name = /^job-\w+$/.test(parent) ? createElement("a", { href: `#/jobs/${parent}` }, parent) : parent;
-  return createElement("p", { class: "muted" }, `Resumed from step ${formatInteger(start_step)} of `, name);
 }
 
 function describeGradient({ loss, gradient_norm }) {
@@ -84,21 +77,18 @@ function createCharts({ points, is_complete }, predicted) {
 }
 
 export async function buildJobView(fetchJson, jobId) {
-  const [job, curves, nodes, events] = await Promise.all(
-    [...[`jobs/${jobId}`, `jobs/${jobId}/curves`, "nodes"].map(fetchJson), fetchRecentEvents(fetchJson, { job_id: jobId })]);
+  const [job, curves, nodes] = await Promise.all([`jobs/${jobId}`, `jobs/${jobId}/curves`, "nodes"].map(fetchJson));
   const [plan, waitCard] = await Promise.all([loadPlan(fetchJson, job), fetchWaitCard(fetchJson, job)]);
-  const details = [job.job_id, job.user, ...listOverrides(job), !waitCard && job.reason].filter(Boolean);
+  const details = [job.job_id, job.user, !waitCard && job.reason].filter(Boolean);
   return {
     isPartial: !curves.is_complete,
     elements: [
       createElement("div", {}, createElement("h1", {}, job.name),
-        createElement("p", { class: "muted" }, createLabel(job.state), ` · ${details.join(" · ")}`),
-        createParentLine(job)),
+        createElement("p", { class: "muted" }, createLabel(job.state), ` · ${details.join(" · ")}`)),
       createProblemCard(job),
       waitCard,
       createFigures(job, plan?.predicted),
       ...createCharts(curves, plan?.predicted),
-      createEventCard("Recent events", events, `#/events?job_id=${jobId}`),
       createPlanCard(plan),
       createNodeTable("Workers", nodes.filter((node) => node.job_id === jobId)),
     ],

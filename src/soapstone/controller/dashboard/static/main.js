@@ -1,6 +1,5 @@
 // Signs in, selects the view from the URL's fragment, and refreshes it.
 
-import { buildEventsView } from "./events.js";
 import { buildJobView } from "./job.js";
 import { buildNodesView } from "./nodes.js";
 import { patchChildren } from "./patch.js";
@@ -34,8 +33,6 @@ function buildView() {
   if (beforeId) return buildEndedView(fetchJson, beforeId);
   const query = new URLSearchParams(location.hash.match(/^#\/search\?(.*)$/)?.[1]).get("query");
   if (query) return buildSearchView(fetchJson, query);
-  const eventsMatch = location.hash.match(/^#\/events(?:\?(.*))?$/);
-  if (eventsMatch) return buildEventsView(fetchJson, new URLSearchParams(eventsMatch[1]));
   return location.hash === "#/nodes" ? buildNodesView(fetchJson) : buildQueueView(fetchJson);
 }
 

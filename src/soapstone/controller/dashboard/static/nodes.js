@@ -25,8 +25,7 @@ const COLUMNS = {
 /** Describes each resource whose measured `speed` makes the node a straggler. */
 function listSlowResources({ speed }) {
   return Object.entries(RESOURCE_NAMES).filter(([field]) => speed && speed[field] * STRAGGLER_RATIO <= 1)
-    .map(([field, name]) => `${name} at ${formatRatio(speed[field])} of its speed`)
-    .concat(speed?.uplink_gbit_s ? [`rack uplink at ${speed.uplink_gbit_s.toPrecision(2)} Gb/s`] : [])
+    .map(([field, name]) => `${name} at ${formatRatio(speed[field])} of its speed`);
 }
 
 function describeProblem(status) {

@@ -1,7 +1,7 @@
 // The problems of a job's stored steps, backups and results.
 
 import { createCard, createElement, createLabel } from "./elements.js";
-import { formatInteger, formatLoss } from "./formats.js";
+import { formatInteger } from "./formats.js";
 
 const MAX_LISTED_STEPS = 5;
 
@@ -10,12 +10,6 @@ function formatSteps(steps, totalCount = steps.length) {
   const listed = steps.slice(-MAX_LISTED_STEPS);
   const omitted = totalCount > listed.length ? ` and ${formatInteger(totalCount - listed.length)} more` : "";
   return `${totalCount === 1 ? "step" : "steps"} ${listed.join(", ")}${omitted}`;
-}
-
-function describeSpike(job, { step, previous_loss, peak_loss, recovery_step }) {
-  const recovery = recovery_step === null ? "" : `, recovered at step ${recovery_step}`;
-  const rollback = step in job.rollback_steps ? `step ${job.rollback_steps[step]}` : "no earlier step";
-  return `Loss spike at step ${step}: ${formatLoss(previous_loss)} to ${formatLoss(peak_loss)}${recovery}; ${rollback} is stored`;
 }
 
 /** Returns the `severity` ("error" or "warning") and `text` of each problem of `job`, errors first. */
@@ -35,7 +29,6 @@ export function listProblems(job) {
     job.missing_backup_count && `No backup of ${formatSteps(job.missing_backup_steps, job.missing_backup_count)}`,
     job.suspect_steps && `Steps ${job.suspect_steps.join(" to ")} are suspect and not yet verified`,
     quarantinedNodes.length && `Computed on nodes that are now quarantined: ${quarantinedNodes.join(", ")}`,
-    ...job.loss_spikes.map((spike) => describeSpike(job, spike)),
   ];
   return Object.entries({ error: errors, warning: warnings })
     .flatMap(([severity, texts]) => texts.filter(Boolean).map((text) => ({ severity, text })));

@@ -1,8 +1,7 @@
 // The first page: totals, problems, the queue, the nodes and the ended jobs. Also the job search.
 
 import { createCard, createElement, createLabel, createNote, createTable, createTiles } from "./elements.js";
-import { createEventCard, fetchRecentEvents } from "./events.js";
-import { formatCompact, formatInteger, formatLoss, formatSeconds, formatTimeUntil, listOverrides } from "./formats.js";
+import { formatCompact, formatInteger, formatLoss, formatSeconds, formatTimeUntil } from "./formats.js";
 import { createNodeMap, createNodeTable, needsAttention } from "./nodes.js";
 import { createProblemLines, listProblems } from "./problems.js";
 
@@ -14,7 +13,6 @@ const COLUMNS = {
   Job: (job) => [
     createElement("a", { class: "name", href: `#/jobs/${job.job_id}` }, job.name || job.job_id),
     createElement("small", { class: "muted" }, job.job_id),
-    ...listOverrides(job).map((text) => createElement("small", { class: "muted reason" }, text)),
   ],
   User: (job) => job.user,
   State: (job) => createLabel(job.state),
@@ -22,8 +20,7 @@ const COLUMNS = {
     createElement("progress", { max: job.last_step, value: job.step }),
     `${formatInteger(job.step)} of ${formatInteger(job.last_step)}`,
   ],
-  Loss: (job) => job.validation_loss === null ? formatLoss(job.loss)
-    : [formatLoss(job.loss), createElement("small", { class: "muted" }, `validation ${formatLoss(job.validation_loss)}`)],
+  Loss: (job) => formatLoss(job.loss),
   "Tokens/s": (job) => formatCompact(job.state === "running" ? job.tokens_per_second : null),
   Nodes: (job) => formatInteger(job.nodes.length || null),
   Submitted: (job) => `${formatSeconds(Math.max(1, Math.round(Date.now() / 1000 - job.submitted_at)))} ago`,
@@ -101,8 +98,8 @@ export async function buildSearchView(fetchJson, query) {
 }
 
 export async function buildQueueView(fetchJson) {
-  const [endedCard, summary, queue, nodes, events] =
-    await Promise.all([fetchEndedCard(fetchJson), ...["summary", "queue", "nodes"].map(fetchJson), fetchRecentEvents(fetchJson)]);
+  const [endedCard, summary, queue, nodes] =
+    await Promise.all([fetchEndedCard(fetchJson), ...["summary", "queue", "nodes"].map(fetchJson)]);
   const current = CURRENT_STATES.flatMap((state) => queue.filter((job) => job.state === state));
   return {
     elements: [
@@ -111,7 +108,6 @@ export async function buildQueueView(fetchJson) {
       createCard("Queue", current.length ? createJobTable("queue", current) : createNote("No job is running or waiting.")),
       createNodeMap(nodes),
       createNodeTable("Problems", nodes.filter(needsAttention)),
-      createEventCard("Recent events", events, "#/events"),
       endedCard,
     ],
   };

@@ -1,1 +1,0 @@
-"""Attempts to beat the search in its own simulator."""

@@ -1,1 +1,0 @@
-"""The parts of `benchmarks.cluster_efficiency` that run on every machine."""

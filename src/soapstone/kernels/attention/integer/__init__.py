@@ -1,1 +1,0 @@
-"""Attention with integer tile products, for int8 jobs."""

@@ -1,1 +1,0 @@
-"""The kernels of mixtures of experts: routing, and products grouped by expert."""

@@ -1,0 +1,204 @@
+"""The work, traffic and critical path of a stage's templates."""
+
+from collections import defaultdict
+from collections.abc import Hashable, Sequence
+from enum import Enum
+from typing import NamedTuple
+
+from soapstone.graph.operator import ParameterShard
+from soapstone.planner.cost import rates
+from soapstone.planner.cost.hardware import Hardware, Usage, create_usage
+from soapstone.planner.cost.rates import Work
+from soapstone.program.instructions import (
+    Clear,
+    Combine,
+    Compute,
+    Flush,
+    Gather,
+    Instruction,
+    Receive,
+    Send,
+    Template,
+    Wait,
+)
+from soapstone.spec.cluster import BACKGROUND_COST_RATIO
+from soapstone.spec.plan import Phase
+
+Traffic = dict[tuple[int, int], tuple[float, int]]
+"""The bytes and the message count for each (sending rank, receiving rank)."""
+
+
+class UseKind(Enum):
+    """How a task moves a parameter shard."""
+
+    FETCH = "resident weights, before their first use in the step"
+    GATHER = "weights, in every task"
+    LAST_FLUSH = "a resident accumulator, after its last use in the step"
+    FLUSH = "an accumulator, in every task"
+
+
+class ShardUse(NamedTuple):
+    """A movement of `shard` that is due when `rank` has done `fraction` of the task's work."""
+
+    kind: UseKind
+    rank: int
+    shard: ParameterShard
+    fraction: float
+
+
+class TaskSeconds(NamedTuple):
+    """The critical path of a task with free transfers, and what its transfers add to that."""
+
+    compute: float
+    transfer: float
+
+
+class PhaseProfile:
+    """One phase of one stage, for micro-batches that use `fill` of their token budget.
+
+    `traffic` is between the ranks of a replica, and `outbound[stage]` is to another stage.
+    `useful_work`, of all ranks, leaves out recomputation, copies and the interpreter.
+    """
+
+    def __init__(
+        self, templates: Sequence[Template], stage: int, phase: Phase, fill: float
+    ) -> None:
+        self._stage, self._phase, self._fill = stage, phase, fill
+        self.traffic: Traffic = {}
+        self.outbound: dict[int, Traffic] = defaultdict(dict)
+        self.uses: list[ShardUse] = []
+        self.work: list[Work] = []
+        self.useful_work = self.recomputed_work = Work()
+        self._transfers: dict[int, tuple[int, int, float]] = {}
+        self._steps = [self._compress(rank, t.phases[phase]) for rank, t in enumerate(templates)]
+        self._seconds: dict[Hashable, TaskSeconds] = {}
+
+    def get_seconds(self, hardware: Hardware, nodes: Sequence[int]) -> TaskSeconds:
+        """Return the time of a task on the replica `nodes`, with nothing else on their links."""
+        key = hardware.describe_replica(nodes)
+        if key not in self._seconds:
+            compute = self._trace(hardware, nodes, charge_transfers=False)
+            total = self._trace(hardware, nodes, charge_transfers=True) if self.traffic else compute
+            self._seconds[key] = TaskSeconds(max(compute, 1e-6), total - compute)
+        return self._seconds[key]
+
+    def _compress(
+        self, rank: int, instructions: Sequence[Instruction]
+    ) -> list[tuple[Work, Send | Receive | Wait | None]]:
+        """Return the rank's transfers within the stage, each with the work that precedes it."""
+        steps: list[tuple[Work, Send | Receive | Wait | None]] = []
+        uses: dict[tuple[UseKind, ParameterShard], float] = {}
+        work = total = Work()
+        for instruction in instructions:
+            for use in _list_uses(instruction, self._phase):
+                position = total.parallel_seconds + work.parallel_seconds
+                uses[use] = uses.get(use, position) if use[0] == UseKind.FETCH else position
+            work = work.add(self._record_work(instruction))
+            if isinstance(instruction, Send):
+                self._record_send(rank, instruction)
+            if isinstance(instruction, Send | Receive | Wait):
+                transfer = instruction.transfer if isinstance(instruction, Wait) else instruction
+                if transfer.peer.stage == self._stage:
+                    steps.append((work, instruction))
+                    work, total = Work(), total.add(work)
+        self.work.append(total.add(work))
+        scale = self.work[rank].parallel_seconds or 1.0
+        self.uses += [ShardUse(kind, rank, shard, at / scale) for (kind, shard), at in uses.items()]
+        return [*steps, (work, None)]
+
+    def _record_work(self, instruction: Instruction) -> Work:
+        if isinstance(instruction, Compute):
+            work = rates.get_kernel_work(instruction.work.cost, self._fill)
+            is_repeated = instruction.work.phase == Phase.FORWARD and self._phase != Phase.FORWARD
+            kernel_work = Work(work.parallel_seconds, product_seconds=work.product_seconds)
+            if is_repeated:
+                self.recomputed_work = self.recomputed_work.add(kernel_work)
+            else:
+                self.useful_work = self.useful_work.add(kernel_work)
+            return work
+        if isinstance(instruction, Combine):
+            byte_count = 4 * self._fill * instruction.output.region.element_count
+            return rates.get_memory_work(byte_count * (1 + len(instruction.sources)))
+        seconds = rates.INSTRUCTION_SECONDS
+        if isinstance(instruction, Send | Receive | Gather):
+            seconds += rates.POST_SECONDS
+        if isinstance(instruction, Clear):
+            seconds += (
+                8 * instruction.use.shard.region.element_count * rates.MEMORY_SECONDS_PER_BYTE
+            )
+        return Work(0.0, seconds)
+
+    def _record_send(self, rank: int, send: Send) -> None:
+        byte_count = send.view.buffer.element_bytes * self._fill * send.view.region.element_count
+        traffic = self.traffic if send.peer.stage == self._stage else self.outbound[send.peer.stage]
+        total_bytes, message_count = traffic.get((rank, send.peer.rank), (0.0, 0))
+        traffic[rank, send.peer.rank] = (total_bytes + byte_count, message_count + 1)
+        self._transfers[send.channel] = (rank, send.peer.rank, byte_count)
+
+    def _trace(self, hardware: Hardware, nodes: Sequence[int], charge_transfers: bool) -> float:
+        """Run all ranks' steps on clocks of their own, and return the last clock."""
+        clocks, streams = [0.0] * len(nodes), [iter(steps) for steps in self._steps]
+        posted: dict[int, float] = {}
+        completed: dict[int, float] = {}
+        waiting: dict[int, int] = {}
+        link_clocks, runnable = create_usage(), list(range(len(nodes)))
+        while runnable:
+            rank = runnable.pop(0)
+            for work, instruction in streams[rank]:
+                clocks[rank] += hardware.get_seconds(nodes[rank], work)
+                if isinstance(instruction, Wait):
+                    if (channel := instruction.transfer.channel) not in completed:
+                        waiting[channel] = rank
+                        break
+                    clocks[rank] = max(clocks[rank], completed[channel])
+                elif instruction and (channel := instruction.channel) not in posted:
+                    posted[channel] = clocks[rank]
+                elif instruction:
+                    end = max(posted[channel], clocks[rank])
+                    if charge_transfers:
+                        end = self._queue_transfer(hardware, nodes, channel, end, link_clocks)
+                    completed[channel] = end
+                    if (peer := waiting.pop(channel, None)) is not None:
+                        clocks[peer] = max(clocks[peer], end)
+                        runnable.append(peer)
+        return max(clocks)
+
+    def _queue_transfer(
+        self, hardware: Hardware, nodes: Sequence[int], channel: int, start: float, clocks: Usage
+    ) -> float:
+        """Return when a transfer ends that queues at both ends' I/O threads and interfaces."""
+        sender, receiver, byte_count = self._transfers[channel]
+        is_remote, end = not hardware.share_host(nodes[sender], nodes[receiver]), start
+        for rank, direction in ((sender, 1), (receiver, 2)):
+            node = nodes[rank]
+            thread_seconds = byte_count * hardware.get_cpu_byte_seconds(node, is_local=True)
+            driver_seconds = hardware.get_driver_seconds(node, byte_count, 1)
+            thread_seconds += is_remote * driver_seconds / BACKGROUND_COST_RATIO
+            for key, seconds in (
+                (3 * rank, thread_seconds + hardware.message_seconds[node]),
+                (3 * rank + direction, byte_count * hardware.nic_byte_seconds[node] * is_remote),
+            ):
+                clocks[key] = max(clocks[key], start) + seconds
+                end = max(end, clocks[key])
+        return end + hardware.get_round_trip_seconds((nodes[sender], nodes[receiver]))
+
+
+def _list_uses(instruction: Instruction, phase: Phase) -> list[tuple[UseKind, ParameterShard]]:
+    if isinstance(instruction, Compute) and phase == Phase.FORWARD:
+        return [(UseKind.FETCH, use.shard) for use in instruction.weights if not use.buffer]
+    if isinstance(instruction, Gather):
+        return [(UseKind.GATHER, instruction.use.shard)]
+    if isinstance(instruction, Flush):
+        kind = UseKind.FLUSH if instruction.use.buffer else UseKind.LAST_FLUSH
+        return [(kind, instruction.use.shard)]
+    return []
+
+
+def get_traffic_usage(
+    hardware: Hardware, traffic: Traffic, senders: Sequence[int], receivers: Sequence[int]
+) -> Usage:
+    """Return the usage of `traffic` from the replica `senders` to the replica `receivers`."""
+    usage = create_usage()
+    for (sender, receiver), (byte_count, count) in traffic.items():
+        hardware.add_transfer(usage, senders[sender], receivers[receiver], byte_count, count)
+    return usage

@@ -1,0 +1,132 @@
+"""The division of each node's memory among resident shards, owned chunks and micro-batches."""
+
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from soapstone.data.reader import estimate_reader_bytes
+from soapstone.graph.graph import Chunk
+from soapstone.planner.memory.in_flight import (
+    PROTECTED_FRACTIONS,
+    RESERVED_FRACTIONS,
+    InFlightLimits,
+    Limits,
+    get_frame_fractions,
+)
+from soapstone.planner.problem import Problem
+from soapstone.planner.workload import get_micro_batch_count
+from soapstone.program.arena_layout import ArenaLayout
+from soapstone.program.instructions import Compute, Pool, Template
+from soapstone.program.lowering import Lowering
+from soapstone.program.ownership import OwnerLimits, assign_owners, list_chunk_users
+from soapstone.program.schedule import Routes, StageTiming
+from soapstone.spec.plan import Phase
+
+_INSTRUCTION_BYTES, _PASS_BYTES, _TASK_BYTES = 300, 2000, 300
+_SCHEDULE_COUNT = 3
+"""A worker holds the plan's schedule, the running one and one that has been offered."""
+
+_PEER_BYTES = 32 << 10
+"""A bound on the objects of a peer's four connections (journal/scaling.md)."""
+
+_FRAME_POOLS = (Pool.FRAME, Pool.FORWARD_INBOX, Pool.GRADIENT_INBOX)
+
+_ATTEMPT_FRACTIONS = (1.0, 0.75, 0.45, 0.0)
+"""The parts of the spare memory that successive attempts give to in-flight micro-batches."""
+
+
+class MemoryBudget:
+    """The memory of all nodes for one strategy. `lowerings` are for training, then validation."""
+
+    def __init__(self, problem: Problem, lowerings: Sequence[Lowering]) -> None:
+        self._problem, self._stages = problem, lowerings[0].strategy.stages
+        hardware, nodes = problem.hardware, range(len(problem.hardware))
+        self._users = list_chunk_users(problem.graph, lowerings[0], len(nodes))
+        self._templates: list[dict[int, Template]] = [{} for _ in nodes]
+        for index, stage in enumerate(self._stages):
+            for replica in stage.replicas:
+                for node, template in zip(replica, lowerings[0].templates[index], strict=True):
+                    self._templates[node][index] = template
+        program_bytes = _estimate_program_bytes(problem, lowerings) + len(nodes) * _PEER_BYTES
+        datasets = (problem.job.data, problem.job.validation)
+        program_bytes += sum(estimate_reader_bytes(dataset) for dataset in datasets if dataset)
+        self._fixed_bytes = [hardware.get_fixed_bytes(node) + program_bytes for node in nodes]
+        keys = [tuple(templates.values()) for templates in self._templates]
+        sizes = {key: ArenaLayout(problem.graph, key, 0, []).size_bytes for key in set(keys)}
+        self._total_bytes = np.array([node.memory_bytes for node in hardware.nodes])
+        self._reserves = (self._total_bytes * RESERVED_FRACTIONS[0]).astype(int)
+        self._frame_bytes = [
+            [sum(template.pool_bytes[pool] for pool in _FRAME_POOLS) for template in templates]
+            for templates in lowerings[0].templates
+        ]
+        self._free_bytes = self._total_bytes - self._fixed_bytes - [sizes[key] for key in keys]
+
+    def list_limits(
+        self, timings: Sequence[StageTiming], routes: Routes, previous_owners: Mapping[int, int]
+    ) -> list[Limits]:
+        """Return in-flight limits to try in order, from those that should just fit down to 1."""
+        least_bytes = self._estimate_least_task_bytes()
+        in_flight = InFlightLimits(
+            self._stages, timings, routes, self._frame_bytes, len(least_bytes)
+        )
+        extra_bytes = in_flight.extra_bytes
+        for fraction in PROTECTED_FRACTIONS:
+            spare_bytes = self._free_bytes - least_bytes
+            protected = np.clip(spare_bytes - self._reserves, 0, fraction * extra_bytes)
+            owners = self.choose_owners(least_bytes + protected.astype(int), previous_owners)
+            for size, users, node in zip(
+                self._problem.chunk_sizes, self._users, owners, strict=True
+            ):
+                spare_bytes[node] -= size * users.element_bytes[node]
+            if all(spare_bytes + 1 >= protected + self._reserves):
+                break
+        scales = get_frame_fractions(spare_bytes, extra_bytes, self._total_bytes)
+        return list(dict.fromkeys(in_flight.get_limits(scales * f) for f in _ATTEMPT_FRACTIONS))
+
+    def choose_owners(
+        self, task_bytes: NDArray[np.int64], previous_owners: Mapping[int, int]
+    ) -> list[int]:
+        """Return owners for the memory that `task_bytes` leave. A slow link or disk owns less."""
+        problem, hardware = self._problem, self._problem.hardware
+        disk_bytes = np.array([node.disk_bytes for node in hardware.nodes])
+        byte_seconds = np.array([hardware.nic_byte_seconds, hardware.disk_byte_seconds]).T
+        # Differences below a factor of 1.5 are within the noise of the nodes' measurements.
+        speeds = np.minimum(1.0, 1.5 * (np.median(byte_seconds, axis=0) / byte_seconds).min(axis=1))
+        disk_elements = disk_bytes // problem.disk_bytes_per_element
+        limits = OwnerLimits(self._free_bytes - self._reserves - task_bytes, disk_elements, speeds)
+        return assign_owners(problem.chunk_sizes, self._users, limits, previous_owners)
+
+    def measure_nodes(self, task_bytes: NDArray[np.int64], owners: Sequence[int]) -> list[int]:
+        """Return each node's memory, with exactly the arena that its worker allocates."""
+        graph, owned = self._problem.graph, defaultdict[int, list[Chunk]](list)
+        for chunk, owner in zip(graph.chunks, owners, strict=True):
+            owned[owner].append(chunk)
+        return [
+            ArenaLayout(graph, templates.values(), int(task_bytes[node]), owned[node]).size_bytes
+            + self._fixed_bytes[node]
+            for node, templates in enumerate(self._templates)
+        ]
+
+    def _estimate_least_task_bytes(self) -> NDArray[np.int64]:
+        """Return about how much task memory each node needs for one micro-batch in each stage."""
+        own_pools = (*_FRAME_POOLS, Pool.FORWARD_OUTBOX, Pool.GRADIENT_OUTBOX)
+        return np.array(
+            [
+                max((t.pool_bytes[Pool.SCRATCH] for t in templates.values()), default=0)
+                + sum(t.pool_bytes[pool] for t in templates.values() for pool in own_pools)
+                for templates in self._templates
+            ]
+        )
+
+
+def _estimate_program_bytes(problem: Problem, lowerings: Sequence[Lowering]) -> int:
+    """Return the size of the Python objects in which each worker holds the whole program."""
+    templates = [t for lowering in lowerings for stage in lowering.templates for t in stage]
+    phases = (instructions for template in templates for instructions in template.phases.values())
+    counts = Counter(type(instruction) for instructions in phases for instruction in instructions)
+    strategy = lowerings[0].strategy
+    batch_count = get_micro_batch_count(problem.job, strategy.micro_batch_tokens)
+    task_bytes = _SCHEDULE_COUNT * len(Phase) * len(strategy.stages) * batch_count * _TASK_BYTES
+    return counts.total() * _INSTRUCTION_BYTES + counts[Compute] * _PASS_BYTES + task_bytes

@@ -1,0 +1,174 @@
+"""The resources that weights, gradients and stored state use on their way to and from owners."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+
+from soapstone.graph.operator import ParameterShard
+from soapstone.planner.cost import rates
+from soapstone.planner.cost.hardware import Usage, create_usage
+from soapstone.planner.cost.stage_profile import ShardUse, UseKind
+from soapstone.planner.problem import Problem
+from soapstone.planner.simulator.events import Load
+from soapstone.program.exchange_routes import ExchangeRoutes, Neighborhood
+from soapstone.program.lowering import Lowering
+
+_Totals = dict[int, list[float]]
+"""The elements, gradient bytes, pieces and weight bytes for each peer."""
+
+
+class ExchangeModel:
+    """Turns uses of parameter shards into one aggregate flow over all links that they cross."""
+
+    def __init__(self, problem: Problem, owners: Sequence[int], lowering: Lowering) -> None:
+        self._graph, self._hardware, self._owners = problem.graph, problem.hardware, owners
+        self._pieces: dict[ParameterShard, list[tuple[int, int, int]]] = {}
+        self._routes, self._topology = ExchangeRoutes(lowering), lowering.strategy.gradient_exchange
+        self._format = rates.get_gradient_format(lowering.strategy.pack_gradients)
+        self._written_bytes_per_element = problem.written_bytes_per_element
+        structure = problem.structure
+        self._looked_up = {
+            parameter
+            for operator, is_rowwise in zip(structure.operators, structure.is_rowwise, strict=True)
+            for parameter in operator.parameters
+            if is_rowwise and parameter.columns and self._graph.use_counts[parameter] == 1
+        }
+
+    def build_load(
+        self, uses: Iterable[ShardUse], replicas: Sequence[Sequence[int]], tokens: float
+    ) -> Load:
+        """Return the flow of `uses` on each of `replicas`. Accumulators hold `tokens` tokens."""
+        groups: dict[tuple[UseKind, int], list[ParameterShard]] = defaultdict(list)
+        for use in uses:
+            groups[use.kind, use.rank].append(use.shard)
+        usage, hardware, blocking_counts = create_usage(), self._hardware, Counter[int]()
+        for (kind, rank), shards in groups.items():
+            nodes = [replica[rank] for replica in replicas]
+            for senders, totals in self._route_pieces(kind, shards, nodes, tokens):
+                if kind in (UseKind.FETCH, UseKind.GATHER):
+                    transfers = {peer: (size, n) for peer, (_, _, n, size) in totals.items()}
+                    hardware.add_collective(usage, senders, transfers, is_outbound=False)
+                else:
+                    self._add_flush(usage, senders, totals)
+            if kind in (UseKind.GATHER, UseKind.FLUSH):
+                blocking_counts[rank] += sum(
+                    any(owner != nodes[0] for _, owner, _ in self._list_pieces(shard))
+                    for shard in shards
+                )
+        # Two shards that are not resident are under way at a time.
+        round_trip = hardware.round_trip_seconds + 2 * hardware.message_seconds[replicas[0][0]]
+        return Load(usage, max(blocking_counts.values(), default=0) * round_trip / 2)
+
+    def get_relay_seconds(self, replica_count: int) -> float:
+        """Return how long the last piece of a flush spends on the hops after its first."""
+        hop_counts = {"direct": 0, "host": 1, "rack": 1, "ring": max(0, replica_count - 2)}
+        elements, usage = self._graph.parameter_count / len(self._graph.chunks), create_usage()
+        last_node = len(self._hardware) - 1
+        self._hardware.add_transfer(usage, 0, last_node, elements * self._format.element_bytes, 2)
+        hop_seconds = max(usage.values(), default=0.0) + 1.5 * self._hardware.round_trip_seconds
+        hop_seconds += 2 * elements * self._format.element_seconds
+        return hop_counts[self._topology] * hop_seconds
+
+    def build_store_load(self, node: int, element_count: int) -> Load:
+        """Return the storing of `node`'s chunks on its own disk and on a distant partner's."""
+        hardware, usage = self._hardware, create_usage()
+        byte_count = element_count * self._written_bytes_per_element
+        partner = (node + len(hardware) // 2) % len(hardware)
+        hardware.add_transfer(usage, node, partner, byte_count, 1)
+        thread_seconds = 0.0
+        for holder in {node, partner}:
+            resources, spec = hardware.node_resources[holder], hardware.nodes[holder]
+            usage[resources.disk] += byte_count * hardware.disk_byte_seconds[holder]
+            seconds = hardware.scale_seconds(holder, byte_count * rates.STORE_SECONDS_PER_BYTE)
+            seconds += hardware.scale_seconds(holder, rates.COMMIT_CPU_SECONDS / 2)
+            usage[resources.cores] += seconds / spec.cores
+            thread_seconds = max(thread_seconds, seconds)
+        return Load(usage, thread_seconds)
+
+    def _route_pieces(
+        self, kind: UseKind, shards: list[ParameterShard], nodes: list[int], tokens: float
+    ) -> Iterator[tuple[list[int], _Totals]]:
+        """Yield parts of `nodes`, with what each node of the part exchanges with each peer."""
+        is_flush = kind == UseKind.LAST_FLUSH
+        if self._topology == "ring" and is_flush:
+            yield from (([node], self._sum_pieces(shards, tokens, node)) for node in nodes)
+        elif self._topology in ("direct", "ring") or kind in (UseKind.GATHER, UseKind.FLUSH):
+            yield nodes, self._sum_pieces(shards, tokens)
+        else:
+            totals, parts = self._sum_pieces(shards, tokens), defaultdict(list)
+            neighborhoods = self._routes.get_neighborhoods(shards[0], is_flush)
+            for node in nodes:
+                parts[neighborhoods[node][0].domains[node]].append(node)
+            for part in parts.values():
+                yield part, _relay_totals(totals, neighborhoods[part[0]], part[0])
+
+    def _sum_pieces(
+        self, shards: Iterable[ParameterShard], tokens: float, relay_source: int | None = None
+    ) -> _Totals:
+        """Sum the pieces of `shards` by owner, or by the next hop from `relay_source`."""
+        totals: _Totals = defaultdict(lambda: [0.0] * 4)
+        for shard in shards:
+            element_bytes = self._get_gradient_bytes(shard, tokens)
+            weight_bytes = self._graph.get_sent_bytes(shard.parameter)
+            for chunk, peer, element_count in self._list_pieces(shard):
+                if relay_source is not None:
+                    peer = self._routes.get_gradient_hop(shard, chunk, peer, relay_source).target
+                total = totals[peer]
+                total[0] += element_count
+                total[1] += element_count * element_bytes
+                total[2] += 1
+                total[3] += element_count * weight_bytes
+        return totals
+
+    def _add_flush(self, usage: Usage, nodes: Sequence[int], totals: _Totals) -> None:
+        """Charge the packing, sending and adding of the same pieces from each of `nodes`."""
+        hardware, members = self._hardware, set(nodes)
+        # Offer, credit and data are three messages, where a transfer has two.
+        transfers = {peer: (size, 1.5 * count) for peer, (_, size, count, _) in totals.items()}
+        hardware.add_collective(usage, nodes, transfers, is_outbound=True)
+        seconds = {
+            peer: elements * self._format.element_seconds + count * rates.KERNEL_CALL_SECONDS
+            for peer, (elements, _, count, _) in totals.items()
+        }
+        total_seconds = sum(seconds.values())
+        for node in nodes:
+            packing = hardware.scale_seconds(node, total_seconds - seconds.get(node, 0.0))
+            hardware.add_thread_time(usage, node, hardware.node_resources[node].packer, packing)
+        for peer, value in seconds.items():
+            adding = hardware.scale_seconds(peer, value * (len(nodes) - (peer in members)))
+            hardware.add_thread_time(usage, peer, hardware.node_resources[peer].adder, adding)
+
+    def _get_gradient_bytes(self, shard: ParameterShard, tokens: float) -> float:
+        """Rows that no token looked up are zero, and about one token in three is new."""
+        if shard.parameter not in self._looked_up or not self._routes.is_packed:
+            return self._format.element_bytes
+        return rates.PACKED_GRADIENT_BYTES * min(1.0, tokens / 3 / shard.parameter.rows.size)
+
+    def _list_pieces(self, shard: ParameterShard) -> list[tuple[int, int, int]]:
+        """Return the chunk, owner and element count of each part of `shard` in one chunk."""
+        if shard not in self._pieces:
+            self._pieces[shard] = [
+                (chunk.number, self._owners[chunk.number], common.element_count)
+                for chunk in self._graph.chunks_by_parameter[shard.parameter]
+                if (common := chunk.region.intersect(shard.region))
+            ]
+        return self._pieces[shard]
+
+
+def _relay_totals(totals: _Totals, neighborhoods: list[Neighborhood], node: int) -> _Totals:
+    """Return `totals` by the next hop from `node`, if all members lead equally many chunks."""
+    relayed: _Totals = defaultdict(lambda: [0.0] * 4)
+
+    def add_total(peer: int, total: Sequence[float], fraction: float) -> None:
+        relayed[peer] = [a + fraction * b for a, b in zip(relayed[peer], total, strict=True)]
+
+    led_fraction, outside = 1.0, dict(totals)
+    for domains, members, _ in neighborhoods:
+        for owner in [owner for owner in outside if domains[owner] == domains[node]]:
+            add_total(owner, outside.pop(owner), led_fraction)
+        outside_total = [sum(column) for column in zip(*outside.values(), strict=True)]
+        for member in members if outside else ():
+            add_total(member, outside_total, led_fraction / len(members))
+        led_fraction = 1 / len(members)
+    for owner, total in outside.items():
+        add_total(owner, total, led_fraction)
+    return relayed

@@ -1,0 +1,139 @@
+"""One node's tasks in schedule order, with the memory that each micro-batch uses."""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass
+from enum import IntEnum
+from typing import NamedTuple
+
+from soapstone.program.instructions import (
+    INBOXES,
+    OUTBOXES,
+    Instruction,
+    Location,
+    Pool,
+    Template,
+    Wait,
+)
+from soapstone.program.layout import Lifetime, assign_offsets
+from soapstone.program.lowering import Lowering
+from soapstone.spec.plan import Phase, Schedule, Task
+
+
+class ActionKind(IntEnum):
+    """What a node does for a task. Actions between two tasks run in this order."""
+
+    CLOSE_OUTBOX = 0  # Wait for the task's sends to other stages.
+    OPEN_INBOX = 1  # Post the task's receives from other stages.
+    RUN = 2  # Run the task's instructions.
+
+
+class Action(NamedTuple):
+    """One action. `offsets[pool]` is where the micro-batch's pool starts in the task memory."""
+
+    kind: ActionKind
+    task: Task
+    template: Template
+    offsets: list[int]
+
+    def list_instructions(self) -> Sequence[Instruction]:
+        """Return the instructions that carry out the action."""
+        if self.kind == ActionKind.OPEN_INBOX:
+            return self.template.inbox[self.task.phase]
+        if self.kind == ActionKind.CLOSE_OUTBOX:
+            return [Wait(send) for send in self.template.outbox[self.task.phase]]
+        return self.template.phases[self.task.phase]
+
+
+@dataclass(frozen=True)
+class NodeProgram:
+    """The actions of one run of the schedule, which need `task_bytes` of memory."""
+
+    actions: list[Action]
+    task_bytes: int
+
+
+class Program:
+    """A lowering and a schedule, from which each node's program is expanded on demand.
+
+    No wait cycle can form. Nodes run tasks in one global order; a task's inbox is opened before
+    the node's previous task; and an outbox is closed only before a task that follows all of the
+    receiving tasks. So the earliest unfinished task never waits for a later one. The executor
+    moves only weight gradients without transfers, which wait for no other node's task.
+    """
+
+    def __init__(self, lowering: Lowering, schedule: Schedule) -> None:
+        self.lowering, self.schedule = lowering, schedule
+        order = [t for t in schedule.order if lowering.training or t.phase == Phase.FORWARD]
+        self._indices = {task: index for index, task in enumerate(order)}
+        self._replica_tasks: dict[tuple[int, int], list[Task]] = defaultdict(list)
+        for task in order:
+            replica = schedule.routes[task.stage][task.micro_batch]
+            self._replica_tasks[task.stage, replica].append(task)
+        self._roles: dict[int, dict[int, tuple[int, int]]] = defaultdict(dict)
+        for stage, options in enumerate(lowering.strategy.stages):
+            for replica, nodes in enumerate(options.replicas):
+                for rank, node in enumerate(nodes):
+                    self._roles[node][stage] = (replica, rank)
+
+    def get_node(self, location: Location, micro_batch: int) -> int:
+        """Return the node that is at `location` for `micro_batch`."""
+        replica = self.schedule.routes[location.stage][micro_batch]
+        return self.lowering.strategy.stages[location.stage].replicas[replica][location.rank]
+
+    def get_templates(self, node: int) -> dict[int, Template]:
+        """Return the template of `node` in each stage that it is a member of."""
+        templates = self.lowering.templates
+        return {stage: templates[stage][rank] for stage, (_, rank) in self._roles[node].items()}
+
+    def expand_node(self, node: int) -> NodeProgram:
+        """Return the program of `node`, which is empty if it only owns chunks."""
+        templates = self.get_templates(node)
+        offsets: dict[tuple[int, int], list[int]] = defaultdict(lambda: [0] * len(Pool))
+        actions = [
+            Action(kind, task, templates[task.stage], offsets[task.stage, task.micro_batch])
+            for kind, task in self._order_actions(node, templates)
+        ]
+        return NodeProgram(actions, _lay_out_pools(actions))
+
+    def _order_actions(
+        self, node: int, templates: dict[int, Template]
+    ) -> list[tuple[ActionKind, Task]]:
+        roles = self._roles[node].items()
+        tasks = [t for stage, (replica, _) in roles for t in self._replica_tasks[stage, replica]]
+        tasks.sort(key=self._indices.__getitem__)
+        indices = [self._indices[task] for task in tasks]
+        actions: list[tuple[int, ActionKind, Task]] = []
+        for position, task in enumerate(tasks):
+            template = templates[task.stage]
+            actions.append((position, ActionKind.RUN, task))
+            if template.inbox[task.phase]:
+                actions.append((max(0, position - 1), ActionKind.OPEN_INBOX, task))
+            if stages := {send.peer.stage for send in template.outbox[task.phase]}:
+                last = max(self._indices[Task(s, task.micro_batch, task.phase)] for s in stages)
+                actions.append((bisect_right(indices, last), ActionKind.CLOSE_OUTBOX, task))
+        actions.sort(key=lambda action: action[:2])
+        return [(kind, task) for _, kind, task in actions]
+
+
+def _lay_out_pools(actions: list[Action]) -> int:
+    """Fill in the actions' `offsets` and return the total size. All tasks share the scratch."""
+    blocks: dict[tuple[int, int, Pool], tuple[Lifetime, list[int]]] = {}
+    for position, (kind, task, template, offsets) in enumerate(actions):
+        if kind == ActionKind.RUN:
+            pools = [Pool.FRAME, Pool.FORWARD_INBOX]
+            pools += [Pool.GRADIENT_INBOX] if task.phase != Phase.FORWARD else []
+            pools += [OUTBOXES[task.phase]] if task.phase in OUTBOXES else []
+        else:
+            pools = [(INBOXES if kind == ActionKind.OPEN_INBOX else OUTBOXES)[task.phase]]
+        for pool in pools:
+            if size_bytes := template.pool_bytes[pool]:
+                key = (task.stage, task.micro_batch, pool)
+                first = blocks[key][0].first if key in blocks else position
+                blocks[key] = (Lifetime(first, position, size_bytes), offsets)
+    scratch_bytes = max((action.template.pool_bytes[Pool.SCRATCH] for action in actions), default=0)
+    starts, total_bytes = assign_offsets([lifetime for lifetime, _ in blocks.values()])
+    for ((_, _, pool), (_, offsets)), start in zip(blocks.items(), starts, strict=True):
+        offsets[pool] = scratch_bytes + start
+    return scratch_bytes + total_bytes

@@ -1,0 +1,59 @@
+"""Max-min fair sharing and the event loop."""
+
+import random
+
+import numpy as np
+import pytest
+
+from soapstone.planner.simulator.events import ActivityGraph, Load, run_activities, solve_max_min
+
+
+def test_a_flow_takes_what_a_flow_limited_elsewhere_leaves():
+    loads = [Load({0: 1.0}), Load({0: 1.0, 1: 1.0}), Load({1: 1.0}), Load({1: 1.0})]
+    assert solve_max_min(loads, 2) == pytest.approx([2 / 3, 1 / 3, 1 / 3, 1 / 3])
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_each_slowed_load_is_the_fastest_on_a_saturated_resource(seed):
+    generator = random.Random(seed)
+    loads = [
+        Load({r: generator.random() for r in generator.sample(range(12), 3)}, generator.random())
+        for _ in range(generator.randint(2, 40))
+    ]
+    speeds, shares = solve_max_min(loads, 12), np.zeros((len(loads), 12))
+    for row, load in zip(shares, loads, strict=True):
+        row[load.resources] = load.weights
+    used, fastest = speeds @ shares, (speeds[:, None] * (shares > 0)).max(axis=0)
+    assert used.max() <= 1 + 1e-6
+    for load, speed in zip(loads, speeds, strict=True):
+        bottlenecks = [r for r in load.resources if used[r] > 1 - 1e-6]
+        assert speed == 1 or any(speed > fastest[r] - 1e-6 for r in bottlenecks)
+
+
+def test_speeds_change_when_flows_start_and_end():
+    graph = ActivityGraph(1)
+    graph.add_activity(Load({0: 4.0}))
+    second = graph.add_activity(Load({0: 1.0}), latency=1.0)
+    graph.add_activity(Load({}, 0.5), [second], latency=0.25)
+    starts, ends = run_activities(graph)
+    assert starts == pytest.approx([0, 1, 3.25])
+    assert ends == pytest.approx([5, 3, 3.75])
+    assert run_activities(graph, contention=False).ends == pytest.approx([4, 2, 2.75])
+    assert graph.sum_busy_seconds() == pytest.approx([5])
+
+
+def test_a_solve_interval_changes_the_result_little():
+    generator, graph = random.Random(1), ActivityGraph(8)
+    for index in range(600):
+        usage = {resource: generator.random() for resource in generator.sample(range(8), 2)}
+        graph.add_activity(Load(usage), [index - 12] if index >= 12 else [])
+    exact = max(run_activities(graph).ends)
+    assert max(run_activities(graph, exact / 500).ends) == pytest.approx(exact, rel=0.02)
+
+
+def test_a_wait_cycle_is_reported():
+    graph = ActivityGraph(1)
+    first = graph.add_activity(Load({0: 1.0}))
+    graph.add_dependencies([graph.add_activity(Load({0: 1.0}), [first])], first)
+    with pytest.raises(ValueError, match="2 activities"):
+        run_activities(graph)
