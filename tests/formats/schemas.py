@@ -13,10 +13,10 @@ from tests.formats.fixture_job import get_current_versions
 
 SCHEMAS_PATH = Path(__file__).parent / "recorded_schemas"
 RELEASED_VERSIONS = {
-    "Messages": 1,
-    "Chunk store": 1,
-    "Metadata": 1,
-    "Full-state export": 1,
+    "Messages": 2,
+    "Chunk store": 2,
+    "Metadata": 2,
+    "Full-state export": 2,
     "Plan file": 1,
 }
 

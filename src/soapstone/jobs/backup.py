@@ -48,7 +48,7 @@ class Manifest(msgspec.Struct, frozen=True):
     digest: str
     job: Job
     gradient_exponent: GradientExponent = 0
-    version: Literal[1, 2] = 2
+    version: Literal[1, 2, 3] = 3
     user: str | None = None
 
 

@@ -116,6 +116,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     The inclusive range `suspect_steps` covers the unverified steps of the quarantines in
     `quarantine_ids`, which are node names and start times. While `is_verification_due`, the
     controller has yet to start their verification.
+
+    `request_ids` are those of the last requests that were applied to the job, oldest first.
     """
 
     job_id: str
@@ -153,6 +155,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     suspect_steps: tuple[int, int] | None = None
     quarantine_ids: tuple[tuple[str, float], ...] = ()
     is_verification_due: bool = False
+    request_ids: tuple[str, ...] = ()
 
     @property
     def owner(self) -> str:

@@ -86,10 +86,10 @@ def test_a_corrupt_version_in_an_sqlite_file_is_repaired(tmp_path):
     path = tmp_path / "metadata.sqlite"
     with contextlib.closing(SqliteStore(path)) as store:
         upgrade_store(store)
-    assert flip_file_byte(path, append_checksum(b"version", b"2"), mask=3) == 1
+    assert flip_file_byte(path, append_checksum(b"version", b"3"), mask=3) == 1
     with contextlib.closing(SqliteStore(path)) as store:
         upgrade_store(store)
-        assert store.read_value("version") == b"2"
+        assert store.read_value("version") == b"3"
 
 
 def test_an_unreadable_sqlite_file_is_left_as_it_is_with_advice(tmp_path):
@@ -129,7 +129,7 @@ def version_1_values(store):
     values |= {"term": b"term", "empty": b""}
     for key, value in (values | {"version": b"1"}).items():
         store.apply_stored(Transaction(puts={key: value}))
-    return values | {"version": b"2"}
+    return values | {"version": b"3"}
 
 
 def read_all_values(store):
@@ -144,7 +144,7 @@ def test_a_migration_that_crashes_after_every_batch_completes(open_store, versio
     crash_count = 0
     set_failpoint("metadata.batch_migrated", crash_process)
     try:
-        while open_store().read_value("version") != b"2":
+        while open_store().read_value("version") != b"3":
             try:
                 upgrade_store(open_store())
             except SystemExit:
@@ -173,9 +173,15 @@ def test_a_migration_that_another_controller_overtakes_changes_nothing(
     assert read_all_values(other) == version_1_values
 
 
+def test_version_2_becomes_version_3_with_its_values(store):
+    store.apply(Transaction(puts={"version": b"2", "term": b"term"}))
+    upgrade_store(store)
+    assert read_all_values(store) == {"version": b"3", "term": b"term"}
+
+
 @pytest.mark.parametrize("stored", [b"99", append_checksum(b"version", b"99")])
 def test_another_metadata_version_is_refused(store, stored):
     store.apply_stored(Transaction(puts={"version": stored}))
-    with pytest.raises(InputError, match="has version 99, expected version 2"):
+    with pytest.raises(InputError, match="has version 99, expected version 3"):
         upgrade_store(store)
     assert store.read_stored([ALL_KEYS])[0] == [("version", stored)]

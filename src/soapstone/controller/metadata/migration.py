@@ -1,5 +1,7 @@
 """The metadata version, and the migration from version 1, whose values have no checksums.
 
+Version 3 only adds fields and keys to version 2, which therefore needs nothing but the new number.
+
 The first write replaces the version by a marker, which version 1 refuses and which tells every
 controller to continue the migration. Each batch is conditional on that marker and on the values
 that it replaces, so a crash at any point, or a second controller at the same time, is harmless.
@@ -33,10 +35,11 @@ BATCHES_PER_COMPACTION = 100
 _KEY = "version"
 _CURRENT = str(METADATA_VERSION).encode()
 _MIGRATING = b"1-to-2"
+_VERSION_2 = b"2"
 
 
 def upgrade_store(store: ChecksummedStore) -> None:
-    """Mark an empty store with the metadata version, migrate version 1, and refuse any other."""
+    """Mark an empty store with the metadata version, migrate older ones, and refuse others."""
     stored = dict(store.read_stored([select_key(_KEY)])[0]).get(_KEY)
     if stored == b"1":
         store.apply_stored(Transaction({_KEY: stored}, {_KEY: _encode_version(_MIGRATING)}))
@@ -46,6 +49,9 @@ def upgrade_store(store: ChecksummedStore) -> None:
     version = outcome.values.get(_KEY) or _CURRENT
     if version == _MIGRATING:
         _add_checksums(store)
+    elif version == _VERSION_2:
+        if not store.apply(Transaction({_KEY: version}, {_KEY: _CURRENT})).is_applied:
+            raise MetadataUnavailableError("another controller is migrating the metadata")
     elif version != _CURRENT:
         raise _build_refusal(version)
 
