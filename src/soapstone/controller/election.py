@@ -40,6 +40,7 @@ class Controller:
         self.standby_reason = STANDBY_REASON
         self._metadata = metadata
         assert isinstance(metadata.store, ChecksummedStore)
+        self.store = metadata.store
         self._detector = RollbackDetector(metadata.store)
         self._planners = planners
         self._has_seen_active = False

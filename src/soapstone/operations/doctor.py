@@ -8,7 +8,7 @@ from pathlib import Path
 from soapstone.client import Client, ClusterUnavailableError, parse_address
 from soapstone.controller.options import EtcdOptions
 from soapstone.operations.controller_checks import Probe, judge_controllers, probe_controllers
-from soapstone.operations.etcd_checks import check_etcd, judge_metadata
+from soapstone.operations.etcd_checks import check_etcd, check_metadata
 from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, report_items
 from soapstone.protocol.api import JobStatus, JobSummary, NodeStatus
 from soapstone.protocol.checkpoint import Address
@@ -28,8 +28,9 @@ def examine_cluster(
     try:
         if not any(probe.status.is_active for probe in probes.values()):
             raise ClusterUnavailableError("no controller is active")
-        health = client.get_metadata_health()
-        findings += judge_metadata(health)
+        reporting = [name for name, probe in probes.items() if probe.status.corrupt_member_count]
+        health, metadata_findings = check_metadata(client.get_metadata_health, reporting)
+        findings += metadata_findings
         if health.is_awaiting_nodes:
             raise ClusterUnavailableError("the controller is waiting for nodes")
         nodes = client.list_nodes()

@@ -1,6 +1,7 @@
 """Checks each member of etcd directly, so that they work while no controller is active."""
 
 import time
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import replace
@@ -20,6 +21,8 @@ MIN_MEMBER_COUNT = 3
 MAX_QUOTA_FRACTION = 0.7
 MAX_COMPARISON_SECONDS = 5.0
 """The controllers compare the rest of a larger database in the background."""
+CONTROLLER_COMPARISON_SECONDS = 10.0
+POLL_SECONDS = 0.05
 
 
 class MemberStatus(NamedTuple):
@@ -46,6 +49,39 @@ def check_etcd(options: EtcdOptions | None) -> list[Finding]:
     if errors := _report_corrupt_members("etcd", corrupt_members):
         return errors + [finding for finding in findings if finding.level != "ok"]
     return findings
+
+
+def check_metadata(
+    get_health: Callable[[], MetadataHealth], reporting_controllers: Sequence[str]
+) -> tuple[MetadataHealth, list[Finding]]:
+    """Have the active controller compare etcd's members now, and return its answer and findings.
+
+    If that does not end in time, the `reporting_controllers` may know more: each of them has found
+    a corrupt member.
+    """
+    health = get_health()
+    started_at = time.monotonic()
+    elapsed_seconds = 0.0
+    while (age_seconds := health.comparison_age_seconds) is None or age_seconds > elapsed_seconds:
+        if elapsed_seconds > CONTROLLER_COMPARISON_SECONDS:
+            problems = [finding for finding in judge_metadata(health) if finding.level != "ok"]
+            if health.corrupt_members:
+                return health, problems
+            return health, problems + _judge_old_comparison(age_seconds, reporting_controllers)
+        time.sleep(POLL_SECONDS)
+        elapsed_seconds = time.monotonic() - started_at
+        health = get_health()
+    return health, judge_metadata(health)
+
+
+def _judge_old_comparison(age_seconds: float | None, reporting: Sequence[str]) -> list[Finding]:
+    if reporting:
+        title = "these controllers have found a corrupt etcd member, which their logs name"
+        return report_items("metadata", "error", title, reporting)
+    if age_seconds is None:
+        return [Finding("metadata", "warning", "etcd's members have not been compared in full yet")]
+    message = f"no corrupt member was found by the comparison that began {age_seconds:.0f} s ago"
+    return [Finding("metadata", "ok", message)]
 
 
 def judge_metadata(health: MetadataHealth) -> list[Finding]:

@@ -274,12 +274,16 @@ class PinnedState(msgspec.Struct, frozen=True):
 
 
 class ControllerStatus(msgspec.Struct, frozen=True):
-    """One controller. Nodes join the active one at `channel_port` of the same host."""
+    """One controller. Nodes join the active one at `channel_port` of the same host.
+
+    It has found `corrupt_member_count` members of etcd to be corrupt.
+    """
 
     name: str
     is_active: bool
     channel_port: int
     versions: Versions
+    corrupt_member_count: int = 0
 
 
 class MetadataHealth(msgspec.Struct, frozen=True, kw_only=True):
@@ -290,9 +294,13 @@ class MetadataHealth(msgspec.Struct, frozen=True, kw_only=True):
     metadata is not served while it `is_awaiting_nodes`, such as `awaited_nodes`. Nodes store jobs
     `unknown_job_ids`, which have neither a record nor a manifest. `has_alarm` is true if etcd's own
     last corruption check failed. `protected_steps` is that of the records, by job id.
+
+    The last complete comparison of etcd's members began `comparison_age_seconds` ago. That is None
+    before the first one has ended, and 0 without a second member.
     """
 
     corrupt_members: dict[str, str] = {}
+    comparison_age_seconds: float | None = 0.0
     has_alarm: bool = False
     repaired_keys: tuple[str, ...] = ()
     lost_keys: tuple[str, ...] = ()

@@ -40,7 +40,10 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
 
     async def describe_controller(request: web.Request) -> web.Response:
         is_active = controller.active is not None
-        return _respond(api.ControllerStatus(controller.name, is_active, channel_port, VERSIONS))
+        corrupt_count = len(controller.store.corrupt_members)
+        return _respond(
+            api.ControllerStatus(controller.name, is_active, channel_port, VERSIONS, corrupt_count)
+        )
 
     application = web.Application(
         client_max_size=api.MAX_REQUEST_BYTES, middlewares=[_translate_errors]

@@ -1,5 +1,6 @@
 """The health of the metadata, and the refusal to serve from metadata that may be old."""
 
+import math
 import time
 
 from aiohttp import web
@@ -42,7 +43,10 @@ async def get_metadata_health(active: ActiveController, request: web.Request) ->
     store = active.metadata.store
     assert isinstance(store, ChecksummedStore)
     restoration = active.coordinator.restoration
+    store.comparison_request.set()
+    age_seconds = max(0.0, time.monotonic() - store.compared_at)  # Read before its evidence.
     return api.MetadataHealth(
+        comparison_age_seconds=age_seconds if math.isfinite(age_seconds) else None,
         corrupt_members=dict(store.corrupt_members),
         has_alarm=time.monotonic() - store.alarm_seen_at < 1.5 * ETCD_CHECK_SECONDS,
         repaired_keys=tuple(sorted(store.repaired_keys)),

@@ -2,6 +2,7 @@
 
 import logging
 import math
+import threading
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -52,12 +53,16 @@ class ChecksummedStore(ABC):
     store's revision has fallen below `mark`, every call raises `RolledBackError`.
     `corrupt_members` has the evidence against each replica that is no longer used.
     `alarm_seen_at` is the monotonic time at which the store's own corruption check last failed.
+    `compared_at` is that at which the last complete comparison of the replicas began, and infinite
+    if there is only one. Setting `comparison_request` ends the comparison's current idle time.
     """
 
     def __init__(self, mark: HighWaterMark | None) -> None:
         self.mark = mark or HighWaterMark()
         self.corrupt_members: dict[str, str] = {}
         self.alarm_seen_at = -math.inf
+        self.compared_at = math.inf
+        self.comparison_request = threading.Event()
         self.repaired_keys: set[str] = set()
         self.lost_keys: set[str] = set()
 

@@ -21,15 +21,20 @@ MAX_BUSY_FRACTION = 0.05
 
 
 def scrub_until_stopped(store: EtcdStore, is_stopped: threading.Event) -> None:
-    """Repeat `scrub_pages` in at most `MAX_BUSY_FRACTION` of the time."""
+    """Repeat `scrub_pages` in at most `MAX_BUSY_FRACTION` of the time, or on request."""
+
+    def wait_for_request(timeout_seconds: float) -> None:
+        if store.comparison_request.wait(min(timeout_seconds, PASS_INTERVAL_SECONDS)):
+            store.comparison_request.clear()
+
     while not is_stopped.is_set():
         started_at = time.monotonic()
         for _ in scrub_pages(store):
-            idle_seconds = (time.monotonic() - started_at) / MAX_BUSY_FRACTION
-            if is_stopped.wait(min(idle_seconds, PASS_INTERVAL_SECONDS)):
+            wait_for_request((time.monotonic() - started_at) / MAX_BUSY_FRACTION)
+            if is_stopped.is_set():
                 return
             started_at = time.monotonic()
-        is_stopped.wait(PASS_INTERVAL_SECONDS)
+        wait_for_request(PASS_INTERVAL_SECONDS)
 
 
 def scrub_pages(store: EtcdStore) -> Iterator[None]:
@@ -37,6 +42,7 @@ def scrub_pages(store: EtcdStore) -> Iterator[None]:
 
     An excluded member that equals the others on every page has been replaced, and is used again.
     """
+    started_at = time.monotonic()
     clean = {member for member in store.members if member.endpoint in store.corrupt_members}
     key_range = ALL_KEYS._replace(limit=PAGE_SIZE)
     while len(store.members) > 1:
@@ -61,6 +67,7 @@ def scrub_pages(store: EtcdStore) -> Iterator[None]:
         yield
     for member in clean:
         store.corrupt_members.pop(member.endpoint, None)
+    store.compared_at = max(store.compared_at, started_at)
 
 
 def _read_page(members: list[EtcdMember], key_range: KeyRange) -> dict[EtcdMember, RangeResult]:

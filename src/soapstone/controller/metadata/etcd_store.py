@@ -58,6 +58,8 @@ class EtcdStore(ChecksummedStore):
             raise InputError("the list of etcd endpoints is empty")
         super().__init__(mark)
         self.members = [EtcdMember(endpoint, options) for endpoint in options.endpoints]
+        if len(self.members) > 1:
+            self.compared_at = -math.inf
         self._failed_at = dict.fromkeys(self.members, -math.inf)
         self._executor = ThreadPoolExecutor(MAX_WITNESS_THREADS, "witness")
         self._compaction_revision: int | None = None
