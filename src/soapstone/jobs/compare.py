@@ -22,6 +22,9 @@ _ROTARY_KEYS = (
 )
 """The config keys that extend the context of a model with RoPE. No weight depends on them."""
 
+_NULL = object()
+"""A config's null, which differs from an absent key: that has the family's default."""
+
 
 class Change(NamedTuple):
     """One key with its old and new value."""
@@ -46,9 +49,17 @@ def list_changes(old: Job, new: Job) -> list[Change]:
 def list_model_changes(old: Job, new: Job) -> list[Change]:
     """Return the differences that make the state of `old` unusable for `new`."""
     # This module imports the operators, which commands that only compare jobs do not need.
-    from soapstone.models.registry import parse_architecture
+    from soapstone.models.registry import is_same_architecture, parse_architecture
+
+    def is_respelling(change: Change) -> bool:
+        """Return whether `change` is between null and absent, and both mean the same."""
+        key = change.key.removeprefix("model.config.")
+        absent = {name: value for name, value in old.model.config.items() if name != key}
+        is_null_change = all(value in (None, _NULL) for value in (change.old, change.new))
+        return is_null_change and is_same_architecture(absent, absent | {key: None})
 
     changes = _compare_values(_get_model_values(old), _get_model_values(new))
+    changes = [change for change in changes if not is_respelling(change)]
     if parse_architecture(old.model.config).position_count is not None:
         return changes  # Learned positions are weights.
     return [item for item in changes if item.key.removeprefix("model.config.") not in _ROTARY_KEYS]
@@ -63,7 +74,7 @@ def format_changes(changes: Iterable[Change]) -> str:
     """Return text such as `seed (was 1, now 2), optimizer.epsilon (was 1e-08, now 1e-06)`."""
 
     def format_value(value: object) -> str:
-        return "unset" if value is None else json.dumps(value)
+        return "unset" if value is None else json.dumps(None if value is _NULL else value)
 
     return ", ".join(
         f"{key} (was {format_value(old)}, now {format_value(new)})" for key, old, new in changes
@@ -111,7 +122,10 @@ def _get_training_values(job: Job) -> dict[str, object]:
 
 def _get_model_values(job: Job) -> dict[str, object]:
     return {
-        **{f"model.config.{name}": value for name, value in job.model.config.items()},
+        **{
+            f"model.config.{name}": _NULL if value is None else value
+            for name, value in job.model.config.items()
+        },
         "training.feature_block": job.feature_block,
     }
 

@@ -19,6 +19,7 @@ from soapstone.models.config import (
     hash_files,
     locate_sources,
 )
+from soapstone.models.config_checks import check_new_config, warn_of_unused_window
 from soapstone.models.overrides import override_model
 from soapstone.spec.errors import InputError, warn_user
 from soapstone.spec.job import Model
@@ -33,6 +34,15 @@ def resolve_model(
     `pinned` is the model of the job that is resumed. It stands in for a source that `file` still
     names but that cannot be read any more, and for a hub id, whose revision may have changed.
     """
+    model = _read_model(directory, file, pinned, reads_tokenizer)
+    check_new_config(model.config, pinned.config if pinned else {})
+    warn_of_unused_window(model.config, file.model.overrides)
+    return model
+
+
+def _read_model(
+    directory: Path, file: JobFile, pinned: Model | None, reads_tokenizer: bool
+) -> Model:
     table = file.model
     sources = locate_sources(table.config, table.init_from, table.tokenizer, directory)
     if pinned is None:

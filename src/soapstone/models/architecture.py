@@ -40,12 +40,14 @@ class Architecture(ABC):
 
     `defaults` has the values that Transformers assumes for absent keys, where they differ from
     those of the class that reads the key. `position_count` limits a sample's length, and look-ups
-    give the embedding row `padding_index` no gradient.
+    give the embedding row `padding_index` no gradient. `pattern_keys` has, for each list with one
+    entry per layer, the keys from which Transformers derives the list if it is absent.
     """
 
     class_name: ClassVar[str]
     layout: ClassVar[CheckpointLayout]
     defaults: ClassVar[Mapping[str, Any]] = {}
+    pattern_keys: ClassVar[Mapping[str, tuple[str, ...]]] = {}
 
     hidden_size: int
     intermediate_size: int
@@ -60,6 +62,10 @@ class Architecture(ABC):
         self.vocabulary_size = keys.get_count("vocab_size")
         self.is_tied = keys.get_flag("tie_word_embeddings", False)
         self.initial_deviation = keys.get_positive("initializer_range", 0.02)
+
+    def list_fixed_features(self) -> tuple[str, ...]:
+        """Return the flags of other families whose feature this model has, whatever their value."""
+        return ()
 
     def check_head_count(
         self, keys: ConfigKeys, key: str = "num_attention_heads", size_key: str = "hidden_size"

@@ -4,7 +4,9 @@ import difflib
 import json
 import math
 from collections.abc import Mapping, Sequence
-from typing import Any, NoReturn
+from typing import Any, Literal, NoReturn
+
+import msgspec
 
 from soapstone.graph.operators.activation import ActivationFunction
 from soapstone.spec.errors import InputError
@@ -47,6 +49,37 @@ NEUTRAL_VALUES: Mapping[str, Any] = {
 }
 """The only accepted value of each of these keys, in a family that does not implement the key."""
 
+_METADATA_TYPES: Mapping[str, Any] = {
+    "add_cross_attention": bool,
+    "bos_token_id": int | None,
+    "chunk_size_feed_forward": int,
+    "classifier_dropout": float,
+    "eos_token_id": int | list[int] | None,
+    "id2label": dict[str, str] | None,
+    "is_decoder": bool,
+    "is_encoder_decoder": bool,
+    "label2id": dict[str, int | str] | None,
+    "num_labels": int,
+    "output_hidden_states": bool | None,
+    "pad_token_id": int | None,
+    "pretraining_tp": int | None,
+    "problem_type": Literal[
+        "regression", "single_label_classification", "multi_label_classification"
+    ]
+    | None,
+    "reorder_and_upcast_attn": bool,
+    "return_dict": bool | None,
+    "summary_activation": str | None,
+    "summary_first_dropout": float,
+    "summary_proj_to_labels": bool,
+    "summary_type": str,
+    "summary_use_proj": bool,
+    "transformers_version": str | None,
+    "use_bidirectional_attention": bool | None,
+    "use_cache": bool,
+}
+"""The types that Transformers 5 requires of keys that training does not read."""
+
 _ACTIVATIONS: Mapping[str, ActivationFunction] = {
     "silu": "silu",
     "swish": "silu",
@@ -59,6 +92,15 @@ _ACTIVATIONS: Mapping[str, ActivationFunction] = {
     "gelu_python_tanh": "gelu_tanh",
     "relu": "relu",
 }
+
+
+def has_loadable_type(key: str, value: Any) -> bool:
+    """Return False if `key` is metadata, and Transformers 5 refuses the type of its `value`."""
+    try:
+        msgspec.convert(value, _METADATA_TYPES.get(key, Any))
+    except msgspec.ValidationError:
+        return False
+    return True
 
 
 class ConfigKeys:

@@ -9,6 +9,7 @@ from typing import Any
 from soapstone.data.tokenizer_files import CONFIG_NAME, Files, write_files
 from soapstone.graph.graph import Graph
 from soapstone.models.attachments import collect_tokenizer, find_generation_config
+from soapstone.models.config_keys import NEUTRAL_VALUES, has_loadable_type
 from soapstone.models.export_layout import (
     GENERATION_CONFIG_NAME,
     WEIGHTS_INDEX_NAME,
@@ -25,6 +26,11 @@ from soapstone.spec.job import Job
 MAX_SHARD_BYTES = 5 * 10**9
 
 _DTYPE_CODES = {"float32": "F32", "bfloat16": "BF16", "float16": "F16"}
+_FLOAT_KEYS = ("initializer_range", "layer_norm_eps", "layer_norm_epsilon", "rms_norm_eps")
+"""Transformers 5 refuses an integer in these keys."""
+
+_NON_NULL_KEYS = ("layer_types", *NEUTRAL_VALUES)
+"""Training takes their null for an absent key, but Transformers fails or builds another model."""
 
 
 def write_model(
@@ -72,8 +78,9 @@ def write_tensors(
 
 
 def _build_config(config: dict[str, Any], dtype: str) -> dict[str, Any]:
-    # Transformers takes a mistral config with any layer_types key, even null, for another family.
-    kept = {key: value for key, value in config.items() if (key, value) != ("layer_types", None)}
+    kept = {k: value for k, value in config.items() if value is not None or k not in _NON_NULL_KEYS}
+    kept = {key: value for key, value in kept.items() if has_loadable_type(key, value)}
+    kept |= {key: float(kept[key]) for key in _FLOAT_KEYS if kept.get(key) is not None}
     model = parse_architecture(config)
     metadata = {"architectures": [model.class_name], "dtype": dtype, "torch_dtype": dtype}
     return kept | model.get_export_keys(config) | metadata

@@ -8,19 +8,40 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from soapstone.models.registry import parse_architecture
+from soapstone.models.registry import is_same_architecture, parse_architecture
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Model
 from soapstone.spec.settings import format_setting
 
-_ALIAS_PAIRS = {
-    "hidden_size": "n_embd",
-    "num_hidden_layers": "n_layer",
-    "num_attention_heads": "n_head",
-    "max_position_embeddings": "n_positions",
-    "rope_theta": "rotary_emb_base",
-}
-_ALIASES = _ALIAS_PAIRS | {alias: key for key, alias in _ALIAS_PAIRS.items()}
+_SPELLINGS = (
+    ("hidden_size", "n_embd"),
+    ("num_hidden_layers", "n_layer"),
+    ("num_attention_heads", "n_head"),
+    ("max_position_embeddings", "n_positions"),
+    ("hidden_act", "hidden_activation"),
+    ("attention_dropout", "attention_probs_dropout_prob"),
+    ("hidden_dropout", "hidden_dropout_prob"),
+    ("rope_local_base_freq", "rope_parameters.sliding_attention.rope_theta"),
+    (
+        "rope_theta",
+        "rotary_emb_base",
+        "rope_scaling.rope_theta",
+        "rope_parameters.rope_theta",
+        "rope_parameters.full_attention.rope_theta",
+    ),
+    (
+        "partial_rotary_factor",
+        "rotary_pct",
+        "rope_scaling.partial_rotary_factor",
+        "rope_parameters.partial_rotary_factor",
+    ),
+)
+"""The dotted paths at which a config can state one setting."""
+
+_GPT_NEOX_KEYS = {"rope_theta": "rotary_emb_base", "partial_rotary_factor": "rotary_pct"}
+_WINDOW_KEYS = ("use_sliding_window", "sliding_window", "no_rope_layers", "no_rope_layer_interval")
+"""These change the default of `layer_types`, but also apply beside another list."""
+
 _LAYER_LIST_KEYS = ("layer_types", "no_rope_layers")
 _UNSCALED_ROTARY_KEYS = ("rope_theta", "partial_rotary_factor")
 
@@ -34,10 +55,12 @@ def override_model(model: Model, overrides: Mapping[str, Any]) -> Model:
     for key, value in overrides.items():
         _check_json_value(key, value)
         _set_value(config, key, value)
+        _set_other_spellings(config, {key: value})
     layer_count = overrides.get("num_hidden_layers")
     for key in _LAYER_LIST_KEYS:
         if config.get(key) and key not in overrides and isinstance(layer_count, int):
             config[key] = _repeat_pattern(config[key], min(max(layer_count, 0), 1 << 16))
+    config = _remove_outdated_lists(config, base_config, overrides)
     parse_architecture(config, "model.overrides")
     return replace(model, config=config, base_config=base_config)
 
@@ -51,7 +74,7 @@ def _check_json_value(key: str, value: object) -> None:
 
 
 def _set_value(config: dict[str, Any], key: str, value: Any) -> None:
-    """Set `key`, its alias, and its equivalent in the `rope_parameters` of Transformers 5."""
+    """Set `key`, and keep `rope_scaling` equal to its table in `rope_parameters`."""
     tables = config.get("rope_parameters")
     tables = tables if isinstance(tables, dict) else {}
     table = tables.get("full_attention") or tables
@@ -62,22 +85,63 @@ def _set_value(config: dict[str, Any], key: str, value: Any) -> None:
         has_layer_tables = config["model_type"] == "gemma3_text"
         config[key] = {"full_attention": scaling} if has_layer_tables else scaling
     config[key] = _merge_values(config.get(key), value)
-    if _ALIASES.get(key) in config:
-        config[_ALIASES[key]] = value
     if key == "rope_parameters" and isinstance(value, dict):
         table = config[key].get("full_attention") or config[key]
         if config.get("rope_scaling"):
             config["rope_scaling"] = table
         if "rope_theta" in config and isinstance(table, dict):
             config["rope_theta"] = table.get("rope_theta", config["rope_theta"])
-    elif key in ("rope_theta", "rotary_emb_base", "rope_local_base_freq"):
-        is_local = key == "rope_local_base_freq"
-        copies = (
-            [tables.get("sliding_attention")] if is_local else [table, config.get("rope_scaling")]
-        )
-        for item in copies:
-            if isinstance(item, dict) and "rope_theta" in item:
-                item["rope_theta"] = value
+
+
+def _set_other_spellings(config: dict[str, Any], override: dict[str, Any]) -> None:
+    """Copy each value of `override` to the other spellings that `config` has."""
+    for paths in _SPELLINGS:
+        for source, source_key in _find_entries(override, paths):
+            for table, key in _find_entries(config, paths):
+                table[key] = source[source_key]
+    if config["model_type"] == "gpt_neox":  # This family reads the newer keys only from a table.
+        for key in override.keys() & _GPT_NEOX_KEYS.keys():
+            if not _find_entries(config, (f"rope_parameters.{key}", f"rope_scaling.{key}")):
+                config[_GPT_NEOX_KEYS[key]] = override[key]
+
+
+def _find_entries(
+    values: dict[str, Any], paths: tuple[str, ...]
+) -> list[tuple[dict[str, Any], str]]:
+    """Return the (table, key) of each of the dotted `paths` that exists in `values`."""
+    entries = []
+    for path in paths:
+        *table_keys, key = path.split(".")
+        table: Any = values
+        for table_key in table_keys:
+            table = table.get(table_key) if isinstance(table, dict) else None
+        if isinstance(table, dict) and key in table:
+            entries.append((table, key))
+    return entries
+
+
+def _remove_outdated_lists(
+    config: dict[str, Any], base_config: dict[str, Any], overrides: Mapping[str, Any]
+) -> dict[str, Any]:
+    """Remove each layer list that would hide one of `overrides`.
+
+    Transformers saves these lists even if it derived them from other keys, and then prefers them.
+    """
+    for list_key, pattern_keys in parse_architecture(base_config).pattern_keys.items():
+        is_outdated = not overrides.keys().isdisjoint(pattern_keys)
+        if list_key == "layer_types" and not overrides.keys().isdisjoint(_WINDOW_KEYS):
+            is_outdated |= _is_redundant(base_config, list_key)
+        if is_outdated and list_key not in overrides and not _is_redundant(config, list_key):
+            config = _remove_key(config, list_key)
+    return config
+
+
+def _is_redundant(config: dict[str, Any], key: str) -> bool:
+    return is_same_architecture(config, _remove_key(config, key))
+
+
+def _remove_key(config: dict[str, Any], removed_key: str) -> dict[str, Any]:
+    return {key: value for key, value in config.items() if key != removed_key}
 
 
 def _merge_values(old: Any, new: Any) -> Any:

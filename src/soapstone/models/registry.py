@@ -14,6 +14,7 @@ from soapstone.models.families.olmo2 import Olmo2
 from soapstone.models.families.qwen2 import Qwen2
 from soapstone.models.families.qwen3 import Qwen3
 from soapstone.models.families.smollm3 import SmolLm3
+from soapstone.spec.errors import InputError
 from soapstone.spec.nesting import check_nested_values
 
 MAX_LAYER_COUNT = 2048
@@ -43,3 +44,12 @@ def parse_architecture(config: Mapping[str, Any], source: str = "model config") 
     architecture = family(keys)
     keys.refuse_unused_keys()
     return architecture
+
+
+def is_same_architecture(first: Mapping[str, Any], second: Mapping[str, Any]) -> bool:
+    """Return whether the configs `first` and `second` are valid, and describe one model."""
+    try:
+        models = (parse_architecture(first), parse_architecture(second))
+    except InputError:
+        return False
+    return type(models[0]) is type(models[1]) and vars(models[0]) == vars(models[1])

@@ -82,7 +82,11 @@ def _parse_yarn(table: ConfigKeys, settings: RotarySettings) -> RotarySettings:
 
 def complete_rotary_table(values: dict[str, Any], settings: RotarySettings) -> dict[str, Any]:
     """Return the table `values` with the keys that Transformers 4 requires."""
-    values = values if "type" in values else {"rope_type": settings.scaling} | values
+    values = values | {"rope_type": settings.scaling}
+    if "type" in values:  # Transformers 4 prefers this spelling, and Transformers 5 the other.
+        values["type"] = settings.scaling
+    if settings.scaling == "llama3":
+        values["original_max_position_embeddings"] = settings.original_position_count
     has_null_factor = settings.scaling == "yarn" and values["factor"] is None
     return values | {"factor": settings.factor} if has_null_factor else values
 

@@ -72,7 +72,7 @@ class FileTensor(NamedTuple):
 
 
 def list_file_tensors(file: FrozenFile) -> list[FileTensor]:
-    """Parse the header of `file`, and check that the file holds every tensor in it."""
+    """Parse the header of `file`, and check that its tensors fill the file exactly."""
     problem = f"{file.url} is truncated or not a safetensors file"
     header_bytes = int.from_bytes(file.read(0, min(_LENGTH_BYTES, file.size_bytes)), "little")
     data_start = _LENGTH_BYTES + header_bytes
@@ -93,10 +93,25 @@ def list_file_tensors(file: FrozenFile) -> list[FileTensor]:
                 f"{problem}: {name} of shape {list(entry.shape)} has data_offsets "
                 f"[{start}, {stop}] in {file.size_bytes - data_start} bytes of data"
             )
+    _check_coverage(entries, file.size_bytes - data_start, file.url)
     return [
         FileTensor(file, name, entry.dtype, entry.shape, data_start + entry.data_offsets[0])
         for name, entry in entries.items()
     ]
+
+
+def _check_coverage(entries: Mapping[str, _Entry], data_bytes: int, url: str) -> None:
+    problem = f"{url} is corrupt or not a safetensors file"
+    offset = 0
+    for (start, stop), name in sorted((item.data_offsets, name) for name, item in entries.items()):
+        if start != offset:
+            raise InputError(
+                f"{problem}: {name} has data_offsets [{start}, {stop}], but the tensors before it "
+                f"end at {offset}"
+            )
+        offset = stop
+    if offset != data_bytes:
+        raise InputError(f"{problem}: its tensors have {offset} of its {data_bytes} bytes of data")
 
 
 def encode_header(shapes: Mapping[str, tuple[int, ...]], dtype_code: str) -> bytes:

@@ -25,6 +25,7 @@ MAX_NAME_LENGTH = 200
 def check_job_values(job: Job) -> None:
     """Raise InputError if no job file could resolve to `job`. No file is read."""
     check_nested_values("job", {"seed": job.seed, "model.config": job.model.config})
+    check_nested_values("job", {"model.base_config": job.model.base_config})
     if not 0 <= job.start_step < job.last_step:
         raise InputError(f"last_step {job.last_step} is not after start_step {job.start_step}")
     if len(job.name) > MAX_NAME_LENGTH:

@@ -45,6 +45,7 @@ class Gemma3Text(LlamaLike):
         "rope_theta": 1e6,
         "tie_word_embeddings": True,
     }
+    pattern_keys: ClassVar = {"layer_types": ("sliding_window_pattern",)}
 
     def __init__(self, keys: ConfigKeys) -> None:
         super().__init__(keys)
@@ -54,6 +55,9 @@ class Gemma3Text(LlamaLike):
         period = keys.get_count("sliding_window_pattern", 6)
         are_sliding = [(index + 1) % period != 0 for index in range(self.layer_count)]
         self.read_layer_types(keys, keys.get_count("sliding_window", 4096), are_sliding)
+
+    def list_fixed_features(self) -> tuple[str, ...]:
+        return ("use_sliding_window",) if any(self.sliding_windows) else ()
 
     def read_activation(self, keys: ConfigKeys) -> ActivationFunction:
         key = "hidden_activation"
@@ -89,6 +93,11 @@ class Gemma3Text(LlamaLike):
 
     def add_query_key_norm(self, builder: GraphBuilder, name: str, source: Tensor) -> Tensor:
         return builder.add_head_norm(name, source, self.norm_epsilon, has_unit_offset=True)
+
+    def get_export_keys(self, config: Mapping[str, Any]) -> dict[str, Any]:
+        # Without this list, a saved `_sliding_window_pattern` could decide in Transformers.
+        kinds = ["sliding_attention" if size else "full_attention" for size in self.sliding_windows]
+        return super().get_export_keys(config) | {"layer_types": kinds}
 
     def get_rotary_keys(self, config: Mapping[str, Any]) -> dict[str, Any]:
         tables = config.get("rope_parameters") or {}

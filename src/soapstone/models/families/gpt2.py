@@ -55,6 +55,9 @@ class Gpt2(Architecture):
         self.embedding_dropout = keys.get_probability("embd_pdrop", 0.1)
         self.residual_dropout = keys.get_probability("resid_pdrop", 0.1)
 
+    def list_fixed_features(self) -> tuple[str, ...]:
+        return ("attention_bias", "mlp_bias")
+
     def complete_embedding(self, builder: GraphBuilder, tokens: Tensor) -> Tensor:
         positions = builder.add_position_embedding("embedding.positions", self.position_count)
         stream = builder.add_operator(Add("embedding.sum", tokens, positions))

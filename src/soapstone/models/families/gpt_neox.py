@@ -81,6 +81,9 @@ class GptNeoX(Architecture):
         )
         keys.require_equal("hidden_dropout_prob", "hidden_dropout", self.hidden_dropout)
 
+    def list_fixed_features(self) -> tuple[str, ...]:
+        return ("mlp_bias",)
+
     def complete_embedding(self, builder: GraphBuilder, tokens: Tensor) -> Tensor:
         return builder.add_dropout("embedding.dropout", tokens, self.hidden_dropout)
 

@@ -1,6 +1,7 @@
 """Llama 1 to 3, and the models that use its config, such as SmolLM2."""
 
-from typing import ClassVar
+from collections.abc import Mapping
+from typing import Any, ClassVar
 
 from soapstone.models.config_keys import ConfigKeys
 from soapstone.models.llama_like import LlamaLike
@@ -17,3 +18,8 @@ class Llama(LlamaLike):
         self.check_head_count(keys)
         self.read_attention_bias(keys)
         self.has_mlp_bias = keys.get_flag("mlp_bias", False)
+
+    def get_export_keys(self, config: Mapping[str, Any]) -> dict[str, Any]:
+        # Transformers 5 refuses a larger value in this family. It affects no loaded weight.
+        limited = {"initializer_range": 1.0} if self.initial_deviation > 1 else {}
+        return super().get_export_keys(config) | limited

@@ -18,5 +18,8 @@ class Qwen3(Qwen2):
         super().__init__(keys)
         self.read_attention_bias(keys)
 
+    def list_fixed_features(self) -> tuple[str, ...]:
+        return ()
+
     def add_query_key_norm(self, builder: GraphBuilder, name: str, source: Tensor) -> Tensor:
         return builder.add_head_norm(name, source, self.norm_epsilon)

@@ -1,6 +1,7 @@
 """SmolLM3."""
 
-from typing import ClassVar
+from collections.abc import Mapping
+from typing import Any, ClassVar
 
 from soapstone.graph.operators.rotary import RotarySettings
 from soapstone.models.config_keys import ConfigKeys
@@ -22,6 +23,7 @@ class SmolLm3(LlamaLike):
         "rope_theta": 2e6,
         "tie_word_embeddings": True,
     }
+    pattern_keys: ClassVar = {"no_rope_layers": ("no_rope_layer_interval",), "layer_types": ()}
 
     def __init__(self, keys: ConfigKeys) -> None:
         super().__init__(keys)
@@ -36,3 +38,7 @@ class SmolLm3(LlamaLike):
 
     def get_layer_rotary(self, index: int) -> RotarySettings | None:
         return self.rotary if self.have_rotary[index] else None
+
+    def get_export_keys(self, config: Mapping[str, Any]) -> dict[str, Any]:
+        flags = {"no_rope_layers": [int(has_rotary) for has_rotary in self.have_rotary]}
+        return super().get_export_keys(config) | (flags if "no_rope_layers" in config else {})

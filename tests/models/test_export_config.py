@@ -1,0 +1,59 @@
+"""Exported configs load in Transformers 5, and have the keys that 4.57 requires."""
+
+import json
+
+import pytest
+import transformers
+
+from soapstone.models.registry import parse_architecture
+from tests.support.checkpoints import write_constant_model
+from tests.support.jobs import build_tiny_job
+
+LLAMA3 = {"rope_type": "llama3", "factor": 8.0, "low_freq_factor": 1.0, "high_freq_factor": 4.0}
+
+
+def export_config(directory, family, config):
+    write_constant_model(build_tiny_job(directory, family, config=config), directory / "model")
+    return json.loads((directory / "model/config.json").read_text())
+
+
+@pytest.mark.parametrize(
+    ("family", "config"),
+    [
+        ("llama", {"initializer_range": 1, "rms_norm_eps": 1}),
+        ("llama", {"initializer_range": 2.0}),
+        ("qwen2", {"use_cache": 0}),
+        ("gpt2", {"layer_norm_epsilon": 1, "use_cache": None}),
+        ("gpt_neox", {"layer_norm_eps": 1}),
+        ("smollm3", {"no_rope_layers": [True, False, True, 1.0]}),
+    ],
+)
+def test_an_accepted_config_loads_in_transformers(tmp_path, family, config):
+    export_config(tmp_path, family, config)
+    transformers.AutoConfig.from_pretrained(tmp_path / "model")
+
+
+def test_a_saved_private_key_does_not_change_the_window_pattern(tmp_path):
+    config = export_config(tmp_path, "gemma3_text", {"_sliding_window_pattern": 6})
+    assert config["layer_types"] == ["sliding_attention", "full_attention", "sliding_attention"]
+
+
+@pytest.mark.parametrize(
+    ("family", "table", "expected"),
+    [
+        ("llama", LLAMA3, {"original_max_position_embeddings": 256}),
+        ("gemma3_text", {"type": "linear", "factor": 8.0}, {"rope_type": "linear"}),
+        ("llama", LLAMA3 | {"type": "linear"}, {"type": "llama3", "rope_type": "llama3"}),
+    ],
+)
+def test_the_rope_table_is_complete(tmp_path, family, table, expected):
+    config = export_config(tmp_path, family, {"rope_scaling": table})
+    assert config["rope_scaling"].items() >= expected.items()
+    assert parse_architecture(config).rotary.factor == 8
+
+
+def test_the_keys_that_transformers_4_misreads_as_null_are_stated_or_omitted(tmp_path):
+    keys = {"is_causal": None, "partial_rotary_factor": None}
+    table = {"rope_type": "yarn", "factor": 2.0}
+    config = export_config(tmp_path, "mistral", keys | {"rope_scaling": table})
+    assert config["head_dim"] == 8 and config.keys().isdisjoint(keys)
