@@ -3,6 +3,7 @@
 import json
 import os
 
+from soapstone.cli.connection import open_job
 from tests.support.commands import (
     get_refusal,
     read_results,
@@ -82,3 +83,11 @@ def test_rebuild_restores_the_last_step_of_a_finished_directory(tmp_path):
     run_command("export", output, "--output", tmp_path / "model")
     weights = [path / "model/model.safetensors" for path in (output, tmp_path)]
     assert weights[0].read_bytes() == weights[1].read_bytes()
+
+
+def test_the_verification_of_a_killed_command_is_not_continued(tmp_path):
+    output = tmp_path / "output"
+    run_command("train", write_job_file(tmp_path, steps=6), "--output", output, "--nodes", 2)
+    with open_job(str(output), None, None, is_writing=True) as (client, job_id):
+        assert client.verify_job(job_id, to_step=2).recomputation.is_active
+    assert "steps 1 to 6 were recomputed" in run_command("verify", output).stdout

@@ -50,6 +50,7 @@ def run_verify(
     with _open_computing_job(reference, address, ca_file) as (client, job_id, pause_timeout):
         try:
             status = client.verify_job(job_id, from_step, to_step)
+            last_step = to_step or (status.recomputation and status.recomputation.last_step) or 0
             status = _follow_recomputation(client, status, pause_timeout)
         except (KeyboardInterrupt, _PausedError):
             client.cancel_verification(job_id)
@@ -57,6 +58,11 @@ def run_verify(
     if status.wrong_step is not None and (to_step is None or status.wrong_step <= to_step):
         raise SoapstoneError((status.reason or "").replace(job_id, reference))
     result = _get_result(status, "; --from-step can start it from a later kept step")
+    if result.matched_step < last_step or result.first_step > (from_step or result.first_step):
+        raise SoapstoneError(
+            f"another command has replaced the result of verify by that of steps "
+            f"{result.first_step} to {result.matched_step}"
+        )
     print(
         f"{reference}: steps {result.first_step} to {result.matched_step} were recomputed, and "
         "their digests equal the committed ones"
@@ -119,6 +125,9 @@ def _open_computing_job(
             yield client, job_id, None
             return
         recomputation = client.get_status(job_id).recomputation
+        if recomputation and recomputation.purpose == "verify" and not recomputation.is_automatic:
+            # No command holds the directory, so the one that began this verification has ended.
+            recomputation = client.cancel_verification(job_id).recomputation
         if recomputation is None or not recomputation.is_active or not recomputation.previous:
             client.pause_job(job_id)
         specification = client.get_specification(job_id)

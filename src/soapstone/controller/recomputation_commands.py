@@ -46,11 +46,6 @@ def verify_job(machine: JobMachine, request: api.VerifyRequest) -> None:
     first_step, last_step = _resolve_steps(machine, request)
     if record.wrong_step is not None:
         last_step = min(last_step, record.wrong_step - 1)
-    if record.is_recomputing and not machine.recomputer.current.is_automatic:
-        current = machine.recomputer.current
-        is_same = current.first_step <= first_step and request.to_step in (None, current.last_step)
-        _check_same_request(machine, current.purpose == "verify" and is_same)
-        return
     if first_step > last_step:  # All of them are known to be wrong.
         return
     source = machine.startup.find_earlier_state(first_step - 1)
@@ -58,6 +53,12 @@ def verify_job(machine: JobMachine, request: api.VerifyRequest) -> None:
         steps = sorted({item.step for item in record.list_checkpoints() if item.step < last_step})
         if request.from_step is None and steps:
             source = machine.startup.find_earlier_state(steps[0])
+            first_step = steps[0] + 1
+    if record.is_recomputing and not machine.recomputer.current.is_automatic:
+        current = machine.recomputer.current
+        is_included = current.first_step <= first_step and last_step <= current.last_step
+        _check_same_request(machine, current.purpose == "verify" and is_included)
+        return
     if isinstance(source, BlockedReason):
         raise InputError(
             f"step {first_step} of job {record.job_id} cannot be recomputed: no earlier step is "

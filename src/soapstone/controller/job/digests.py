@@ -37,4 +37,8 @@ class CommittedDigests:
 
     def get_digest(self, step: int) -> str | None:
         """Return the digest of `step`, or None if restored metadata lacks it."""
-        return self._digests.get(step)
+        if step in self._digests:
+            return self._digests[step]
+        record = self._context.writer.desired
+        committed = [record.latest, *(pin.stored for pin in record.list_lasting_pins())]
+        return next((s.checkpoint.row.digest for s in committed if s and s.step == step), None)

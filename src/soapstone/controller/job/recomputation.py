@@ -139,7 +139,9 @@ class Recomputer:
         self._replace_progress_pin(Pin(PROGRESS_PIN, stored))
         self._restore_lost_checkpoints(stored)
         machine.replicas.survey.add_step(stored.checkpoint.key, run.holdings, run.placement)
-        return self.finish() if number == self.current.last_step else None
+        if number < self.current.last_step:
+            return None
+        return self.finish() if expected else self._extend_to_next_step()
 
     def finish(self, error: str | None = None) -> Restart:
         """End the recomputation, and return the restart into the state that the job had before."""
@@ -187,6 +189,14 @@ class Recomputer:
         selected = _select_all_or_half(original, max_count)
         others = [name for name in deviating if name not in selected]
         return selected + _select_all_or_half(others, max_count - len(selected))
+
+    def _extend_to_next_step(self) -> Restart | None:
+        """The history lacks the digest of the last step, so only a later one can confirm it."""
+        step = self.current.last_step
+        if step + 1 == self._writer.desired.wrong_step:
+            return self.finish(f"the history has no digest of step {step} to compare with")
+        self._update(last_step=step + 1)
+        return None
 
     def _reset_attempts(self) -> None:
         self._mismatches: list[tuple[int, str]] = []
