@@ -21,6 +21,13 @@ from soapstone.protocol.checkpoint import Address, HistoryRow
 from soapstone.protocol.identity import hash_token
 from soapstone.protocol.record import Origin
 from soapstone.protocol.registry import Account, Limits, Reservation
+from soapstone.protocol.request_order import (
+    NOT_APPLIED_STATUS,
+    OUTCOME_UNKNOWN_STATUS,
+    REQUEST_COUNT_HEADER,
+    REQUEST_ID_HEADER,
+    CountMismatch,
+)
 from soapstone.spec.attachments import list_block_ids
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError, SoapstoneError
@@ -34,6 +41,7 @@ RETRY_SECONDS = 0.1
 ATTEMPT_TIMEOUT_SECONDS = 3.0
 MIN_UPLOAD_BYTES_PER_SECOND = 250_000
 TOKEN_BYTES = 32
+REQUEST_ID_BYTES = 8
 
 
 class ClusterUnavailableError(SoapstoneError):
@@ -52,6 +60,14 @@ class _Response(NamedTuple):
     status: int
     body: bytes
     etag: str | None
+
+
+class _Result(NamedTuple):
+    """If `is_repeated`, an earlier attempt has failed, and may have applied."""
+
+    status: int
+    body: bytes
+    is_repeated: bool
 
 
 def parse_address(address: str) -> SplitResult:
@@ -97,7 +113,11 @@ def _fetch_response(
     try:
         connection.request(method, api.API_PREFIX + path, body, headers)
         response = connection.getresponse()
-        return _Response(response.status, response.read(), response.getheader("ETag"))
+        is_delimited = response.length is not None or response.chunked
+        content = response.read()
+        if not (is_delimited or _is_json(content)):  # The connection closed within the headers.
+            raise http.client.IncompleteRead(content)
+        return _Response(response.status, content, response.getheader("ETag"))
     finally:
         connection.close()
 
@@ -121,7 +141,7 @@ def find_channel_address(
 class Client:
     """Calls the active one of the controllers in the comma-separated list `address`.
 
-    Every call is idempotent and is retried for `timeout_seconds`, after which it raises
+    Every call applies at most once, and is retried for `timeout_seconds`, after which it raises
     `ClusterUnavailableError`. An invalid request, token, job id or `ca_file` raises `InputError`.
     """
 
@@ -171,7 +191,8 @@ class Client:
             remaining_count -= len(ended)
             if len(ended) < page_size or not remaining_count:
                 return sorted(statuses.values(), key=lambda status: status.submitted_at)
-            cursor = f"&before={ended[0].job_id}"
+            # A job that was resumed since the first page is unfinished now, and must not be missed.
+            cursor = f"&before={ended[0].job_id}&only_ended=false"
 
     def get_summary(self) -> api.JobSummary:
         """Return the number of jobs in each state, and those that lack copies."""
@@ -332,7 +353,7 @@ class Client:
         """Revoke an account's token, and return its new one."""
         token = secrets.token_hex(TOKEN_BYTES)
         change = api.TokenChange(hash_token(token))
-        self._call("PUT", _join_path("users", name, "token"), type(None), change)
+        self._call("PUT", _join_path("users", name, "token"), type(None), change, token)
         return token
 
     def remove_user(self, name: str) -> None:
@@ -379,25 +400,60 @@ class Client:
             self._call("PUT", _join_path("attachments", block_id), type(None), zlib.compress(block))
         return len(blocks) == len(missing_ids)
 
-    def _call(self, method: str, path: str, response_type: type[T], request: object = None) -> T:
+    def _call(
+        self,
+        method: str,
+        path: str,
+        response_type: type[T],
+        request: object = None,
+        new_token: str | None = None,
+    ) -> T:
+        """`new_token` is one by which the request itself may replace this client's token."""
         try:
             body = None if request is None else msgspec.json.encode(request)
         except ValueError as error:  # An integer of thousands of digits, or a surrogate in a path.
             raise InputError(f"cannot encode the request {method} {path}: {error}") from None
-        status, response = self._send_to_active(method, path, body)
-        while status == 202:  # A check or a backup is in progress, which is not a timeout.
-            status, response = self._send_to_active(method, path, body)
+        status, response = self._settle_request(method, path, body, new_token)
         if status == 200:
-            return msgspec.json.decode(response, type=response_type)
+            return _decode_response(response, response_type)
         if status == 412:
             raise UpdateConflictError(_decode_error(status, response))
         raise (InputError if status < 500 else SoapstoneError)(_decode_error(status, response))
 
-    def _send_to_active(self, method: str, path: str, body: bytes | None) -> tuple[int, bytes]:
+    def _settle_request(
+        self, method: str, path: str, body: bytes | None, new_token: str | None
+    ) -> tuple[int, bytes]:
+        """Repeat a request under one id until it has applied or is refused (`request_order`)."""
+        headers = {
+            "Authorization": f"Bearer {self._token}",
+            REQUEST_ID_HEADER: secrets.token_hex(REQUEST_ID_BYTES),
+            REQUEST_COUNT_HEADER: "0",
+        }
+        may_have_applied = False
+        while True:
+            status, response, is_repeated = self._send_to_active(method, path, body, headers)
+            may_have_applied |= is_repeated
+            if status == OUTCOME_UNKNOWN_STATUS and may_have_applied:
+                raise ClusterUnavailableError(
+                    f"the response to {method} {path} was lost, and the cluster no longer knows "
+                    "whether the request has applied"
+                )
+            if status in (NOT_APPLIED_STATUS, OUTCOME_UNKNOWN_STATUS):
+                mismatch = _decode_response(response, CountMismatch)
+                headers[REQUEST_COUNT_HEADER] = str(mismatch.request_count)
+                may_have_applied = False
+            elif status == 401 and may_have_applied and new_token is not None:
+                headers["Authorization"], new_token = f"Bearer {new_token}", None
+            elif status != 202:  # A check or a backup is in progress, which is not a timeout.
+                return status, response
+
+    def _send_to_active(
+        self, method: str, path: str, body: bytes | None, headers: dict[str, str]
+    ) -> _Result:
         deadline = time.monotonic() + self._timeout_seconds
         timeout_seconds = min(ATTEMPT_TIMEOUT_SECONDS, self._timeout_seconds)
         timeout_seconds += len(body or b"") / MIN_UPLOAD_BYTES_PER_SECOND
-        headers = {"Authorization": f"Bearer {self._token}"}
+        is_repeated = False
         etag_key = (threading.get_native_id(), path)
         if method == "PUT" and etag_key in self._etags:
             headers["If-Match"] = self._etags[etag_key]
@@ -414,13 +470,15 @@ class Client:
                     )
                 except CONNECTION_ERRORS as error:
                     failures.append(f"{url.netloc}: {error}")
+                    is_repeated = True
                     untrusted_count += isinstance(error, ssl.SSLCertVerificationError)
                     continue
                 if etag is not None:
                     self._etags[etag_key] = etag
                 if status != 503:
                     self._active_index = index
-                    return status, response
+                    return _Result(status, response, is_repeated)
+                is_repeated = True
                 summary = "the cluster cannot serve the request"
                 failures.append(f"{url.netloc}: {_decode_error(status, response)}")
             if untrusted_count == len(self._urls):
@@ -436,6 +494,21 @@ def _get_job_path(job_id: str, *segments: str) -> str:
 
 def _join_path(*segments: str) -> str:
     return "".join("/" + quote(segment, safe="") for segment in segments)
+
+
+def _is_json(content: bytes) -> bool:
+    try:
+        msgspec.json.decode(content, type=msgspec.Raw)
+    except msgspec.DecodeError:
+        return False
+    return True
+
+
+def _decode_response(body: bytes, response_type: type[T]) -> T:
+    try:
+        return msgspec.json.decode(body, type=response_type)
+    except msgspec.DecodeError as error:
+        raise SoapstoneError(f"invalid response {body[:200]!r}: {error}") from error
 
 
 def _decode_error(status: int, body: bytes) -> str:

@@ -6,7 +6,6 @@ import os
 from msgspec.structs import replace
 
 from soapstone.controller.active import ActiveController
-from soapstone.controller.http import routes
 from soapstone.controller.job import recovery
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.storage.ledger import Ledger
@@ -36,13 +35,9 @@ def drop_fencing():
 
 
 def serve_status_from_memory():
-    async def get_confirmed_record(active, machine):
-        return machine.writer.confirmed
-
     async def skip_verification(active):
         pass
 
-    routes.read_record = get_confirmed_record
     ActiveController.verify_term = skip_verification
 
 

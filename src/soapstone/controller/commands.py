@@ -8,6 +8,7 @@ import msgspec
 from soapstone.controller.coordinator import ORIGIN_PIN_PREFIX, Coordinator
 from soapstone.controller.idempotency import check_repetition, hash_submission
 from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.job.recomputation import VERIFIED_PREFIX
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.queue import admission
 from soapstone.controller.replication import retention
@@ -16,10 +17,11 @@ from soapstone.controller.replication.backup_schedule import (
     record_missing_backup,
     reschedule_backups,
 )
+from soapstone.controller.restore.unlisted_steps import RESTORED_PREFIX
 from soapstone.protocol import api
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import OPERATOR, derive_job_id, hash_bytes
-from soapstone.protocol.record import FINAL_STATES, JobRecord, Origin, Sizing
+from soapstone.protocol.record import FINAL_STATES, PROGRESS_PIN, JobRecord, Origin, Sizing
 from soapstone.protocol.skip_steps import check_skip_steps
 from soapstone.protocol.storage_notes import describe_suspect_steps
 from soapstone.protocol.versions import VERSIONS
@@ -214,6 +216,7 @@ def pin_step(machine: JobMachine, name: str, request: api.PinRequest) -> None:
     """Keep a stored step under the pin `name`."""
     _check_pin_name(name)
     _check_prefixes(name, retention.KEPT_PREFIX, retention.LISTED_PREFIX, retention.BACKUP_PREFIX)
+    _check_prefixes(name, VERIFIED_PREFIX, RESTORED_PREFIX, PROGRESS_PIN)
     lifetime_seconds = request.lifetime_seconds
     if lifetime_seconds is not None and lifetime_seconds <= 0:
         raise InputError(f"lifetime_seconds must be positive, not {lifetime_seconds}")

@@ -45,6 +45,7 @@ class Coordinator:
     `jobs` is in order of submission. It and `deleted` lack the ended and deleted jobs that are in
     the `archive`, until its `load_job` has restored them. `listing_version` rises whenever a job
     comes or goes or its record is confirmed, except for changes within a state after a commit.
+    `deleting` has the machines of those `deleted` jobs whose tombstone is not confirmed yet.
     """
 
     def __init__(
@@ -61,6 +62,7 @@ class Coordinator:
         self.membership = membership
         self.jobs: dict[str, JobMachine] = {}
         self.deleted: dict[str, RecordWriter] = {}
+        self.deleting: dict[str, JobMachine] = {}
         self.queue = JobQueue(environment, membership, network, registry)
         self.timeouts = timeouts
         self.listing_version = 0
@@ -107,7 +109,8 @@ class Coordinator:
 
     def delete_job(self, job_id: str) -> None:
         """Replace the record of a job without workers by its tombstone."""
-        writer = self.deleted[job_id] = self.jobs.pop(job_id).writer
+        machine = self.deleting[job_id] = self.jobs.pop(job_id)
+        writer = self.deleted[job_id] = machine.writer
         writer.update(is_deleted=True, latest=None, pins=(), plan_id=None)
 
     def remove_job(self, job_id: str) -> None:
@@ -226,6 +229,7 @@ class Coordinator:
         self.deleted[job_id].confirm()
         self.deleted[job_id].flush()
         if self.deleted[job_id].is_idle:
+            self.deleting.pop(job_id, None)
             record = self.deleted[job_id].desired
             deletion = Deletion(
                 self.environment.get_unix_time(), job_id, record.submitted_at, record.owner
@@ -310,7 +314,9 @@ class Coordinator:
 
 
 def _is_progress(previous: JobRecord | None, record: JobRecord | None) -> bool:
-    return bool(previous and record and previous.latest and previous.state == record.state)
+    if not (previous and record and previous.latest):
+        return False
+    return (previous.state, previous.visible_state) == (record.state, record.visible_state)
 
 
 def _may_load_origin(record: JobRecord) -> bool:

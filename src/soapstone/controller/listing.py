@@ -30,8 +30,9 @@ class JobListing:
 
     def find_job(self, job_id: str) -> ListedJob | None:
         """Return the job's machine or entry, or None if it is deleted, not stored or not read."""
-        if (machine := self._coordinator.jobs.get(job_id)) is not None:
-            return machine if machine.writer.confirmed else None
+        machine = self._coordinator.jobs.get(job_id) or self._coordinator.deleting.get(job_id)
+        if machine is not None:
+            return machine if _is_stored(machine) else None
         entry = self._archive.index.entries.get(job_id)
         return entry if entry and entry.state else None
 
@@ -60,11 +61,11 @@ class JobListing:
             return None
         ended: list[tuple[str, ListedJob]] = [(entry.sort_key, entry) for entry in entries]
         unfinished: list[tuple[str, ListedJob]] = []
-        for machine in reversed(self._coordinator.jobs.values()):
+        for machine in reversed(self._list_machines()):
             if (record := machine.writer.confirmed) is not None:
                 sort_key = format_sort_key(record.submitted_at, record.job_id)
                 if sort_key > after:
-                    jobs = ended if record.state in FINAL_STATES else unfinished
+                    jobs = ended if record.visible_state in FINAL_STATES else unfinished
                     jobs.append((sort_key, machine))
         page = sorted(ended, key=itemgetter(0))[:limit] + ([] if is_only_ended else unfinished)
         return [job for _, job in sorted(page, key=itemgetter(0), reverse=True)]
@@ -102,9 +103,9 @@ class JobListing:
     def build_summary(self) -> api.JobSummary:
         """Return the totals over all jobs."""
         archive = self._archive
-        machines = self._coordinator.jobs
+        machines = {machine.record.job_id: machine for machine in self._list_machines()}
         records = list(filter(None, [machine.writer.confirmed for machine in machines.values()]))
-        job_counts = Counter([record.state for record in records]) + Counter(
+        job_counts = Counter([record.visible_state for record in records]) + Counter(
             archive.totals.job_counts
         )
         statuses = [
@@ -119,6 +120,15 @@ class JobListing:
             jobs_at_risk=[*at_risk, *map(self.build_status, entries)][:MAX_SUMMARIZED_JOBS],
             is_counted=archive.is_surveyed,
         )
+
+    def _list_machines(self) -> list[JobMachine]:
+        """A job is listed until its deletion is durable, because a failover could undo that."""
+        deleting = filter(_is_stored, self._coordinator.deleting.values())
+        return [*self._coordinator.jobs.values(), *deleting]
+
+
+def _is_stored(machine: JobMachine) -> bool:
+    return machine.writer.confirmed is not None and not machine.writer.confirmed.is_deleted
 
 
 def _is_restored(machine: JobMachine) -> bool:

@@ -10,7 +10,7 @@ from soapstone.controller.replication.backup_schedule import list_missing_steps
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.controller.replication.retention import find_backup_pin
 from soapstone.protocol import api
-from soapstone.protocol.record import FINAL_STATES, JobRecord
+from soapstone.protocol.record import JobRecord
 from soapstone.protocol.registry import Quarantine
 
 if TYPE_CHECKING:
@@ -55,7 +55,7 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         name=record.name,
         user=record.user,
         priority=priority,
-        state=previous.state if previous and record.state not in FINAL_STATES else record.state,
+        state=record.visible_state,
         reason=record.reason,
         is_input_error=record.is_input_error,
         submitted_at=record.submitted_at,

@@ -117,7 +117,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     `quarantine_ids`, which are node names and start times. While `is_verification_due`, the
     controller has yet to start their verification.
 
-    `request_ids` are those of the last requests that were applied to the job, oldest first.
+    `request_count` and `request_ids` are the job's `RequestLog`.
     """
 
     job_id: str
@@ -156,6 +156,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     quarantine_ids: tuple[tuple[str, float], ...] = ()
     is_verification_due: bool = False
     request_ids: tuple[str, ...] = ()
+    request_count: int = 0
 
     @property
     def owner(self) -> str:
@@ -166,6 +167,12 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def step(self) -> int:
         """The last committed step, or `start_step` before the first commit."""
         return self.start_step if self.latest is None else self.latest.step
+
+    @property
+    def visible_state(self) -> JobState:
+        """The state that users see. A job that has stopped keeps its state in a recomputation."""
+        previous = self.recomputation.previous if self.recomputation else None
+        return previous.state if previous and self.state not in FINAL_STATES else self.state
 
     @property
     def is_recomputing(self) -> bool:

@@ -90,7 +90,7 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     `account_ids` has the version that created each account, unless metadata version 1 stored it.
     `deleted_jobs` has the last deletions, oldest first. `setting_versions` is like
     `account_versions`, for the keys "drain/NODE", "quarantine/NODE" and "reservation/NAME".
-    `request_ids` are those of the last requests that were applied to the registry, oldest first.
+    `request_count` and `request_ids` are the registry's `RequestLog`.
     """
 
     sequence: int = 0
@@ -106,6 +106,7 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     deleted_jobs: tuple[Deletion, ...] = ()
     setting_versions: dict[str, int] = {}
     request_ids: tuple[str, ...] = ()
+    request_count: int = 0
 
     def get_owner(self, user: str) -> str:
         """Return the `JobRecord.owner` of the jobs of the account that is now named `user`."""

@@ -4,6 +4,7 @@ from typing import Any
 
 from soapstone.protocol.lineage import choose_version
 from soapstone.protocol.registry import Registry
+from soapstone.protocol.request_order import merge_request_logs
 
 MAX_REMOVAL_COUNT = 2000
 
@@ -25,7 +26,7 @@ def add_setting_versions(old: Registry, new: Registry, unix_time: float) -> dict
 
 def merge_registries(own: Registry, copy: Registry) -> dict[str, Any]:
     """Return the fields of `own` that change if each entry takes its newer value or removal."""
-    changes: dict[str, Any] = {}
+    changes: dict[str, Any] = merge_request_logs(own, copy)
     if newer := _select_newer(_get_account_versions(own), _get_account_versions(copy)):
         changes["accounts"] = _merge_entries(own.accounts, copy.accounts, newer)
         changes["account_ids"] = _merge_entries(own.account_ids, copy.account_ids, newer)

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 
 import msgspec
 from aiohttp import web
@@ -18,11 +20,12 @@ from soapstone.controller.http.listing_routes import LISTING_ROUTES
 from soapstone.controller.http.metadata_routes import METADATA_ROUTES, wait_for_restoration
 from soapstone.controller.http.queue_routes import QUEUE_ROUTES
 from soapstone.controller.http.recomputation_routes import RECOMPUTATION_ROUTES
-from soapstone.controller.http.routes import ROUTES, Handler, StepUnavailableError
+from soapstone.controller.http.routes import ROUTES, Handler, StepUnavailableError, confirm_job
 from soapstone.controller.metadata.layout import DeposedError
 from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.controller.shared_calls import InProgressError
 from soapstone.protocol import api
+from soapstone.protocol.request_order import CountMismatchError
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.errors import InputError
 
@@ -33,6 +36,8 @@ RESPONSE_TIMEOUT_SECONDS = 2.5
 # Large bodies reach their handler at this rate, so that other requests run between them.
 LARGE_REQUEST_BYTES_PER_SECOND = 50e6
 JOB_PATHS = ("/jobs", "/jobs/{job_id}/specification", "/attachments/{block_id}")
+# This route describes the process, and `doctor` needs it when the metadata store has no majority.
+UNVERIFIED_PATH = "/metadata"
 
 
 def build_application(controller: Controller, channel_port: int) -> web.Application:
@@ -71,11 +76,15 @@ def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler
     large_request_lock = asyncio.Lock()
 
     async def handle_request(request: web.Request) -> web.Response:
-        """No body is read before its sender and its size are accepted."""
-        active = _get_active(controller)
-        async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS):
-            await wait_for_restoration(active, request, path)
-            await authorize_request(active, request, path)
+        """No body is read before its sender and its size are accepted.
+
+        A body can take any time to arrive, so the term and the sender are checked after it.
+        """
+        if request.body_exists:
+            active = _get_active(controller)
+            async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS), _confirm_errors(active, request):
+                await wait_for_restoration(active, request, path)
+                await authorize_request(active, request)
         if (request.content_length or 0) > max_bytes:
             raise web.HTTPRequestEntityTooLarge(max_bytes, request.content_length or 0)
         request = request.clone(client_max_size=max_bytes + 1)
@@ -86,10 +95,26 @@ def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler
         if len(body) > api.MAX_SMALL_REQUEST_BYTES:
             async with large_request_lock:
                 await asyncio.sleep(len(body) / LARGE_REQUEST_BYTES_PER_SECOND)
-        async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS):
-            return _respond(await handler(_get_active(controller), request))
+        active = _get_active(controller)
+        async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS), _confirm_errors(active, request):
+            if path != UNVERIFIED_PATH:
+                await active.verify_term()  # No other controller has answered from a later state.
+            await wait_for_restoration(active, request, path)
+            await authorize_request(active, request)
+            return _respond(await handler(active, request))
 
     return handle_request
+
+
+@asynccontextmanager
+async def _confirm_errors(active: ActiveController, request: web.Request) -> AsyncIterator[None]:
+    """Delay a refusal until the changes that may have caused it are durable, in a current term."""
+    try:
+        yield
+    except (InputError, CountMismatchError, web.HTTPException):
+        await confirm_job(active, request.match_info.get("job_id", ""))
+        await active.confirm_registry()
+        raise
 
 
 def _get_active(controller: Controller) -> ActiveController:
@@ -108,6 +133,8 @@ async def _translate_errors(request: web.Request, handler: RequestHandler) -> we
         return _respond_with_error(404 if isinstance(error, UnknownJobError) else 400, str(error))
     except (DeposedError, MetadataUnavailableError, StepUnavailableError) as error:
         return _respond_with_error(503, str(error))
+    except CountMismatchError as error:
+        return _respond(error.body, error.status)
     except InProgressError as error:
         return _respond_with_error(202, str(error))
     except TimeoutError:

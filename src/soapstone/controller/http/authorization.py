@@ -8,40 +8,53 @@ from soapstone.controller.queue import accounts
 from soapstone.protocol import api
 
 
-async def authenticate_user(active: ActiveController, request: web.Request) -> str:
+def authenticate_user(active: ActiveController, request: web.Request) -> str:
     """Return the user whose token the request carries."""
     scheme, _, token = request.headers.get("Authorization", "").partition(" ")
     user = accounts.find_user(active.coordinator.queue.registry, active.options.token, token)
     if scheme != "Bearer" or user is None:
-        await active.verify_term()  # A deposed controller does not know the newest accounts.
         raise web.HTTPUnauthorized(text="the token is missing or wrong")
     return user
 
 
-async def authorize_request(active: ActiveController, request: web.Request, path: str) -> None:
-    """Refuse the request unless its user may use the route `path`.
+async def authorize_request(active: ActiveController, request: web.Request) -> None:
+    """Like `check_authorization`, but first restore the job of `request` if it is archived."""
+    if (job_id := _find_protected_job(active, request)) is not None:
+        await active.load_job(job_id)
+    check_authorization(active, request)
 
-    Every user may read and submit, and owners may change their jobs. The rest is for operators.
-    """
-    user = await authenticate_user(active, request)
-    is_open = request.method == "GET" or (request.method, path) == ("POST", "/jobs")
-    is_open |= path.startswith("/attachments/")  # Storing a job's files is part of submitting it.
-    if is_open or accounts.is_operator(active.coordinator.queue.registry, user):
-        return
-    if "job_id" not in request.match_info or request.match_info.get("command") == "rebuild":
-        route = request.path.removeprefix(api.API_PREFIX)
-        raise web.HTTPForbidden(text=f"user {user} is not an operator: {request.method} {route}")
-    await check_owner(active, user, request.match_info["job_id"])
+
+def check_authorization(active: ActiveController, request: web.Request) -> None:
+    """Refuse `request` unless its user may make it now."""
+    if (job_id := _find_protected_job(active, request)) is not None:
+        _check_loaded_owner(active, authenticate_user(active, request), job_id)
 
 
 async def check_owner(active: ActiveController, user: str, job_id: str) -> None:
     """Refuse `user` unless it owns the job `job_id` or is an operator."""
-    coordinator = active.coordinator
     await active.load_job(job_id)
-    if job_id not in coordinator.jobs:
-        await active.verify_term()
-    owner = commands.find_owner(coordinator, job_id)
-    registry = coordinator.queue.registry
+    _check_loaded_owner(active, user, job_id)
+
+
+def _find_protected_job(active: ActiveController, request: web.Request) -> str | None:
+    """Return the id of the job that the user of `request` must own, or None if it needs none.
+
+    Every user may read and submit, and owners may change their jobs. The rest is for operators.
+    """
+    user = authenticate_user(active, request)
+    route = request.path.removeprefix(api.API_PREFIX)
+    is_open = request.method == "GET" or (request.method, route) == ("POST", "/jobs")
+    is_open |= route.startswith("/attachments/")  # Storing a job's files is part of submitting it.
+    if is_open or accounts.is_operator(active.coordinator.queue.registry, user):
+        return None
+    if "job_id" not in request.match_info or request.match_info.get("command") == "rebuild":
+        raise web.HTTPForbidden(text=f"user {user} is not an operator: {request.method} {route}")
+    return request.match_info["job_id"]
+
+
+def _check_loaded_owner(active: ActiveController, user: str, job_id: str) -> None:
+    owner = commands.find_owner(active.coordinator, job_id)
+    registry = active.coordinator.queue.registry
     if owner != registry.get_owner(user) and not accounts.is_operator(registry, user):
         name = owner.partition("#")[0]
         account = "a removed account of that name" if name == user else f"user {name}"

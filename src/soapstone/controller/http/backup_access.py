@@ -25,7 +25,7 @@ def _find_backups(job: Job) -> dict[BackupLocation, str]:
 
 async def get_backup(active: ActiveController, request: web.Request) -> BackupDescription:
     """Describe the backup at `url` for a user whose own Unix account cannot read it."""
-    user = await authenticate_user(active, request)
+    user = authenticate_user(active, request)
     url = request.query.get("url", "").rstrip("/")
     requests = active.backup_reader.requests
     return await requests.await_result((user, url), lambda: _describe_backup(active, url, user))

@@ -17,21 +17,17 @@ Jobs = TypeVar("Jobs", bound=Sequence[ListedJob])
 
 
 class PageQuery(msgspec.Struct, frozen=True):
-    """The query of `GET /jobs`. `before` is a job id, and implies `only_ended`."""
+    """The query of `GET /jobs`. `before` is a job id, and makes `only_ended` true by default."""
 
     limit: Annotated[int, msgspec.Meta(ge=0, le=api.MAX_ENDED_JOBS)] = api.MAX_ENDED_JOBS
     before: str | None = None
-    only_ended: bool = False
+    only_ended: bool | None = None
 
 
 async def select_served_jobs(
     active: ActiveController, select_jobs: Callable[[], Jobs | None]
 ) -> Jobs:
-    """Return the first result of `select_jobs` that may be shown.
-
-    The term is verified after the request began, so no other controller has shown a later state.
-    """
-    await active.verify_term()
+    """Return the first result of `select_jobs` that may be shown."""
     while (jobs := select_jobs()) is None or not active.listing.are_served(jobs):
         await active.wait_for_advance()
     return jobs
@@ -68,9 +64,9 @@ async def list_jobs(active: ActiveController, request: web.Request) -> object:
 
     def select_page() -> list[ListedJob] | None:
         if query.before is None:
-            return listing.select_page("", query.limit, query.only_ended)
+            return listing.select_page("", query.limit, query.only_ended is True)
         if (sort_key := listing.find_sort_key(query.before)) is not None:
-            return listing.select_page(sort_key, query.limit, is_only_ended=True)
+            return listing.select_page(sort_key, query.limit, query.only_ended is not False)
         if active.coordinator.archive.load_job(query.before):
             raise InputError(f"before: there is no job with the id {query.before!r}")
         return None
@@ -89,7 +85,6 @@ async def _respond_with_listing(
     select_jobs: Callable[[], Sequence[ListedJob] | None],
     starts: Mapping[str, float] | None = None,
 ) -> web.Response:
-    await active.verify_term()
     while (body := active.listing_cache.encode_listing(query, select_jobs, starts)) is None:
         await active.wait_for_advance()
     return web.Response(body=body, content_type="application/json")

@@ -25,7 +25,7 @@ async def wait_for_restoration(active: ActiveController, request: web.Request, p
     restoration = active.coordinator.restoration
     if restoration.is_complete:
         return
-    if path in RESTORATION_PATHS and await authenticate_user(active, request) == OPERATOR:
+    if path in RESTORATION_PATHS and authenticate_user(active, request) == OPERATOR:
         return
     if names := restoration.list_awaited_nodes():
         raise MetadataUnavailableError(

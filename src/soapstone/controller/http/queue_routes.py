@@ -1,9 +1,12 @@
 """The routes for the queue, usage, accounts, reservations and drained nodes."""
 
+from functools import partial
+
 from aiohttp import web
 
 from soapstone.controller.active import ActiveController
-from soapstone.controller.http.routes import Handler, read_body
+from soapstone.controller.http.ordering import apply_registry_command
+from soapstone.controller.http.routes import Handler, confirm_registry_value, read_body
 from soapstone.controller.queue import accounts, reports, reservations
 from soapstone.controller.replication.draining import find_drain_blocker
 from soapstone.protocol import api
@@ -11,82 +14,91 @@ from soapstone.protocol.registry import Account, Limits, Reservation
 
 
 async def list_usage(active: ActiveController, request: web.Request) -> list[api.UserUsage]:
-    await active.verify_term()
-    return reports.list_usage(active.coordinator)
+    return await confirm_registry_value(active, reports.list_usage(active.coordinator))
 
 
 async def list_users(active: ActiveController, request: web.Request) -> dict[str, Limits]:
-    await active.confirm_registry()
     registry = active.coordinator.queue.registry
-    return {name: registry.get_limits(name) for name in sorted(registry.accounts)}
+    limits = {name: registry.get_limits(name) for name in sorted(registry.accounts)}
+    return await confirm_registry_value(active, limits)
 
 
 async def add_user(active: ActiveController, request: web.Request) -> None:
     account = await read_body(request, Account)
-    accounts.add_account(active.coordinator, request.match_info["name"], account)
-    await active.confirm_registry()
+    command = partial(accounts.add_account, active.coordinator, request.match_info["name"], account)
+    await apply_registry_command(active, request, command)
 
 
 async def set_limits(active: ActiveController, request: web.Request) -> None:
     limits = await read_body(request, Limits)
-    accounts.set_limits(active.coordinator, request.match_info["name"], limits)
-    await active.confirm_registry()
+    command = partial(accounts.set_limits, active.coordinator, request.match_info["name"], limits)
+    await apply_registry_command(active, request, command)
 
 
 async def update_limits(active: ActiveController, request: web.Request) -> None:
     change = await read_body(request, api.LimitsChange)
     name = request.match_info["name"]
-    limits = accounts.find_account(active.coordinator, name).limits
-    accounts.set_limits(active.coordinator, name, change.update_limits(limits))
-    await active.confirm_registry()
+
+    def change_limits() -> None:
+        limits = accounts.find_account(active.coordinator, name).limits
+        accounts.set_limits(active.coordinator, name, change.update_limits(limits))
+
+    await apply_registry_command(active, request, change_limits)
 
 
 async def set_token(active: ActiveController, request: web.Request) -> None:
     token_hash = (await read_body(request, api.TokenChange)).token_hash
-    accounts.set_token_hash(active.coordinator, request.match_info["name"], token_hash)
-    await active.confirm_registry()
+    command = partial(
+        accounts.set_token_hash, active.coordinator, request.match_info["name"], token_hash
+    )
+    await apply_registry_command(active, request, command)
 
 
 async def remove_user(active: ActiveController, request: web.Request) -> None:
-    accounts.remove_account(active.coordinator, request.match_info["name"])
-    await active.confirm_registry()
+    command = partial(accounts.remove_account, active.coordinator, request.match_info["name"])
+    await apply_registry_command(active, request, command)
 
 
 async def list_reservations(active: ActiveController, request: web.Request) -> object:
-    await active.confirm_registry()
-    return active.coordinator.queue.registry.reservations
+    return await confirm_registry_value(active, active.coordinator.queue.registry.reservations)
 
 
 async def set_reservation(active: ActiveController, request: web.Request) -> None:
     reservation = await read_body(request, Reservation)
-    reservations.set_reservation(active.coordinator, request.match_info["name"], reservation)
-    await active.confirm_registry()
+    command = partial(
+        reservations.set_reservation, active.coordinator, request.match_info["name"], reservation
+    )
+    await apply_registry_command(active, request, command)
 
 
 async def remove_reservation(active: ActiveController, request: web.Request) -> None:
-    reservations.remove_reservation(active.coordinator, request.match_info["name"])
-    await active.confirm_registry()
+    command = partial(
+        reservations.remove_reservation, active.coordinator, request.match_info["name"]
+    )
+    await apply_registry_command(active, request, command)
 
 
 async def set_drained(active: ActiveController, request: web.Request) -> None:
     change = await read_body(request, api.DrainChange)
-    reservations.set_drained(active.coordinator, change.names, change.is_draining)
-    await active.confirm_registry()
+    command = partial(
+        reservations.set_drained, active.coordinator, change.names, change.is_draining
+    )
+    await apply_registry_command(active, request, command)
 
 
 async def list_drain_blockers(
     active: ActiveController, request: web.Request
 ) -> dict[str, api.DrainBlocker | None]:
-    await active.confirm_registry()
     names = active.coordinator.queue.registry.drained_nodes
-    return {name: find_drain_blocker(active.coordinator, name) for name in names}
+    blockers = {name: find_drain_blocker(active.coordinator, name) for name in names}
+    return await confirm_registry_value(active, blockers)
 
 
 async def list_drained(active: ActiveController, request: web.Request) -> dict[str, bool]:
-    await active.confirm_registry()
     coordinator = active.coordinator
     names = coordinator.queue.registry.drained_nodes
-    return {name: reports.is_drained(coordinator, name) for name in names}
+    drained = {name: reports.is_drained(coordinator, name) for name in names}
+    return await confirm_registry_value(active, drained)
 
 
 QUEUE_ROUTES: tuple[tuple[str, str, Handler], ...] = (

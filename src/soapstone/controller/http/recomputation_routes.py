@@ -1,9 +1,12 @@
 """The routes for `rebuild`, `verify` and quarantines."""
 
+from functools import partial
+
 from aiohttp import web
 
 from soapstone.controller import quarantine, recomputation_commands
 from soapstone.controller.active import ActiveController
+from soapstone.controller.http.ordering import apply_job_command, apply_registry_command
 from soapstone.controller.http.routes import Handler, confirm_and_report, find_served_job, read_body
 from soapstone.controller.job.machine import JobMachine
 from soapstone.protocol import api
@@ -22,7 +25,8 @@ async def rebuild_job(active: ActiveController, request: web.Request) -> api.Job
     has_body = bool(await request.read())
     body = await read_body(request, api.RebuildRequest) if has_body else api.RebuildRequest()
     machine = await _find_surveyed_job(active, request)
-    recomputation_commands.rebuild_job(machine, body.resumes_job)
+    command = partial(recomputation_commands.rebuild_job, machine, body.resumes_job)
+    apply_job_command(active, request, machine, command)
     return await confirm_and_report(active, machine)
 
 
@@ -30,19 +34,21 @@ async def verify_job(active: ActiveController, request: web.Request) -> api.JobS
     has_body = bool(await request.read())
     body = await read_body(request, api.VerifyRequest) if has_body else api.VerifyRequest()
     machine = await _find_surveyed_job(active, request)
-    recomputation_commands.verify_job(machine, body)
+    command = partial(recomputation_commands.verify_job, machine, body)
+    apply_job_command(active, request, machine, command)
     return await confirm_and_report(active, machine)
 
 
 async def cancel_verification(active: ActiveController, request: web.Request) -> api.JobStatus:
     machine = await find_served_job(active, request)
-    recomputation_commands.cancel_verification(machine)
+    command = partial(recomputation_commands.cancel_verification, machine)
+    apply_job_command(active, request, machine, command)
     return await confirm_and_report(active, machine)
 
 
 async def lift_quarantine(active: ActiveController, request: web.Request) -> None:
-    quarantine.lift_quarantine(active.coordinator, request.match_info["name"])
-    await active.confirm_registry()
+    command = partial(quarantine.lift_quarantine, active.coordinator, request.match_info["name"])
+    await apply_registry_command(active, request, command)
 
 
 RECOMPUTATION_ROUTES: tuple[tuple[str, str, Handler], ...] = (

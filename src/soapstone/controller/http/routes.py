@@ -14,6 +14,7 @@ from soapstone.controller.active import ActiveController
 from soapstone.controller.http.admission import admit_job, check_metadata_space
 from soapstone.controller.http.authorization import authenticate_user, check_owner
 from soapstone.controller.http.listing_routes import find_listed_job
+from soapstone.controller.http.ordering import apply_job_command, check_request
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.shared_calls import InProgressError
 from soapstone.controller.stragglers.speeds import scale_cluster
@@ -58,17 +59,13 @@ async def find_served_job(active: ActiveController, request: web.Request) -> Job
     """Return the job that the path names, once its record may be shown."""
     job_id = request.match_info["job_id"]
     await active.load_job(job_id)
-    if job_id not in active.coordinator.jobs:
-        await active.verify_term()
-    machine = commands.find_job(active.coordinator, job_id)
-    await active.wait_until(lambda: status.is_served(machine))
-    return machine
+    await active.wait_until(lambda: status.is_served(commands.find_job(active.coordinator, job_id)))
+    return commands.find_job(active.coordinator, job_id)
 
 
-async def read_record(active: ActiveController, machine: JobMachine) -> JobRecord:
-    """Return the job's confirmed record, once no other controller can have a later one."""
+def get_confirmed_record(machine: JobMachine) -> JobRecord:
+    """Return the job's confirmed record, or raise `UnknownJobError`."""
     job_id = machine.record.job_id
-    await active.verify_term()
     record = machine.writer.confirmed
     if record is None or record.is_deleted:
         raise commands.UnknownJobError(f"there is no job with the id {job_id!r}")
@@ -78,12 +75,27 @@ async def read_record(active: ActiveController, machine: JobMachine) -> JobRecor
 async def confirm_and_report(active: ActiveController, machine: JobMachine) -> api.JobStatus:
     """Wait until a command is durable, and return the job's status."""
     await active.confirm_changes(machine.writer)
-    return status.build_job_status(await read_record(active, machine), machine)
+    return status.build_job_status(get_confirmed_record(machine), machine)
+
+
+async def confirm_registry_value(active: ActiveController, value: T) -> T:
+    """Return `value`, which was just derived from the registry, once that registry is durable."""
+    await active.confirm_registry()
+    return value
+
+
+async def confirm_job(active: ActiveController, job_id: str) -> None:
+    """Wait until all changes so far of the job `job_id` are durable, if there is such a job."""
+    machine = active.coordinator.jobs.get(job_id)
+    if (
+        writer := machine.writer if machine else active.coordinator.deleted.get(job_id)
+    ) is not None:
+        await active.confirm_changes(writer)
 
 
 async def submit_job(active: ActiveController, request: web.Request) -> api.JobStatus:
     submission = await _decode_body(request, decode_submission)
-    user, sizing = await authenticate_user(active, request), None
+    user, sizing = authenticate_user(active, request), None
     owner = active.coordinator.queue.registry.get_owner(user)
     job_id = derive_job_id(submission.idempotency_key, owner)
     await active.load_job(job_id)
@@ -94,8 +106,12 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
             await check_owner(active, user, submission.origin.job_id)
         await check_metadata_space(active)
         sizing = await admit_job(active, submission.specification, user)
-        await authenticate_user(active, request)  # The account may have been removed meanwhile.
-    machine = commands.submit_job(active.coordinator, submission, user, sizing)
+    authenticate_user(active, request)  # The token may have been revoked meanwhile.
+    try:
+        machine = commands.submit_job(active.coordinator, submission, user, sizing)
+    except InputError:
+        await confirm_job(active, job_id)
+        raise
     active.coordinator.membership.may_start_workers = True
     if submission.origin is not None and submission.origin.job_id in active.coordinator.jobs:
         await active.confirm_changes(active.coordinator.jobs[submission.origin.job_id].writer)
@@ -106,22 +122,34 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
 
 async def get_specification(active: ActiveController, request: web.Request) -> web.Response:
     machine = await find_served_job(active, request)
-    return _respond_with_etag(machine.specification, machine.record.specification_id)
+    specification, specification_id = machine.specification, machine.record.specification_id
+    await active.confirm_changes(machine.writer)
+    return _respond_with_etag(specification, specification_id)
 
 
 async def update_job(active: ActiveController, request: web.Request) -> web.Response:
     specification = await _decode_body(request, partial(decode_specification, format_name="json"))
     machine = await find_served_job(active, request)
-    if specification != machine.specification:
+    job_id, sizing = machine.record.job_id, None
+    if check_request(active, request, machine.record) and specification != machine.specification:
         _check_precondition(request, machine.record)
-        job_id = machine.record.job_id
-        owner = active.coordinator.queue.registry.get_charged_user(machine.record.owner)
-        sizing = await admit_job(active, specification, await authenticate_user(active, request))
-        machine = commands.find_job(active.coordinator, job_id)
-        _check_precondition(request, machine.record)
-        commands.check_limits(active.coordinator, job_id, specification.job, owner, sizing)
-        commands.update_job(machine, specification, sizing)
-    specification_id = machine.record.specification_id
+        sizing = await admit_job(active, specification, authenticate_user(active, request))
+        machine = await find_served_job(active, request)
+
+    def replace_specification() -> None:
+        if specification != machine.specification:
+            _check_precondition(request, machine.record)
+            owner = active.coordinator.queue.registry.get_charged_user(machine.record.owner)
+            commands.check_limits(active.coordinator, job_id, specification.job, owner, sizing)
+            commands.update_job(machine, specification, sizing)
+
+    previous_id = machine.record.specification_id
+    apply_job_command(active, request, machine, replace_specification)
+    # A repeated request gets no ETag of a later update, which its caller has not read.
+    is_current = (
+        machine.record.specification_id != previous_id or specification == machine.specification
+    )
+    specification_id = machine.record.specification_id if is_current else None
     return _respond_with_etag(await confirm_and_report(active, machine), specification_id)
 
 
@@ -134,14 +162,16 @@ def _check_precondition(request: web.Request, record: JobRecord) -> None:
         )
 
 
-def _respond_with_etag(body: object, etag: str) -> web.Response:
+def _respond_with_etag(body: object, etag: str | None) -> web.Response:
     response = web.Response(body=msgspec.json.encode(body), content_type="application/json")
     response.etag = etag
     return response
 
 
 async def get_plan(active: ActiveController, request: web.Request) -> Plan | None:
-    plan = (await find_served_job(active, request)).plans.current
+    machine = await find_served_job(active, request)
+    plan = machine.plans.current
+    await active.confirm_changes(machine.writer)
     return await asyncio.to_thread(decompress_broadcast, plan.outline.plan, Plan) if plan else None
 
 
@@ -168,7 +198,7 @@ async def get_history(active: ActiveController, request: web.Request) -> object:
 
 async def list_checkpoints(active: ActiveController, request: web.Request) -> object:
     machine = await find_served_job(active, request)
-    record = await read_record(active, machine)
+    record = get_confirmed_record(machine)
     copy_counts = status.count_kept_copies(machine)
     if (
         status.build_job_status(record, machine).copy_count == 0
@@ -181,7 +211,7 @@ async def list_checkpoints(active: ActiveController, request: web.Request) -> ob
 async def run_command(active: ActiveController, request: web.Request) -> api.JobStatus:
     machine = await find_served_job(active, request)
     command = request.match_info["command"]
-    JOB_COMMANDS[command](machine)
+    apply_job_command(active, request, machine, partial(JOB_COMMANDS[command], machine))
     active.coordinator.membership.may_start_workers |= command == "resume"
     return await confirm_and_report(active, machine)
 
@@ -189,24 +219,30 @@ async def run_command(active: ActiveController, request: web.Request) -> api.Job
 async def delete_job(active: ActiveController, request: web.Request) -> None:
     job_id = request.match_info["job_id"]
     await active.load_job(job_id)
-    await active.verify_term()
     is_forced = request.query.get("force") == "true"
+    command = partial(commands.delete_job, active.coordinator, job_id, is_forced)
     try:
-        writer = commands.delete_job(active.coordinator, job_id, is_forced)
+        if job_id not in active.coordinator.deleted:
+            apply_job_command(
+                active, request, commands.find_job(active.coordinator, job_id), command
+            )
     except commands.BackupPendingError as error:
         await asyncio.sleep(BACKUP_POLL_SECONDS)
         raise InProgressError(f"{error}; repeat the request") from None
-    await active.confirm_changes(writer)
+    await confirm_job(active, job_id)
 
 
 async def pin_step(active: ActiveController, request: web.Request) -> api.PinnedState:
     pin_request, name = await read_body(request, api.PinRequest), request.match_info["name"]
     machine = await find_served_job(active, request)
-    commands.pin_step(machine, name, pin_request)
+    apply_job_command(
+        active, request, machine, lambda: commands.pin_step(machine, name, pin_request)
+    )
     await confirm_and_report(active, machine)
     await active.wait_until(lambda: machine.replicas.survey.is_complete)
     survey = machine.replicas.survey
-    stored = next((pin.stored for pin in machine.record.pins if pin.name == name), None)
+    pins = get_confirmed_record(machine).pins
+    stored = next((pin.stored for pin in pins if pin.name == name), None)
     if stored is None:
         raise InputError(f"pin {name!r} expired or was removed before it could be used")
     checkpoint = stored.checkpoint
@@ -215,6 +251,7 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
             f"{survey.describe_missing(stored)}; if none returns, `rebuild` recomputes the step"
         )
     location = survey.build_location(checkpoint.key, survey.get_placement(checkpoint))
+    authenticate_user(active, request)  # A token that was revoked meanwhile gets no credential.
     expires_at = int(time.time()) + CREDENTIAL_SECONDS
     credential = derive_credential(active.options.secret, machine.record.job_id, expires_at)
     return api.PinnedState(checkpoint, location, credential)
@@ -222,16 +259,17 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
 
 async def unpin_step(active: ActiveController, request: web.Request) -> api.JobStatus:
     machine = await find_served_job(active, request)
-    commands.unpin_step(machine, request.match_info["name"])
+    name = request.match_info["name"]
+    apply_job_command(active, request, machine, lambda: commands.unpin_step(machine, name))
     return await confirm_and_report(active, machine)
 
 
 async def list_nodes(active: ActiveController, request: web.Request) -> object:
-    return status.list_nodes(active.coordinator)
+    return await confirm_registry_value(active, status.list_nodes(active.coordinator))
 
 
 async def get_cluster(active: ActiveController, request: web.Request) -> object:
-    return active.coordinator.get_cluster()
+    return await confirm_registry_value(active, active.coordinator.get_cluster())
 
 
 ROUTES: tuple[tuple[str, str, Handler], ...] = (

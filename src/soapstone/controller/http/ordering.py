@@ -1,0 +1,85 @@
+"""Applies the command of a request at most once, in order, and only while it is authorized.
+
+No other task runs between the checks, the command and the recording of the request's id, so the
+last two share one write.
+"""
+
+import re
+from collections.abc import Callable
+
+from aiohttp import web
+
+from soapstone.controller.active import ActiveController
+from soapstone.controller.http.authorization import check_authorization
+from soapstone.controller.job.machine import JobMachine
+from soapstone.protocol.request_order import (
+    REQUEST_COUNT_HEADER,
+    REQUEST_ID_HEADER,
+    Attempt,
+    RequestLog,
+    append_request,
+    check_attempt,
+)
+from soapstone.spec.errors import InputError
+
+_REQUEST_ID = re.compile(r"[A-Za-z0-9_-]{1,36}")
+_REQUEST_COUNT = re.compile(r"[0-9]{1,18}")
+
+
+def check_request(active: ActiveController, request: web.Request, log: RequestLog) -> bool:
+    """Return whether `request` has yet to apply to `log`. Raise if it may not apply now."""
+    check_authorization(active, request)
+    return check_attempt(log, _parse_attempt(request))
+
+
+def apply_job_command(
+    active: ActiveController,
+    request: web.Request,
+    machine: JobMachine,
+    command: Callable[[], object],
+) -> None:
+    """Call `command`, which changes the record of `machine`, unless `request` has applied."""
+    writer = machine.writer
+    if check_request(active, request, writer.desired):
+        _run_command(
+            request, command, lambda key: writer.update(**append_request(writer.desired, key))
+        )
+
+
+async def apply_registry_command(
+    active: ActiveController, request: web.Request, command: Callable[[], object]
+) -> None:
+    """Call `command`, which changes the registry, unless `request` has applied. Then confirm."""
+    queue = active.coordinator.queue
+    if check_request(active, request, queue.registry):
+        _run_command(
+            request,
+            command,
+            lambda key: queue.update_registry(**append_request(queue.registry, key)),
+        )
+    await active.confirm_registry()
+
+
+def _run_command(
+    request: web.Request, command: Callable[[], object], record_request: Callable[[str], None]
+) -> None:
+    """A refusal and a command without effect count too, so that no delayed attempt applies."""
+    try:
+        command()
+    except (InputError, web.HTTPException):
+        record_request("")
+        raise
+    record_request(request.headers.get(REQUEST_ID_HEADER, ""))
+
+
+def _parse_attempt(request: web.Request) -> Attempt | None:
+    if (request_id := request.headers.get(REQUEST_ID_HEADER)) is None:
+        return None
+    count = request.headers.get(REQUEST_COUNT_HEADER, "0")
+    for name, value, pattern in (
+        (REQUEST_ID_HEADER, request_id, _REQUEST_ID),
+        (REQUEST_COUNT_HEADER, count, _REQUEST_COUNT),
+    ):
+        if not pattern.fullmatch(value):
+            raise InputError(f"header {name}: {value!r} does not match {pattern.pattern}")
+    return Attempt(request_id, int(count))

@@ -1,0 +1,88 @@
+"""Makes a request apply at most once, and never after a later one, without any clock.
+
+A job's record and the registry each count the requests that were decided on them. Every attempt
+carries its request's id and the count that it expects, and applies only at that count. So an
+attempt that expects N can only become request N + 1, and any later request invalidates it. The
+stored ids tell a repeated attempt whether an earlier one has applied.
+"""
+
+from typing import NamedTuple, Protocol
+
+import msgspec
+
+REQUEST_ID_HEADER = "Soapstone-Request-Id"
+REQUEST_COUNT_HEADER = "Soapstone-Request-Count"
+NOT_APPLIED_STATUS = 409
+OUTCOME_UNKNOWN_STATUS = 410
+RECENT_ID_COUNT = 64
+
+
+class Attempt(NamedTuple):
+    """One transmission of the request `request_id`, which applies only at `request_count`."""
+
+    request_id: str
+    request_count: int
+
+
+class RequestLog(Protocol):
+    """`request_ids` has the first and the last `RECENT_ID_COUNT` of `request_count` requests.
+
+    The first id stays because a client's first attempt expects the count 0. A request that was
+    refused, or that had no id, has the empty id.
+    """
+
+    @property
+    def request_count(self) -> int: ...
+
+    @property
+    def request_ids(self) -> tuple[str, ...]: ...
+
+
+class CountMismatch(msgspec.Struct, frozen=True):
+    """The body of a response to an attempt that expects another count than `request_count`."""
+
+    error: str
+    request_count: int
+
+
+class CountMismatchError(Exception):
+    """An attempt was not applied. The response has `status` and `body`."""
+
+    def __init__(self, status: int, body: CountMismatch) -> None:
+        super().__init__(body.error)
+        self.status = status
+        self.body = body
+
+
+def check_attempt(log: RequestLog, attempt: Attempt | None) -> bool:
+    """Return True if `attempt` may apply now, and False if its request has applied before.
+
+    Otherwise raise CountMismatchError. None stands for a request without an id, which applies.
+    """
+    if attempt is None:
+        return True
+    if attempt.request_id in log.request_ids:
+        return False
+    later_count = log.request_count - attempt.request_count
+    if later_count == 0:
+        return True
+    message = f"{REQUEST_COUNT_HEADER} is {attempt.request_count}, not {log.request_count}"
+    if attempt.request_count == 0 or 0 < later_count <= RECENT_ID_COUNT:
+        status, outcome = NOT_APPLIED_STATUS, "the request has not applied"
+    else:
+        status, outcome = OUTCOME_UNKNOWN_STATUS, "an earlier attempt may have applied"
+    raise CountMismatchError(status, CountMismatch(f"{message}; {outcome}", log.request_count))
+
+
+def append_request(log: RequestLog, request_id: str) -> dict[str, object]:
+    """Return the fields of `log` after one more request."""
+    first_id, *later_ids = (*log.request_ids, request_id)
+    request_ids = (first_id, *later_ids[-RECENT_ID_COUNT:])
+    return {"request_count": log.request_count + 1, "request_ids": request_ids}
+
+
+def merge_request_logs(own: RequestLog, copy: RequestLog) -> dict[str, object]:
+    """Return the fields of `own` that change if a rollback has lost requests that `copy` has."""
+    if copy.request_count <= own.request_count:
+        return {}
+    return {"request_count": copy.request_count, "request_ids": copy.request_ids}
