@@ -5,6 +5,8 @@ import itertools
 import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -12,6 +14,7 @@ from msgspec.structs import replace
 
 from soapstone.failpoints import clear_failpoints, set_failpoint
 from soapstone.jobs.backup import read_backup
+from soapstone.models.publishing import complete_interrupted_export
 from soapstone.spec.errors import InputError
 from tests.support.checkpoints import (
     read_relative_tree,
@@ -76,6 +79,60 @@ def test_a_kill_at_any_point_leaves_one_whole_backup(job, tmp_path, other_name):
         if not is_killed:
             break
     assert index >= 2 and step == 2
+
+
+def read_visible_tree(directory):
+    return {k: v for k, v in read_relative_tree(directory).items() if not k.startswith(".")}
+
+
+@pytest.mark.process
+@pytest.mark.parametrize("is_working_directory", [False, True])
+@pytest.mark.parametrize("order", [(0, 1), (1, 0), (2, 2), (0, 2)])
+def test_a_kill_leaves_a_whole_export_where_no_exchange_is_possible(
+    job, tmp_path, monkeypatch, order, is_working_directory
+):
+    """No command runs between the kill and the read."""
+    files = dict.fromkeys(("tokenizer.json", "additional_chat_templates/tools.jinja"), b"{}")
+    writers = [
+        lambda path, value: write_constant_model(job, path, value, tokenizer_files=files),
+        lambda path, value: write_constant_model(job, path, value, max_shard_bytes=200_000),
+        lambda path, value: write_constant_backup(job, path, value),
+    ]
+    write_old, write_new = (writers[index] for index in order)
+    other_name = "notes.txt" if is_working_directory else "results/notes.txt"
+    expected = [
+        read_relative_tree(write(add_file(tmp_path / f"expected{value}", other_name), value))
+        for write, value in ((write_old, 1), (write_new, 2))
+    ]
+    outcomes = []
+    for index in itertools.count():
+        directory = write_old(add_file(tmp_path / f"exports/{index}", other_name), 1)
+        if is_working_directory:
+            monkeypatch.chdir(directory)
+        is_killed = run_until_killed(partial(write_new, directory, 2), index)
+        outcomes.append(expected.index(read_visible_tree(directory)))
+        complete_interrupted_export(directory)
+        assert read_visible_tree(directory) == expected[outcomes[-1]]
+        assert not any(path.is_symlink() for path in directory.rglob("*"))
+        if not is_killed:
+            break
+    assert outcomes == sorted(outcomes) and (outcomes[0], outcomes[-1]) == (0, 1)
+
+
+@pytest.mark.parametrize("function_name", ["link", "symlink"])
+def test_a_file_system_without_links_loses_no_export(job, tmp_path, monkeypatch, function_name):
+    def refuse_link(*_, **__):
+        raise OSError(errno.EPERM, "Operation not permitted")
+
+    monkeypatch.setattr(os, function_name, refuse_link)
+    old, new = (
+        read_relative_tree(write_constant_model(job, add_file(tmp_path / name, "a/b"), value))
+        for name, value in (("old", 1), ("new", 2))
+    )
+    is_refused = function_name == "symlink"
+    with pytest.raises(InputError, match="needs symbolic links") if is_refused else nullcontext():
+        write_constant_model(job, tmp_path / "old", 2)
+    assert read_relative_tree(tmp_path / "old") == (old if is_refused else new)
 
 
 @OTHER_FILES

@@ -7,8 +7,10 @@ from types import SimpleNamespace
 from unittest.mock import create_autospec
 
 import pytest
+from safetensors.numpy import load_file, save_file
 from typer.testing import CliRunner
 
+from soapstone.atomic_files import write_json
 from soapstone.cli.main import app
 from soapstone.client import Client
 from soapstone.data.tokenize import tokenize_files
@@ -65,6 +67,14 @@ def test_train_keeps_a_file_with_the_name_of_a_result(name):
     check_refusal("train job.toml --output run", f"{name} is not an earlier output")
 
 
+@pytest.mark.parametrize("name", RESULT_NAMES[:-1])
+def test_a_resumed_run_keeps_a_file_with_the_name_of_a_result(job, name):
+    write_user_file(f"run/{name}")
+    write_json(Path("run/job.json"), job)
+    with pytest.raises(InputError, match=f"{name} is not an earlier output"):
+        check_output_directory(OutputDirectory(Path("run")), job, {})
+
+
 def test_local_keeps_a_cluster_file():
     write_user_file("run/cluster.json")
     check_refusal("local --directory run", "cluster.json is not an earlier output")
@@ -84,18 +94,20 @@ def test_a_text_output_does_not_replace_part_of_a_model(job, name):
     check_refusal("profile --output link", "part of the model")
 
 
-def test_an_export_keeps_the_initial_weights_of_an_unfinished_job(job):
+def test_an_export_keeps_the_initial_weights_of_any_job(job):
     directory = write_constant_model(job, Path("base"))
     client = create_autospec(Client, instance=True)
     overrides = ["model.config=", "model.init_from=base"]
     client.get_job.return_value = resolve_job(Path("job.toml"), overrides)
     status = SimpleNamespace(job_id="job-2", state="queued")
     client.list_jobs.return_value = [status]
-    with pytest.raises(InputError, match=r"\(model.init_from\) of the unfinished job job-2"):
+    with pytest.raises(InputError, match=r"\(model.init_from\) of the job job-2"):
         check_other_jobs(client, "job-1", directory)
     check_other_jobs(client, "job-1", write_constant_model(job, Path("other")))
     status.state = "finished"
-    check_other_jobs(client, "job-1", directory)
+    with pytest.raises(InputError, match="of the job job-2"):
+        check_other_jobs(client, "job-1", directory)
+    client.list_jobs.assert_called_with(limit=None)
 
 
 def test_simultaneous_tokenize_runs_leave_a_matching_pair():
@@ -137,6 +149,21 @@ def test_an_export_removes_only_exported_tokenizer_files(job, has_record, files)
     (directory / "vocab.txt").unlink()
     write_constant_model(job, directory)
     assert sorted(read_relative_tree(directory)) == ["config.json", "model.safetensors"]
+
+
+@pytest.mark.parametrize("is_saved_again", [False, True])
+def test_an_export_keeps_a_template_that_was_added_to_a_copy(job, is_saved_again):
+    write_constant_model(job, Path("model"), tokenizer_files=BPE_FILES)
+    directory = shutil.copytree("model", Path("copy"), copy_function=shutil.copyfile)
+    if is_saved_again:
+        save_file(load_file("model/model.safetensors"), "copy/model.safetensors")
+    write_user_file("copy/chat_template.jinja")
+    expected = read_relative_tree(directory)
+    with pytest.raises(InputError, match=r"copy/chat_template\.jinja"):
+        write_constant_model(job, directory, tokenizer_files=BPE_FILES)
+    assert read_relative_tree(directory) == expected
+    (directory / "chat_template.jinja").unlink()
+    write_constant_model(job, directory, tokenizer_files=BPE_FILES)
 
 
 def test_reference_replaces_earlier_results_only_on_success():

@@ -17,13 +17,13 @@ PIPELINE_NAME = "tokenizer.json"
 SETTINGS_NAME = "tokenizer_config.json"
 GENERIC_MODULE_NAME = "tokenization_generic.py"
 TEMPLATE_DIRECTORY = "additional_chat_templates"
+LEGACY_TOKEN_FILES = ("special_tokens_map.json", "added_tokens.json")
 TOKENIZER_FILES = (
     PIPELINE_NAME,
     SETTINGS_NAME,
     GENERIC_MODULE_NAME,
     "tokenizer.model",
-    "special_tokens_map.json",
-    "added_tokens.json",
+    *LEGACY_TOKEN_FILES,
     "chat_template.jinja",
     "chat_template.json",
     "vocab.json",

@@ -18,6 +18,7 @@ import msgspec
 from soapstone.data.tokenizer_files import (
     CONFIG_NAME,
     GENERIC_MODULE_NAME,
+    LEGACY_TOKEN_FILES,
     PIPELINE_NAME,
     SETTINGS_NAME,
     Files,
@@ -35,8 +36,6 @@ class GenericTokenizerFast({_GENERIC_CLASS}):
 """
 _OVERRIDING_FAMILIES = ("qwen2",)
 """For these, AutoTokenizer ignores `tokenizer_class` unless the tokenizer has an `auto_map`."""
-
-_LEGACY_TOKEN_FILES = ("special_tokens_map.json", "added_tokens.json")
 
 
 class LoadedTokenizer(msgspec.Struct, frozen=True):
@@ -153,7 +152,7 @@ def _load_for_export(files: Files, export_config: bytes | None) -> LoadedTokeniz
     settings |= loaded.special_tokens
     settings.pop("added_tokens_decoder", None)
     family = json.loads(export_config)["model_type"]
-    replaced_names = (CONFIG_NAME, GENERIC_MODULE_NAME, *_LEGACY_TOKEN_FILES)
+    replaced_names = (CONFIG_NAME, GENERIC_MODULE_NAME, *LEGACY_TOKEN_FILES)
     rewritten = {name: content for name, content in files.items() if name not in replaced_names}
     rewritten |= build_generic_files(loaded.pipeline, settings, family)
     if not is_equivalent(rewritten):

@@ -16,6 +16,7 @@ from soapstone.models.export_layout import (
     WEIGHTS_NAME,
     check_model_target,
 )
+from soapstone.models.export_record import build_file_record
 from soapstone.models.publishing import stage_directory
 from soapstone.models.registry import parse_architecture
 from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors
@@ -71,7 +72,7 @@ def write_tensors(
     max_shard_bytes: int = MAX_SHARD_BYTES,
     thread_count: int = 1,
 ) -> None:
-    """Write the config and the safetensors files into the staging `directory`."""
+    """Write the config and the safetensors files into `directory`, after its small files."""
     _write_json(directory / CONFIG_NAME, _build_config(job.model.config, dtype))
     writer = TensorWriter(graph, read_weights, _DTYPE_CODES[dtype], thread_count)
     _write_weights(job, graph, writer, directory, max_shard_bytes)
@@ -98,7 +99,7 @@ def _write_weights(
     shards = _group_shards(tensors, max_shard_bytes // dtype.itemsize)
     names = [f"model-{n:05}-of-{len(shards):05}.safetensors" for n in range(1, len(shards) + 1)]
     for name, shard in zip(names if len(shards) > 1 else [WEIGHTS_NAME], shards, strict=True):
-        writer.write_file(directory / name, shard)
+        writer.write_file(directory / name, shard, build_file_record(directory))
     if len(shards) > 1:
         weight_map = {t.name: n for n, shard in zip(names, shards, strict=True) for t in shard}
         metadata = {"total_size": graph.parameter_count * dtype.itemsize}

@@ -44,7 +44,12 @@ def is_backup(directory: Path) -> bool:
 
 def has_weights(directory: Path) -> bool:
     """Return whether `directory` holds the weight files of a model."""
-    return any(any(directory.glob(pattern)) for pattern in _WEIGHT_PATTERNS)
+    return bool(list_weight_paths(directory))
+
+
+def list_weight_paths(directory: Path) -> list[Path]:
+    """Return the weight files in `directory`."""
+    return [path for pattern in _WEIGHT_PATTERNS for path in sorted(directory.glob(pattern))]
 
 
 def list_export_entries(directory: Path, replacement: Path) -> list[Path]:

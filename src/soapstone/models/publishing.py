@@ -1,8 +1,9 @@
 """Replace the export in a directory as a whole, despite concurrent writers and crashes.
 
 The new files are staged, and published by one rename or by an exchange of two directories. Where
-neither is possible, they are committed to a subdirectory and moved in from there, which the next
-command completes after a crash. journal/export-publishing.md compares the options.
+neither is possible, `link_switch.py` replaces an earlier export. Without one, they are committed to
+a subdirectory and moved in from there, which the next command completes after a crash.
+journal/export-publishing.md compares the options.
 """
 
 import ctypes
@@ -24,7 +25,8 @@ from soapstone.atomic_files import (
 )
 from soapstone.failpoints import reach_failpoint
 from soapstone.models.export_layout import MARKER_NAMES, list_export_entries
-from soapstone.models.export_record import check_optional_files, record_optional_files
+from soapstone.models.export_record import check_optional_files
+from soapstone.models.link_switch import SWITCH_NAME, complete_switch, rename_durably, switch_export
 from soapstone.spec.errors import InputError, refuse_unwritable
 
 _STAGING_PREFIX = ".export-"
@@ -69,7 +71,6 @@ def stage_directory(directory: Path, check_target: Callable[[Path], None]) -> It
             content = staging / _CONTENT_NAME
             content.mkdir()
             yield content
-            record_optional_files(content)
             for path in (*content.rglob("*"), content):
                 sync_path(path)
             reach_failpoint("export.staged", directory=directory)
@@ -79,8 +80,8 @@ def stage_directory(directory: Path, check_target: Callable[[Path], None]) -> It
 
 
 def complete_interrupted_export(directory: Path) -> None:
-    """Move in the rest of an export that was committed to `directory`, if there is one."""
-    if any((directory / name).exists() for name in (_COMMITTED_NAME, _MOVING_NAME)):
+    """Complete or undo the publishing of an export to `directory` that was killed."""
+    if any((directory / name).exists() for name in (_COMMITTED_NAME, _MOVING_NAME, SWITCH_NAME)):
         with refuse_unwritable("directory", directory), _lock_directory(directory):
             pass
 
@@ -106,6 +107,7 @@ def _lock_directory(directory: Path) -> Iterator[None]:
     """Exclude other writers, and complete the export of one that was killed."""
     with hold_lock_file(directory / _LOCK_NAME):
         _move_committed_entries(directory)
+        complete_switch(directory)
         yield
 
 
@@ -170,12 +172,19 @@ def _publish_content(content: Path, directory: Path, check_target: Callable[[Pat
     if not (is_replaceable and _rename_if_empty(content, directory)):
         with _lock_directory(directory):
             check_target(directory)
-            check_optional_files(directory)
+            check_optional_files(directory, content)
             if not (is_replaceable and _exchange_directories(content, directory)):
-                _rename_durably(content, directory / _COMMITTED_NAME)
-                _move_committed_entries(directory)
+                _publish_in_place(content, directory)
     if is_replaceable:
         sync_path(directory.parent)
+
+
+def _publish_in_place(content: Path, directory: Path) -> None:
+    if list_export_entries(directory, content):
+        switch_export(content, directory)
+    else:
+        rename_durably(content, directory / _COMMITTED_NAME)
+        _move_committed_entries(directory)
 
 
 def _copy_permissions(source: Path, target: Path) -> bool:
@@ -220,7 +229,10 @@ def _exchange_directories(content: Path, directory: Path) -> bool:
 
 
 def _move_committed_entries(directory: Path) -> None:
-    """Remove the markers first and add them last, so that a mix of two exports never loads."""
+    """Remove the markers first and add them last, so that a part of an export never loads.
+
+    Only earlier releases committed an export beside one that it replaces.
+    """
     committed = directory / _COMMITTED_NAME
     moving = directory / _MOVING_NAME
     if committed.exists():
@@ -231,18 +243,12 @@ def _move_committed_entries(directory: Path) -> None:
             else:
                 path.unlink()
             sync_path(directory)
-        _rename_durably(committed, moving)
+        rename_durably(committed, moving)
     if moving.exists():
         for path in sorted(moving.iterdir(), key=_get_rank):
-            _rename_durably(path, directory / path.name)
+            rename_durably(path, directory / path.name)
         moving.rmdir()
 
 
 def _get_rank(path: Path) -> int:
     return MARKER_NAMES.index(path.name) + 1 if path.name in MARKER_NAMES else 0
-
-
-def _rename_durably(source: Path, target: Path) -> None:
-    reach_failpoint("export.publishing", directory=target.parent)
-    source.rename(target)
-    sync_path(target.parent)

@@ -35,9 +35,12 @@ THREAD_COUNT = 6
 
 
 def check_other_jobs(client: Client, job_id: str, directory: Path) -> None:
-    """Refuse a `directory` with the initial weights of an unfinished job other than `job_id`."""
-    for status in client.list_jobs() if has_weights(directory) else ():
-        if status.job_id != job_id and status.state != "finished":
+    """Refuse a `directory` with the initial weights of a job other than `job_id`.
+
+    A finished job needs them too, for `verify` and `rebuild`.
+    """
+    for status in client.list_jobs(limit=None) if has_weights(directory) else ():
+        if status.job_id != job_id:
             try:
                 job = client.get_job(status.job_id)
             except InputError:  # The job was deleted after the listing.

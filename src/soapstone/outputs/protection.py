@@ -6,6 +6,8 @@ import os
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 
+import msgspec
+
 from soapstone.data.roots import is_url
 from soapstone.data.tokenizer_files import CONFIG_NAME, PIPELINE_NAME, TOKENIZER_PATTERNS
 from soapstone.jobs.model_sources import get_sources
@@ -20,6 +22,7 @@ from soapstone.models.export_layout import (
 from soapstone.models.export_record import check_optional_files
 from soapstone.models.publishing import complete_interrupted_export
 from soapstone.outputs.directory import OutputDirectory, check_replaceable
+from soapstone.outputs.summary import Summary
 from soapstone.spec.errors import InputError, prefix_errors
 from soapstone.spec.input_files import iterate_input_files
 from soapstone.spec.job import Job
@@ -35,6 +38,13 @@ _SMALL_FILE_PATTERNS = (
 
 NamedPaths = Mapping[str, Path | None]
 """Paths by the option or argument that gives them. None: not given."""
+
+
+class _Trace(msgspec.Struct, rename="camel"):
+    """The keys that identify a timeline."""
+
+    trace_events: msgspec.Raw
+    display_time_unit: str
 
 
 def check_output_path(option: str, path: Path) -> None:
@@ -101,8 +111,8 @@ def check_initial_weights(path: Path, job_id: str, job: Job) -> None:
         locations = () if is_url(file.url) else _list_locations(Path(file.url))
         if any(_is_exported(location, directory, False) for location in locations):
             raise InputError(
-                f"--output {path} would overwrite the input {file.url} ({key}) of the unfinished "
-                f"job {job_id}; choose another path, or delete that job"
+                f"--output {path} would overwrite the input {file.url} ({key}) of the job "
+                f"{job_id}; choose another path, or delete that job"
             )
 
 
@@ -136,13 +146,17 @@ def check_output_directory(directory: OutputDirectory, job: Job, arguments: Name
                 "overwritten; choose another directory"
             )
         check_optional_files(model_path)
-        if not directory.job_path.is_file():
+        check_replaceable(directory.plan_path, Plan)
+        if directory.job_path.is_file():
+            check_replaceable(directory.summary_path, Summary)
+            check_replaceable(directory.timeline_path, _Trace)
+            check_replaceable(directory.predicted_timeline_path, _Trace)
+        else:
             _check_unused_directory(directory)
 
 
 def _check_unused_directory(directory: OutputDirectory) -> None:
     """Results follow `job.json`, so only the output of `plan` may exist without it."""
-    check_replaceable(directory.plan_path, Plan)
     for path in (
         directory.job_path,
         directory.summary_path,
