@@ -16,13 +16,14 @@ from soapstone.jobs.resolve import resolve_job
 from soapstone.spec.errors import DataChangedError, InputError
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from tests.support.commands import write_job_file
+from tests.support.file_server import serve_directory
 
 TOKEN_COUNT = 1 << 21
 EDITED_SAMPLE = 40_000
-HASHED_KINDS = ["small", "medium", "large with full_hash"]
+HASHED_KINDS = ["small", "medium", "large"]
 
 
-@pytest.fixture(params=[*HASHED_KINDS, "large"])
+@pytest.fixture(params=[*HASHED_KINDS, "large without full_hash"])
 def job_path(request, tmp_path, monkeypatch):
     """A job whose 4 MiB corpus counts as one of the size that the parameter names."""
     if request.param != "small":
@@ -30,7 +31,9 @@ def job_path(request, tmp_path, monkeypatch):
     if request.param.startswith("large"):
         monkeypatch.setattr(fingerprints, "MAX_HASHED_BYTES", 0)
         monkeypatch.setattr(block_checksums, "MAX_SMALL_BLOCK_COUNT", 0)
-    path = write_job_file(tmp_path, data={"full_hash": "full_hash" in request.param})
+    path = write_job_file(
+        tmp_path, data={"full_hash": False} if "full_hash" in request.param else {}
+    )
     np.full(TOKEN_COUNT, 2, np.uint16).tofile(tmp_path / "tokens.bin")
     os.utime(tmp_path / "tokens.bin", (1, 1))
     shutil.copy2(tmp_path / "tokens.bin", tmp_path / "copy.bin")
@@ -96,20 +99,23 @@ def test_a_hash_detects_a_copy_that_differed_before_submission(job_path):
         open_copy(resolve_job(job_path), job_path.with_name("copy.bin")).read_tokens(EDITED_SAMPLE)
 
 
-@pytest.mark.parametrize("job_path", ["small", "medium"], indirect=True)
-def test_small_blocks_detect_an_edit_that_no_metadata_shows(job_path, monkeypatch):
+@pytest.mark.parametrize("job_path", HASHED_KINDS, indirect=True)
+def test_blocks_detect_an_edit_that_no_metadata_shows(job_path, monkeypatch):
     path = job_path.with_name("tokens.bin")
     reader = SampleReader(resolve_job(job_path).data)
     check_readable(reader)
     cached_status = files.read_status(str(path))
     monkeypatch.setattr(fingerprints, "read_status", lambda url: cached_status)
     edit_token(path)
-    with pytest.raises(DataChangedError, match="262144 bytes from offset 2359296"):
+    with pytest.raises(
+        DataChangedError,
+        match=r"(262144 bytes from offset 2359296|1048576 bytes from offset 2097152)",
+    ):
         reader.read_tokens(EDITED_SAMPLE)
 
 
-@pytest.mark.parametrize("job_path", ["large with full_hash"], indirect=True)
-def test_a_large_corpus_is_verified_only_where_it_is_read_and_only_once(job_path, monkeypatch):
+@pytest.mark.parametrize("job_path", ["large"], indirect=True)
+def test_a_large_corpus_is_verified_only_where_it_is_read(job_path, monkeypatch):
     def record_read(url, start, stop):
         ranges.append((start, stop))
         return files.read_range(url, start, stop)
@@ -118,14 +124,33 @@ def test_a_large_corpus_is_verified_only_where_it_is_read_and_only_once(job_path
     ranges = []
     monkeypatch.setattr(block_checksums, "read_range", record_read)
     check_readable(reader)
-    assert ranges == []
     job_path.with_name("tokens.bin").touch()
     check_readable(reader)
-    check_readable(reader)
-    assert ranges == [(2 << 20, 3 << 20)]
+    assert set(ranges) == {(2 << 20, 3 << 20)}
 
 
-@pytest.mark.parametrize("job_path", ["large"], indirect=True)
+@pytest.mark.parametrize("job_path", HASHED_KINDS, indirect=True)
+def test_an_edit_on_a_server_without_versions_is_detected(job_path):
+    with serve_directory(job_path.parent) as server:
+        reader = SampleReader(resolve_job(job_path, [f"data.paths={server.url}/tokens.bin"]).data)
+        check_readable(reader)
+        edit_token(job_path.with_name("tokens.bin"))
+        with pytest.raises(DataChangedError, match=r"tokens\.bin has changed"):
+            reader.read_tokens(EDITED_SAMPLE)
+
+
+def test_weights_are_verified_at_every_read(tmp_path, monkeypatch):
+    path = tmp_path / "model.safetensors"
+    path.write_bytes(bytes(2 * TOKEN_COUNT))
+    file = fingerprints.freeze_file(str(path), fingerprints.Check.VERSION_OR_HASH)
+    cached_status = files.read_status(str(path))
+    monkeypatch.setattr(fingerprints, "read_status", lambda url: cached_status)
+    edit_token(path)
+    with pytest.raises(DataChangedError, match=r"model\.safetensors has changed"):
+        file.read(0, file.size_bytes)
+
+
+@pytest.mark.parametrize("job_path", ["large without full_hash"], indirect=True)
 def test_without_a_hash_a_harmless_change_needs_one_confirmation(job_path):
     job = resolve_job(job_path)
     paths = [job_path.with_name(name) for name in ("tokens.bin", "copy.bin")]

@@ -88,7 +88,8 @@ def s3_server(tmp_path, monkeypatch):
             filesystem.pipe(f"corpus/{path.relative_to(tmp_path)}", path.read_bytes())
 
     yield SimpleNamespace(url="s3://corpus", upload=upload)
-    filesystem.rm(filesystem.find("corpus"))
+    for item in filesystem.call_s3("list_objects_v2", Bucket="corpus").get("Contents", ()):
+        filesystem.call_s3("delete_object", Bucket="corpus", Key=item["Key"])
     moto.stop()
 
 

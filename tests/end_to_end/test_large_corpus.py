@@ -18,6 +18,8 @@ from tests.support.commands import (
     write_job_file,
 )
 
+UNHASHED_SETTINGS = {"steps": 1_000_000, "data": {"full_hash": False}}
+
 
 def write_sparse_job(directory, size_bytes, **settings):
     job_path = write_job_file(directory, **settings)
@@ -58,7 +60,7 @@ def test_an_edit_that_keeps_the_modification_time_names_the_file_and_the_node(tm
 
 
 def test_an_edit_stops_the_job_until_the_timestamps_are_accepted(tmp_path):
-    job_path = write_sparse_job(tmp_path, MAX_HASHED_BYTES + 2, steps=1_000_000)
+    job_path = write_sparse_job(tmp_path, MAX_HASHED_BYTES + 2, **UNHASHED_SETTINGS)
     output = tmp_path / "output"
     arguments = ("train", job_path, "--output", output, "--cores-per-node", 1)
     with BackgroundCommand(tmp_path / "first.log", *arguments) as command:
@@ -73,7 +75,7 @@ def test_an_edit_stops_the_job_until_the_timestamps_are_accepted(tmp_path):
 
 
 def test_resume_accepts_timestamps_on_a_cluster(tmp_path):
-    job_path = write_sparse_job(tmp_path, MAX_HASHED_BYTES + 2, steps=1_000_000)
+    job_path = write_sparse_job(tmp_path, MAX_HASHED_BYTES + 2, **UNHASHED_SETTINGS)
     directory = tmp_path / "cluster"
     arguments = ("local", "--nodes", 2, "--cores-per-node", 1, "--directory", directory)
     with BackgroundCommand(tmp_path / "local.log", *arguments) as command:

@@ -187,7 +187,7 @@ def test_renamed_and_reordered_files_keep_the_order(corpus, monkeypatch, old_che
     def resolve_with_check(check, *arguments, **options):
         monkeypatch.setattr(dataset_module, "FULL_SCAN_BYTES", 10**9 * (check == "full"))
         monkeypatch.setattr(fingerprints, "MAX_HASHED_BYTES", 10**9 * (check == "hash"))
-        return corpus.resolve_job(*arguments, "epochs=2", **options)
+        return corpus.resolve_job(*arguments, "epochs=2", "data.full_hash=false", **options)
 
     origin = resolve_with_check(old_check, [0, 1, 2])
     job = resolve_with_check(new_check, [2, 0, 1], prefix="renamed-", origin=(origin, 5))

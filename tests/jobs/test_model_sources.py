@@ -136,13 +136,13 @@ def test_an_edited_tokenizer_is_refused_and_another_one_takes_effect(base):
 @pytest.mark.parametrize("max_hashed_bytes", [1 << 31, 0])
 def test_other_initial_weights_are_refused(base, monkeypatch, max_hashed_bytes):
     monkeypatch.setattr(fingerprints, "MAX_HASHED_BYTES", max_hashed_bytes)
-    job = resolve_fine_tuning()
+    job = resolve_fine_tuning("data.full_hash=false")
     path = shutil.copytree(base, Path("merged")) / "model.safetensors"
     content = bytearray(path.read_bytes())
     content[len(content) // 32 * 4] ^= 1
     path.write_bytes(content)
     os.utime(path, (1, 1))
-    merged = resolve_fine_tuning(init_from="merged")
+    merged = resolve_fine_tuning("data.full_hash=false", init_from="merged")
     assert merged.model.weights[0].fingerprint == job.model.weights[0].fingerprint
     assert bool(list_changes(job, merged)) == bool(max_hashed_bytes)
     with pytest.raises(InputError, match=r"merged/model\.safetensors has changed"):

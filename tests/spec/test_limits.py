@@ -15,7 +15,7 @@ from soapstone.jobs.resolve import resolve_job
 from soapstone.models.build import build_graph
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.spec.cluster_file import read_cluster
-from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.spec.errors import InputError
 from soapstone.spec.job_checks import check_job_values
 from soapstone.spec.job_file import read_job_file
 from soapstone.storage.identity import lock_directory
@@ -166,13 +166,12 @@ def test_file_system_without_locks_is_named(tmp_path, monkeypatch, lock):
         lock(tmp_path / "lustre")
 
 
-def test_read_only_shared_memory_is_named(monkeypatch):
+def test_reading_in_processes_needs_no_shared_memory(monkeypatch):
     def refuse_semaphore(*_, **__):
         raise OSError(errno.EROFS, os.strerror(errno.EROFS))
 
     monkeypatch.setattr("multiprocessing.synchronize.SemLock.__init__", refuse_semaphore)
-    with pytest.raises(SoapstoneError, match="writable /dev/shm"):
-        list(parallel.map_in_processes(abs, [1], 2))
+    assert list(parallel.map_in_processes(abs, [-1], 2)) == [1]
 
 
 @pytest.mark.parametrize("change", [{"seed": 10**5000}, {"name": "caf\udce9"}])

@@ -16,6 +16,7 @@ from soapstone.cli.train_monitor import TrainMonitor
 from soapstone.client import Client
 from soapstone.jobs.backup import Backup, read_backup
 from soapstone.jobs.compare import format_changes, list_changes
+from soapstone.jobs.file_versions import check_same_files
 from soapstone.jobs.resolve import resolve_job
 from soapstone.jobs.resume_report import describe_remaining_steps, describe_resume
 from soapstone.jobs.source_usage import describe_source_usage
@@ -28,7 +29,7 @@ from soapstone.outputs.progress import ProgressDisplay
 from soapstone.outputs.protection import check_output_directory
 from soapstone.protocol.api import JobStatus, Planning, Specification
 from soapstone.protocol.skip_steps import check_skip_steps
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import InputError, prefix_errors
 from soapstone.spec.job import Job
 
 POLL_TIMEOUT_SECONDS = 2.0
@@ -161,11 +162,16 @@ class Training:
         for status in client.list_jobs():
             stored = client.get_specification(status.job_id)
             if not list_changes(stored.job, specification.job):
+                if status.step > status.start_step:  # `steps.jsonl` may have lost its rows.
+                    with prefix_errors(self.job_path):
+                        check_same_files(stored.job, specification.job, self.accepts_timestamps)
                 check_skip_steps(stored.job, specification.job, status.step)
                 if stored != specification and (
                     status.state != "finished"
                     or status.pending_backup_step is not None
                     or stored.job.model != specification.job.model
+                    or stored.job.data != specification.job.data
+                    or stored.job.validation != specification.job.validation
                     or stored.job.checkpoint != specification.job.checkpoint
                 ):
                     client.update_job(status.job_id, specification)

@@ -9,7 +9,7 @@ from soapstone.spec.errors import DataChangedError
 from soapstone.spec.job import BlockChecksums, InputFile
 
 SMALL_BLOCK_BYTES = 1 << 18
-"""Blocks of this size are cheap enough to verify at every read."""
+"""Files with blocks of this size are small enough for a node to hash them whole."""
 
 MAX_SMALL_BLOCK_COUNT = 1 << 16
 
@@ -43,15 +43,10 @@ def hash_file(
     return digest.hexdigest(), blocks
 
 
-def list_block_indices(blocks: BlockChecksums, start: int, stop: int) -> range:
-    """Return the indices of the blocks that hold the bytes from `start` to `stop`."""
-    return range(start // blocks.block_bytes, -(-stop // blocks.block_bytes))
-
-
 def read_verified_range(frozen: InputFile, blocks: BlockChecksums, start: int, stop: int) -> bytes:
     """Return the bytes from `start` to `stop`, or raise DataChangedError if a block differs."""
     block_bytes = blocks.block_bytes
-    indices = list_block_indices(blocks, start, stop)
+    indices = range(start // block_bytes, -(-stop // block_bytes))
     offset = indices.start * block_bytes
     content = read_range(frozen.url, offset, min(indices.stop * block_bytes, frozen.size_bytes))
     for index, checksum in zip(indices, _compute_checksums(content, block_bytes), strict=True):

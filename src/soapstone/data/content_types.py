@@ -1,11 +1,12 @@
 """Recognize files that hold something else than tokens, although every id in them may be valid."""
 
 import codecs
+import pickle
 import re
 import struct
 import zlib
 
-from soapstone.data.files import read_range
+from soapstone.data.files import read_range, remove_query
 
 LFS_POINTER = "a Git LFS pointer; fetch its content with `git lfs pull`"
 
@@ -30,6 +31,7 @@ _SIGNATURES = {
     rb"ARROW1\0\0|\xff{4}..\0\0\x10\0\0\0": "an Arrow file; save its tokens as .npy",
     rb"\x89HDF\r\n": "an HDF5 file; save its tokens as .npy",
     rb"\x80[\x04\x05]\x95[^\0]..\0{5}[]}(\x8c]": "a Python pickle",
+    rb"\x80[\x02\x03]([]}]q\0|c[\w.]+\n\w+\nq\0|\x8a\x0al\xfc\x9cF)": "a Python pickle",
     rb'...\0{5}\{"[ -~]{4}': "a safetensors file",
     rb"GGUF.\0\0\0|SQLite format 3\0|\x89PNG\r\n|%PDF-\d|\x7fELF[\x01\x02]": (
         "a file of another program"
@@ -46,6 +48,8 @@ def describe_non_token_file(url: str, size_bytes: int, allows_text: bool) -> str
     for signature, description in _SIGNATURES.items():
         if re.match(signature, head, re.DOTALL):
             return description
+    if _is_named_pickle(url, size_bytes):
+        return "a Python pickle"
     if _is_gzip(head):
         return "compressed; decompress it"
     if _has_offset_table(url, size_bytes, head):
@@ -66,6 +70,12 @@ def has_only_flags(url: str, size_bytes: int) -> bool:
 def _read_middle(url: str, size_bytes: int) -> bytes:
     start = size_bytes // 2 if size_bytes > 2 * _SAMPLE_BYTES else 0
     return read_range(url, start, min(start + _SAMPLE_BYTES, size_bytes))
+
+
+def _is_named_pickle(url: str, size_bytes: int) -> bool:
+    """Not every pickle has a signature, but each ends with the STOP opcode."""
+    has_suffix = remove_query(url).endswith((".pkl", ".pickle"))
+    return has_suffix and read_range(url, max(size_bytes - 1, 0), size_bytes) == pickle.STOP
 
 
 def _is_gzip(head: bytes) -> bool:

@@ -27,6 +27,7 @@ from soapstone.data.selection import format_urls
 from soapstone.data.token_source import TokenSource
 from soapstone.spec.errors import InputError, prefix_errors, warn_user
 from soapstone.spec.job import Dataset, DatasetPart, Packing, TokenFile
+from soapstone.spec.units import format_bytes
 
 FULL_SCAN_BYTES = 1 << 28
 """A corpus up to this size has every byte fingerprinted, and every id checked, at submission."""
@@ -34,6 +35,7 @@ FULL_SCAN_BYTES = 1 << 28
 MAX_EOS_SCAN_BYTES = 1 << 35
 """Above this size, document packing needs indexes: finding one sample would read over 4 MiB."""
 
+_MIN_ANNOUNCED_BYTES = 1 << 37
 _PROBE_BYTES = 4096
 _MIN_SEGMENT_TOKENS = 1 << 18
 _LARGE_SEGMENT_TOKENS = 1 << 24
@@ -96,6 +98,11 @@ def freeze_sources(
         total_bytes = sum(status.size_bytes for status in map_files(read_status, urls, urls, 0))
         is_small = total_bytes <= FULL_SCAN_BYTES
         check = Check.FULL if is_small else choose_check(total_bytes, full_hash)
+        if check is Check.VERSION_OR_HASH and total_bytes >= _MIN_ANNOUNCED_BYTES:
+            warn_user(
+                f"reading {format_bytes(total_bytes)} of token files once, to record the checksums "
+                "that nodes verify their copies with; this can take a long time"
+            )
         freeze_part = partial(freeze_file, check=check, block_bytes=choose_block_bytes(total_bytes))
         describe = partial(
             freeze_token_file, freeze_file=freeze_part, checks_content=checks_content

@@ -5,14 +5,19 @@ import functools
 import glob
 import json
 import os
+import posixpath
 import re
 import stat
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from http import HTTPStatus
 from pathlib import Path
 from typing import Any, NamedTuple
-from urllib.parse import quote
+from urllib.parse import quote, unquote, urlsplit
 
+from soapstone.data.globbing import DirectoryEntry, match_segments, split_pattern
+from soapstone.data.http_listing import parse_listing
+from soapstone.data.parallel import map_in_threads
 from soapstone.data.roots import check_access, check_descriptor, is_url
 from soapstone.spec.errors import DataChangedError, DataUnavailableError, InputError
 from soapstone.spec.job import FileStamp
@@ -26,11 +31,12 @@ _read_count = 0
 MAX_SMALL_FILE_BYTES = 1 << 28
 """The limit for a file that is read whole: a config, an index of weights or a tokenizer."""
 
-_PERCENT_ESCAPE = re.compile(r"%[0-9A-Fa-f]{2}")
+_PERCENT_ESCAPE = re.compile(r"(?:%[0-9A-Fa-f]{2})+")
 _INVALID_URL_CHARACTER = re.compile(r'%(?![0-9A-Fa-f]{2})|[^!-~]|["<>]')
 _REMOTE_VERSION_KEYS = ("ETag", "etag", "Last-Modified", "last_modified", "mtime")
-_ABSENT_STATUSES = (400, 403, 404, 410)
-"""A bucket that may not be listed answers 403 for an absent file."""
+_ABSENT_STATUSES = (400, 404, 410)
+_ABSENT_NAME_PREFIX = "soapstone-absent-"
+_DEFAULT_PORTS = {"http": ":80", "https": ":443"}
 
 
 def get_absolute_url(name: str) -> str:
@@ -60,6 +66,17 @@ def is_http_url(url: str) -> bool:
 def remove_query(url: str) -> str:
     """Return `url` without its query. Only in an HTTP URL does `?` start one."""
     return url.partition("?")[0] if is_http_url(url) else url
+
+
+def normalize_url(url: str) -> str:
+    """Return one spelling for all spellings of the URL `url`, to compare it with others."""
+    if not is_http_url(url):
+        filesystem, path = find_filesystem(url)
+        return str(filesystem.unstrip_protocol(path))
+    parts = urlsplit(url)
+    host = parts.netloc.rpartition("@")[2].lower().removesuffix(_DEFAULT_PORTS[parts.scheme])
+    path = posixpath.normpath("/" + unquote(parts.path).lstrip("/"))
+    return f"http://{host}{path}?{parts.query}".removesuffix("?")
 
 
 def join_url(directory: str, name: str) -> str:
@@ -95,6 +112,12 @@ def _find_http_filesystem(url: str) -> tuple[Any, str]:
 
     configured = fsspec.config.conf.get("http", {}) | fsspec.config.conf.get("https", {})
     client_options = {"trust_env": True, "requote_redirect_url": False}
+    client_options |= configured.get("client_kwargs", {})
+    # A server that compresses its answer ignores the range.
+    headers = {
+        "Accept-Encoding": "identity",
+        **configured.get("client_kwargs", {}).get("headers", {}),
+    }
     is_encoded = _PERCENT_ESCAPE.search(url) is not None
     if is_encoded:
         url = _INVALID_URL_CHARACTER.sub(lambda match: quote(match[0]), url)
@@ -102,7 +125,7 @@ def _find_http_filesystem(url: str) -> tuple[Any, str]:
         "http",
         use_listings_cache=False,
         encoded=is_encoded,
-        client_kwargs=client_options | configured.get("client_kwargs", {}),
+        client_kwargs=client_options | {"headers": headers},
     )
     return filesystem, url
 
@@ -163,13 +186,34 @@ def exists(url: str) -> bool:
     """Return whether `url` is a file. fsspec's `isfile` would take any failure for a no."""
     with refuse_unreadable_files(), _open_filesystem(url) as (filesystem, path):
         try:
-            return bool(filesystem.info(path)["type"] == "file")
-        except (FileNotFoundError, NotADirectoryError, PermissionError) as error:
-            # The HTTP backend raises FileNotFoundError for every failure.
-            status = getattr(error.__cause__, "status", None)
-            if url.startswith("http") and status not in _ABSENT_STATUSES:
-                raise
-            return False
+            return _is_file(filesystem, path)
+        except PermissionError:
+            # A bucket that may not be listed answers 403 for every absent file.
+            if is_url(url) and _denies_absent_sibling(filesystem, path):
+                return False
+            raise
+
+
+def _is_file(filesystem: Any, path: str) -> bool:
+    try:
+        return bool(filesystem.info(path)["type"] == "file")
+    except (FileNotFoundError, NotADirectoryError) as error:
+        # The HTTP backend raises FileNotFoundError for every failure.
+        status = getattr(error.__cause__, "status", None)
+        if status == HTTPStatus.FORBIDDEN:
+            raise PermissionError(path) from error.__cause__
+        if is_http_url(path) and status not in _ABSENT_STATUSES:
+            raise
+        return False
+
+
+def _denies_absent_sibling(filesystem: Any, path: str) -> bool:
+    index = remove_query(path).rfind("/") + 1
+    try:
+        _is_file(filesystem, path[:index] + _ABSENT_NAME_PREFIX + path[index:])
+    except PermissionError:
+        return True
+    return False
 
 
 def is_glob(pattern: str) -> bool:
@@ -185,32 +229,81 @@ def expand_pattern(pattern: str) -> list[str]:
     """Return the files that a path, URL or glob names, in sorted order."""
     if not is_glob(pattern):
         return [get_absolute_url(pattern)]
-    url = pattern.removeprefix("file://")
-    urls = _glob_remote_files(url) if is_url(url) else _glob_local_files(url)
-    if not urls:
+    if not (urls := list_matches(pattern)):
         raise InputError(f"no file matches {pattern!r}")
-    return sorted(urls)
+    return urls
 
 
-def _glob_local_files(pattern: str) -> list[str]:
-    """Match as a shell does. fsspec's glob would not descend into linked directories."""
-    names = glob.glob(str(Path(pattern)), recursive=True)  # noqa: PTH207
-    return [get_absolute_url(name) for name in names if _may_be_file(Path(name))]
+def list_matches(pattern: str) -> list[str]:
+    """Return the files that the glob `pattern` matches, in sorted order.
+
+    It raises InputError if a directory that may hold a match cannot be listed.
+    """
+    pattern = pattern.removeprefix("file://")
+    root, segments = split_pattern(pattern if is_url(pattern) else str(Path(pattern).absolute()))
+    if is_http_url(root):
+        segments = [
+            _PERCENT_ESCAPE.sub(lambda match: glob.escape(unquote(match[0])), segment)
+            for segment in segments
+        ]
+
+    def list_directories(urls: list[str]) -> Iterable[list[DirectoryEntry]]:
+        map_urls = map_in_threads if is_url(root) else map
+        return map_urls(lambda url: _list_directory(url, may_be_absent=url == root), urls)
+
+    with refuse_unreadable_files():
+        return sorted(map(get_absolute_url, match_segments(root, segments, list_directories)))
 
 
-def _may_be_file(path: Path) -> bool:
-    """A dangling link is a missing file. Below a link to its own directory, `**` meets ELOOP."""
+def _list_directory(url: str, may_be_absent: bool) -> list[DirectoryEntry]:
+    if is_http_url(url):
+        url = url.rstrip("/") + "/"
+    with _open_filesystem(url) as (filesystem, path):
+        try:
+            if is_http_url(url):
+                return parse_listing(url, filesystem.cat_file(path).decode(errors="replace"))
+            return _list_prefix(filesystem, path) if is_url(url) else _list_local_directory(path)
+        except (FileNotFoundError, NotADirectoryError):
+            if may_be_absent:
+                return []
+            raise
+
+
+def _list_local_directory(path: str) -> list[DirectoryEntry]:
+    entries = []
+    with os.scandir(path) as members:
+        for member in members:
+            # A file system's own directory, which only root may list.
+            if member.name == "lost+found" and not os.access(member.path, os.R_OK):
+                continue
+            try:
+                mode = member.stat().st_mode if member.is_symlink() else None
+            except OSError as error:
+                if error.errno != errno.ELOOP:  # This ends `**` below a link to its own directory.
+                    entries.append(DirectoryEntry(member.name, member.path, "dangling link"))
+                continue
+            is_directory = member.is_dir() if mode is None else stat.S_ISDIR(mode)
+            entries.append(
+                DirectoryEntry(member.name, member.path, "directory" if is_directory else "file")
+            )
+    return entries
+
+
+def _list_prefix(filesystem: Any, path: str) -> list[DirectoryEntry]:
+    """An object whose name is the prefix itself marks a directory, and is no member of it."""
     try:
-        return not stat.S_ISDIR(path.stat().st_mode)
-    except OSError as error:
-        return error.errno != errno.ELOOP
-
-
-def _glob_remote_files(pattern: str) -> list[str]:
-    with refuse_unreadable_files(), _open_filesystem(pattern) as (filesystem, path):
-        matches = filesystem.glob(path, detail=True)
-    names = [name for name, entry in matches.items() if entry["type"] != "directory"]
-    return [filesystem.unstrip_protocol(name) for name in names]
+        members = filesystem.ls(path, detail=True)
+    except FileNotFoundError:  # A prefix exists only while an object has it.
+        return []
+    return [
+        DirectoryEntry(
+            name.rpartition("/")[2],
+            filesystem.unstrip_protocol(name),
+            "directory" if member["type"] == "directory" or name != member["name"] else "file",
+        )
+        for member in members
+        if (name := member["name"].rstrip("/")) != path.rstrip("/")
+    ]
 
 
 def read_file(url: str) -> bytes:
@@ -247,12 +340,14 @@ class FileStatus(NamedTuple):
     """What the file system or the server reports about a file.
 
     `version` changes with every write, but a copy or an editor can keep it: the modification time
-    of a local file, or the ETag or modification time of a remote one.
+    of a local file, or the ETag or modification time of a remote one. With `may_be_error_page`, a
+    server answered with HTML, or with a redirect to text, as it does during maintenance.
     """
 
     size_bytes: int
     version: str | None
     stamp: FileStamp | None = None
+    may_be_error_page: bool = False
 
 
 def read_status(url: str) -> FileStatus:
@@ -287,7 +382,12 @@ def _read_remote_status(filesystem: Any, path: str) -> FileStatus | None:
     if entry["size"] is None:
         raise OSError("the server reports no size")
     versions = (str(entry[key]) for key in _REMOTE_VERSION_KEYS if entry.get(key))
-    return FileStatus(entry["size"], next(versions, None))
+    media_type = entry.get("mimetype")
+    may_be_error_page = media_type == "text/html" or (
+        media_type in ("text/plain", "application/json")
+        and normalize_url(entry.get("url", path)) != normalize_url(path)
+    )
+    return FileStatus(entry["size"], next(versions, None), None, may_be_error_page)
 
 
 def read_ranges(url: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:

@@ -8,8 +8,8 @@ from msgspec.structs import replace
 
 from soapstone.data.block_checksums import (
     SMALL_BLOCK_BYTES,
+    choose_block_bytes,
     hash_file,
-    list_block_indices,
     read_verified_range,
 )
 from soapstone.data.files import (
@@ -26,7 +26,7 @@ from soapstone.spec.errors import DataChangedError, DataUnavailableError
 from soapstone.spec.job import FileStamp, InputFile
 
 MAX_HASHED_BYTES = 1 << 31
-"""Files of up to this size in all have every byte hashed at submission by default."""
+"""Files of up to this size in all have every byte hashed, even without `full_hash`."""
 
 _PROBE_BYTES = 4096
 _PROBE_COUNT = 5
@@ -54,14 +54,15 @@ def choose_check(total_bytes: int, full_hash: bool = False) -> Check:
 def freeze_file(url: str, check: Check, block_bytes: int | None = None) -> "FrozenFile":
     """Record what `check` compares, and return a reader that need not verify it again.
 
-    With `block_bytes`, a check that reads every byte also records block checksums.
+    A check that reads every byte also records the checksums of blocks of `block_bytes`, which by
+    default depends on the file's size.
     """
     with refuse_unreadable_files():
         status = read_status(url)
         size = status.size_bytes
         content_hash = blocks = None
         if check is not Check.VERSION:
-            content_hash, blocks = hash_file(url, size, block_bytes)
+            content_hash, blocks = hash_file(url, size, block_bytes or choose_block_bytes(size))
         if check is Check.FULL:
             return FrozenFile(InputFile(url, size, f"full:{content_hash}", blocks=blocks), status)
         fingerprint = compute_fingerprint(url, size, is_full=False)
@@ -171,37 +172,37 @@ class FrozenFile:
         self._has_large_blocks = bool(
             frozen.blocks and frozen.blocks.block_bytes > SMALL_BLOCK_BYTES
         )
-        self._verified_block_bits = 0
 
     def read(self, start: int, stop: int) -> bytes:
         """Return the bytes from `start` to `stop`, read while the file had a verified status."""
+        try:
+            return self._read_until_stable(start, stop)
+        except DataChangedError:
+            if is_http_url(self.url):  # An error page may have replaced the file during the read.
+                _check_size(self.frozen, read_status(self.url))
+            raise
+
+    def _read_until_stable(self, start: int, stop: int) -> bytes:
         for _ in range(_MAX_READ_ATTEMPTS):
             verified_status = self._verified_status or self._verify(read_status(self.url))
             try:
-                content = self._read_range(start, stop, verified_status)
+                content = self._read_range(start, stop)
             except DataUnavailableError:
                 self._verify(read_status(self.url))  # Tells truncated from unreachable.
                 raise
             if (status := read_status(self.url)) == verified_status:
                 return content
+            if self.frozen.blocks and is_url(self.url):  # Each mirror may have its own ETag.
+                _check_size(self.frozen, status)
+                return content
             self._verify(status)
         raise DataUnavailableError(f"cannot read {self.url}: it is being written")
 
-    def _read_range(self, start: int, stop: int, status: FileStatus) -> bytes:
-        """Verify small blocks always, and large ones once unless `status` is the frozen one."""
-        blocks = self.frozen.blocks
-        if blocks is None or start == stop:
+    def _read_range(self, start: int, stop: int) -> bytes:
+        """Verify the blocks at every read, because no status shows every change."""
+        if self.frozen.blocks is None or start == stop:
             return read_range(self.url, start, stop)
-        if not self._has_large_blocks:
-            return read_verified_range(self.frozen, blocks, start, stop)
-        # Many HTTP servers derive the ETag from the size and the modification time.
-        is_identified = _has_frozen_status(self.frozen, status) and not is_http_url(self.url)
-        bits = sum(1 << index for index in list_block_indices(blocks, start, stop))
-        if is_identified or self._verified_block_bits & bits == bits:
-            return read_range(self.url, start, stop)
-        content = read_verified_range(self.frozen, blocks, start, stop)
-        self._verified_block_bits |= bits
-        return content
+        return read_verified_range(self.frozen, self.frozen.blocks, start, stop)
 
     def _verify(self, status: FileStatus) -> FileStatus:
         frozen = self.frozen
@@ -213,7 +214,6 @@ class FrozenFile:
             reason := describe_unconfirmed_change(frozen, status, self._checked_at_ns, known_stamp)
         ):
             raise DataChangedError(reason)
-        self._verified_block_bits = 0
         self._verified_status = status
         return status
 
@@ -222,10 +222,21 @@ def _has_frozen_status(frozen: InputFile, status: FileStatus) -> bool:
     return is_same_version(frozen, status.version) and frozen.stamp == status.stamp
 
 
+def _check_size(frozen: InputFile, status: FileStatus) -> None:
+    url, size = frozen.url, frozen.size_bytes
+    if status.size_bytes == size:
+        return
+    if status.may_be_error_page:
+        raise DataUnavailableError(
+            f"cannot read {url}: the server answers with a page of {status.size_bytes} bytes, "
+            f"not with the file of {size} bytes"
+        )
+    raise DataChangedError(f"{url} has {status.size_bytes} bytes, but had {size} at submission")
+
+
 def _check_content(frozen: InputFile, status: FileStatus, compares_hash: bool) -> None:
     url, size = frozen.url, frozen.size_bytes
-    if status.size_bytes != size:
-        raise DataChangedError(f"{url} has {status.size_bytes} bytes, but had {size} at submission")
+    _check_size(frozen, status)
     if compute_fingerprint(url, size, has_full_fingerprint(frozen)) != frozen.fingerprint or (
         compares_hash and hash_file(url, size)[0] != frozen.content_hash
     ):

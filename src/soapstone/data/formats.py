@@ -7,10 +7,9 @@ import tokenize
 from collections.abc import Callable
 
 import numpy as np
-from numpy.typing import NDArray
 
 from soapstone.data.content_types import describe_non_token_file
-from soapstone.data.files import exists, read_range
+from soapstone.data.files import exists, read_range, remove_query
 from soapstone.data.fingerprints import FrozenFile
 from soapstone.data.indexes import DatatroveIndex, MegatronIndex, get_megatron_index_url
 from soapstone.spec.errors import InputError
@@ -21,6 +20,7 @@ TOKEN_DTYPES = ("uint8", "int8", "uint16", "int16", "uint32", "int32", "uint64",
 _LLMC_HEADER_BYTES = 1024
 _LLMC_DTYPES = {20240520: "uint16", 20240801: "uint32"}
 _MAX_HEADER_BYTES = 4096
+_MIN_WIDE_TOKEN_COUNT = 8
 
 
 def freeze_token_file(
@@ -32,7 +32,7 @@ def freeze_token_file(
     """
     file = freeze_file(url).frozen
     megatron_url, datatrove_url = get_megatron_index_url(url), url + ".index"
-    if "?" not in url and exists(megatron_url):
+    if remove_query(url) == url and exists(megatron_url):
         index_file = freeze_file(megatron_url)
         index = MegatronIndex(index_file)
         token_file = TokenFile(file, index.dtype, 0, index.token_count, index_file.frozen)
@@ -76,16 +76,22 @@ def _describe_unindexed(file: InputFile, dtype: str | None, checks_content: bool
             f"{file.url} is truncated: its {file.size_bytes} bytes are not a whole number of "
             f"tokens of data.dtype = {dtype!r}"
         )
-    if token_count >= _MAX_HEADER_BYTES and _has_zero_upper_halves(np.frombuffer(header, dtype)):
+    if checks_content and (wide_bits := _find_wider_dtype_bits(header, np.dtype(dtype).itemsize)):
         raise InputError(
-            f"{file.url}: with data.dtype = {dtype!r}, every second token is 0; the file holds a "
-            "wider dtype"
+            f"{file.url}: with data.dtype = {dtype!r}, every second token is 0, or more; the file "
+            f"holds a wider dtype, of at least {wide_bits} bits"
         )
     return TokenFile(file, dtype, 0, token_count)
 
 
-def _has_zero_upper_halves(tokens: NDArray[np.integer]) -> bool:
-    return not tokens[1::2].any() and int(np.count_nonzero(tokens)) > len(tokens) // 8
+def _find_wider_dtype_bits(content: bytes, token_bytes: int) -> int | None:
+    """Return the width of integers, wider than a token, whose upper halves in `content` are 0."""
+    for wide_bytes in (size for size in (2, 4, 8) if size > token_bytes):
+        values = np.frombuffer(content, f"<u{wide_bytes}", len(content) // wide_bytes)
+        has_ids = np.count_nonzero(values) >= max(len(values) // 4, _MIN_WIDE_TOKEN_COUNT)
+        if has_ids and not (values >> 4 * wide_bytes).any():
+            return 8 * wide_bytes
+    return None
 
 
 def _describe_numpy(file: InputFile, header: bytes) -> TokenFile:

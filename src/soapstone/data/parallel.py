@@ -4,18 +4,14 @@ import multiprocessing
 import os
 import signal
 import threading
+import traceback
 from collections import deque
 from collections.abc import Callable, Generator, Iterable, Iterator, Sequence
-from concurrent.futures import (
-    BrokenExecutor,
-    Executor,
-    Future,
-    ProcessPoolExecutor,
-    ThreadPoolExecutor,
-)
-from contextlib import contextmanager
-from functools import partial
-from typing import Any, TypeVar
+from concurrent.futures import Executor, Future
+from contextlib import ExitStack, contextmanager, suppress
+from itertools import chain, islice
+from multiprocessing.connection import Connection, wait
+from typing import Any, TypeVar, cast
 
 from soapstone.data.roots import is_url
 from soapstone.spec.errors import SoapstoneError
@@ -31,8 +27,6 @@ _MIN_PARALLEL_BYTES = 1 << 27
 Item = TypeVar("Item")
 Result = TypeVar("Result")
 
-_child_function: Callable[[Any], Any]
-
 
 def map_files(
     function: Callable[[Item], Result], items: Sequence[Item], urls: Sequence[str], read_bytes: int
@@ -43,23 +37,71 @@ def map_files(
     get processes, if there is enough work (journal/command-timings.md).
     """
     if any(map(is_url, urls)):
-        with ThreadPoolExecutor(_THREAD_COUNT) as threads:
-            return list(threads.map(function, items))
+        return map_in_threads(function, items)
     process_count = min(len(items), len(os.sched_getaffinity(0)), _MAX_PROCESS_COUNT)
     if process_count < 2 or read_bytes + len(items) * _FILE_COST_BYTES < _MIN_PARALLEL_BYTES:
         return list(map(function, items))
     batch_size = -(-len(items) // (process_count * _BATCHES_PER_PROCESS))
-    with _fork_pool(function, process_count) as processes:
-        return list(processes.map(_call_child_function, items, chunksize=batch_size))
+    batches = (items[start : start + batch_size] for start in range(0, len(items), batch_size))
+    results = map_in_processes(lambda batch: list(map(function, batch)), batches, process_count)
+    return list(chain.from_iterable(results))
+
+
+def map_in_threads(function: Callable[[Item], Result], items: Sequence[Item]) -> list[Result]:
+    """Like `map`. After an error or Ctrl-C it does not wait for calls, which may take hours."""
+    futures: list[Future[Result]] = [Future() for _ in items]
+    tasks = deque(zip(futures, items, strict=True))
+
+    def run_tasks() -> None:
+        with suppress(IndexError):  # No task is left.
+            while True:
+                future, item = tasks.popleft()
+                try:
+                    future.set_result(function(item))
+                except BaseException as error:
+                    future.set_exception(error)
+
+    try:
+        for _ in range(min(len(items), _THREAD_COUNT)):
+            threading.Thread(target=run_tasks, daemon=True).start()
+        return [future.result() for future in futures]
+    finally:
+        tasks.clear()
 
 
 def map_in_processes(
     function: Callable[[Item], Result], items: Iterable[Item], process_count: int
 ) -> Generator[Result, None, None]:
-    """Like `map`, with a bounded number of `items` in memory. `function` is never pickled."""
-    with _fork_pool(function, process_count) as processes:
-        tasks = (partial(_call_child_function, item) for item in items)
-        yield from run_in_order(processes, tasks, 2 * process_count)
+    """Like `map`, with a bounded number of `items` in memory. `function` is never pickled.
+
+    Each process has its own connection, so the end of one cannot leave a reader waiting for the
+    rest of a message, as it does in a ProcessPoolExecutor.
+    """
+    remaining = iter(items)
+    pending: deque[Future[Result]] = deque()
+    busy: dict[Connection, Future[Result]] = {}
+    with ExitStack() as stack:
+        idle = [_start_child(stack, function) for _ in range(process_count)]
+        while True:
+            for item in islice(remaining, min(len(idle), 2 * process_count - len(pending))):
+                pending.append(Future())
+                connection = idle.pop()
+                busy[connection] = pending[-1]
+                with _report_killed_child(process_count):
+                    connection.send(item)
+            if not pending:
+                return
+            if pending[0].done():
+                yield pending.popleft().result()
+                continue
+            for connection in cast(list[Connection], wait(list(busy))):
+                with _report_killed_child(process_count):
+                    result, error = connection.recv()
+                if error is None:
+                    busy.pop(connection).set_result(result)
+                else:
+                    busy.pop(connection).set_exception(error)
+                idle.append(connection)
 
 
 def run_in_order(
@@ -79,36 +121,44 @@ def run_in_order(
             future.cancel()
 
 
-@contextmanager
-def _fork_pool(function: Callable[[Any], Any], process_count: int) -> Iterator[Executor]:
-    """Yield processes in which `_call_child_function` calls `function`."""
+def _start_child(stack: ExitStack, function: Callable[[Any], Any]) -> Connection:
+    """Return the connection to a process that applies `function`. `stack` kills the process."""
     # A spawned process would run the main script of the Python client's user again.
     context = multiprocessing.get_context("fork")
+    # The child inherits the mask and keeps it, so that only its parent acts on Ctrl-C.
+    signal_mask = signal.pthread_sigmask(signal.SIG_BLOCK, (signal.SIGINT, signal.SIGTERM))
     try:
-        processes = ProcessPoolExecutor(process_count, context, _prepare_child, (function,))
-    except (OSError, NotImplementedError) as error:
+        connection, child_connection = context.Pipe()
+        stack.enter_context(connection)
+        with child_connection:
+            arguments = function, child_connection
+            process = context.Process(target=_serve_parent, args=arguments)
+            process.start()
+        stack.callback(process.join)
+        stack.callback(process.kill)
+    except OSError as error:
         raise SoapstoneError(
-            f"cannot start {process_count} processes to read the input: {error}. Their locks need "
-            "a writable /dev/shm; on one CPU (`taskset -c N`), no process is started"
+            f"cannot start a process to read the input: {error}; on one CPU (`taskset -c N`), no "
+            "process is started"
         ) from None
+    finally:
+        signal.pthread_sigmask(signal.SIG_SETMASK, signal_mask)
+    return connection
+
+
+@contextmanager
+def _report_killed_child(process_count: int) -> Iterator[None]:
     try:
-        with processes:
-            yield processes
-    except BrokenExecutor as error:
+        yield
+    except (EOFError, OSError) as error:
         raise SoapstoneError(
             f"one of {process_count} processes that read the input was killed, possibly for "
             "lack of memory"
         ) from error
 
 
-def _call_child_function(item: Any) -> Any:
-    return _child_function(item)
-
-
-def _prepare_child(function: Callable[[Any], Any]) -> None:
-    """Use one thread, end without a traceback on Ctrl-C, and end when the parent is killed."""
-    global _child_function
-    _child_function = function
+def _serve_parent(function: Callable[[Any], Any], connection: Connection) -> None:
+    """Answer each item with (result, error), on one thread, until the parent ends."""
     os.environ["TOKENIZERS_PARALLELISM"] = "false"
 
     def exit_with_parent() -> None:
@@ -117,6 +167,12 @@ def _prepare_child(function: Callable[[Any], Any]) -> None:
         parent.join()
         os._exit(1)
 
-    for signal_number in (signal.SIGINT, signal.SIGTERM):
-        signal.signal(signal_number, signal.SIG_DFL)
     threading.Thread(target=exit_with_parent, daemon=True).start()
+    while True:
+        item = connection.recv()
+        try:
+            connection.send((function(item), None))
+        except Exception as error:
+            if not isinstance(error, SoapstoneError):
+                error.add_note(traceback.format_exc())
+            connection.send((None, error))

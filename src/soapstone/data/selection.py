@@ -1,8 +1,10 @@
 """Decide which of the files that a job's patterns match are its training and validation files."""
 
+import functools
+import operator
 import os
 import re
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from collections.abc import Hashable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -12,6 +14,7 @@ from soapstone.data.content_types import LFS_POINTER, describe_non_token_file, h
 from soapstone.data.files import (
     expand_pattern,
     is_glob,
+    normalize_url,
     read_status,
     refuse_unreadable_files,
     remove_query,
@@ -44,12 +47,16 @@ class Selection(NamedTuple):
 
 
 class _Match(NamedTuple):
-    """A file that `pattern` names. All names of one file have the same `identity`."""
+    """A file that `pattern` names. All names of one file have the same `identity`.
+
+    `pattern_identities` are those of all files that `pattern` names.
+    """
 
     url: str
     identity: Hashable
     pattern: str
     is_glob: bool
+    pattern_identities: frozenset[Hashable]
 
 
 def select_files(training_patterns: Sequence[str], validation_patterns: Sequence[str]) -> Selection:
@@ -124,6 +131,19 @@ def find_stored_files(
     if training is None or validation is None:
         return None
     return Selection(training, validation, is_stored=True)
+
+
+def match_stored_urls(patterns: Sequence[str], stored_urls: Sequence[str]) -> bool:
+    """Return whether `patterns` match `stored_urls` in their order, and each at least one."""
+    remaining = deque(stored_urls)
+    for pattern in patterns:
+        remaining_count = len(remaining)
+        for url in expand_pattern(pattern):
+            if remaining and remaining[0] == url:
+                remaining.popleft()
+        if len(remaining) == remaining_count:
+            return False
+    return not remaining
 
 
 def _match_stored_dataset(patterns: Sequence[str], stored: Dataset | None) -> list[str] | None:
@@ -206,7 +226,12 @@ def _match_pattern(pattern: str, warnings: list[str]) -> list[_Match]:
     with refuse_invalid_unicode():
         for url in kept_urls:
             url.encode()  # A job is stored as UTF-8, so fail before the corpus is read.
-    return [_Match(url, _read_identity(url), pattern, has_wildcards) for url in kept_urls]
+    identities = list(map(_read_identity, kept_urls))
+    identity_set = frozenset(identities)
+    return [
+        _Match(url, identity, pattern, has_wildcards, identity_set)
+        for url, identity in zip(kept_urls, identities, strict=True)
+    ]
 
 
 def _is_sidecar(url: str) -> bool:
@@ -230,11 +255,12 @@ def _is_metadata(url: str) -> bool:
 
 
 def _read_identity(url: str) -> Hashable:
-    if not is_url(url):
-        with suppress(OSError, ValueError):  # Freezing the file reports the failure.
-            entry = os.stat(url)  # noqa: PTH116
-            # Some FUSE and network file systems give several files one inode number.
-            return entry.st_dev, entry.st_ino or url, entry.st_size, entry.st_mtime_ns
+    if is_url(url):
+        return normalize_url(url)
+    with suppress(OSError, ValueError):  # Freezing the file reports the failure.
+        entry = os.stat(url)  # noqa: PTH116
+        # Some FUSE and network file systems give several files one inode number.
+        return entry.st_dev, entry.st_ino or url, entry.st_size, entry.st_mtime_ns
     return url
 
 
@@ -248,11 +274,12 @@ def _separate_validation(
 ) -> tuple[list[_Match], list[_Match]]:
     """Give a file that both lists have to the more specific pattern, and else to validation."""
     validation_matches = {match.identity: match for match in validation}
-    is_validation_wider = {match.identity for match in training} < set(validation_matches)
+    is_proper_subset = functools.cache(operator.lt)
     owners: dict[str, dict[Hashable, str]] = defaultdict(dict)
     for match in training:
         if (other := validation_matches.get(match.identity)) is None:
             continue
+        is_validation_wider = is_proper_subset(match.pattern_identities, other.pattern_identities)
         if match.pattern == other.pattern or not (match.is_glob or other.is_glob):
             owners["both"][match.identity] = match.url
         elif other.is_glob and (is_validation_wider or not match.is_glob):

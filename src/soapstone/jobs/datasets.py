@@ -9,7 +9,8 @@ from msgspec.structs import replace
 from soapstone.data.dataset import SourceFiles, freeze_dataset, freeze_sources
 from soapstone.data.locations import join_path
 from soapstone.data.roots import is_url
-from soapstone.data.selection import find_stored_files, select_files, select_table_files
+from soapstone.data.selection import Selection
+from soapstone.jobs.stored_files import hash_patterns, select_job_files
 from soapstone.spec.errors import prefix_errors
 from soapstone.spec.job import Dataset, Job
 from soapstone.spec.job_file import DataTable, SourceTable
@@ -23,12 +24,23 @@ def resolve_datasets(
 
     `previous` is an earlier resolution of the same job.
     """
+    tables = {f"data.sources.{source.name}": source for source in table.sources}
+    tables["data"] = SourceTable("", table.paths, validation_paths=table.validation_paths)
+    patterns = {key: _resolve_patterns(directory, source) for key, source in tables.items()}
+    selections = select_job_files(patterns, previous)
     if table.sources:
-        return _resolve_sources(directory, table, vocabulary_size)
-    patterns = _resolve_patterns(directory, table)
-    stored = find_stored_files(*patterns, previous) if previous else None
-    selection = stored or select_files(*patterns)
+        data, validation = _freeze_sources(table, tables, selections, vocabulary_size)
+    else:
+        data, validation = _freeze_paths(table, selections["data"], vocabulary_size)
+    is_unrecorded = previous is not None and previous.data.patterns_hash is None
+    return replace(
+        data, patterns_hash=None if is_unrecorded else hash_patterns(patterns)
+    ), validation
 
+
+def _freeze_paths(
+    table: DataTable, selection: Selection, vocabulary_size: int
+) -> tuple[Dataset, Dataset | None]:
     def freeze_urls(key: str, paths: list[str], urls: list[str]) -> Dataset:
         with prefix_errors(format_setting(key, paths)):
             return freeze_dataset(
@@ -48,15 +60,12 @@ def resolve_datasets(
     return data, freeze_urls("data.validation_paths", table.validation_paths, selection.validation)
 
 
-def _resolve_sources(
-    directory: Path, table: DataTable, vocabulary_size: int
+def _freeze_sources(
+    table: DataTable,
+    sources: dict[str, SourceTable],
+    selections: dict[str, Selection],
+    vocabulary_size: int,
 ) -> tuple[Dataset, Dataset | None]:
-    sources = {f"data.sources.{source.name}": source for source in table.sources}
-    sources["data"] = SourceTable("", [], validation_paths=table.validation_paths)
-    selections = select_table_files(
-        {key: _resolve_patterns(directory, source) for key, source in sources.items()}
-    )
-
     def freeze_urls(urls: list[list[str]]) -> Dataset:
         files = [
             SourceFiles(
@@ -70,7 +79,13 @@ def _resolve_sources(
             if source_urls
         ]
         with prefix_errors("data.sources"):
-            return freeze_sources(files, table.sequence_length, vocabulary_size, table.full_hash)
+            return freeze_sources(
+                files,
+                table.sequence_length,
+                vocabulary_size,
+                table.full_hash,
+                checks_content=not selections["data"].is_stored,
+            )
 
     data = freeze_urls([selection.training for selection in selections.values()])
     validation_urls = [selection.validation for selection in selections.values()]
@@ -82,9 +97,7 @@ def _resolve_sources(
     return replace(data, packing=packing), validation
 
 
-def _resolve_patterns(
-    directory: Path, table: DataTable | SourceTable
-) -> tuple[list[str], list[str]]:
+def _resolve_patterns(directory: Path, table: SourceTable) -> tuple[list[str], list[str]]:
     """Return the absolute training and validation patterns of `table`."""
     return (
         [_resolve_pattern(directory, pattern) for pattern in table.paths],

@@ -21,7 +21,7 @@ _IGNORED_FIELDS: dict[type, set[str]] = {
         "sources",
         "base_config",
     },
-    Dataset: {"checked_at_ns"},
+    Dataset: {"checked_at_ns", "patterns_hash"},
     InputFile: {"url", "version", "content_hash", "stamp", "blocks"},
 }
 """Fields that do not affect the result. Files count by content, not by location.

@@ -123,6 +123,7 @@ class Dataset(msgspec.Struct, frozen=True):
     If local files have no hash, `checked_at_ns` is the Unix time after which no copy may change.
     With `parts`, each has its own layout, and the dataset's fields describe all together:
     `packing` is `document` if any sample can be shorter than `sequence_length`.
+    `patterns_hash` identifies the patterns that selected the job's files.
     """
 
     files: tuple[TokenFile, ...]
@@ -135,6 +136,7 @@ class Dataset(msgspec.Struct, frozen=True):
     mean_sample_tokens: float
     checked_at_ns: int | None = None
     parts: tuple[DatasetPart, ...] = ()
+    patterns_hash: str | None = None
 
     def list_parts(self) -> tuple[DatasetPart, ...]:
         """Return `parts`, or else one part without a name that has all files."""
@@ -220,7 +222,8 @@ class Mixture(msgspec.Struct, frozen=True):
 
     Sources with one name are adjacent, and form a group whose epochs end together. A named group
     is in the epoch that `named_epochs` gives. With weights, the first of `phases` starts at
-    position 0. `interrupted_epoch` is the last one that a new sample layout cut short.
+    position 0. `interrupted_epoch` is the last one that a resume cut short, as resumes also did
+    the `earlier_interrupted_count` epochs directly before it.
     `deficits` are the samples by which earlier jobs left each group behind its share.
     """
 
@@ -231,6 +234,7 @@ class Mixture(msgspec.Struct, frozen=True):
     interrupted_epoch: int | None = None
     named_epochs: dict[str, NonNegativeInt] = {}
     deficits: dict[str, Annotated[float, msgspec.Meta(ge=-1000, le=1000)]] = {}
+    earlier_interrupted_count: NonNegativeInt = 0
 
     def __post_init__(self) -> None:
         steps = [phase.start_step for phase in self.phases]

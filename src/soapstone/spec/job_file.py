@@ -61,7 +61,7 @@ class DataTable(msgspec.Struct, frozen=True):
     packing: Packing = "concatenate"
     eos_token_id: NonNegativeInt | None = None
     validation_paths: list[Text] = []
-    full_hash: bool = False
+    full_hash: bool = True
 
     @property
     def has_validation(self) -> bool:

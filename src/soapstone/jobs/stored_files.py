@@ -1,0 +1,87 @@
+"""Keep the token files of a started job, although its patterns have gained further matches."""
+
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+
+import xxhash
+
+from soapstone.data.files import exists
+from soapstone.data.selection import (
+    Selection,
+    find_stored_files,
+    format_urls,
+    match_stored_urls,
+    select_table_files,
+)
+from soapstone.spec.errors import InputError, warn_user
+from soapstone.spec.job import Dataset, Job
+
+TablePatterns = Mapping[str, tuple[Sequence[str], Sequence[str]]]
+"""The absolute training and validation patterns of each table of a job file, by its key."""
+
+
+def hash_patterns(patterns: TablePatterns) -> str:
+    """Return `Dataset.patterns_hash`. The patterns themselves may have credentials."""
+    return xxhash.xxh3_128_hexdigest(repr(patterns).encode(errors="backslashreplace"))
+
+
+def select_job_files(patterns: TablePatterns, previous: Job | None) -> dict[str, Selection]:
+    """Return the files of each table. `previous` is an earlier resolution of the same job."""
+    if previous is None:
+        return select_table_files(patterns)
+    if len(patterns) == 1 and (selection := find_stored_files(*patterns["data"], previous)):
+        return {"data": selection}
+    training_urls = _list_table_urls(previous.data)
+    validation_urls = _list_table_urls(previous.validation)
+    if not {*training_urls, *validation_urls} <= patterns.keys():
+        return select_table_files(patterns)
+    stored = {
+        key: Selection(training_urls.get(key, []), validation_urls.get(key, []), is_stored=True)
+        for key in patterns
+    }
+    has_same_patterns = previous.data.patterns_hash == hash_patterns(patterns)
+    is_kept = has_same_patterns or (
+        previous.data.patterns_hash is None and _may_have_selected(patterns, stored)
+    )
+    try:
+        selections = select_table_files(patterns)
+    except InputError as error:
+        if not is_kept:
+            raise
+        warn_user(f"the job keeps the files that it started with, although {error}")
+        return stored
+    if not is_kept:
+        return selections
+    new_urls = _collect_urls(selections) - _collect_urls(stored)
+    if new_urls and not all(map(exists, _collect_urls(stored) - _collect_urls(selections))):
+        return selections  # Files may have been renamed. `list_changes` compares their content.
+    if new_urls:
+        warn_user(
+            f"the job keeps the files that it started with, so it does not use "
+            f"{format_urls(sorted(new_urls))}; --resume-from starts a job that does"
+        )
+    return stored
+
+
+def _list_table_urls(dataset: Dataset | None) -> dict[str, list[str]]:
+    if dataset is None:
+        return {}
+    return {
+        part.table_key: [dataset.files[index].file.url for index in part.file_indices]
+        for part in dataset.list_parts()
+    }
+
+
+def _collect_urls(selections: Mapping[str, Selection]) -> set[str]:
+    return {url for item in selections.values() for url in (*item.training, *item.validation)}
+
+
+def _may_have_selected(patterns: TablePatterns, stored: Mapping[str, Selection]) -> bool:
+    """Jobs of metadata versions 1 and 2 have no `patterns_hash`."""
+    with suppress(InputError):
+        return all(
+            match_stored_urls(training, stored[key].training)
+            and match_stored_urls(validation, stored[key].validation)
+            for key, (training, validation) in patterns.items()
+        )
+    return False

@@ -1,0 +1,160 @@
+"""A glob matches what a shell matches, on every file system, or fails by name."""
+
+import errno
+import glob
+import os
+from pathlib import Path
+from urllib.parse import unquote
+
+import fsspec
+import pytest
+
+from soapstone.data.files import expand_pattern
+from soapstone.data.selection import select_files
+from soapstone.spec.errors import InputError, InputWarning
+from tests.data.test_remote import http_server, s3_server  # noqa: F401
+from tests.data.test_selection import select_names, write_files
+from tests.support.file_server import serve_directory
+
+NAMES = [
+    "a.bin",
+    "httpd.bin",
+    "split=val é+1%.bin",
+    "it's [1]&2.bin",
+    ".hidden.bin",
+    ".cache/a.bin",
+    "code/a.bin",
+    "code/.a.bin.Xk3p9Q",
+    "https/a.bin",
+    "https/deep/er/b.bin",
+]
+PATTERNS = [
+    "*",
+    "**",
+    "*.bin",
+    ".*",
+    "*/*.bin",
+    "*/a.bin",
+    "**/*.bin",
+    "**/**/b.*",
+    "**/deep/**",
+    "[ch]*/*",
+    "split=*",
+    ".cache/*",
+]
+
+
+@pytest.fixture
+def file_server(tmp_path):
+    with serve_directory(tmp_path) as server:
+        yield server
+
+
+@pytest.mark.parametrize("location", ["local", "file_server", "http_server", "s3_server"])
+def test_a_glob_matches_the_files_that_a_shell_matches(tmp_path, request, location):
+    write_files(tmp_path / "corpus", *NAMES)
+    (tmp_path / "corpus/empty").mkdir()
+    root = f"{tmp_path}/corpus/"
+    if location != "local":
+        server = request.getfixturevalue(location)
+        root = f"{server.url}/corpus/"
+    if location == "s3_server":
+        server.upload()
+        for marker in ("corpus/", "corpus/code/", "corpus/empty/"):
+            fsspec.filesystem("s3").call_s3("put_object", Bucket="corpus", Key=marker)
+    for pattern in PATTERNS:
+        matches = glob.glob(pattern, root_dir=tmp_path / "corpus", recursive=True)  # noqa: PTH207
+        expected = {name for name in matches if name in NAMES}
+        names = [url.removeprefix(root) for url in expand_pattern(root + pattern)]
+        names = list(map(unquote, names)) if root.startswith("http") else names
+        assert sorted(names) == sorted(expected), pattern
+
+
+def fail_listings(monkeypatch, directory_name, error_number):
+    def scan_directory(path):
+        if Path(path).name == directory_name:
+            raise OSError(error_number, os.strerror(error_number))
+        return original_scandir(path)
+
+    original_scandir = os.scandir
+    monkeypatch.setattr(os, "scandir", scan_directory)
+
+
+@pytest.mark.parametrize("pattern", ["*/*.bin", "**/*.bin"])
+@pytest.mark.parametrize("error_number", [errno.EACCES, errno.EIO])
+def test_refuses_an_unreadable_directory(tmp_path, monkeypatch, pattern, error_number):
+    write_files(tmp_path, *NAMES)
+    fail_listings(monkeypatch, "code", error_number)
+    with pytest.raises(InputError, match=f"{tmp_path}/code: {os.strerror(error_number)}"):
+        expand_pattern(f"{tmp_path}/{pattern}")
+    assert expand_pattern(f"{tmp_path}/h*/*.bin") == [f"{tmp_path}/https/a.bin"]
+
+
+def test_skips_an_unreadable_lost_and_found(tmp_path, monkeypatch):
+    write_files(tmp_path, "code/a.bin", "lost+found/a.bin")
+    fail_listings(monkeypatch, "lost+found", errno.EACCES)
+    monkeypatch.setattr(os, "access", lambda *_: False)
+    assert expand_pattern(f"{tmp_path}/**/*.bin") == [f"{tmp_path}/code/a.bin"]
+
+
+def test_refuses_a_link_to_an_unmounted_directory(tmp_path):
+    write_files(tmp_path, "code/a.bin")
+    (tmp_path / "web").symlink_to("unmounted/web")
+    with pytest.raises(InputError, match=f"cannot list {tmp_path}/web"):
+        expand_pattern(f"{tmp_path}/*/*.bin")
+
+
+@pytest.mark.parametrize(
+    "answer",
+    [
+        (403, b"", {}),
+        (404, b"", {}),
+        (200, b"<html><a href='/status'>Down for maintenance</a>", {"Content-Type": "text/html"}),
+        (200, b'[{"name": "a.bin"}]', {"Content-Type": "application/json"}),
+    ],
+    ids=["403", "404", "page", "json"],
+)
+def test_refuses_a_failed_http_listing(tmp_path, file_server, answer):
+    write_files(tmp_path, *NAMES)
+    file_server.override_answer = lambda request: request.path.rstrip("/") == "/code" and answer
+    with pytest.raises(InputError, match=f"{file_server.url}/code/"):
+        expand_pattern(f"{file_server.url}/*/*.bin")
+
+
+def test_refuses_a_failed_s3_listing(tmp_path, s3_server, monkeypatch):  # noqa: F811
+    async def list_prefix(filesystem, path, *arguments, **options):
+        if path.rstrip("/") == "corpus/code":
+            raise OSError(errno.EBUSY, "SlowDown")
+        return await original_list(filesystem, path, *arguments, **options)
+
+    write_files(tmp_path, *NAMES)
+    s3_server.upload()
+    filesystem_class = fsspec.get_filesystem_class("s3")
+    original_list = filesystem_class._lsdir
+    with monkeypatch.context() as patch:
+        patch.setattr(filesystem_class, "_lsdir", list_prefix)
+        with pytest.raises(InputError, match="s3://corpus/code: SlowDown"):
+            expand_pattern("s3://corpus/*/*.bin")
+
+
+@pytest.mark.parametrize("name", ["split=val.bin", "split%3dval.bin", "./split=val.bin"])
+def test_a_validation_url_is_not_trained_in_another_spelling(tmp_path, file_server, name):
+    write_files(tmp_path, "train.bin", "split=val.bin")
+    with pytest.warns(InputWarning, match="validation only"):
+        selection = select_files([f"{file_server.url}/*.bin"], [f"{file_server.url}/{name}"])
+    assert selection.training == [f"{file_server.url}/train.bin"]
+
+
+def test_an_s3a_validation_url_is_not_trained(tmp_path, s3_server):  # noqa: F811
+    write_files(tmp_path, "train.bin", "val.bin")
+    s3_server.upload()
+    with pytest.warns(InputWarning, match="validation only"):
+        selection = select_files(["s3a://corpus/*.bin"], ["s3a://corpus/val.bin"])
+    assert selection.training == ["s3://corpus/train.bin"]
+
+
+def test_a_wider_validation_glob_is_compared_with_each_training_pattern(tmp_path):
+    write_files(tmp_path, "web/train.bin", "web/val.bin", "code/train.bin")
+    with pytest.warns(InputWarning, match="training only"):
+        selection = select_names(tmp_path, ["web/train*", "code/*"], ["web/*"])
+    assert selection == (["web/train.bin", "code/train.bin"], ["web/val.bin"])
