@@ -5,6 +5,7 @@ import numpy as np
 from tests.support.commands import (
     BackgroundCommand,
     check_equals_reference,
+    get_refusal,
     read_json,
     read_steps,
     run_command,
@@ -55,6 +56,21 @@ def test_a_chain_through_a_directory_and_a_backup_trains_each_sample_once(tmp_pa
     check_equals_reference(third, run_reference(job_path, *addition))
     samples = list_samples(read_steps(first)[:3], read_steps(second)[:6], read_steps(third))
     assert samples == [(0, index) for index in range(52)]
+
+
+def test_an_extended_file_needs_a_new_epoch(tmp_path):
+    job_path = write_corpus(tmp_path)
+    first, second = tmp_path / "1", tmp_path / "2"
+    run_command("train", job_path, "--output", first, *NODE_OPTIONS)
+    with (tmp_path / "b.bin").open("ab") as file:
+        file.write((tmp_path / "c.bin").read_bytes())
+    command = ("train", job_path, "--output", second, *NODE_OPTIONS)
+    options = ("--resume-from", first, "--step", 3)
+    assert "b.bin has been extended" in get_refusal(*command, *options)
+    options += ("--new-epoch",)
+    assert "--new-epoch: a new epoch starts, epoch 1" in run_command(*command, *options).stdout
+    assert list_samples(read_steps(second)) == [(1, index) for index in range(52)]
+    check_equals_reference(second, run_reference(job_path, *options))
 
 
 def test_a_submitted_job_continues_with_an_added_file_and_a_new_seed(tmp_path):

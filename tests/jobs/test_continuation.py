@@ -194,17 +194,20 @@ def test_renamed_and_reordered_files_keep_the_order(corpus, monkeypatch, old_che
     assert read_steps(job) == read_steps(origin)[5:]
 
 
-@pytest.mark.parametrize(("changed_count", "is_same_file"), [(1, True), (300_000, False)])
-def test_only_a_small_edit_keeps_the_order(tmp_path, changed_count, is_same_file):
+def test_only_a_small_edit_keeps_the_order(tmp_path):
     job_path = write_job_file(tmp_path)
     tokens = np.ones(500_000, np.uint16)
     tokens.tofile(tmp_path / "tokens.bin")
     origin = resolve_job(job_path)
-    tokens[:changed_count] = 2
+    tokens[0] = 2
     tokens.tofile(tmp_path / "tokens.bin")
     job = resolve_job(job_path, origin=(origin, 2))
-    assert (SampleSchedule(job).get_step(3) == SampleSchedule(origin).get_step(3)) == is_same_file
-    assert ("removed or changed" in describe_resume(job, origin)) != is_same_file
+    assert SampleSchedule(job).get_step(3) == SampleSchedule(origin).get_step(3)
+    assert "removed or changed" not in describe_resume(job, origin)
+    tokens[:300_000] = 2
+    tokens.tofile(tmp_path / "tokens.bin")
+    with pytest.raises(InputError, match=r"tokens\.bin has been .*rewritten.*--new-epoch"):
+        resolve_job(job_path, origin=(origin, 2))
 
 
 def test_an_unchanged_resume_of_a_changed_one_continues_it(corpus):

@@ -181,12 +181,11 @@ def test_a_source_continues_the_order_of_data_paths_and_takes_added_files(tmp_pa
     assert sorted(labels) == [(0, index) for index in range(96)]
 
 
-def test_warns_if_a_resume_divides_a_corpus_among_sources(tmp_path):
+def test_refuses_a_resume_that_divides_a_corpus_among_sources(tmp_path):
     plain = resolve_recipe(tmp_path, {}, data=PLAIN_DATA)
     sources = {name: {"paths": [f"{name}.bin"]} for name in ("web-0", "web-1")}
-    with pytest.warns(InputWarning, match="moved from data.paths to source 'web-.*trained again"):
-        job = resolve_recipe(tmp_path, sources, steps=6, origin=(plain, 4))
-    assert count_sources(read_steps(job)) == {"web-0": 8, "web-1": 8}
+    with pytest.raises(InputError, match=r"moved from data\.paths to source 'web-.*trained again"):
+        resolve_recipe(tmp_path, sources, steps=6, origin=(plain, 4))
 
 
 def test_a_new_sequence_length_starts_a_new_epoch_of_a_removed_source_too(tmp_path):

@@ -31,6 +31,7 @@ def run_submit(
     plan_path: options.PlanPath = None,
     resume_from: options.ResumeFrom = None,
     step: options.Step = None,
+    starts_new_epoch: options.NewEpoch = False,
     idempotency_key: Annotated[
         str | None, typer.Option(help="Submissions with the same key create one job.")
     ] = None,
@@ -53,11 +54,14 @@ def run_submit(
         )
     planning = options.build_planning(strategy, search_seed, plan_path)
     with contextlib.ExitStack() as stack:
-        with OriginOptions(resume_from, step, address, ca_file).open_origin(
+        with OriginOptions(resume_from, step, address, ca_file, starts_new_epoch).open_origin(
             is_submission=True
         ) as source:
             start = None if source is None else (source.job, source.step)
-            job, origin = resolve_job(job_path, overrides or (), origin=start), None
+            job = resolve_job(
+                job_path, overrides or (), origin=start, starts_new_epoch=starts_new_epoch
+            )
+            origin = None
             if isinstance(source, Backup):
                 job = replace(job, initial_state=source.state)
             elif source is not None:

@@ -94,6 +94,13 @@ ResumeFrom = Annotated[
         help="Start from the full state of another job, a `train` directory or a backup.",
     ),
 ]
+NewEpoch = Annotated[
+    bool,
+    typer.Option(
+        "--new-epoch",
+        help="With --resume-from: end the current epoch, and start the next on the present files.",
+    ),
+]
 AcceptTimestamps = Annotated[
     bool,
     typer.Option(

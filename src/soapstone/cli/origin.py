@@ -23,16 +23,19 @@ _RECORD_NAME = "origin"
 
 @dataclass(frozen=True)
 class OriginOptions:
-    """The values of `--resume-from` and `--step`, and the cluster that a job id refers to."""
+    """The values of `--resume-from`, `--step` and `--new-epoch`, and the cluster of a job id."""
 
     reference: str | None
     step: int | None
     address: str | None
     ca_file: Path | None
+    starts_new_epoch: bool = False
 
     def __post_init__(self) -> None:
         if self.reference is None and self.step is not None:
             raise InputError(f"--step {self.step} requires --resume-from")
+        if self.reference is None and self.starts_new_epoch:
+            raise InputError("--new-epoch requires --resume-from")
 
     @contextlib.contextmanager
     def open_origin(self, is_submission: bool = False) -> Iterator[Backup | PinnedStep | None]:

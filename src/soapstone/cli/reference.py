@@ -36,6 +36,7 @@ def run_reference(
     ] = None,
     resume_from: options.ResumeFrom = None,
     step: options.Step = None,
+    starts_new_epoch: options.NewEpoch = False,
     address: options.Address = None,
     ca_file: options.CaFile = None,
 ) -> None:
@@ -45,7 +46,7 @@ def run_reference(
     if resume_from is None and (flags := options.list_given_options(context, "address", "ca_file")):
         raise InputError(f"{flags[0]} requires --resume-from: `reference` runs in this process")
     with contextlib.ExitStack() as stack:
-        origin_options = OriginOptions(resume_from, step, address, ca_file)
+        origin_options = OriginOptions(resume_from, step, address, ca_file, starts_new_epoch)
         job = _prepare_job(stack, job_path, overrides or (), origin_options)
         _train_and_export(job, job_path, output, thread_count, memory_bytes)
 
@@ -64,7 +65,12 @@ def _prepare_job(
     with origin_options.open_origin() as origin:
         if origin is None:
             return resolve_job(job_path, overrides)
-        job = resolve_job(job_path, overrides, origin=(origin.job, origin.step))
+        job = resolve_job(
+            job_path,
+            overrides,
+            origin=(origin.job, origin.step),
+            starts_new_epoch=origin_options.starts_new_epoch,
+        )
         print(describe_resume(job, origin.job), flush=True)
         if isinstance(origin, Backup):
             return replace(job, initial_state=origin.state)

@@ -23,6 +23,7 @@ def run_train(
     plan_path: options.PlanPath = None,
     resume_from: options.ResumeFrom = None,
     step: options.Step = None,
+    starts_new_epoch: options.NewEpoch = False,
     accepts_timestamps: options.AcceptTimestamps = False,
     pause_timeout_seconds: Annotated[
         float,
@@ -59,4 +60,6 @@ def run_train(
         accepts_timestamps,
         plan_path,
     )
-    training.run(overrides or (), OriginOptions(resume_from, step, address, ca_file))
+    training.run(
+        overrides or (), OriginOptions(resume_from, step, address, ca_file, starts_new_epoch)
+    )

@@ -92,7 +92,12 @@ class Training:
         """Resolve and check the job, lock the directory on `stack` and fetch the origin's state."""
         with origin_options.open_origin() as origin:
             start = None if origin is None else (origin.job, origin.step)
-            job = resolve_job(self.job_path, overrides, origin=start)
+            job = resolve_job(
+                self.job_path,
+                overrides,
+                origin=start,
+                starts_new_epoch=origin_options.starts_new_epoch,
+            )
             self._check_output(job)
             self._check_fit(job)
             stack.enter_context(self.directory)

@@ -17,7 +17,8 @@ _MIN_LARGE_BLOCK_BYTES = 1 << 20
 _MAX_BLOCK_COUNT = 1 << 19
 """The job stores the checksums, which take at most 2 MiB, and 4 bytes more for each file."""
 
-_CHECKSUM_BYTES = 4
+CHECKSUM_BYTES = 4
+"""A checksum is this many leading bytes of the block's hash."""
 
 
 def choose_block_bytes(total_bytes: int) -> int:
@@ -38,7 +39,7 @@ def hash_file(
         content = read_range(url, start, min(start + read_bytes, size_bytes))
         digest.update(content)
         if block_bytes:
-            checksums += _compute_checksums(content, block_bytes)
+            checksums += compute_checksums(content, block_bytes)
     blocks = BlockChecksums(block_bytes, b"".join(checksums)) if block_bytes else None
     return digest.hexdigest(), blocks
 
@@ -49,8 +50,8 @@ def read_verified_range(frozen: InputFile, blocks: BlockChecksums, start: int, s
     indices = range(start // block_bytes, -(-stop // block_bytes))
     offset = indices.start * block_bytes
     content = read_range(frozen.url, offset, min(indices.stop * block_bytes, frozen.size_bytes))
-    for index, checksum in zip(indices, _compute_checksums(content, block_bytes), strict=True):
-        if not blocks.checksums.startswith(checksum, index * _CHECKSUM_BYTES):
+    for index, checksum in zip(indices, compute_checksums(content, block_bytes), strict=True):
+        if not blocks.checksums.startswith(checksum, index * CHECKSUM_BYTES):
             raise DataChangedError(
                 f"the content of {frozen.url} has changed since submission, in the "
                 f"{block_bytes} bytes from offset {index * block_bytes}"
@@ -60,15 +61,16 @@ def read_verified_range(frozen: InputFile, blocks: BlockChecksums, start: int, s
 
 def has_mostly_equal_blocks(first: BlockChecksums, second: BlockChecksums) -> bool:
     """Return whether more than half of the blocks of two equally divided files are equal."""
-    starts = range(0, len(first.checksums), _CHECKSUM_BYTES)
+    starts = range(0, len(first.checksums), CHECKSUM_BYTES)
     equal_count = sum(
-        first.checksums.startswith(second.checksums[start : start + _CHECKSUM_BYTES], start)
+        first.checksums.startswith(second.checksums[start : start + CHECKSUM_BYTES], start)
         for start in starts
     )
     return 2 * equal_count > len(starts)
 
 
-def _compute_checksums(content: bytes, block_bytes: int) -> Iterator[bytes]:
+def compute_checksums(content: bytes, block_bytes: int) -> Iterator[bytes]:
+    """Yield the checksum of each `block_bytes` of `content`."""
     view = memoryview(content)
     for start in range(0, len(view), block_bytes):
-        yield xxhash.xxh3_64_digest(view[start : start + block_bytes])[:_CHECKSUM_BYTES]
+        yield xxhash.xxh3_64_digest(view[start : start + block_bytes])[:CHECKSUM_BYTES]

@@ -45,6 +45,7 @@ def split_groups(mixture: Mixture) -> dict[str, Mixture]:
             tuple(sources),
             epoch=mixture.named_epochs.get(name, 0) if name else mixture.epoch,
             interrupted_epoch=None if name else mixture.interrupted_epoch,
+            earlier_interrupted_count=0 if name else mixture.earlier_interrupted_count,
         )
         for name, sources in groupby(mixture.sources, key=lambda source: source.name)
     }
@@ -58,6 +59,7 @@ def join_groups(groups: Mapping[str, Mixture], token_count: int) -> Mixture:
         epoch=unnamed.epoch if unnamed else 0,
         token_count=token_count,
         interrupted_epoch=unnamed.interrupted_epoch if unnamed else None,
+        earlier_interrupted_count=unnamed.earlier_interrupted_count if unnamed else 0,
         named_epochs={name: group.epoch for name, group in groups.items() if name and group.epoch},
     )
 

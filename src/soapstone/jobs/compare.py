@@ -65,9 +65,27 @@ def list_model_changes(old: Job, new: Job) -> list[Change]:
     return [item for item in changes if item.key.removeprefix("model.config.") not in _ROTARY_KEYS]
 
 
-def list_layout_changes(old: Dataset, new: Dataset) -> list[Change]:
-    """Return the differences in how token files are divided into samples."""
-    return _compare_values(_get_layout_values(old), _get_layout_values(new))
+def list_layout_changes(old: Dataset, new: Dataset) -> dict[str, list[Change]]:
+    """Return, for each part that both have, the differences that give its files other samples.
+
+    `eos_token_id` divides only files without an index, so it counts only if one of those is kept.
+    """
+    old_parts = {part.name: part for part in old.list_parts()}
+    part_changes = {}
+    for part in new.list_parts():
+        if (old_part := old_parts.get(part.name)) is None:
+            continue
+        layouts = old.apply_layout(old_part), new.apply_layout(part)
+        changes = _compare_values(*map(_get_layout_values, layouts))
+        if _list_unindexed_keys(old, old_part).isdisjoint(_list_unindexed_keys(new, part)):
+            changes = [change for change in changes if change.key != "data.eos_token_id"]
+        part_changes[part.name] = changes
+    return part_changes
+
+
+def _list_unindexed_keys(data: Dataset, part: DatasetPart) -> set[str]:
+    files = [item.file for item in data.files[part.start_file : part.stop_file] if not item.index]
+    return {key for file in files for key in (file.url, file.fingerprint)}
 
 
 def format_changes(changes: Iterable[Change]) -> str:

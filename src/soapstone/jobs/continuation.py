@@ -1,6 +1,7 @@
 """The sample order of a job that continues another, possibly with another seed or other files."""
 
 from bisect import bisect_right
+from collections import defaultdict
 from collections.abc import Sequence
 from itertools import islice
 
@@ -25,6 +26,7 @@ from soapstone.jobs.file_identity import match_files
 from soapstone.jobs.length import TokenCounter
 from soapstone.jobs.phases import apply_phases
 from soapstone.jobs.renaming import rename_groups
+from soapstone.jobs.repeated_files import RepeatedFile, find_repeated_files
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import (
     Dataset,
@@ -41,29 +43,66 @@ from soapstone.spec.job import (
 from soapstone.spec.job_file import PhaseSettings
 
 
-def continue_order(job: Job, origin: Job, step: int, phases: Sequence[PhaseSettings]) -> Job:
+def continue_order(
+    job: Job,
+    origin: Job,
+    step: int,
+    phases: Sequence[PhaseSettings],
+    starts_new_epoch: bool = False,
+) -> Job:
     """Return `job` with `phases`, and with the order that continues after `step` of `origin`.
 
-    Over both jobs, each sample that touches no removed file is trained once in each epoch.
+    Over both jobs, each sample that touches no removed file is trained once in each epoch. Files
+    that would break this are refused, unless `starts_new_epoch` ends the epoch of every group.
     """
     position = origin.get_positions(step).stop
     advanced = advance_mixture(origin, position)
     job = replace(job, start_step=step)
     groups = rename_groups(split_groups(advanced), origin.data, job.data)
-    old_layouts = get_layouts(origin.data)
     parts = {part.name: part for part in job.data.list_parts()}
+    layout_changes = list_layout_changes(origin.data, job.data)
+    new_layout_names = {
+        name
+        for name, group in groups.items()
+        if layout_changes.get(name) or _has_new_layout(job, origin, group, parts.get(name))
+    }
+    repeated_files = find_repeated_files(groups, origin.data, job.data, new_layout_names)
+    if repeated_files and not starts_new_epoch:
+        raise _build_repetition_error(repeated_files)
+    first_epochs: dict[str, int] = defaultdict(int)
+    for file in repeated_files:
+        first_epochs[file.new_name] = max(
+            first_epochs[file.new_name], groups[file.old_name].epoch + 1
+        )
     for name, group in groups.items():
-        if name in parts:
-            groups[name] = _continue_group(job, origin, group, parts[name], old_layouts.get(name))
+        is_restarted = name in new_layout_names or (starts_new_epoch and _has_started(group))
+        if name not in parts:
+            groups[name] = (
+                _clear_group(job, group) if is_restarted else _remove_group(job, origin, group)
+            )
+        elif is_restarted or first_epochs.get(name, 0) > group.epoch:
+            # The first new layout is read as a new job reads it. Any other new epoch must not
+            # replay an earlier order.
+            has_first_order = name in new_layout_names and origin.mixture is None
+            ended = _end_epoch(group)
+            ended = replace(ended, epoch=max(ended.epoch, first_epochs.get(name, 0)))
+            groups[name] = _restart_group(
+                job, ended, parts[name], 0 if has_first_order else ended.epoch
+            )
         else:
-            groups[name] = _remove_group(job, origin, group)
+            groups[name] = _continue_group(job, origin, group, parts[name])
     for name, group in split_groups(get_mixture(job)).items():
+        if name not in groups and (epoch := first_epochs.get(name)):
+            groups[name] = _restart_group(job, replace(group, epoch=epoch), parts[name], epoch)
         groups.setdefault(name, group)
     mixture = join_groups(groups, advanced.token_count)
     if job.data.parts:
         deficits = {name: value for name, value in advanced.deficits.items() if name in groups}
         mixture = replace(mixture, deficits=deficits)
-    if mixture == advanced and job.seed == origin.seed and _has_same_layouts(origin, job):
+    has_same_layouts = not any(layout_changes.values()) and (
+        parts.keys() == get_layouts(origin.data).keys()
+    )
+    if mixture == advanced and job.seed == origin.seed and has_same_layouts:
         # The origin's own mixture gives the order of a job that was never interrupted.
         kept = origin.mixture
         if kept is not None and not kept.has_weights:
@@ -74,27 +113,50 @@ def continue_order(job: Job, origin: Job, step: int, phases: Sequence[PhaseSetti
     return apply_phases(replace(job, mixture=mixture), phases)
 
 
-def _has_same_layouts(origin: Job, job: Job) -> bool:
-    old = get_layouts(origin.data)
-    new = get_layouts(job.data)
-    return old.keys() == new.keys() and not any(list_layout_changes(old[n], new[n]) for n in old)
+def _build_repetition_error(files: Sequence[RepeatedFile]) -> InputError:
+    others = f", and {len(files) - 1} more file(s) have such changes" if files[1:] else ""
+    return InputError(
+        f"--resume-from: {files[0].describe()}{others}, so samples that this epoch has trained "
+        "would be trained again in it. Keep the earlier files in their sources and put further "
+        "data into further files, or pass --new-epoch to start a new epoch on the present files"
+    )
 
 
-def _continue_group(
-    job: Job, origin: Job, group: Mixture, part: DatasetPart, old_layout: Dataset | None
-) -> Mixture:
-    """Return `group` on the files of `part`. A removed or renamed one has no `old_layout`."""
+def _list_group_files(origin: Job, group: Mixture) -> list[TokenFile]:
+    return [f for source in group.sources for f in list_token_files(origin.data, source.files)]
+
+
+def _has_new_layout(job: Job, origin: Job, group: Mixture, part: DatasetPart | None) -> bool:
+    """Compare by the files of `group`, because a removed or renamed one has no part in `origin`."""
+    if job.data.sequence_length != origin.data.sequence_length:
+        return True
+    if part is None:
+        return False
+    old_files = _list_group_files(origin, group)
+    return bool(old_files) and any(f.segments for f in old_files) != (part.packing == "document")
+
+
+def _has_started(group: Mixture) -> bool:
+    return any(source.order.position for source in group.sources)
+
+
+def _restart_group(job: Job, group: Mixture, part: DatasetPart, order_epoch: int) -> Mixture:
+    """Return `group` with the files of `part` as one source, at the start of an epoch."""
+    order = EpochOrder(job.seed, order_epoch)
+    source = build_source(job.data.apply_layout(part), part.file_indices, order)
+    return replace(group, sources=(source,))
+
+
+def _clear_group(job: Job, group: Mixture) -> Mixture:
+    """Return `group` without files, at the start of an epoch."""
+    return replace(_end_epoch(group), sources=(SampleSource((), 0, EpochOrder(job.seed)),))
+
+
+def _continue_group(job: Job, origin: Job, group: Mixture, part: DatasetPart) -> Mixture:
+    """Return `group` on the files of `part`, in the same epoch."""
     layout = job.data.apply_layout(part)
-    old_files = [f for source in group.sources for f in list_token_files(origin.data, source.files)]
-    if old_layout is None:
-        packing = "document" if any(file.segments for file in old_files) else "concatenate"
-        old_layout = replace(layout, sequence_length=origin.data.sequence_length, packing=packing)
-    if not old_files or list_layout_changes(old_layout, layout):
-        group = _end_epoch(group)
-        # The first new layout is read as a new job reads it. A return to an earlier layout must
-        # not replay that layout's order.
-        order = EpochOrder(job.seed, 0 if origin.mixture is None else group.epoch)
-        return replace(group, sources=(build_source(layout, part.file_indices, order),))
+    if not (old_files := _list_group_files(origin, group)):
+        return _restart_group(job, group, part, group.epoch)
     sources = _apply_file_changes(layout, part, job.seed, old_files, group.sources)
     if job.seed != origin.seed:
         sources = tuple(_apply_seed(source, job.seed) for source in sources)
@@ -108,8 +170,6 @@ def _continue_group(
 
 def _remove_group(job: Job, origin: Job, group: Mixture) -> Mixture:
     """Return `group` with all files removed. It keeps its position, in case it is added again."""
-    if job.data.sequence_length != origin.data.sequence_length:
-        return replace(_end_epoch(group), sources=(SampleSource((), 0, EpochOrder(job.seed)),))
     sources = []
     for source in group.sources:
         files = tuple(map(_describe_removed, list_token_files(origin.data, source.files)))
@@ -164,9 +224,13 @@ def _advance_order(source: SampleSource, count: int, seed: int) -> EpochOrder:
 
 def _end_epoch(mixture: Mixture) -> Mixture:
     """Return `mixture` in the next epoch, unless it is at the start of one."""
-    if any(source.order.position for source in mixture.sources):
+    if _has_started(mixture):
         if get_epoch_stop(mixture, mixture.epoch):
-            mixture = replace(mixture, interrupted_epoch=mixture.epoch)
+            is_consecutive = mixture.interrupted_epoch == mixture.epoch - 1
+            count = mixture.earlier_interrupted_count + 1 if is_consecutive else 0
+            mixture = replace(
+                mixture, interrupted_epoch=mixture.epoch, earlier_interrupted_count=count
+            )
         mixture = replace(mixture, epoch=mixture.epoch + 1)
     return mixture
 

@@ -105,10 +105,14 @@ def _find_last_step(job: Job, stop_position: int) -> int:
 
 
 def _find_epochs_position(job: Job, epoch_count: int) -> int:
-    """An interrupted epoch counts, unless it is the last: then the new epoch replaces it."""
+    """An interrupted epoch counts, unless it is the last: then the next whole epoch replaces it."""
     mixture = get_mixture(job)
     last_epoch = epoch_count - 1
-    return get_epoch_stop(mixture, last_epoch + (last_epoch == mixture.interrupted_epoch))
+    if (interrupted := mixture.interrupted_epoch) is not None and (
+        interrupted - mixture.earlier_interrupted_count <= last_epoch <= interrupted
+    ):
+        last_epoch = interrupted + 1
+    return get_epoch_stop(mixture, last_epoch)
 
 
 def _find_tokens_position(job: Job, token_count: int) -> int:

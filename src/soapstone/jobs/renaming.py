@@ -4,23 +4,23 @@ from collections import defaultdict
 
 from msgspec.structs import replace
 
-from soapstone.data.selection import format_urls
 from soapstone.data.sources import list_token_files
 from soapstone.jobs.file_identity import match_files
-from soapstone.spec.errors import warn_user
 from soapstone.spec.job import Dataset, Mixture, SampleSource, TokenFile
 
 
 def rename_groups(groups: dict[str, Mixture], old: Dataset, new: Dataset) -> dict[str, Mixture]:
     """Return `groups`, which refer to `old`, under the names of the parts of `new`.
 
-    A group whose name is gone gets that of the new part that has all its files. `data.paths` is
-    a group with an empty name. Other files that change groups get a warning.
+    A group whose name is gone gets that of the new part that has all its remaining files.
+    `data.paths` is a group with an empty name.
     """
     new_names = {part.name for part in new.list_parts()}
     if len(new_names | groups.keys()) == 1:
         return groups
-    old_items = [(name, f) for name, group in groups.items() for f in _list_files(old, group)]
+    # A group that an earlier job removed does not compete with a present one for a file.
+    names = sorted(groups, key=lambda name: not _list_present_files(groups[name]))
+    old_items = [(name, file) for name in names for file in _list_files(old, groups[name])]
     part_names = [part.name for part in new.list_parts() for _ in part.file_indices]
     unmoved = set(zip(part_names, (file.file.url for file in new.files), strict=True))
     unmoved &= {(name, file.file.url) for name, file in old_items}
@@ -31,36 +31,25 @@ def rename_groups(groups: dict[str, Mixture], old: Dataset, new: Dataset) -> dic
         if (name, file.file.url) not in unmoved
     ]
     matches = match_files([file for _, file in old_items], [file for _, file in new_items])
-    moved_urls: dict[str, dict[str | None, list[str]]] = defaultdict(lambda: defaultdict(list))
-    for index, (name, file) in enumerate(old_items):
-        new_name = new_items[matches[index]][0] if index in matches else None
-        moved_urls[name][new_name].append(file.file.url)
+    new_names_by_group = defaultdict(set)
+    for old_index, new_index in matches.items():
+        new_names_by_group[old_items[old_index][0]].add(new_items[new_index][0])
     renamed = defaultdict(list)
     for name, group in groups.items():
-        targets = moved_urls[name]
-        target = next(iter(targets)) if len(targets) == 1 else None
-        if target is not None and target not in groups and name not in new_names:
-            renamed[target].append(group)
-            continue
-        renamed[name].append(group)
-        for target, urls in targets.items():
-            if target is not None and target != name:
-                warn_user(
-                    f"{format_urls(urls)} moved from {_describe_group(name)} to "
-                    f"{_describe_group(target)} and count as new files there, so their samples "
-                    "that this epoch has trained are trained again"
-                )
+        targets = new_names_by_group[name]
+        is_renamed = name not in new_names and len(targets) == 1 and targets.isdisjoint(groups)
+        renamed[targets.pop() if is_renamed else name].append(group)
     return {name: groups.get(name) or _merge_groups(items) for name, items in renamed.items()}
 
 
 def _list_files(data: Dataset, group: Mixture) -> list[TokenFile]:
     """Return the present files of `group`, or all if it has been removed."""
     files = [file for source in group.sources for file in source.files]
-    return list_token_files(data, [file for file in files if isinstance(file, int)] or files)
+    return list_token_files(data, _list_present_files(group) or files)
 
 
-def _describe_group(name: str) -> str:
-    return f"source {name!r}" if name else "data.paths"
+def _list_present_files(group: Mixture) -> list[int]:
+    return [file for source in group.sources for file in source.files if isinstance(file, int)]
 
 
 def _merge_groups(groups: list[Mixture]) -> Mixture:

@@ -30,6 +30,7 @@ def resolve_job(
     reads_data: bool = True,
     accepts_timestamps: bool = False,
     reads_tokenizer: bool = True,
+    starts_new_epoch: bool = False,
 ) -> Job:
     """Return the job that the file `path` describes, after the `key=value` `overrides`.
 
@@ -38,6 +39,7 @@ def resolve_job(
     Without `reads_data`, the job has no token files and can only be planned.
     Without `reads_tokenizer`, it has no tokenizer, which only exports need.
     With `accepts_timestamps`, input files may have other versions than those of `previous`.
+    With `starts_new_epoch`, the job does not finish the epoch that `origin` is in.
     """
     file = read_job_file(path, overrides)
     if not reads_data and file.epochs is not None:
@@ -52,7 +54,7 @@ def resolve_job(
             check_same_files(previous, job, accepts_timestamps)
             job = _restore_start(job, file, previous)
         elif origin is not None:
-            job = apply_length(_continue_from(job, file, *origin), file)
+            job = apply_length(_continue_from(job, file, *origin, starts_new_epoch), file)
         else:
             job = apply_length(apply_phases(job, file.list_phases()), file)
     warn_of_ineffective_keys(job)
@@ -106,10 +108,10 @@ def _build_job(
     )
 
 
-def _continue_from(job: Job, file: JobFile, origin: Job, step: int) -> Job:
+def _continue_from(job: Job, file: JobFile, origin: Job, step: int, starts_new_epoch: bool) -> Job:
     if changes := list_model_changes(origin, job):
         raise InputError(f"--resume-from cannot change the model: {format_changes(changes)}")
-    return continue_order(job, origin, step, file.list_phases())
+    return continue_order(job, origin, step, file.list_phases(), starts_new_epoch)
 
 
 def _restore_start(job: Job, file: JobFile, previous: Job) -> Job:

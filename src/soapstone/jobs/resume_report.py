@@ -57,10 +57,11 @@ def _describe_changes(job: Job, origin: Job) -> Iterator[str]:
     new_groups = split_groups(advance_mixture(job, job.start_position))
     old_layouts = get_layouts(origin.data)
     new_layouts = get_layouts(job.data)
+    layout_changes = list_layout_changes(origin.data, job.data)
     for name, group in new_groups.items():
         subject = f"source {name}" if name else "data.paths"
         if name in old_layouts and name in new_layouts:
-            changes = list_layout_changes(old_layouts[name], new_layouts[name])
+            changes = layout_changes[name]
             lines = _describe_group_changes(job, origin, changes, old_groups[name], group)
             yield from (f"{subject}: {line}" if name else line for line in lines)
         elif name in old_layouts:
@@ -74,8 +75,8 @@ def _describe_changes(job: Job, origin: Job) -> Iterator[str]:
 def _describe_group_changes(
     job: Job, origin: Job, changes: list[Change], old: Mixture, new: Mixture
 ) -> Iterator[str]:
-    if changes:
-        text = f"{format_changes(changes)}: a new epoch starts, epoch {new.epoch}"
+    if changes or new.epoch > old.epoch:
+        text = f"{format_changes(changes) or '--new-epoch'}: a new epoch starts, epoch {new.epoch}"
         if new.epoch > old.epoch and get_epoch_stop(old, old.epoch):
             text += f"; epoch {old.epoch} ends {get_epoch_stop(old, old.epoch)} samples early"
         yield text

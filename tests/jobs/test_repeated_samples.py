@@ -1,0 +1,188 @@
+"""A resume trains no sample twice in an epoch. It is refused, or starts a requested new epoch."""
+
+import contextlib
+import json
+import random
+
+import msgspec
+import numpy as np
+import pytest
+
+from soapstone.data.job_reader import JobReader
+from soapstone.data.schedule import SampleSchedule
+from soapstone.jobs.resolve import resolve_job
+from soapstone.jobs.resume_report import describe_resume
+from soapstone.spec.errors import InputError
+from soapstone.spec.fingerprint import compute_job_fingerprint
+from soapstone.spec.job import Job
+from soapstone.spec.job_checks import check_job_values
+from tests.support.commands import write_job_file
+from tests.support.token_files import write_megatron
+
+pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
+
+FILE_NAMES = ["a", "b", "c", "d"]
+FILE_ID_COUNT = 8000
+
+
+class Corpus:
+    """Token files in which each id occurs once, so an id tells where a token is from."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.job_path = write_job_file(
+            directory, config={"vocab_size": 32000}, data={"sequence_length": 8}
+        )
+        for name in FILE_NAMES:
+            self.write_file(name, 2000)
+
+    def write_file(self, name, token_count, file_name=None):
+        tokens = FILE_NAMES.index(name) * FILE_ID_COUNT + np.arange(token_count, dtype=np.uint16)
+        tokens.tofile(self.directory / f"{file_name or name}.bin")
+
+    def resolve_job(self, sources, *overrides, **options):
+        """`sources` has the files of each source, one letter each. `""` is `data.paths`."""
+        paths = {name: json.dumps([f"{n}.bin" for n in files]) for name, files in sources.items()}
+        tables = ", ".join(f'{{name = "{name}", paths = {value}}}' for name, value in paths.items())
+        overrides += (f"data.paths={paths.get('', [])}",)
+        overrides += () if "" in paths else (f"data.sources=[{tables}]",)
+        if not any(item.startswith("epochs") for item in overrides):
+            overrides += ("steps=1000",)
+        job = resolve_job(self.job_path, overrides, **options)
+        job = msgspec.json.decode(msgspec.json.encode(job), type=Job)
+        check_job_values(job)
+        rerun = resolve_job(self.job_path, overrides, previous=job)
+        assert compute_job_fingerprint(rerun) == compute_job_fingerprint(job)
+        if "origin" in options:
+            describe_resume(job, options["origin"][0])
+        return job
+
+
+@pytest.fixture
+def corpus(tmp_path):
+    return Corpus(tmp_path)
+
+
+def read_targets(job, last_step):
+    """Return the (logged epoch, id) of each target token up to `last_step`."""
+    schedule = SampleSchedule(job)
+    steps = schedule.get_steps(range(job.start_step + 1, last_step + 1))
+    samples = [sample for step in steps for sample in step]
+    contents = JobReader(job, training=True).read_samples(samples)
+    return [
+        (label[0], token)
+        for label, (_, _, tokens) in zip(schedule.list_labels(samples), contents, strict=True)
+        for token in tokens[1:].tolist()
+    ]
+
+
+@pytest.mark.parametrize(
+    ("old_sources", "new_sources"),
+    [
+        ({"": "ab"}, {"x": "a", "y": "b"}),
+        ({"x": "ab", "y": "c"}, {"x": "a", "y": "bc"}),
+        ({"x": "a", "y": "b"}, {"x": "b", "y": "a"}),
+        ({"x": "a", "y": "b"}, {"x": "ab"}),
+    ],
+)
+def test_moved_files_need_a_new_epoch(corpus, old_sources, new_sources):
+    origin = corpus.resolve_job(old_sources)
+    with pytest.raises(InputError, match=r"\.bin has moved from .*--new-epoch"):
+        corpus.resolve_job(new_sources, origin=(origin, 5))
+    job = corpus.resolve_job(new_sources, origin=(origin, 5), starts_new_epoch=True)
+    assert {epoch for epoch, _ in read_targets(job, 10)} == {1}
+
+
+@pytest.mark.parametrize(("token_count", "file_name"), [(2500, "b"), (1500, "b"), (2500, "e")])
+def test_an_extended_or_truncated_file_needs_a_new_epoch(corpus, token_count, file_name):
+    origin = corpus.resolve_job({"": "ab"}, "epochs=1")
+    first_targets = read_targets(origin, 5)
+    corpus.write_file("b", token_count, file_name)
+    arguments = {"": f"a{file_name}"}, "epochs=1"
+    with pytest.raises(InputError, match=rf"{file_name}\.bin .*--new-epoch"):
+        corpus.resolve_job(*arguments, origin=(origin, 5))
+    job = corpus.resolve_job(*arguments, origin=(origin, 5), starts_new_epoch=True)
+    targets = read_targets(job, job.last_step)
+    assert len(set(targets)) == len(targets) == (2000 + token_count - 1) // 8 * 8
+    assert {epoch for epoch, _ in targets} == {1}
+    assert [token for _, token in targets[:320]] != [token for _, token in first_targets]
+
+
+def test_a_file_that_is_split_into_shards_needs_a_new_epoch(corpus):
+    tokens = np.random.default_rng(0).integers(0, 32000, 700_000, np.uint16)
+    for name, values in {"a": tokens, "e": tokens[:300_000], "f": tokens[300_000:]}.items():
+        values.tofile(corpus.directory / f"{name}.bin")
+    with pytest.raises(InputError, match=r"e\.bin starts with the tokens of .*a\.bin"):
+        corpus.resolve_job({"": "ef"}, origin=(corpus.resolve_job({"": "a"}), 5))
+
+
+def test_a_file_may_change_once_no_sample_of_it_is_in_the_epoch(corpus):
+    first = corpus.resolve_job({"": "ab"})
+    second = corpus.resolve_job({"": "a"}, origin=(first, 5))
+    corpus.write_file("b", 2500)
+    with pytest.raises(InputError, match="--new-epoch"):
+        corpus.resolve_job({"": "ab"}, origin=(second, 10))
+    assert corpus.resolve_job({"": "ab"}, origin=(second, 70)).mixture.epoch == 1
+
+
+def test_a_source_that_lost_a_file_continues_under_a_new_name(corpus):
+    origin = None
+    targets = []
+    stages = [{"code": "ab"}, {"code": "a"}, {}, {"programs": "a"}]
+    for index, sources in enumerate(stages):
+        job = corpus.resolve_job({"web": "c"} | sources, **({"origin": origin} if origin else {}))
+        origin = job, 10 * (index + 1)
+        targets += read_targets(*origin)
+    assert len(set(targets)) == len(targets)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_no_token_is_trained_twice_in_a_chain_without_a_new_epoch(corpus, seed):
+    generator = random.Random(seed)
+    job = corpus.resolve_job({"": "abcd"})
+    step = 2
+    targets = read_targets(job, step)
+    for _ in range(10):  # They are too short to finish the epoch of any source.
+        names = generator.choice([[""], ["x"], ["x", "y"], ["y", "z"], ["x", "y", "z"]])
+        files = generator.sample(FILE_NAMES, generator.randint(len(names), 4))
+        sources = {name: files[index :: len(names)] for index, name in enumerate(names)}
+        if generator.random() < 0.2:
+            corpus.write_file(generator.choice(FILE_NAMES), generator.randint(2000, 3000))
+        starts_new_epoch = generator.random() < 0.3
+        with contextlib.suppress(*() if starts_new_epoch else (InputError,)):
+            job = corpus.resolve_job(sources, origin=(job, step), starts_new_epoch=starts_new_epoch)
+            step += 2
+            targets = ([] if starts_new_epoch else targets) + read_targets(job, step)
+        assert len({token for _, token in targets}) == len(targets)
+
+
+@pytest.mark.parametrize(("first_eos", "added_files"), [("", "e"), ("0", "")])
+def test_an_eos_token_id_that_divides_no_kept_file_continues_the_epoch(
+    corpus, first_eos, added_files
+):
+    write_megatron(corpus.directory / "a.bin", np.split(np.arange(1, 401), 80))
+    np.array([500, 501, 0], np.uint16).tofile(corpus.directory / "e.bin")
+    settings = "epochs=1", "data.packing=document"
+    first_settings = [f"data.eos_token_id={first_eos}"] if first_eos else []
+    origin = corpus.resolve_job({"": "a"}, *settings, *first_settings)
+    new_settings = [] if first_eos else ["data.eos_token_id=0"]
+    job = corpus.resolve_job({"": f"a{added_files}"}, *settings, *new_settings, origin=(origin, 3))
+    targets = read_targets(origin, 3) + read_targets(job, job.last_step)
+    assert len({token for _, token in targets}) == len(targets) == 320 + 2 * len(added_files)
+
+
+def test_an_eos_token_id_that_divides_a_kept_file_starts_a_new_epoch(corpus):
+    settings = {"": "a"}, "data.packing=document"
+    origin = corpus.resolve_job(*settings, "data.eos_token_id=3")
+    assert corpus.resolve_job(*settings, "data.eos_token_id=4", origin=(origin, 3)).mixture.epoch
+
+
+def test_each_new_sequence_length_replaces_the_interrupted_last_epoch(corpus):
+    job = corpus.resolve_job({"": "a"}, "epochs=1")
+    for epoch, length in enumerate([16, 32, 64], 1):
+        overrides = "epochs=1", f"data.sequence_length={length}"
+        job = corpus.resolve_job({"": "a"}, *overrides, origin=(job, epoch))
+        expected = [(epoch, token) for token in range(1, 1999 // length * length + 1)]
+        assert sorted(read_targets(job, job.last_step)) == expected
+    with pytest.raises(InputError, match="leaves nothing to train"):
+        corpus.resolve_job({"": "a"}, "epochs=1", origin=(job, job.last_step))
