@@ -21,7 +21,7 @@ key would no longer have opened. A resume is checked only for values that it cha
 
 ## Cost
 
-A published checkpoint with such a key needs a `model.config` without it.
+None. The config of `init_from` may keep such a key, because its weights were trained beside it.
 
 ## Test
 

@@ -5,6 +5,7 @@ import json
 import numpy as np
 import pytest
 from msgspec.structs import replace
+from safetensors.numpy import load
 from transformers import AutoTokenizer, GenerationConfig
 
 from soapstone.data.tokenize import tokenize_files
@@ -109,5 +110,13 @@ def test_an_export_keeps_the_generation_config_and_all_chat_templates(tmp_path):
     GenerationConfig(eos_token_id=[0, 9], do_sample=True, temperature=0.6).save_pretrained(base)
     job = replace(job, model=read_model(init_from=str(base)))
     directory = write_constant_model(job, tmp_path / "model")
-    assert read_relative_tree(directory) == read_relative_tree(base)
+    actual, expected = map(read_relative_tree, (directory, base))
+    settings = [json.loads(tree.pop("tokenizer_config.json")) for tree in (actual, expected)]
+    settings[1] |= {"tokenizer_class": "PreTrainedTokenizerFast"}
+    assert settings[0].items() >= settings[1].items()
+    for tree in (actual, expected):  # The header lists the files of the export.
+        tree["model.safetensors"] = {
+            k: v.tobytes() for k, v in load(tree["model.safetensors"]).items()
+        }
+    assert actual == expected
     assert AutoTokenizer.from_pretrained(directory).chat_template == tokenizer.chat_template

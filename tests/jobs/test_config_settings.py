@@ -13,6 +13,7 @@ from soapstone.models.config_checks import MAX_GROUP_HEAD_COUNT, MAX_HEAD_SIZE
 from soapstone.models.registry import parse_architecture
 from soapstone.spec.errors import InputError, InputWarning
 from soapstone.spec.job_checks import check_job_values
+from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
 from tests.support.jobs import FAMILY_CONFIGS, build_tiny_job, compute_reference_digests
 
@@ -83,6 +84,8 @@ def test_a_flag_that_disables_nothing_is_refused_except_in_a_stored_job(tmp_path
     job = resolve_config(tmp_path, FAMILY_CONFIGS[family])
     stored = replace(job, model=replace(job.model, config=config))
     assert not list_changes(stored, resolve_config(tmp_path, config, previous=stored))
+    write_constant_model(stored, tmp_path / "base")
+    resolve_job(tmp_path / "job.toml", ["model.config=", "model.init_from=base"])
 
 
 @pytest.mark.parametrize(

@@ -31,9 +31,9 @@ from tests.support.commands import write_job_file
 def base(tmp_path, monkeypatch):
     """A checkpoint with a SentencePiece tokenizer, which is copied without Transformers."""
     monkeypatch.chdir(tmp_path)
-    directory = write_constant_model(resolve_job(write_job_file(tmp_path)), tmp_path / "base")
-    (directory / "tokenizer.model").write_text("first")
-    (directory / "generation_config.json").write_text("{}")
+    job = resolve_job(write_job_file(tmp_path))
+    files = {"tokenizer.model": b"first", "generation_config.json": b"{}"}
+    directory = write_constant_model(job, tmp_path / "base", tokenizer_files=files)
 
     def refuse_download(*_, **__):
         raise RuntimeError("the hub is down\nDetails")

@@ -14,7 +14,7 @@ import numpy as np
 
 from soapstone.atomic_files import hold_lock_file
 from soapstone.data.files import expand_pattern, join_url, read_status, refuse_unreadable_files
-from soapstone.data.hub import locate_source
+from soapstone.data.hub import get_repository, locate_source
 from soapstone.data.indexes import (
     MEGATRON_DTYPES,
     MEGATRON_HEADER,
@@ -116,12 +116,15 @@ def tokenize_files(
     output = Path(output).absolute()
     urls = [url for pattern in patterns for url in expand_pattern(pattern)]
     tokenizer_urls = []
+    hub_id = None
     if tokenizer != BYTES_TOKENIZER:
-        tokenizer = resolve_tokenizer(locate_source(tokenizer), "tokenizer")
+        source = locate_source(tokenizer)
+        hub_id = get_repository(source)
+        tokenizer = resolve_tokenizer(source, "tokenizer")
         names = (CONFIG_NAME, *list_tokenizer_files(tokenizer))
         tokenizer_urls = [join_url(tokenizer, name) for name in names]
     _check_output(output, urls + tokenizer_urls)
-    encoder = load_encoder(tokenizer, adds_bos)
+    encoder = load_encoder(tokenizer, adds_bos, hub_id)
     options = TextOptions(text_format, text_key, skips_invalid)
     skipped_count = 0
     dtype = "uint16" if encoder.vocabulary_size <= 1 << 16 else "int32"

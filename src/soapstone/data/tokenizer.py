@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from soapstone.data.tokenizer_files import (
     BYTES_TOKENIZER,
     CONFIG_NAME,
+    OPAQUE_VOCABULARY_FILES,
     PIPELINE_NAME,
     SETTINGS_NAME,
     Files,
@@ -23,12 +24,17 @@ from soapstone.data.tokenizer_process import (
     build_generic_files,
     load_with_transformers,
 )
-from soapstone.spec.errors import InputError, prefix_errors
+from soapstone.spec.errors import InputError, prefix_errors, warn_user
 
 BYTES_EOS_TOKEN_ID = 0
 BYTES_VOCABULARY_SIZE = 256
 _CONVENTIONAL_EOS_TOKENS = ("<|endoftext|>", "</s>")
 _VOCABULARY_FILES = (PIPELINE_NAME, "vocab.json", "vocab.txt")
+_OTHER_IDS = f"the class that Transformers selects gives other ids than {PIPELINE_NAME} alone"
+_NO_VOCABULARY = (
+    f"the tokenizer has settings, but none of {', '.join(_VOCABULARY_FILES)}, "
+    f"{', '.join(OPAQUE_VOCABULARY_FILES)}; copy its vocabulary file into each export"
+)
 
 
 class TextEncoder(NamedTuple):
@@ -50,25 +56,47 @@ class TextEncoder(NamedTuple):
 
 
 class ExportedTokenizer(NamedTuple):
-    """The `files` for an export. `vocabulary_size` is unknown for a SentencePiece model alone."""
+    """The `files` for an export. `vocabulary_size` is unknown for a SentencePiece model alone.
+
+    The last `trailing_added_count` ids are added tokens. `warning` is for the submitting user.
+    """
 
     files: Files
     vocabulary_size: int | None
+    trailing_added_count: int = 0
+    warning: str | None = None
 
 
-def prepare_export(files: Files, config: dict[str, Any]) -> ExportedTokenizer:
+def prepare_export(
+    files: Files, config: dict[str, Any], hub_id: str | None = None
+) -> ExportedTokenizer:
     """Return files that give the ids of `files` beside `config`: the same ones, if they do."""
-    return _prepare_export(tuple(files.items()), encode_class_keys(config))
+    return _prepare_export(tuple(files.items()), encode_class_keys(config), hub_id)
 
 
 @functools.lru_cache(maxsize=1)  # Resolving a job and then storing its files need the same result.
-def _prepare_export(items: tuple[tuple[str, bytes], ...], config: bytes) -> ExportedTokenizer:
+def _prepare_export(
+    items: tuple[tuple[str, bytes], ...], config: bytes, hub_id: str | None
+) -> ExportedTokenizer:
     unchanged = {name: content for name, content in items if name != CONFIG_NAME}
     if not any(name in unchanged for name in _VOCABULARY_FILES):
-        return ExportedTokenizer(unchanged, None)
+        has_no_vocabulary = unchanged and unchanged.keys().isdisjoint(OPAQUE_VOCABULARY_FILES)
+        return ExportedTokenizer(unchanged, None, 0, _NO_VOCABULARY if has_no_vocabulary else None)
     with prefix_errors("Transformers cannot load the tokenizer"):
-        loaded = load_with_transformers(dict(items), config)
-    return ExportedTokenizer(loaded.export_files or unchanged, loaded.vocabulary_size)
+        loaded = load_with_transformers(dict(items), config, hub_id)
+    if loaded.is_ambiguous:
+        raise InputError(
+            f"{_OTHER_IDS}, but not beside the job's config, so the ids of the token files are "
+            f"unknown. If they are those of {PIPELINE_NAME}, name a copy with tokenizer_class = "
+            f'"PreTrainedTokenizerFast" in {SETTINGS_NAME}. If `soapstone tokenize` made them from '
+            "this directory, name a copy that AutoTokenizer has loaded and saved"
+        )
+    return ExportedTokenizer(
+        loaded.export_files or unchanged,
+        loaded.vocabulary_size,
+        loaded.trailing_added_count,
+        f"{_OTHER_IDS}; exports give those of Transformers" if loaded.differs_from_file else None,
+    )
 
 
 def build_bytes_files(family: str) -> Files:
@@ -85,12 +113,39 @@ def build_bytes_files(family: str) -> Files:
     tokenizer = Tokenizer(models.BPE({symbol: value for value, symbol in enumerate(symbols)}, []))
     tokenizer.pre_tokenizer = pre_tokenizers.ByteLevel(add_prefix_space=False)
     tokenizer.decoder = decoders.ByteLevel()
-    settings = {"eos_token": eos_token, "model_input_names": ["input_ids", "attention_mask"]}
+    settings = {"eos_token": eos_token}
     return build_generic_files(tokenizer.to_str(pretty=True), settings, family)
 
 
-def load_encoder(directory: str, adds_bos: bool | None = None) -> TextEncoder:
-    """Load `bytes` or the tokenizer in `directory`. With `adds_bos` None, the tokenizer decides."""
+def find_special_token_ids(files: Files) -> dict[str, int | None]:
+    """Return the BOS, EOS and padding ids of exported `files` under their config keys, if known."""
+    from tokenizers import Tokenizer
+
+    if PIPELINE_NAME not in files:
+        return {}
+    settings = json.loads(files.get(SETTINGS_NAME, b"{}"))
+    ids = Tokenizer.from_buffer(files[PIPELINE_NAME]).get_vocab()
+    if "added_tokens_decoder" in settings:
+        ids |= {token["content"]: int(n) for n, token in settings["added_tokens_decoder"].items()}
+    else:
+        ids |= json.loads(files.get("added_tokens.json", b"{}"))
+        settings |= json.loads(files.get("special_tokens_map.json", b"{}"))
+    if not settings.get("eos_token"):
+        settings["eos_token"] = next(filter(ids.__contains__, _CONVENTIONAL_EOS_TOKENS), None)
+    entries = {key: settings.get(key) for key in ("bos_token", "eos_token", "pad_token")}
+    return {
+        f"{key}_id": ids.get(entry["content"] if isinstance(entry, dict) else entry)
+        for key, entry in entries.items()
+    }
+
+
+def load_encoder(
+    directory: str, adds_bos: bool | None = None, hub_id: str | None = None
+) -> TextEncoder:
+    """Load `bytes` or the tokenizer in `directory`, which may be a snapshot of `hub_id`.
+
+    With `adds_bos` None, the tokenizer decides.
+    """
     if directory == BYTES_TOKENIZER:
         if adds_bos:
             raise InputError(f"--bos: the tokenizer {BYTES_TOKENIZER} has no BOS token")
@@ -107,7 +162,9 @@ def load_encoder(directory: str, adds_bos: bool | None = None) -> TextEncoder:
     if not any(name in files for name in _VOCABULARY_FILES):
         raise InputError(f"{directory} has no {PIPELINE_NAME}; save it again with Transformers")
     with prefix_errors(f"{directory} is not a tokenizer that Transformers loads"):
-        loaded = load_with_transformers(files)
+        loaded = load_with_transformers(files, hub_id=hub_id)
+    if loaded.differs_from_file:
+        warn_user(f"{directory}: {_OTHER_IDS}; the output has those of Transformers")
     _check_eos_token(directory, files)
     tokenizer = Tokenizer.from_str(loaded.pipeline)
     tokenizer.encode_special_tokens = loaded.splits_special_tokens

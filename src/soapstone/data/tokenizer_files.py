@@ -18,19 +18,34 @@ SETTINGS_NAME = "tokenizer_config.json"
 GENERIC_MODULE_NAME = "tokenization_generic.py"
 TEMPLATE_DIRECTORY = "additional_chat_templates"
 LEGACY_TOKEN_FILES = ("special_tokens_map.json", "added_tokens.json")
+ADDED_VOCABULARY_FILES = (
+    "spiece.model",
+    "sentencepiece.bpe.model",
+    "sentencepiece.model",
+    "spm.model",
+    "tekken.json",
+)
+"""Jobs of metadata version 2 stored their tokenizers without these files."""
+
+OPAQUE_VOCABULARY_FILES = ("tokenizer.model", *ADDED_VOCABULARY_FILES)
+"""Transformers reads these only with further packages, so exports copy them unchecked."""
+
+_CONVERTED_FILES = (*OPAQUE_VOCABULARY_FILES, "vocab.json", "vocab.txt", "merges.txt")
 TOKENIZER_FILES = (
     PIPELINE_NAME,
     SETTINGS_NAME,
     GENERIC_MODULE_NAME,
-    "tokenizer.model",
     *LEGACY_TOKEN_FILES,
     "chat_template.jinja",
     "chat_template.json",
-    "vocab.json",
-    "vocab.txt",
-    "merges.txt",
+    *_CONVERTED_FILES,
 )
 TOKENIZER_PATTERNS = (*TOKENIZER_FILES, f"{TEMPLATE_DIRECTORY}/*.jinja")
+TOKENIZER_SUBSTITUTES = dict.fromkeys(
+    (*_CONVERTED_FILES, GENERIC_MODULE_NAME, "chat_template.json"), PIPELINE_NAME
+)
+"""The files that AutoTokenizer neither needs nor downloads beside a `tokenizer.json`."""
+
 MAX_TOKENIZER_BYTES = 128 << 20
 
 Files = dict[str, bytes]
@@ -64,7 +79,9 @@ def is_tokenizer_name(name: str) -> bool:
 def resolve_tokenizer(source: str, key: str) -> str:
     """Return the directory of the tokenizer `source`, from `locate_source` for `key`."""
     source = source.removesuffix(f"/{PIPELINE_NAME}")
-    directory = resolve_directory(source, key, (CONFIG_NAME, *TOKENIZER_PATTERNS))
+    directory = resolve_directory(
+        source, key, (CONFIG_NAME, *TOKENIZER_PATTERNS), TOKENIZER_SUBSTITUTES
+    )
     if not list_tokenizer_files(directory):
         raise InputError(f"{key} = {source!r} holds no tokenizer files, such as {PIPELINE_NAME}")
     return directory

@@ -6,6 +6,7 @@ a child process, which does not import PyTorch even if that is installed, and ru
 
 import contextlib
 import hashlib
+import itertools
 import json
 import subprocess
 import sys
@@ -14,6 +15,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+from msgspec.structs import replace
 
 from soapstone.data.tokenizer_files import (
     CONFIG_NAME,
@@ -37,11 +39,18 @@ class GenericTokenizerFast({_GENERIC_CLASS}):
 _OVERRIDING_FAMILIES = ("qwen2",)
 """For these, AutoTokenizer ignores `tokenizer_class` unless the tokenizer has an `auto_map`."""
 
+_INPUT_SETTINGS: dict[str, Any] = {"model_input_names": ["input_ids", "attention_mask"]}
+"""The generic class of Transformers 4 also returns `token_type_ids`, which `generate` refuses."""
+
+_PROBE_TOKEN_COUNT = 2000
+
 
 class LoadedTokenizer(msgspec.Struct, frozen=True):
     """The serialized `pipeline` that Transformers runs, and the settings that it keeps beside it.
 
-    `export_files` are set if the original files would give other ids beside the export's config.
+    `export_files` are set if the original files would give other ids beside the export's config, or
+    would not load in Transformers 4. With `differs_from_file`, the pipeline gives other ids than
+    `tokenizer.json`. `is_ambiguous` adds that it does so only because the files have no config.
     """
 
     pipeline: str
@@ -51,14 +60,19 @@ class LoadedTokenizer(msgspec.Struct, frozen=True):
     special_tokens: dict[str, Any]
     splits_special_tokens: bool
     export_files: Files | None = None
+    trailing_added_count: int = 0
+    differs_from_file: bool = False
+    is_ambiguous: bool = False
 
 
-def load_with_transformers(files: Files, export_config: bytes | None = None) -> LoadedTokenizer:
-    """Load `files` as AutoTokenizer does. Raise InputError with its reason if it cannot.
+def load_with_transformers(
+    files: Files, export_config: bytes | None = None, hub_id: str | None = None
+) -> LoadedTokenizer:
+    """Load `files` as AutoTokenizer does from `hub_id` or a directory, or raise InputError.
 
     The result is cached on disk, because importing Transformers takes over a second.
     """
-    request = msgspec.msgpack.encode((files, export_config))
+    request = msgspec.msgpack.encode((files, export_config, hub_id))
     path = get_cache_root() / "tokenizers" / _compute_cache_key(request)
     if (cached := read_cache_file(path)) is not None:
         return msgspec.msgpack.decode(cached, type=LoadedTokenizer)
@@ -94,7 +108,7 @@ def _run_child(request: bytes) -> bytes:
 def build_generic_files(pipeline: str, settings: dict[str, Any], family: str) -> Files:
     """Return the files with which AutoTokenizer runs `pipeline` unchanged beside a `family`."""
     files = {PIPELINE_NAME: pipeline.encode()}
-    settings = settings | {"tokenizer_class": _GENERIC_CLASS}
+    settings = _INPUT_SETTINGS | settings | {"tokenizer_class": _GENERIC_CLASS}
     settings.pop("auto_map", None)
     if family in _OVERRIDING_FAMILIES:  # Only `trust_remote_code=True` imports the module.
         reference = f"{GENERIC_MODULE_NAME.removesuffix('.py')}.GenericTokenizerFast"
@@ -103,19 +117,21 @@ def build_generic_files(pipeline: str, settings: dict[str, Any], family: str) ->
     return files | {SETTINGS_NAME: json.dumps(settings, indent=2).encode()}
 
 
-def _load_files(files: Files) -> LoadedTokenizer:
+def _load_files(files: Files, hub_id: str | None = None) -> LoadedTokenizer:
     from transformers import AutoTokenizer, PreTrainedTokenizerFast
 
     # Transformers 5.0 guesses a missing model_type from the path, such as "mpt" from "tmpt4x".
     with tempfile.TemporaryDirectory() as directory, contextlib.chdir(directory):
-        write_files(files, Path())
+        path = Path(hub_id or ".")  # AutoTokenizer corrects the class of some hub ids.
+        path.mkdir(parents=True, exist_ok=True)
+        write_files(files, path)
         options = {"trust_remote_code": False, "local_files_only": True}
         try:
-            tokenizer = AutoTokenizer.from_pretrained(".", **options)
+            tokenizer = AutoTokenizer.from_pretrained(str(path), **options)
         except ValueError:
             if b'"auto_map"' not in files.get(SETTINGS_NAME, b""):
                 raise
-            tokenizer = PreTrainedTokenizerFast.from_pretrained(".", **options)
+            tokenizer = PreTrainedTokenizerFast.from_pretrained(str(path), **options)
     backend = tokenizer.backend_tokenizer
     backend.no_truncation()
     backend.no_padding()
@@ -129,7 +145,9 @@ def _load_files(files: Files) -> LoadedTokenizer:
     )
 
 
-def _load_for_export(files: Files, export_config: bytes | None) -> LoadedTokenizer:
+def _load_for_export(
+    files: Files, export_config: bytes | None, hub_id: str | None
+) -> LoadedTokenizer:
     settings = json.loads(files.get(SETTINGS_NAME, b"{}"))
     tagged = {  # Transformers refuses a token object without its type.
         key: value | {"__type": "AddedToken"}
@@ -137,37 +155,93 @@ def _load_for_export(files: Files, export_config: bytes | None) -> LoadedTokeniz
         if key.endswith("_token") and isinstance(value, dict) and "__type" not in value
     }
     settings |= tagged
-    loaded = _load_files(files | {SETTINGS_NAME: json.dumps(settings).encode()})
-    if export_config is None or (export_config == files.get(CONFIG_NAME) and not tagged):
-        return loaded
+    loaded = _load_files(files | {SETTINGS_NAME: json.dumps(settings).encode()}, hub_id)
+    described = replace(
+        loaded,
+        trailing_added_count=_count_trailing_added_tokens(loaded),
+        differs_from_file=_differs_from_file(loaded, files),
+    )
+    if export_config is None:
+        return described
 
-    def is_equivalent(candidate: Files) -> bool:
+    def load_beside_config(candidate: Files) -> LoadedTokenizer | None:
         try:
-            return _load_files(candidate | {CONFIG_NAME: export_config}) == loaded
+            return _load_files(candidate | {CONFIG_NAME: export_config})
         except Exception:  # The family's class cannot read this kind of tokenizer.
-            return False
+            return None
 
-    if is_equivalent(files):
-        return loaded
+    unchanged = {name: content for name, content in files.items() if name != CONFIG_NAME}
+    portable_settings = _convert_for_transformers_4(settings)
+    if portable_settings != settings:
+        settings = portable_settings
+        portable = unchanged | {SETTINGS_NAME: json.dumps(settings, indent=2).encode()}
+    elif export_config == files.get(CONFIG_NAME) and not (tagged or hub_id):
+        return described
+    else:
+        portable = unchanged
+    beside_config = load_beside_config(portable)
+    if beside_config == loaded:
+        return replace(described, export_files=None if portable is unchanged else portable)
+    if described.differs_from_file and CONFIG_NAME not in files and beside_config is not None:
+        described = replace(described, is_ambiguous=not _differs_from_file(beside_config, files))
     settings |= loaded.special_tokens
     settings.pop("added_tokens_decoder", None)
     family = json.loads(export_config)["model_type"]
-    replaced_names = (CONFIG_NAME, GENERIC_MODULE_NAME, *LEGACY_TOKEN_FILES)
-    rewritten = {name: content for name, content in files.items() if name not in replaced_names}
+    replaced_names = (GENERIC_MODULE_NAME, *LEGACY_TOKEN_FILES)
+    rewritten = {name: content for name, content in unchanged.items() if name not in replaced_names}
     rewritten |= build_generic_files(loaded.pipeline, settings, family)
-    if not is_equivalent(rewritten):
+    if load_beside_config(rewritten) != loaded:
         raise ValueError(f"it would give other ids beside a config with model_type = {family!r}")
-    return msgspec.structs.replace(loaded, export_files=rewritten)
+    return replace(described, export_files=rewritten)
+
+
+def _convert_for_transformers_4(settings: dict[str, Any]) -> dict[str, Any]:
+    """Return `settings` without the two forms that only Transformers 5 reads."""
+    converted = dict(settings)
+    if settings.get("tokenizer_class") == "TokenizersBackend":
+        converted = _INPUT_SETTINGS | converted | {"tokenizer_class": _GENERIC_CLASS}
+    if isinstance(settings.get("extra_special_tokens"), list):
+        converted["additional_special_tokens"] = converted.pop("extra_special_tokens")
+    return converted
+
+
+def _count_trailing_added_tokens(loaded: LoadedTokenizer) -> int:
+    added_ids = {token["id"] for token in json.loads(loaded.pipeline)["added_tokens"]}
+    return next(n for n in itertools.count() if loaded.vocabulary_size - 1 - n not in added_ids)
+
+
+def _differs_from_file(loaded: LoadedTokenizer, files: Files) -> bool:
+    """Return whether `loaded` and `tokenizer.json` give other ids for text of ordinary tokens."""
+    from tokenizers import Tokenizer
+
+    try:
+        stored = Tokenizer.from_buffer(files[PIPELINE_NAME])
+        stored.no_truncation()
+        stored.no_padding()
+        size = stored.get_vocab_size(with_added_tokens=False)
+        running = Tokenizer.from_str(loaded.pipeline)
+        stored.decoder = stored.decoder or running.decoder
+        text = stored.decode(list(range(0, size, 1 + size // _PROBE_TOKEN_COUNT)))
+        for tokenizer in (stored, running):
+            for token in tokenizer.get_added_tokens_decoder().values():
+                text = text.replace(token.content, "")
+        ids = [
+            item.encode(text.strip(), add_special_tokens=False).ids for item in (stored, running)
+        ]
+    except Exception:  # There is no such file, or it cannot run without its class.
+        return False
+    return bool(ids[0] != ids[1])
 
 
 def _serve_parent() -> None:
-    sys.modules["torch"] = None  # type: ignore[assignment]
+    for name in ("torch", "mistral_common"):  # The second would read `tekken.json` by itself.
+        sys.modules[name] = None  # type: ignore[assignment]
     output = sys.stdout.buffer
     sys.stdout = sys.stderr
-    files, export_config = msgspec.msgpack.decode(sys.stdin.buffer.read())
+    request = msgspec.msgpack.decode(sys.stdin.buffer.read())
     response: LoadedTokenizer | str
     try:
-        response = _load_for_export(files, export_config)
+        response = _load_for_export(*request)
     except ImportError:
         raise
     except Exception as error:  # The tokenizers library raises no narrower type.

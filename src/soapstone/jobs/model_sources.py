@@ -10,8 +10,12 @@ from msgspec.structs import replace
 from soapstone.data.files import exists
 from soapstone.data.hub import find_cached_hub_id, is_hub_id
 from soapstone.data.locations import get_parent_url, locate_file
-from soapstone.data.tokenizer_files import BYTES_TOKENIZER, Files
-from soapstone.models.attachments import find_generation_config, warn_of_unrecorded_tokenizer
+from soapstone.data.tokenizer_files import ADDED_VOCABULARY_FILES, BYTES_TOKENIZER, Files
+from soapstone.models.attachments import (
+    find_generation_config,
+    get_tokenizer_source,
+    warn_of_unrecorded_tokenizer,
+)
 from soapstone.models.config import (
     attach_tokenizer,
     find_tokenizer,
@@ -35,7 +39,8 @@ def resolve_model(
     names but that cannot be read any more, and for a hub id, whose revision may have changed.
     """
     model = _read_model(directory, file, pinned, reads_tokenizer)
-    check_new_config(model.config, pinned.config if pinned else {})
+    checkpoint_config = (model.base_config or model.config) if model.weights else {}
+    check_new_config(model.config, pinned.config if pinned else {}, checkpoint_config)
     warn_of_unused_window(model.config, file.model.overrides)
     return model
 
@@ -113,7 +118,9 @@ def _read_tokenizer_again(model: Model, pinned: Model) -> Model:
     """Keep the stored tokenizer if files of its source are missing, and refuse edited ones."""
     directory = pinned.tokenizer
     files: Files = {}
-    if directory != BYTES_TOKENIZER and not is_hub_id(model.sources.get("tokenizer", "")):
+    # A hub's cache gains files of the same revision when another program needs them.
+    source = get_tokenizer_source(model) if pinned.attachments else model.sources.get("tokenizer")
+    if directory != BYTES_TOKENIZER and not is_hub_id(source or ""):
         try:
             directory, files = find_tokenizer(model)
         except InputError:
@@ -125,7 +132,11 @@ def _read_tokenizer_again(model: Model, pinned: Model) -> Model:
             model = attach_tokenizer(model, directory, files)
             warn_of_unrecorded_tokenizer(str(directory))
             return model
-    edited = sorted(dict(hash_files(files).items() - pinned.tokenizer_hashes.items()))
+    hashes = hash_files(files)
+    omitted = (hashes.keys() - pinned.tokenizer_hashes.keys()) & set(ADDED_VOCABULARY_FILES)
+    edited = sorted(dict(hashes.items() - pinned.tokenizer_hashes.items()).keys() - omitted)
+    if omitted and not edited and hashes.keys() >= pinned.tokenizer_hashes.keys():
+        return attach_tokenizer(model, directory, files)
     if edited and pinned.attachments:
         raise InputError(
             f"model.tokenizer: {directory}/{edited[0]} has changed since submission. To keep the "

@@ -4,8 +4,9 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 
 from soapstone.data.files import exists, join_url, read_status, refuse_unreadable_files
+from soapstone.data.hub import get_repository
 from soapstone.data.locations import get_parent_url
-from soapstone.data.tokenizer import build_bytes_files, prepare_export
+from soapstone.data.tokenizer import ExportedTokenizer, build_bytes_files, prepare_export
 from soapstone.data.tokenizer_files import (
     BYTES_TOKENIZER,
     CONFIG_NAME,
@@ -46,6 +47,16 @@ def find_generation_config(model: Model) -> str | None:
     return model.generation_config
 
 
+def get_tokenizer_source(model: Model) -> str:
+    """Return the path, URL or hub id that names the model's tokenizer, or an empty string."""
+    return model.sources.get("tokenizer") or model.sources.get("init_from", "")
+
+
+def prepare_model_tokenizer(model: Model, files: Files) -> ExportedTokenizer:
+    """Return `prepare_export` of the `files` of the model's tokenizer."""
+    return prepare_export(files, model.config, get_repository(get_tokenizer_source(model)))
+
+
 def warn_of_unrecorded_tokenizer(directory: str) -> None:
     """Report that a job of metadata version 1 takes its tokenizer from `directory`, unverified."""
     warn_user(
@@ -80,7 +91,7 @@ def _iterate_sources(job: Job, may_convert: bool) -> Iterator[Files]:
             files = read_tokenizer_files(job.model.tokenizer)
             yield files
             if may_convert:
-                yield prepare_export(files, job.model.config).files
+                yield prepare_model_tokenizer(job.model, files).files
 
 
 def collect_tokenizer(
@@ -130,7 +141,7 @@ def _read_unrecorded_tokenizer(job: Job, directory: str, may_convert: bool) -> F
     files: Files = {}
     with suppress(SoapstoneError):
         files = read_tokenizer_files(directory)
-        files = prepare_export(files, job.model.config).files if may_convert else files
+        files = prepare_model_tokenizer(job.model, files).files if may_convert else files
     if files:
         warn_of_unrecorded_tokenizer(directory)
     return {name: content for name, content in files.items() if name != CONFIG_NAME}

@@ -14,28 +14,36 @@ from soapstone.data.files import (
     refuse_unreadable_files,
 )
 from soapstone.data.fingerprints import choose_check, freeze_file
-from soapstone.data.hub import locate_source, resolve_directory
+from soapstone.data.hub import is_hub_id, locate_source, pin_revision, resolve_directory
 from soapstone.data.locations import get_parent_url, locate_file
-from soapstone.data.tokenizer import BYTES_VOCABULARY_SIZE, ExportedTokenizer, prepare_export
+from soapstone.data.tokenizer import BYTES_VOCABULARY_SIZE, ExportedTokenizer
 from soapstone.data.tokenizer_files import (
     BYTES_TOKENIZER,
     CONFIG_NAME,
     TOKENIZER_PATTERNS,
+    TOKENIZER_SUBSTITUTES,
     Files,
     read_tokenizer_files,
     resolve_tokenizer,
 )
 from soapstone.models.architecture import Architecture
-from soapstone.models.attachments import read_generation_config
+from soapstone.models.attachments import prepare_model_tokenizer, read_generation_config
 from soapstone.models.export_layout import GENERATION_CONFIG_NAME, WEIGHTS_INDEX_NAME, WEIGHTS_NAME
 from soapstone.models.overrides import override_model
 from soapstone.models.registry import parse_architecture
 from soapstone.models.weights import check_checkpoint
 from soapstone.spec.attachments import hash_block, split_files
-from soapstone.spec.errors import InputError, prefix_errors
+from soapstone.spec.errors import InputError, prefix_errors, warn_user
 from soapstone.spec.job import Model
 
 _MAX_BLOCK = 512
+_SMALL_FILE_PATTERNS = (
+    CONFIG_NAME,
+    GENERATION_CONFIG_NAME,
+    WEIGHTS_INDEX_NAME,
+    *TOKENIZER_PATTERNS,
+)
+_SUBSTITUTES = TOKENIZER_SUBSTITUTES | {WEIGHTS_INDEX_NAME: WEIGHTS_NAME}
 
 
 def read_model(
@@ -74,10 +82,13 @@ def freeze_model(sources: dict[str, str], full_hash: bool, overrides: Mapping[st
         if "config" not in sources:
             raise InputError("the model table needs either config or init_from")
         return override_model(Model(_read_config(sources["config"]), sources=sources), overrides)
-    patterns = [CONFIG_NAME, GENERATION_CONFIG_NAME, WEIGHTS_INDEX_NAME, *TOKENIZER_PATTERNS]
-    directory = resolve_directory(sources["init_from"], "model.init_from", patterns)
+    key = "model.init_from"
+    directory = resolve_directory(sources["init_from"], key, _SMALL_FILE_PATTERNS, _SUBSTITUTES)
     config = _read_config(sources.get("config") or join_url(directory, CONFIG_NAME))
-    urls = list_weight_urls(sources["init_from"], directory, "model.init_from")
+    source = pin_revision(sources["init_from"], directory)
+    # After a failed request, the hub client has returned whichever small files its cache had.
+    resolve_directory(source, key, (*_SMALL_FILE_PATTERNS, WEIGHTS_NAME), _SUBSTITUTES)
+    urls = list_weight_urls(source, directory, key)
     with refuse_unreadable_files():
         check = choose_check(sum(read_status(url).size_bytes for url in urls), full_hash)
     generation_config = read_generation_config(directory)
@@ -93,11 +104,19 @@ def find_tokenizer(model: Model) -> tuple[str | None, Files]:
     source = model.sources.get("tokenizer")
     if source == BYTES_TOKENIZER or not (source or model.weights):
         return source, {}
+    checkpoint = model.sources.get("init_from", "")
     if source is None:
         directory = get_parent_url(model.weights[0].url)
     else:
+        if source == checkpoint:
+            source = pin_revision(source, get_parent_url(model.weights[0].url))
         directory = resolve_tokenizer(source, "model.tokenizer")
     files = read_tokenizer_files(directory)
+    if not files and is_hub_id(checkpoint):
+        warn_user(
+            f"model.init_from = {checkpoint!r} has no tokenizer, or the hub cannot be reached and "
+            "its cache has none; exports get no tokenizer unless model.tokenizer names one"
+        )
     return directory if files else None, files
 
 
@@ -107,18 +126,33 @@ def attach_tokenizer(model: Model, directory: str | None, files: Files) -> Model
         if directory == BYTES_TOKENIZER:
             exported = ExportedTokenizer({}, BYTES_VOCABULARY_SIZE)
         else:
-            exported = prepare_export(files, model.config)
-        if (exported.vocabulary_size or 0) > (size := get_vocabulary_size(model.config)):
-            raise InputError(
-                f"the tokenizer has {exported.vocabulary_size} ids, more than the model's "
-                f"vocabulary of vocab_size = {size}; raise vocab_size, or name another tokenizer"
-            )
+            exported = prepare_model_tokenizer(model, files)
+        _check_vocabulary_size(model, exported)
+    if exported.warning:
+        warn_user(f"model.tokenizer = {directory!r}: {exported.warning}")
     return replace(
         model,
         tokenizer=directory,
         attachments=split_files(exported.files)[0],
         tokenizer_hashes=hash_files(files),
     )
+
+
+def _check_vocabulary_size(model: Model, exported: ExportedTokenizer) -> None:
+    """A checkpoint fixes `vocab_size`, and may have no rows for added tokens, as in Gemma 3."""
+    size = get_vocabulary_size(model.config)
+    excess_count = (exported.vocabulary_size or 0) - size
+    if excess_count <= 0:
+        return
+    problem = (
+        f"the tokenizer has {exported.vocabulary_size} ids, more than the model's vocabulary of "
+        f"vocab_size = {size}"
+    )
+    if not model.weights:
+        raise InputError(f"{problem}; raise vocab_size, or name another tokenizer")
+    if excess_count > exported.trailing_added_count:
+        raise InputError(f"{problem}; name another tokenizer")
+    warn_user(f"{problem}; the others are added tokens, which the data must not contain")
 
 
 def hash_files(files: Files) -> dict[str, str]:

@@ -18,13 +18,20 @@ MAX_GROUP_HEAD_COUNT = 1024
 _WINDOW_KEYS = ("use_sliding_window", "sliding_window", "max_window_layers")
 
 
-def check_new_config(config: Mapping[str, Any], stored_config: Mapping[str, Any]) -> None:
-    """Refuse settings that cannot take effect, unless the resumed `stored_config` has them too."""
+def check_new_config(
+    config: Mapping[str, Any],
+    stored_config: Mapping[str, Any],
+    checkpoint_config: Mapping[str, Any],
+) -> None:
+    """Refuse settings that cannot take effect, unless the resumed `stored_config` has them too.
+
+    A flag of `checkpoint_config` is no setting of the user: its weights were trained beside it.
+    """
     model = parse_architecture(config)
     keys = ConfigKeys(config, "model config")
     new_values = {k: v for k, v in config.items() if v is not None and v != stored_config.get(k)}
     for key, value in new_values.items():
-        if not value and key in model.list_fixed_features():
+        if not value and key in model.list_fixed_features() and key not in checkpoint_config:
             reason = f"cannot disable that feature in model_type = {config['model_type']}"
             keys.refuse(key, f"is not supported: it {reason}; remove the key")
         if not has_loadable_type(key, value):

@@ -17,6 +17,7 @@ from soapstone.models.export_layout import (
     check_model_target,
 )
 from soapstone.models.export_record import build_file_record
+from soapstone.models.generation_config import update_token_ids
 from soapstone.models.publishing import stage_directory
 from soapstone.models.registry import parse_architecture
 from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors
@@ -58,9 +59,12 @@ def write_model(
 
 def write_small_files(job: Job, directory: Path, tokenizer_files: Files | None) -> None:
     """Write the generation config and `tokenizer_files` (None: read them from their source)."""
-    write_files(collect_tokenizer(job) if tokenizer_files is None else tokenizer_files, directory)
+    files = collect_tokenizer(job) if tokenizer_files is None else tokenizer_files
+    write_files(files, directory)
     if (text := find_generation_config(job.model)) is not None:
-        (directory / GENERATION_CONFIG_NAME).write_bytes(text.encode())
+        (directory / GENERATION_CONFIG_NAME).write_bytes(
+            update_token_ids(text, job.model, files).encode()
+        )
 
 
 def write_tensors(

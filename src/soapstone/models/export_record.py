@@ -10,6 +10,7 @@ from safetensors import SafetensorError, safe_open
 from soapstone.data.tokenizer_files import (
     CONFIG_NAME,
     LEGACY_TOKEN_FILES,
+    OPAQUE_VOCABULARY_FILES,
     PIPELINE_NAME,
     SETTINGS_NAME,
     TEMPLATE_DIRECTORY,
@@ -77,7 +78,9 @@ def _list_optional_files(directory: Path) -> set[str]:
 def _select_unused_files(directory: Path, names: set[str]) -> set[str]:
     """Return those of `names` that cannot belong to a tokenizer in `directory`."""
     has_bpe_files = names >= {"vocab.json", "merges.txt"}
-    if not has_bpe_files and names.isdisjoint((PIPELINE_NAME, SETTINGS_NAME, "tokenizer.model")):
+    if not has_bpe_files and names.isdisjoint(
+        (PIPELINE_NAME, SETTINGS_NAME, *OPAQUE_VOCABULARY_FILES)
+    ):
         return names
     if vocabulary_names := names & _VOCABULARY_MODEL_TYPES.keys():
         with suppress(OSError, ValueError, KeyError, TypeError):

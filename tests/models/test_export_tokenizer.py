@@ -1,0 +1,106 @@
+"""An export has the whole tokenizer, in a form that Transformers 4.57 reads, and its token ids."""
+
+import json
+from pathlib import Path
+
+import pytest
+from transformers import AutoTokenizer, GenerationConfig
+
+from soapstone.jobs.resolve import resolve_job
+from soapstone.spec.errors import InputError, InputWarning
+from tests.support.checkpoints import write_constant_model
+from tests.support.commands import write_job_file
+from tests.support.tokenizers import TEXT, write_tokenizer
+
+pytestmark = pytest.mark.process
+
+
+@pytest.fixture(autouse=True)
+def use_temporary_directory(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+
+
+def write_checkpoint(files=None, **config):
+    job = resolve_job(write_job_file(Path(), config=config))
+    return write_constant_model(job, Path("base"), tokenizer_files=files)
+
+
+def resolve_fine_tuning(*overrides, **options):
+    overrides = ["model.config=", "model.init_from=base", *overrides]
+    return resolve_job(Path("job.toml"), overrides, **options)
+
+
+def export_model(job):
+    return write_constant_model(job, Path("model"))
+
+
+@pytest.mark.parametrize("name", ["spiece.model", "sentencepiece.bpe.model", "tekken.json"])
+def test_a_vocabulary_under_another_name_is_exported(name):
+    base = write_checkpoint({"tokenizer_config.json": b"{}"})
+    with pytest.warns(InputWarning, match="has settings, but none of"):
+        stored = resolve_fine_tuning()
+    (base / name).write_text("[1]")
+    for job in (resolve_fine_tuning(), resolve_fine_tuning(previous=stored)):
+        assert (export_model(job) / name).read_text() == "[1]"
+
+
+def test_a_checkpoint_may_lack_the_rows_of_added_tokens_only():
+    added = {"added_tokens_decoder": {"5": {"content": "<image>", "special": True}}}
+    write_tokenizer(write_checkpoint(vocab_size=5), **added)
+    with pytest.warns(InputWarning, match="has 6 ids, .* added tokens"):
+        assert len(AutoTokenizer.from_pretrained(export_model(resolve_fine_tuning()))) == 6
+    write_tokenizer("larger", "byte-level")
+    with pytest.raises(InputError, match="vocab_size = 5; name another tokenizer"):
+        resolve_fine_tuning("model.tokenizer=larger")
+
+
+def test_a_tokenizer_with_two_readings_is_refused_until_one_is_chosen():
+    """Without a config, the class drops the prefix space. Beside `olmo2`, it is not used."""
+    source = write_tokenizer("source", "byte-level", tokenizer_class="GPT2Tokenizer")
+    path = write_job_file(Path(), "olmo2")
+    with pytest.raises(InputError, match="the ids of the token files are unknown"):
+        resolve_job(path, ["model.tokenizer=source"])
+    AutoTokenizer.from_pretrained(source).save_pretrained("saved")
+    write_tokenizer("generic", "byte-level", tokenizer_class="PreTrainedTokenizerFast")
+    ids = []
+    for name in ("saved", "generic"):
+        directory = export_model(resolve_job(path, [f"model.tokenizer={name}"]))
+        ids.append(AutoTokenizer.from_pretrained(directory).encode(TEXT))
+        assert ids[-1] == AutoTokenizer.from_pretrained(name).encode(TEXT)
+    assert ids[0] != ids[1]
+
+
+@pytest.mark.parametrize("family", ["llama", "qwen2"])
+def test_settings_that_only_transformers_5_reads_are_converted(family):
+    settings = {"tokenizer_class": "TokenizersBackend", "extra_special_tokens": ["<turn>"]}
+    source = AutoTokenizer.from_pretrained(write_tokenizer("source", **settings))
+    directory = export_model(
+        resolve_job(write_job_file(Path(), family), ["model.tokenizer=source"])
+    )
+    settings = json.loads((directory / "tokenizer_config.json").read_text())
+    assert settings["tokenizer_class"] == "PreTrainedTokenizerFast"
+    assert "extra_special_tokens" not in settings
+    assert "token_type_ids" not in settings["model_input_names"]
+    exported = AutoTokenizer.from_pretrained(directory)
+    assert exported.encode(TEXT) == source.encode(TEXT)
+    assert exported.all_special_tokens == source.all_special_tokens
+
+
+@pytest.mark.parametrize(
+    ("overrides", "expected"),
+    [
+        ([], (7, [7, 4])),
+        (["model.overrides.eos_token_id=9"], (7, 9)),
+        (["model.tokenizer=other"], (1, 2)),
+        (["model.tokenizer=other", "model.overrides.eos_token_id=9"], (1, 9)),
+        (["model.tokenizer=listed"], (7, [7, 4])),
+        (["model.tokenizer=bytes"], (None, 0)),
+    ],
+)
+def test_the_generation_config_has_the_token_ids_of_the_job(overrides, expected):
+    base = write_checkpoint(vocab_size=256, bos_token_id=7, eos_token_id=7)
+    GenerationConfig(bos_token_id=7, eos_token_id=[7, 4], max_length=9).save_pretrained(base)
+    write_tokenizer("other")
+    write_tokenizer("listed", eos_token="kite")
+    exported = GenerationConfig.from_pretrained(export_model(resolve_fine_tuning(*overrides)))
+    assert (exported.bos_token_id, exported.eos_token_id, exported.max_length) == (*expected, 9)
