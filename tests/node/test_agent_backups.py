@@ -140,6 +140,16 @@ def test_a_deposed_agents_cleanup_keeps_its_successors_backup(store, backup_requ
     assert compute_backup_digest(tmp_path / "backups/step-3") == backup_request.digest
 
 
+def test_a_staging_directory_of_the_first_release_is_removed(store, backup_request, tmp_path):
+    staging = tmp_path / "backups/step-3/optimizer/.export-abcd1234"
+    (staging / "model").mkdir(parents=True)
+    staging.chmod(0o700)
+    (staging / "model/model.safetensors").write_bytes(b"partial")
+    run_backup(store, backup_request)
+    assert compute_backup_digest(tmp_path / "backups/step-3") == backup_request.digest
+    assert not staging.exists()
+
+
 def find_writer():
     children = psutil.Process().children()
     return next(child for child in children if backup_process.__name__ in child.cmdline())

@@ -235,6 +235,9 @@ def test_an_archived_child_without_a_step_keeps_its_archived_parents_pin(world, 
         world.run_command(commands.resume_job, child_id)
         world.wait_for_status(child_id, "finished")
         world.checker.check_history(child_id)
+        assert list_stored_steps(world, parent_id) == [2, 4, 5]
+        load_job(world, child_id)
+        commands.delete_job(world.coordinator, child_id).flush()
     world.run_until(lambda: list_stored_steps(world, parent_id) == [4, 5])
 
 

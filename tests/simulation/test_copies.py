@@ -130,7 +130,9 @@ def test_a_kept_step_is_listed_only_while_it_has_a_copy(world):
     for name in holders:
         world.agents[name].kill()
     world.run_until(lambda: list_steps() == [30])
-    assert describe_lost_steps(world.get_status(job_id)) == "no reachable copy of kept steps 10, 20"
+    assert describe_lost_steps(world.get_status(job_id)) == (
+        "no reachable copy of kept steps 10, 20, or of the last committed step, 30"
+    )
     (finding,) = judge_kept_steps([world.get_status(job_id)])
     assert f"step 10 of {job_id}" in finding.message
     world.restart_node(holders[0])

@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller import status
-from soapstone.controller.job import recovery
+from soapstone.controller.job import partners
 from soapstone.controller.job.run import Run
 from soapstone.controller.metadata.layout import DeposedError, Metadata
 from soapstone.controller.metadata.store import MetadataUnavailableError
@@ -47,10 +47,10 @@ def remove_fsync(monkeypatch):
 
 
 def commit_on_one_copy(monkeypatch):
-    def choose_own_node(owners, candidates, previous):
+    def choose_own_node(owners, candidates, previous, share_bytes):
         return {node.name: node.name for node in owners}
 
-    monkeypatch.setattr(recovery, "choose_partners", choose_own_node)
+    monkeypatch.setattr(partners, "choose_partners", choose_own_node)
 
 
 def commit_before_the_last_report(monkeypatch):

@@ -5,7 +5,7 @@ A command changes the desired record. It has taken effect once the returned writ
 
 import msgspec
 
-from soapstone.controller.coordinator import ORIGIN_PIN_PREFIX, Coordinator
+from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.idempotency import check_repetition, hash_submission
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.recomputation import VERIFIED_PREFIX
@@ -17,6 +17,7 @@ from soapstone.controller.replication.backup_schedule import (
     record_missing_backup,
     reschedule_backups,
 )
+from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX
 from soapstone.controller.restore.unlisted_steps import RESTORED_PREFIX
 from soapstone.protocol import api
 from soapstone.protocol.encoding import compress_value
@@ -114,7 +115,9 @@ def check_limits(
         if registry.get_charged_user(machine.record.owner) == user and key != job_id
     ]
     archived_bytes = coordinator.archive.count_stored_bytes()[user]
-    admission.check_limits(job, sizing, user, registry.get_limits(user), others, archived_bytes)
+    record = coordinator.jobs[job_id].record if job_id in coordinator.jobs else None
+    limits = registry.get_limits(user)
+    admission.check_limits(job, sizing, user, limits, others, archived_bytes, record)
 
 
 def update_job(
@@ -137,7 +140,8 @@ def update_job(
         return
     if specification.job.checkpoint != machine.job.checkpoint:
         check_checkpoint_keys(f"job {machine.record.job_id}", specification.job.checkpoint)
-        retention.check_listed_steps(specification.job, machine.record)
+        pins = retention.pin_listed_steps(machine.job, specification.job, machine.record)
+        machine.writer.update(pins=pins)
     reschedule_backups(machine.writer, machine.job, specification.job)
     is_available = machine.replicas.survey.is_available
     pins = retention.apply_keep_latest(specification.job, machine.record, is_available)
@@ -191,8 +195,8 @@ def delete_job(coordinator: Coordinator, job_id: str, is_forced: bool = False) -
         if record.state not in FINAL_STATES:
             raise InputError(f"job {job_id} is {record.state}; cancel it before deleting it")
         for pin in record.pins:
-            if pin.name.startswith(ORIGIN_PIN_PREFIX):
-                child_id = pin.name.removeprefix(ORIGIN_PIN_PREFIX)
+            child_id = pin.name.removeprefix(ORIGIN_PIN_PREFIX)
+            if child_id != pin.name and coordinator.needs_origin(child_id):
                 raise InputError(f"job {child_id} still needs step {pin.stored.step} of {job_id}")
         if not is_forced:
             _check_backups(find_job(coordinator, job_id))

@@ -20,6 +20,7 @@ from soapstone.controller.membership import Membership
 from soapstone.controller.node_identity import check_cluster
 from soapstone.controller.quarantine import quarantine_node
 from soapstone.controller.queue.job_queue import JobQueue
+from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX, select_spare_origins
 from soapstone.controller.restore.manifests import drop_lost_blobs
 from soapstone.controller.restore.restoration import PROBE_GENERATION, Restoration
 from soapstone.controller.rotation import JobRotation
@@ -31,8 +32,6 @@ from soapstone.protocol.record import JobRecord
 from soapstone.protocol.registry import Deletion, Registry
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.cluster import Cluster
-
-ORIGIN_PIN_PREFIX = "origin-"
 
 
 class Coordinator:
@@ -288,16 +287,26 @@ class Coordinator:
         return record.origin is None or not may_load or self.archive.load_job(record.origin.job_id)
 
     def _release_origins(self, parent: JobMachine) -> None:
-        """Unpin the steps that other jobs started from, once these have a step of their own."""
-        pins = tuple(
-            pin
-            for pin in parent.record.pins
-            if not pin.name.startswith(ORIGIN_PIN_PREFIX)
-            or self._needs_origin(pin.name.removeprefix(ORIGIN_PIN_PREFIX))
-        )
-        parent.writer.update(pins=pins)
+        """Unpin the steps that deleted jobs started from, and the oldest beyond a limit.
 
-    def _needs_origin(self, job_id: str) -> bool:
+        A job with a step of its own reads its origin again only to recompute its first steps.
+        """
+        unneeded = {
+            child_id: pin
+            for pin in parent.record.pins
+            if (child_id := pin.name.removeprefix(ORIGIN_PIN_PREFIX)) != pin.name
+            and not self.needs_origin(child_id)
+        }
+        spare = select_spare_origins([pin for key, pin in unneeded.items() if self._has_job(key)])
+        if released := [pin for pin in unneeded.values() if pin not in spare]:
+            parent.writer.update(pins=tuple(p for p in parent.record.pins if p not in released))
+
+    def _has_job(self, job_id: str) -> bool:
+        entry = self.archive.index.entries.get(job_id)
+        return job_id in self.jobs or (entry is not None and entry.state is not None)
+
+    def needs_origin(self, job_id: str) -> bool:
+        """Return whether the job `job_id` may be about to load the step that it started from."""
         if job_id in self.deleted:
             return not self.deleted[job_id].is_idle
         if job_id in self.jobs:

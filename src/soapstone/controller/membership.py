@@ -1,5 +1,7 @@
 """Which nodes are connected, and which of them can be given work."""
 
+import errno
+import os
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from math import inf
@@ -62,6 +64,12 @@ class Member:
     def disk_name(self) -> str:
         """The same for all members that share a disk. Loopback nodes are on one machine."""
         return "" if self.node.loopback else self.node.host
+
+    @property
+    def is_disk_full(self) -> bool:
+        """Whether the node's store refuses writes for lack of disk space."""
+        error = self.heartbeat.store_error or ""
+        return any(os.strerror(code) in error for code in (errno.ENOSPC, errno.EDQUOT))
 
     @property
     def is_reliable_holder(self) -> bool:
@@ -128,8 +136,9 @@ class Membership:
         if now - self._last_join_at >= self._timeouts.settle_seconds:
             self._first_join_at = now
         self._last_join_at = now
+        heartbeat = Heartbeat(free_disk_bytes=join.node.disk_bytes)
         self.members[join.node.name] = Member(
-            join, now, now, set(join.job_ids), block_ids=set(join.block_ids)
+            join, now, now, set(join.job_ids), heartbeat, block_ids=set(join.block_ids)
         )
         self.members[join.node.name].is_drained = join.node.name in self.drained
         self.known[join.node.name] = join.node
@@ -233,6 +242,10 @@ class Membership:
         if name in self._excluded:
             return self._exclusions[name].reason
         return self.members[name].heartbeat.store_error
+
+    def has_working_store(self, name: str) -> bool:
+        """Return whether node `name` is connected, and its store answers and reports no error."""
+        return name in self.members and self.get_problem(name) is None
 
     def list_writable(self) -> list[Member]:
         """Return the members that can store chunks, draining ones included, by name."""

@@ -13,6 +13,7 @@ from soapstone.atomic_files import create_directory
 from soapstone.data.files import exists, read_file
 from soapstone.data.roots import check_access
 from soapstone.jobs.backup import MANIFEST_NAME, PART_DIRECTORIES, Manifest
+from soapstone.models.export_layout import OPTIMIZER_NAME
 from soapstone.models.publishing import remove_stagings
 from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.errors import refuse_unwritable
@@ -40,6 +41,7 @@ def publish_backup(
     record_progress(0)  # A cancelled writer must not remove its successor's files.
     if staging_directory is None:
         remove_stagings(Path(request.url).parent)
+        remove_stagings(Path(request.url) / OPTIMIZER_NAME)  # The first release staged here.
     if _is_complete(request):
         return
     if staging_directory is None:

@@ -16,9 +16,12 @@ def describe_missing_backups(status: JobStatus) -> str | None:
 
 
 def describe_lost_steps(status: JobStatus) -> str | None:
-    """Name the kept steps that cannot be read."""
+    """Name the kept steps and the committed step that cannot be read."""
     steps = [step for step, copy_count in status.kept_copy_counts.items() if copy_count == 0]
-    return f"no reachable copy of kept {_format_steps(steps, len(steps))}" if steps else None
+    subjects = [f"kept {_format_steps(steps, len(steps))}"] if steps else []
+    if status.copy_count == 0:
+        subjects.append(f"the last committed step, {status.step}")
+    return f"no reachable copy of {', or of '.join(subjects)}" if subjects else None
 
 
 def _format_steps(steps: Sequence[int], total_count: int) -> str:

@@ -6,6 +6,7 @@ from msgspec.msgpack import encode
 
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.queue.admission import count_stored_bytes
+from soapstone.controller.replication.placement import add_recorded_holders
 from soapstone.controller.replication.retention import find_backup_pin
 from soapstone.controller.status import build_job_status
 from soapstone.protocol.archive import ArchiveEntry, HolderGroup, format_sort_key
@@ -52,21 +53,21 @@ def build_entry(machine: JobMachine) -> ArchiveEntry:
 def _group_holders(machine: JobMachine) -> tuple[HolderGroup, ...]:
     """Use the copies that the nodes have reported, or without a survey, the recorded ones.
 
-    A chunk without a reported copy keeps those of its recorded holders that are disconnected.
+    A chunk with too few reported copies keeps those of its recorded holders that are disconnected.
     """
     survey = machine.replicas.survey
     members = machine.context.membership.members
     chunk_counts: dict[tuple[str, ...], Counter[int]] = defaultdict(Counter)
     for stored in machine.record.list_checkpoints():
+        placement = decompress_value(machine.writer.blobs[stored.placement_id], Placement)
         if survey.is_complete:
-            placement = survey.get_placement(stored.checkpoint)
-        else:
-            placement = decompress_value(machine.writer.blobs[stored.placement_id], Placement)
-        for shard in placement:
-            holders = shard.holders or tuple(
-                name for name in survey.list_missing_holders(stored) if name not in members
+            placement = add_recorded_holders(
+                survey.get_placement(stored.checkpoint),
+                placement,
+                lambda name: name not in members,
             )
-            chunk_counts[holders][stored.step] += count_chunks(shard.chunks)
+        for shard in placement:
+            chunk_counts[shard.holders][stored.step] += count_chunks(shard.chunks)
     return tuple(
         HolderGroup(holders, tuple(counts), counts.total())
         for holders, counts in chunk_counts.items()

@@ -1,10 +1,17 @@
 """Finds the archived jobs that have too few copies because nodes have left, failed or drained."""
 
+from collections import Counter
 from collections.abc import Iterator
 
 from soapstone.controller.archive.index import ArchiveIndex
 from soapstone.controller.membership import Member, Membership
-from soapstone.controller.replication.placement import COPY_COUNT, count_hosts, plan_copies
+from soapstone.controller.replication.placement import (
+    COPY_COUNT,
+    count_hosts,
+    count_racks,
+    plan_copies,
+    plan_rack_copies,
+)
 from soapstone.protocol.archive import ArchiveEntry, HolderGroup
 from soapstone.protocol.checkpoint import Shard
 
@@ -14,10 +21,10 @@ REPAIR_RETRY_SECONDS = 300.0
 
 
 class RedundancyMonitor:
-    """`degraded_ids` are the archived jobs with a chunk on fewer than two reliable hosts.
+    """`degraded_ids` are the archived jobs with a chunk on too few reliable hosts or racks.
 
     `underreplicated_ids` are those of them with a chunk on fewer than two connected hosts. Only
-    the jobs of a node that has changed are examined.
+    the jobs of a node that has changed are examined. In a cluster with one rack, one suffices.
     """
 
     def __init__(self, index: ArchiveIndex, membership: Membership) -> None:
@@ -26,7 +33,8 @@ class RedundancyMonitor:
         self._index = index
         self._membership = membership
         self._membership_version: int | None = None
-        self._node_states: dict[str, tuple[float, bool, bool] | None] = {}
+        self._node_states: dict[str, tuple[object, ...] | None] = {}
+        self._required_rack_count = 1
         # Dictionaries serve as sets whose order does not depend on the hash seed.
         self._unexamined_ids: dict[str, None] = {}
         self._unrepaired_ids: dict[str, None] = {}
@@ -65,7 +73,8 @@ class RedundancyMonitor:
         self.forget_job(entry.job_id)
         for group in entry.groups:
             holders = self.list_holders(entry, group)
-            if count_hosts(item.node for item in holders if item.is_reliable_holder) < COPY_COUNT:
+            nodes = [item.node for item in holders if item.is_reliable_holder]
+            if count_hosts(nodes) < COPY_COUNT or count_racks(nodes) < self._required_rack_count:
                 self.degraded_ids.add(entry.job_id)
             if count_hosts(item.node for item in holders) < COPY_COUNT:
                 self.underreplicated_ids.add(entry.job_id)
@@ -95,7 +104,8 @@ class RedundancyMonitor:
             )
             for group in entry.groups
         )
-        return bool(plan_copies(shards, self._membership.members, self._membership.list_writable()))
+        members, writable = self._membership.members, self._membership.list_writable()
+        return any(plan(shards, members, writable) for plan in (plan_copies, plan_rack_copies))
 
     def count_copies(self, entry: ArchiveEntry) -> dict[int, int]:
         """Return, by stored step, the least number of connected hosts that hold a chunk."""
@@ -112,18 +122,25 @@ class RedundancyMonitor:
 
     def _find_affected_jobs(self) -> None:
         members = self._membership.members
+        reliable = [member.node for member in members.values() if member.is_reliable_holder]
+        self._required_rack_count = min(COPY_COUNT, count_racks(reliable))
+        has_racks = self._required_rack_count > 1
+        node_counts = Counter(node.host for node in reliable)
         affected_ids: set[str] = set()
         for name in self._index.job_ids_by_holder.keys() | members.keys():
             member = members.get(name)
             state = None
             if member is not None:
                 is_writable = self._membership.get_problem(name) is None
-                state = (member.joined_at, member.is_reliable_holder, is_writable)
+                location = (member.node.host, has_racks)
+                state = (member.joined_at, member.is_reliable_holder, is_writable, location)
             if name in self._node_states and self._node_states[name] == state:
                 continue
             self._node_states[name] = state
             self._retry_at = 0.0
             job_ids = self._index.job_ids_by_holder[name]
-            is_intact = member is not None and member.is_reliable_holder
-            affected_ids |= job_ids - member.job_ids if member and is_intact else job_ids
+            if member is not None and member.is_reliable_holder:
+                may_share_location = has_racks or node_counts[member.node.host] > 1
+                job_ids = job_ids if may_share_location else job_ids - member.job_ids
+            affected_ids |= job_ids
         self._unexamined_ids |= dict.fromkeys(sorted(affected_ids))

@@ -7,13 +7,9 @@ import msgspec
 
 from soapstone.controller.environment import PlanFailure, PlanOutline
 from soapstone.controller.job.context import JobContext
+from soapstone.controller.job.partners import PartnerSelector
 from soapstone.controller.job.run import Run, Start
-from soapstone.controller.replication.placement import (
-    COPY_COUNT,
-    choose_partners,
-    count_hosts,
-    split_placement,
-)
+from soapstone.controller.replication.placement import COPY_COUNT, count_hosts, split_placement
 from soapstone.controller.replication.replicas import Replicas
 from soapstone.controller.replication.survey import Survey
 from soapstone.protocol.record import JobState, StoredCheckpoint
@@ -56,7 +52,7 @@ class Recovery:
     job: Job
     replicas: Replicas
     source: Source | None
-    previous_partners: dict[str, str]
+    partners: PartnerSelector
     avoided_nodes: frozenset[str]
     cluster: Cluster
     waiting: BlockedReason
@@ -124,20 +120,17 @@ class Recovery:
         return blocked
 
     def _prepare_run(self, outline: PlanOutline) -> tuple[Run, Start] | BlockedReason | None:
-        membership, survey = self.context.membership, self.replicas.survey
-        owned_chunks = zip(outline.nodes, outline.owned_chunks, strict=True)
-        owners = [membership.known[name] for name, chunks in owned_chunks if chunks]
-        writable = membership.list_writable()
-        preferred = [member for member in writable if member.node.name not in self.avoided_nodes]
-        partners = choose_partners(owners, preferred, self.previous_partners)
-        if partners is None:
-            partners = choose_partners(owners, writable, self.previous_partners)
+        survey = self.replicas.survey
+        partners = self.partners.select_partners(self.job, outline, self.avoided_nodes)
         if partners is None:
             return self._wait_for_nodes("no other host can store a second copy")
         is_fenced = survey.fence(sorted({*outline.nodes, *partners.values()}))
         if not (is_fenced and self.replicas.is_verified):
             return None
-        return Run(self.context, survey.generation, outline, partners), self._build_start(outline)
+        run = Run(self.context, survey.generation, outline, partners)
+        if not self.replicas.trimming.free_disk_space(run.placement, outline.state_bytes):
+            return BlockedReason("starting", "moving copies to free disk space for the next step")
+        return run, self._build_start(outline)
 
     def _build_start(self, outline: PlanOutline) -> Start:
         if self.source is None:

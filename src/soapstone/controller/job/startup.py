@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from typing import TYPE_CHECKING
 
+from soapstone.controller.job.partners import PartnerSelector
 from soapstone.controller.job.recovery import BlockedReason, Recovery, Source
 from soapstone.controller.job.run import Run
 from soapstone.protocol.encoding import compress_value
@@ -19,7 +20,7 @@ class Startup:
     ) -> None:
         self._machine = machine
         self._get_job = get_job
-        self._partners: dict[str, str] = {}
+        self.partners = PartnerSelector(machine.context)
         self._is_urgent = False
 
     def find_source(self) -> Source | BlockedReason | None:
@@ -59,7 +60,7 @@ class Startup:
             machine.job,
             machine.replicas,
             source,
-            self._partners,
+            self.partners,
             frozenset(machine.policy.avoidance.list_avoided()),
             view.cluster,
             BlockedReason("starting" if view.held_nodes else "queued", view.grant.reason),
@@ -72,5 +73,5 @@ class Startup:
         run, start = outcome
         run.start(compress_value(machine.job), start)
         self._is_urgent = True
-        self._partners = run.partners
+        self.partners.current = run.partners
         return run

@@ -4,12 +4,14 @@ from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from soapstone.controller.environment import PlanOutline
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.membership import Member
 from soapstone.controller.replication import retention
 from soapstone.controller.replication.placement import COPY_COUNT
-from soapstone.protocol.record import FINAL_STATES, Sizing
+from soapstone.protocol.record import FINAL_STATES, PROGRESS_PIN, JobRecord, Sizing
 from soapstone.protocol.registry import Limits, Registry
 from soapstone.spec import checkpoint_steps
 from soapstone.spec.errors import InputError
@@ -19,6 +21,9 @@ from soapstone.spec.units import format_bytes
 # The committed step, and the one that is being written.
 LIVE_STEP_COUNT = 2
 MAX_UNFINISHED_JOBS = 1000
+
+_UNCHARGED_PREFIXES = (retention.BACKUP_PREFIX, retention.ORIGIN_PIN_PREFIX)
+_SNAPSHOT_PREFIXES = (retention.KEPT_PREFIX, retention.LISTED_PREFIX)
 
 
 class DiskDemand(NamedTuple):
@@ -33,27 +38,41 @@ class DiskDemand(NamedTuple):
 def count_stored_bytes(machine: JobMachine) -> int:
     """Return the disk space of both copies of the job's committed and pinned steps.
 
-    A redo log counts at its longest. Lasting steps are full snapshots, and have none.
+    A redo log counts at its longest. Lasting steps are full snapshots, and have none. A step that
+    only the controller has pinned does not count: no admission has, and no user can release it.
     """
-    checkpoints = machine.record.list_checkpoints()
+    record = machine.record
+    pins = [pin for pin in record.pins if not _is_uncharged(pin.name)]
+    snapshot_steps = {pin.stored.step for pin in pins if pin.name.startswith(_SNAPSHOT_PREFIXES)}
+    checkpoints = replace(record, pins=tuple(pins)).list_checkpoints()
     byte_count = 0
     with machine.isolate_errors():
         sizes = _get_sizes(machine)
         log_count = sum(
-            not checkpoint_steps.is_checkpoint_step(machine.job, item.step) for item in checkpoints
+            not checkpoint_steps.is_checkpoint_step(machine.job, item.step)
+            for item in checkpoints
+            if item.step not in snapshot_steps
         )
         byte_count = len(checkpoints) * sizes.state_bytes + log_count * sizes.log_bytes
     return COPY_COUNT * byte_count
 
 
-def count_peak_bytes(job: Job, sizes: Sizing | PlanOutline) -> int:
-    """Return the disk space that `job` needs with its log and all checkpoints that it keeps."""
+def count_peak_bytes(job: Job, sizes: Sizing | PlanOutline, record: JobRecord | None = None) -> int:
+    """Return the disk space that `job` needs with its log and all checkpoints that it keeps.
+
+    Those in its `record` may stem from other settings.
+    """
     settings, interval = job.checkpoint, checkpoint_steps.get_kept_interval(job)
+    step, pins = (record.step, record.pins) if record else (job.start_step, ())
+    stored_count = sum(pin.name.startswith(retention.KEPT_PREFIX) for pin in pins)
     limit = retention.MAX_KEPT_COUNT if settings.keep_every else checkpoint_steps.DEFAULT_KEPT_COUNT
+    limit = max(limit, stored_count)
     if settings.keep_latest is not None:
         limit = min(settings.keep_latest, retention.MAX_KEPT_COUNT)
-    kept_count = min(limit, (job.last_step - 1) // interval - job.start_step // interval)
-    return _count_running_bytes(sizes, kept_count + checkpoint_steps.count_listed_steps(job))
+    later_count = max(0, (job.last_step - 1) // interval - step // interval)
+    listed_steps = {pin.stored.step for pin in pins if pin.name.startswith(retention.LISTED_PREFIX)}
+    listed_steps.update(s for s in settings.keep_steps if job.start_step < s < job.last_step)
+    return _count_running_bytes(sizes, min(limit, stored_count + later_count) + len(listed_steps))
 
 
 def check_limits(
@@ -63,10 +82,12 @@ def check_limits(
     limits: Limits,
     others: Sequence[JobMachine],
     archived_bytes: int,
+    record: JobRecord | None = None,
 ) -> None:
     """Raise InputError if `job` exceeds a quota of `user`.
 
-    The user's other jobs are `others`, and archived ones that store `archived_bytes`.
+    The user's other jobs are `others`, and archived ones that store `archived_bytes`. A job that
+    is updated has a `record`.
     """
     min_nodes = max(job.resources.min_nodes or 1, sizing.min_nodes if sizing else 1)
     if limits.node_quota is not None and min_nodes > limits.node_quota:
@@ -78,7 +99,7 @@ def check_limits(
         raise InputError(f"user {user} has the maximum of {MAX_UNFINISHED_JOBS} unfinished jobs")
     if limits.storage_quota_bytes is None or sizing is None:
         return
-    needed_bytes = count_peak_bytes(job, sizing)
+    needed_bytes = count_peak_bytes(job, sizing, record)
     used_bytes = archived_bytes + sum(map(_count_claimed_bytes, others))
     if used_bytes + needed_bytes > limits.storage_quota_bytes:
         raise InputError(
@@ -127,10 +148,7 @@ def find_disk_shortages(demands: Sequence[DiskDemand], members: Sequence[Member]
 
     Space that started jobs are yet to write does not count as free.
     """
-    disks = {
-        member.disk_name: member.heartbeat.free_disk_bytes or member.node.disk_bytes
-        for member in members
-    }
+    disks = {member.disk_name: member.heartbeat.free_disk_bytes for member in members}
     free_bytes = sum(disks.values()) - sum(d.unwritten_bytes for d in demands if d.has_started)
     shortages = {}
     for job_id, needed_bytes, has_started, has_nodes in demands:
@@ -141,6 +159,10 @@ def find_disk_shortages(demands: Sequence[DiskDemand], members: Sequence[Member]
         elif has_nodes:
             free_bytes -= needed_bytes
     return shortages
+
+
+def _is_uncharged(pin_name: str) -> bool:
+    return pin_name == PROGRESS_PIN or pin_name.startswith(_UNCHARGED_PREFIXES)
 
 
 def _count_running_bytes(sizes: Sizing | PlanOutline, kept_count: int) -> int:
@@ -156,5 +178,5 @@ def _get_sizes(machine: JobMachine) -> Sizing | PlanOutline:
 def _count_claimed_bytes(machine: JobMachine) -> int:
     if machine.record.state in FINAL_STATES:
         return count_stored_bytes(machine)
-    peak_bytes = count_peak_bytes(machine.job, _get_sizes(machine))
+    peak_bytes = count_peak_bytes(machine.job, _get_sizes(machine), machine.record)
     return max(peak_bytes, count_stored_bytes(machine))

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.replication.retention import BACKUP_PREFIX, list_backup_pins
-from soapstone.protocol.record import FINAL_STATES, MissingBackups, Pin, StoredCheckpoint
+from soapstone.protocol.record import FINAL_STATES, JobRecord, MissingBackups, Pin, StoredCheckpoint
 from soapstone.spec.checkpoint_steps import get_backup_interval
 from soapstone.spec.job import Job
 
@@ -26,12 +26,20 @@ def schedule_backup(writer: RecordWriter, job: Job, has_disk: bool) -> None:
 
 def limit_waiting_steps(writer: RecordWriter, max_count: int = MAX_WAITING_STEP_COUNT) -> None:
     """Give up all but the oldest `max_count` backups whose steps are stored only for them."""
-    record = writer.desired
+    abandon_backups(writer, list_waiting_pins(writer.desired)[max_count:])
+
+
+def list_waiting_pins(record: JobRecord) -> list[Pin]:
+    """Return the pins of the pending backups whose steps are stored only for them."""
     kept_steps = {pin.stored.step for pin in record.pins if not pin.name.startswith(BACKUP_PREFIX)}
     kept_steps.add(record.step if record.state in FINAL_STATES else record.last_step)
-    waiting = [pin for pin in list_backup_pins(record.pins) if pin.stored.step not in kept_steps]
-    writer.update(pins=tuple(pin for pin in record.pins if pin not in waiting[max_count:]))
-    for pin in waiting[max_count:]:
+    return [pin for pin in list_backup_pins(record.pins) if pin.stored.step not in kept_steps]
+
+
+def abandon_backups(writer: RecordWriter, pins: list[Pin]) -> None:
+    """Remove the backup pins `pins`, and report their steps as missing."""
+    writer.update(pins=tuple(pin for pin in writer.desired.pins if pin not in pins))
+    for pin in pins:
         record_missing_backup(writer, pin.stored.step)
 
 

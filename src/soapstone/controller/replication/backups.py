@@ -2,12 +2,13 @@
 
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.membership import Member
+from soapstone.controller.replication.backup_schedule import abandon_backups, list_waiting_pins
 from soapstone.controller.replication.repair import Transfer
 from soapstone.controller.replication.retention import list_backup_pins
 from soapstone.controller.replication.survey import Survey
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.messages import CopyFinished, WriteBackup
-from soapstone.protocol.record import Pin
+from soapstone.protocol.record import FINAL_STATES, Pin
 from soapstone.spec.job import Job
 
 MAX_RETRY_DOUBLINGS = 6
@@ -23,6 +24,7 @@ class Backups:
         self.error: str | None = None
         self._context = context
         self._active: tuple[int, Transfer, Pin] | None = None
+        self._result: CopyFinished | None = None
         self._url = ""
         self._attempted_backup_url: str | None = None
         self._failure_count = 0
@@ -35,6 +37,9 @@ class Backups:
             self._active = self.error = None
             self._failure_count = 0
             self._retry_at = 0.0
+        self._apply_result()
+        if self.error is not None:
+            self._free_disk_space(survey)
         if self._active is not None:
             transfer = self._active[1]
             if transfer.has_stalled():
@@ -50,19 +55,38 @@ class Backups:
             self._start_backup(job, url, next(available, pins[0]), survey)
 
     def handle_copy_finished(self, message: CopyFinished) -> None:
-        """Release the pin of a backup that has been written."""
-        if self._active is None or message.copy_id != self._active[0]:
-            return
-        if message.error is None:
-            self._remove_pin(self._active[2])
-            self._active, self.error, self._failure_count = None, None, 0
-        else:
-            self._note_failure(f"{self._url}: {message.error}")
+        """Keep the result for `advance`, which knows whether `backup_url` has changed since."""
+        if self._active is not None and message.copy_id == self._active[0]:
+            self._result = message
 
     def forget_node(self, name: str) -> None:
         """Let another node write the backup of node `name`, whose session has ended."""
-        if self._active is not None and self._active[1].target == name:
+        if self._active is not None and self._active[1].target == name and self._result is None:
             self._active = None
+
+    def _apply_result(self) -> None:
+        """Release the pin of a backup that has been written."""
+        result, self._result = self._result, None
+        if self._active is None or result is None:
+            return
+        if result.error is None:
+            self._remove_pin(self._active[2])
+            self._active, self.error, self._failure_count = None, None, 0
+        else:
+            self._note_failure(f"{self._url}: {result.error}")
+
+    def _free_disk_space(self, survey: Survey) -> None:
+        """Give up the failing backups whose steps are on a disk that has become full."""
+        context = self._context
+        record = context.writer.desired
+        if record.state in FINAL_STATES or record.is_held:
+            return
+        members = context.membership.members
+        for pin in list_waiting_pins(record):
+            placement = survey.get_placement(pin.stored.checkpoint)
+            holders = (members[name] for shard in placement for name in shard.holders)
+            if pin.stored.step < record.step and any(member.is_disk_full for member in holders):
+                abandon_backups(context.writer, [pin])
 
     def _start_backup(self, job: Job, url: str, pin: Pin, survey: Survey) -> None:
         context, checkpoint = self._context, pin.stored.checkpoint

@@ -22,24 +22,29 @@ def find_drain_blocker(coordinator: Coordinator, name: str) -> DrainBlocker | No
 
 def _iterate_blockers(coordinator: Coordinator, name: str) -> Iterator[DrainBlocker | None]:
     membership = coordinator.membership
-    member = membership.members.get(name)
+    is_working = membership.has_working_store(name)
+    stored_ids = membership.members[name].job_ids if name in membership.members else set()
     archive = coordinator.archive
     if not (membership.has_started() and archive.is_surveyed):
         yield DrainBlocker("the controller is counting the copies")
     for job_id, machine in coordinator.jobs.items():
-        if member is None or job_id in member.job_ids:
+        if not is_working or job_id in stored_ids:
             yield from _iterate_job_blockers(machine, name)
     for job_id in archive.redundancy.degraded_ids:
         entry = archive.index.entries[job_id]
         for group in entry.groups:
             holders = [item.node.name for item in archive.redundancy.list_holders(entry, group)]
             subject = f"step {group.steps[0]} of job {job_id}"
-            yield _check_shard(membership, name, subject, holders, group.holders)
+            if name in holders or not is_working:
+                recorded = [name] if job_id in stored_ids else group.holders
+                yield _check_shard(membership, name, subject, holders, recorded)
 
 
 def _iterate_job_blockers(machine: JobMachine, name: str) -> Iterator[DrainBlocker | None]:
     record = machine.record
     survey = machine.replicas.survey
+    membership = machine.context.membership
+    has_inventory = name in survey.fenced and membership.has_working_store(name)
     # Until the first commit of a generation is confirmed, the step before it is the committed one.
     is_moving = _get_generation(machine.writer.confirmed or record) != _get_generation(record)
     if is_moving or (machine.run is not None and name in machine.run.nodes):
@@ -49,8 +54,9 @@ def _iterate_job_blockers(machine: JobMachine, name: str) -> Iterator[DrainBlock
     for stored in record.list_checkpoints():
         subject = f"step {stored.step} of job {record.job_id}"
         for shard in survey.get_placement(stored.checkpoint):
-            recorded = () if shard.holders else survey.list_missing_holders(stored)
-            yield _check_shard(machine.context.membership, name, subject, shard.holders, recorded)
+            if name in shard.holders or not has_inventory:
+                recorded = () if shard.holders else survey.list_missing_holders(stored)
+                yield _check_shard(membership, name, subject, shard.holders, recorded)
 
 
 def _check_shard(
@@ -60,16 +66,18 @@ def _check_shard(
     holders: Sequence[str],
     recorded_holders: Sequence[str],
 ) -> DrainBlocker | None:
-    """What a disconnected node holds is unknown, so every chunk with `holders` concerns it."""
+    """Check a shard that node `name` may hold. Without a working store, that is every shard."""
     members = membership.members
-    if name in members and name not in holders:
-        return None
     if not holders:
         if name not in recorded_holders:
             return None
+        if name in members:
+            problem, remedy = "its store does not answer or is failing", "Repair its disk"
+        else:
+            problem, remedy = "it is disconnected", "Start the node"
         reason = (
-            f"it is disconnected, and {subject} has no other copy. Start the node, or else "
-            "`rebuild` or `delete` the job"
+            f"{problem}, and {subject} has no other copy. {remedy}, or else `rebuild` or `delete` "
+            "the job"
         )
         return DrainBlocker(reason, is_permanent=not membership.is_awaiting_return())
     reliable = [members[holder].node for holder in holders if members[holder].is_reliable_holder]

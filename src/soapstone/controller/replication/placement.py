@@ -2,7 +2,7 @@
 
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from itertools import combinations, pairwise
+from itertools import chain, combinations, pairwise
 
 from soapstone.controller.membership import Member
 from soapstone.protocol.checkpoint import Placement, Shard
@@ -16,6 +16,8 @@ from soapstone.protocol.ranges import (
 from soapstone.spec.cluster import Node
 
 COPY_COUNT = 2
+# Copies that only add a rack start on a disk with twice this fraction free, and leave this much.
+SPARE_DISK_FRACTION = 0.1
 
 
 def build_placement(holdings: Mapping[str, ChunkRanges], chunk_count: int) -> Placement:
@@ -58,8 +60,33 @@ def split_placement(placement: Placement, parts: Iterable[ChunkRanges]) -> list[
     return placements
 
 
+def add_recorded_holders(
+    placement: Placement, recorded: Placement, is_possible_holder: Callable[[str], bool]
+) -> Placement:
+    """Return `placement` with the `recorded` holders of the chunks that have too few holders.
+
+    Such a node may have the only other copy, so it counts if it `is_possible_holder`.
+    """
+    deficient = [shard.chunks for shard in placement if len(shard.holders) < COPY_COUNT]
+    if not deficient:
+        return placement
+    (recorded_shards,) = split_placement(recorded, [merge_ranges(chain(*deficient))])
+    spans: dict[str, list[tuple[int, int]]] = defaultdict(list)
+    for shard in placement:
+        for name in shard.holders:
+            spans[name] += shard.chunks
+    for shard in recorded_shards:
+        for name in filter(is_possible_holder, shard.holders):
+            spans[name] += shard.chunks
+    holdings = {name: merge_ranges(ranges) for name, ranges in spans.items()}
+    return build_placement(holdings, sum(count_chunks(shard.chunks) for shard in placement))
+
+
 def choose_partners(
-    owners: Sequence[Node], candidates: Sequence[Member], previous: Mapping[str, str] = {}
+    owners: Sequence[Node],
+    candidates: Sequence[Member],
+    previous: Mapping[str, str] = {},
+    share_bytes: int = 0,
 ) -> dict[str, str] | None:
     """Return the second holder for each owner, or None if an owner has none on another host.
 
@@ -68,6 +95,8 @@ def choose_partners(
 
     Unless there are new owners, `previous` pairs stay, so that their stores can extend their
     chains. Only as many are dissolved as it takes for every owner to hold one other's chunks.
+
+    One owner's chunks take `share_bytes`. A disk that is too small for them is chosen last.
     """
     racks = {member.node.rack for member in candidates if not member.is_draining}
 
@@ -86,14 +115,18 @@ def choose_partners(
     dissolved_count = 0
     while True:
         kept = {name: previous[name] for pair in pairs[dissolved_count:] for name in pair}
-        partners = _pair_owners([n for n in owners if n.name not in kept], candidates, are_separate)
+        unpaired = [node for node in owners if node.name not in kept]
+        partners = _pair_owners(unpaired, candidates, are_separate, share_bytes)
         if not kept or (partners is not None and partners.keys() == set(partners.values())):
             return None if partners is None else kept | partners
         dissolved_count = 2 * dissolved_count or 1
 
 
 def _pair_owners(
-    owners: Sequence[Node], candidates: Sequence[Member], are_separate: Callable[[Node, Node], bool]
+    owners: Sequence[Node],
+    candidates: Sequence[Member],
+    are_separate: Callable[[Node, Node], bool],
+    share_bytes: int,
 ) -> dict[str, str] | None:
     ordered = sorted(owners, key=lambda node: (node.rack or "", node.host, node.name))
     pairs = list(zip(ordered, ordered[(len(ordered) + 1) // 2 :], strict=False))
@@ -108,7 +141,7 @@ def _pair_owners(
             pairs.remove(pair)
             partners[pair[1].name], partners[owner.name] = owner.name, pair[0].name
             loads[owner.name] += 1
-        elif (target := _choose_target([owner], candidates, loads)) is not None:
+        elif (target := _choose_target([owner], candidates, loads, share_bytes)) is not None:
             partners[owner.name] = target.node.name
             loads[target.node.name] += 1
         else:
@@ -120,9 +153,7 @@ def plan_copies(
     placement: Placement, members: Mapping[str, Member], candidates: Sequence[Member]
 ) -> dict[str, list[Shard]]:
     """Return, by target node, one more copy of each shard that has too few reliable ones."""
-    loads: Counter[str] = Counter()
-    for shard in placement:
-        loads.update(dict.fromkeys(shard.holders, count_chunks(shard.chunks)))
+    loads = _count_loads(placement)
     copies = defaultdict(list)
     for shard in placement:
         holders = [members[name] for name in shard.holders]
@@ -138,6 +169,34 @@ def plan_copies(
             copies[target.node.name].append(shard)
             loads[target.node.name] += count_chunks(shard.chunks)
     return copies
+
+
+def plan_rack_copies(
+    placement: Placement, members: Mapping[str, Member], candidates: Sequence[Member]
+) -> dict[str, list[Shard]]:
+    """Return, by target node, a copy in another rack of each shard that one rack holds."""
+    targets = [
+        member
+        for member in candidates
+        if member.is_reliable_holder
+        and member.heartbeat.free_disk_bytes >= 2 * count_spare_bytes(member.node)
+    ]
+    loads = _count_loads(placement)
+    copies = defaultdict(list)
+    for shard in placement:
+        holders = [members[name].node for name in shard.holders if members[name].is_reliable_holder]
+        if count_racks(holders) != 1:
+            continue
+        others = [member for member in targets if member.node.rack != holders[0].rack]
+        if (target := _choose_target(holders, others, loads)) is not None:
+            copies[target.node.name].append(shard)
+            loads[target.node.name] += count_chunks(shard.chunks)
+    return copies
+
+
+def count_spare_bytes(node: Node) -> int:
+    """Return the disk space of `node` that a copy does not take if it only adds a rack."""
+    return int(SPARE_DISK_FRACTION * node.disk_bytes)
 
 
 def choose_keepers(holders: Sequence[Member]) -> tuple[str, ...]:
@@ -160,13 +219,27 @@ def count_hosts(nodes: Iterable[Node]) -> int:
     return len({node.host for node in nodes})
 
 
+def count_racks(nodes: Iterable[Node]) -> int:
+    """Return the number of distinct racks of `nodes`."""
+    return len({node.rack for node in nodes})
+
+
+def _count_loads(placement: Placement) -> Counter[str]:
+    loads: Counter[str] = Counter()
+    for shard in placement:
+        loads.update(dict.fromkeys(shard.holders, count_chunks(shard.chunks)))
+    return loads
+
+
 def _choose_target(
-    holders: Sequence[Node], candidates: Sequence[Member], loads: Counter[str]
+    holders: Sequence[Node], candidates: Sequence[Member], loads: Counter[str], load_bytes: int = 0
 ) -> Member | None:
+    """One unit of `loads` takes `load_bytes` of disk space."""
     hosts, racks = {node.host for node in holders}, {node.rack for node in holders}
     return min(
         (member for member in candidates if member.node.host not in hosts),
         key=lambda member: (
+            (loads[member.node.name] + 1) * load_bytes > member.node.disk_bytes,
             member.is_draining,
             member.node.rack in racks,
             loads[member.node.name],

@@ -1,16 +1,22 @@
-"""Restores two copies of every chunk of a job's committed and pinned steps."""
+"""Restores two copies, in two racks, of every chunk of a job's committed and pinned steps."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.membership import Member
-from soapstone.controller.replication.placement import COPY_COUNT, plan_copies
+from soapstone.controller.replication.placement import (
+    COPY_COUNT,
+    add_recorded_holders,
+    count_spare_bytes,
+    plan_copies,
+    plan_rack_copies,
+)
 from soapstone.controller.replication.survey import Survey
-from soapstone.protocol.checkpoint import Shard, StateKey
-from soapstone.protocol.encoding import compress_value
+from soapstone.protocol.checkpoint import Placement, Shard, StateKey
+from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.messages import CopyChunks, CopyFinished, Holding
 from soapstone.protocol.ranges import merge_ranges
 from soapstone.protocol.record import StoredCheckpoint
@@ -85,6 +91,7 @@ class Repair:
         self._copies: dict[int, Copy] = {}
         self._checked_versions: tuple[int, int] | None = None
         self._retry_at = 0.0
+        self._copied_keys: set[StateKey] = set()
 
     @property
     def is_idle(self) -> bool:
@@ -105,16 +112,23 @@ class Repair:
         if self._context.environment.get_time() < self._retry_at:
             return
         self._checked_versions = versions
-        for stored in self._context.writer.desired.list_checkpoints():
+        checkpoints = self._context.writer.desired.list_checkpoints()
+        for stored in checkpoints:
             self._start_copies(stored, busy_nodes | self._full_targets)
-            if self._survey.count_copies(stored.checkpoint) >= COPY_COUNT:
+            has_new_holders = stored.checkpoint.key in self._copied_keys
+            if has_new_holders or self._survey.count_copies(stored.checkpoint) >= COPY_COUNT:
                 self._record_placement(stored)
+        self._copied_keys.clear()
+        for stored in () if self._copies else checkpoints:
+            self._start_rack_copies(stored, busy_nodes | self._full_targets)
 
     def handle_copy_finished(self, name: str, message: CopyFinished) -> None:
         """Count a successful copy, or schedule another attempt."""
         copy = self._copies.get(message.copy_id)
         if copy is None:
             return
+        if message.error is None or message.stored_chunks:
+            self._copied_keys.add(copy.holding.key)
         if message.error is None:
             del self._copies[message.copy_id]
             self._survey.add_holding(name, copy.holding)
@@ -136,7 +150,7 @@ class Repair:
         }
 
     def _start_copies(self, stored: StoredCheckpoint, excluded: set[str]) -> None:
-        context, key = self._context, stored.checkpoint.key
+        context = self._context
         members = context.membership.members
         placement = self._survey.get_placement(stored.checkpoint)
         writable = context.membership.list_writable()
@@ -146,10 +160,34 @@ class Repair:
         if self._failed_targets and not copies:
             copies = plan_copies(placement, members, candidates)
             self._failed_targets = set() if copies else self._failed_targets
+        self._send_copies(stored, copies, self._count_reserved_bytes)
+
+    def _start_rack_copies(self, stored: StoredCheckpoint, excluded: set[str]) -> None:
+        """The latest step of a running job is soon replaced, so only its partners can improve."""
+        membership, record = self._context.membership, self._context.writer.desired
+        if record.state in ("starting", "running") and stored.step == record.step:
+            return
+        candidates = [m for m in membership.list_writable() if m.node.name not in excluded]
+        placement = self._survey.get_placement(stored.checkpoint)
+        preferred = [m for m in candidates if m.node.name not in self._failed_targets]
+        self._send_copies(
+            stored,
+            plan_rack_copies(placement, membership.members, preferred)
+            or plan_rack_copies(placement, membership.members, candidates),
+            lambda target: max(self._count_reserved_bytes(target), count_spare_bytes(target.node)),
+        )
+
+    def _send_copies(
+        self,
+        stored: StoredCheckpoint,
+        copies: Mapping[str, Sequence[Shard]],
+        count_reserved_bytes: Callable[[Member], int],
+    ) -> None:
         if not self._survey.fence(copies):
             return
+        context, key = self._context, stored.checkpoint.key
         for target, shards in copies.items():
-            reserved_bytes = self._count_reserved_bytes(members[target])
+            reserved_bytes = count_reserved_bytes(context.membership.members[target])
             copy = start_copy(context, self._survey, target, key, shards, reserved_bytes)
             self._copies[copy.copy_id] = copy
 
@@ -171,6 +209,9 @@ class Repair:
     def _record_placement(self, stored: StoredCheckpoint) -> None:
         writer = self._context.writer
         placement = self._survey.get_placement(stored.checkpoint)
+        if any(len(shard.holders) < COPY_COUNT for shard in placement):
+            recorded = decompress_value(writer.blobs[stored.placement_id], Placement)
+            placement = add_recorded_holders(placement, recorded, lambda name: True)
         placement_id = writer.add_blob(compress_value(placement))
 
         def update_placement(other: StoredCheckpoint) -> StoredCheckpoint:

@@ -2,6 +2,8 @@
 
 from collections.abc import Callable, Sequence
 
+from msgspec.structs import replace
+
 from soapstone.controller.environment import PlanOutline
 from soapstone.controller.membership import Member
 from soapstone.controller.replication.placement import COPY_COUNT
@@ -19,6 +21,9 @@ from soapstone.spec.job import MAX_LISTED_STEPS, Job
 KEPT_PREFIX = "kept-"
 LISTED_PREFIX = "keep-step-"
 BACKUP_PREFIX = "backup-"
+ORIGIN_PIN_PREFIX = "origin-"
+# A job keeps this many origin pins that only a `rebuild` or `verify` of their jobs would read.
+MAX_SPARE_ORIGIN_COUNT = 8
 MAX_PIN_COUNT = 100
 # Free disk that a default checkpoint needs, in steps: itself, the next step, and one of slack.
 REQUIRED_FREE_STEPS = 3
@@ -33,14 +38,18 @@ def has_disk_for_checkpoint(holders: Sequence[Member], state_bytes: int) -> bool
     return all(member.heartbeat.free_disk_bytes >= required_bytes for member in holders)
 
 
+def count_copy_peak_bytes(job: Job, outline: PlanOutline) -> int:
+    """Return the space of one copy of two steps, the log and the required kept steps."""
+    return (2 + count_required_checkpoints(job)) * outline.state_bytes + outline.log_bytes
+
+
 def count_next_step_bytes(job: Job, outline: PlanOutline, nodes: Sequence[Node]) -> int:
     """Return the space that the next step may take on the disk that `nodes` share.
 
     No plan fits a node unless the step, the one before, its log and the kept ones do.
     """
     share_bytes = MAX_SHARE_RATIO * COPY_COUNT * outline.state_bytes / len(outline.nodes)
-    peak_bytes = (2 + count_required_checkpoints(job)) * outline.state_bytes + outline.log_bytes
-    max_fraction = outline.state_bytes / max(1, peak_bytes)
+    max_fraction = outline.state_bytes / max(1, count_copy_peak_bytes(job, outline))
     limits = sorted(min(share_bytes, max_fraction * node.disk_bytes) for node in nodes)
     return int(sum(limits[-len(outline.nodes) :]))
 
@@ -78,6 +87,33 @@ def check_listed_steps(job: Job, record: JobRecord) -> None:
             f"checkpoint.keep_steps lists {later_count} later steps, and job {record.job_id} "
             f"already stores {stored_count}; the limit is {MAX_LISTED_STEPS} in all"
         )
+
+
+def pin_listed_steps(previous: Job, job: Job, record: JobRecord) -> tuple[Pin, ...]:
+    """Return the record's pins with the committed steps that `job` adds to `keep_steps`.
+
+    Raise InputError if one of them is no longer stored, or the job would exceed the limit.
+    """
+    pins = record.pins
+    stored_steps = {stored.step: stored for stored in reversed(record.list_checkpoints())}
+    for step in sorted(set(job.checkpoint.keep_steps) - set(previous.checkpoint.keep_steps)):
+        if not (record.start_step < step <= record.step and step < record.last_step):
+            continue
+        if step not in stored_steps:
+            raise InputError(
+                f"checkpoint.keep_steps lists step {step}, which job {record.job_id} has committed "
+                f"and no longer stores; stored steps: {sorted(stored_steps)}"
+            )
+        pins = keep_listed_step(pins, stored_steps[step])
+    check_listed_steps(job, replace(record, pins=pins))
+    return pins
+
+
+def select_spare_origins(pins: Sequence[Pin]) -> list[Pin]:
+    """Return those of the origin `pins` that stay: the newest, and first one for each step."""
+    by_step = {pin.stored.step: pin for pin in pins}
+    duplicates = [pin for pin in pins if pin is not by_step[pin.stored.step]]
+    return [*duplicates, *by_step.values()][-MAX_SPARE_ORIGIN_COUNT:]
 
 
 def apply_keep_latest(

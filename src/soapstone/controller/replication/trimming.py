@@ -1,17 +1,17 @@
 """Deletes copies beyond the two that a chunk needs, and a first step that was never committed."""
 
-from collections import defaultdict
-from collections.abc import Mapping
+from collections import Counter, defaultdict
+from collections.abc import Mapping, Set
 from typing import NamedTuple
 
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.membership import Member
-from soapstone.controller.replication.placement import COPY_COUNT, choose_keepers
+from soapstone.controller.replication.placement import COPY_COUNT, choose_keepers, split_placement
 from soapstone.controller.replication.repair import Copy, start_copy
 from soapstone.controller.replication.survey import Survey
 from soapstone.protocol.checkpoint import Checkpoint, Placement, Shard, StateKey
 from soapstone.protocol.messages import ChunksDiscarded, CopyFinished, DiscardChunks, Holding
-from soapstone.protocol.ranges import ChunkRanges, merge_ranges
+from soapstone.protocol.ranges import ChunkRanges, count_chunks, merge_ranges, subtract_ranges
 from soapstone.protocol.record import FINAL_STATES
 
 MAX_ROUND_COUNT = 4
@@ -39,6 +39,20 @@ def plan_trim(placement: Placement, members: Mapping[str, Member]) -> Trim:
     return trim
 
 
+def plan_move(placement: Placement, target: Placement, full_nodes: Set[str]) -> Trim:
+    """Return the chunks that `full_nodes` hold beyond the placement `target`, and their keepers."""
+    trim = Trim(defaultdict(list), defaultdict(tuple))
+    parts = split_placement(placement, (shard.chunks for shard in target))
+    for target_shard, shards in zip(target, parts, strict=True):
+        for shard in shards:
+            names = [n for n in shard.holders if n in full_nodes and n not in target_shard.holders]
+            for name in names:
+                trim.surplus[name] = merge_ranges(trim.surplus[name] + shard.chunks)
+            for name in target_shard.holders if names else ():
+                trim.kept[name].append(shard)
+    return trim
+
+
 class Trimming:
     """Works in rounds: the copies that stay are read and verified, and then the others are deleted.
 
@@ -57,6 +71,8 @@ class Trimming:
         self._survey_version: int | None = None
         self._round_count = 0
         self._due_at: float | None = None
+        self._moved_keys: set[StateKey] = set()
+        self._is_moving = False
 
     @property
     def is_idle(self) -> bool:
@@ -89,6 +105,31 @@ class Trimming:
                 self._due_at = now + context.timeouts.repair_seconds * 2**self._round_count
         if self._due_at is not None and now >= self._due_at:
             self._start_round()
+
+    def free_disk_space(self, target: Placement, state_bytes: int) -> bool:
+        """Return whether a run that stores its steps of `state_bytes` at `target` may start.
+
+        The copies of a stopped job may have taken the space of the next step. A holder that lacks
+        it first gives up the chunks that `target` assigns to others, in one round for each state.
+        """
+        chunk_counts: Counter[str] = Counter()
+        for shard in target:
+            chunk_counts.update(dict.fromkeys(shard.holders, count_chunks(shard.chunks)))
+        if self._is_moving or (self._moved_keys and self.discarding_nodes & chunk_counts.keys()):
+            return False
+        chunk_bytes = COPY_COUNT * state_bytes / chunk_counts.total()
+        step_bytes = {name: int(count * chunk_bytes) for name, count in chunk_counts.items()}
+        members = self._context.membership.members
+        full_nodes = {n for n in step_bytes if members[n].heartbeat.free_disk_bytes < step_bytes[n]}
+        for stored in self._context.writer.desired.list_checkpoints() if full_nodes else ():
+            key = stored.checkpoint.key
+            trim = plan_move(self._survey.get_placement(stored.checkpoint), target, full_nodes)
+            if key in self._moved_keys or not trim.surplus:
+                continue
+            if self.discarding_nodes.isdisjoint(trim.kept):
+                self._start_move(key, trim, step_bytes)
+            return False
+        return True
 
     def handle_copy_finished(self, name: str, message: CopyFinished) -> None:
         """Delete the surplus copies once the last of those that stay is verified."""
@@ -151,17 +192,43 @@ class Trimming:
         if not self._verifications:
             self._start_discards()
 
+    def _start_move(self, key: StateKey, trim: Trim, step_bytes: Mapping[str, int]) -> None:
+        """Replace the running round. Each keeper leaves its `step_bytes` free."""
+        self._abandon_round()
+        self._moved_keys.add(key)
+        self._is_moving = True
+        self._trims = {key: trim}
+        for name, shards in trim.kept.items():
+            copy = start_copy(self._context, self._survey, name, key, shards, step_bytes[name])
+            self._verifications[copy.copy_id] = copy
+
+    def _select_valid_trims(self) -> dict[StateKey, Trim]:
+        """Return those trims of the round whose keepers have not changed since it began."""
+        if not self._is_moving:
+            planned = self._plan_trims()
+            return {key: trim for key, trim in planned.items() if trim == self._trims.get(key)}
+        ((key, trim),) = self._trims.items()
+        holdings = self._survey.list_holdings(key.step).get(key, {})
+        has_lost_chunks = any(
+            subtract_ranges(shard.chunks, holdings.get(name, ()))
+            for name, shards in trim.kept.items()
+            for shard in shards
+        )
+        surplus = {name: chunks for name, chunks in trim.surplus.items() if name in holdings}
+        return {} if has_lost_chunks else {key: Trim(trim.kept, surplus)}
+
     def _start_discards(self) -> None:
         """Delete the surplus of each state whose holders have not changed during the round."""
         survey = self._survey
         self._survey_version = None
-        for key, trim in self._plan_trims().items():
-            for name, chunks in trim.surplus.items() if trim == self._trims.get(key) else ():
+        for key, trim in self._select_valid_trims().items():
+            for name, chunks in trim.surplus.items():
                 holding = Holding(key, chunks)
                 survey.remove_holding(name, holding)
                 self._discards[name, key] = DiscardChunks(
                     job_id=self._context.job_id, generation=survey.generation, holding=holding
                 )
+        self._is_moving = False
         self._send_discards()
 
     def _send_discards(self) -> None:
@@ -172,4 +239,5 @@ class Trimming:
 
     def _abandon_round(self) -> None:
         self._verifications = {}
+        self._is_moving = False
         self._survey_version = None

@@ -1,0 +1,221 @@
+"""Copies return to two hosts and two racks, and a drain releases no last copy."""
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.controller import commands
+from soapstone.controller.archive import archiver
+from soapstone.controller.job.partners import PartnerSelector
+from soapstone.controller.queue import reports, reservations
+from soapstone.controller.replication.draining import find_drain_blocker
+from soapstone.protocol import messages
+from soapstone.protocol.ranges import count_chunks
+from soapstone.spec.job import Checkpoint, Resources
+from tests.simulation.test_archive import wait_for_archive
+from tests.simulation.test_scenarios import (
+    finish_job,
+    get_latest_key,
+    hold_job,
+    list_holders,
+    start_job,
+)
+from tests.simulation.training import CHUNK_COUNT
+from tests.simulation.world import World, build_node
+
+STATE_BYTES = 1000
+
+
+@pytest.fixture
+def archives_jobs(monkeypatch):
+    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
+
+
+def count_racks(world, job_id):
+    """Return the least number of racks that hold a chunk of a stored step."""
+    return min(
+        len(
+            {
+                agent.node.rack
+                for agent in world.agents.values()
+                if agent.is_alive
+                and chunk in agent.store.disk.list_valid_chunks(job_id, stored.checkpoint.key)
+            }
+        )
+        for stored in world.checker.records[job_id].list_checkpoints()
+        for chunk in range(CHUNK_COUNT)
+    )
+
+
+def add_rack(world, **fields):
+    for name in ("b0", "b1"):
+        world.add_node(replace(build_node(name, rack="b"), **fields))
+
+
+@pytest.mark.parametrize("snapshot_interval", [1, 4])
+def test_new_and_kept_steps_return_to_two_racks(snapshot_interval):
+    world = World(seed=1, node_count=2, snapshot_interval=snapshot_interval)
+    checkpoint = Checkpoint(keep_every=1000, keep_steps=(2,))
+    job_id = start_job(world, 5, 1000, resources=Resources(max_nodes=2), checkpoint=checkpoint)
+    generation = world.get_status(job_id).generation
+    add_rack(world)
+    world.queue.run_for(30)
+    assert count_racks(world, job_id) == 2
+    world.queue.run_for(100)
+    assert world.get_status(job_id).generation == generation + 1
+    world.agents["node0"].kill()
+    world.agents["node1"].kill()
+    world.wait_for_status(job_id, "running", world.get_status(job_id).step + 5)
+
+
+def test_an_archived_job_gets_a_copy_in_a_new_rack(archives_jobs):
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, last_step=8)
+    wait_for_archive(world)
+    add_rack(world)
+    world.run_until(lambda: count_racks(world, job_id) == 2)
+    wait_for_archive(world)
+    assert world.checker.count_copies(job_id, get_latest_key(world, job_id)) == 2
+
+
+def test_a_rack_whose_disks_are_too_small_gets_no_partner():
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, 5, 1000, resources=Resources(max_nodes=2))
+    generation = world.get_status(job_id).generation
+    add_rack(world, disk_bytes=STATE_BYTES // 2)
+    world.queue.run_for(30)
+    assert world.get_status(job_id).generation == generation
+
+
+def test_the_delay_between_restarts_for_partners_doubles():
+    world = World(seed=1, node_count=2, rack_count=2)
+    machine = world.coordinator.jobs[start_job(world, resources=Resources(max_nodes=1))]
+    outline = machine.run.outline
+    world.add_node(build_node("neighbor", rack=world.agents[outline.nodes[0]].node.rack))
+    world.queue.run_for(3)
+    selector = PartnerSelector(machine.context)
+    selector.current = {outline.nodes[0]: "neighbor"}
+    restart_count = 0
+    for _ in range(100):
+        restart_count += selector.decide_restart(machine.job, outline, ())
+        world.queue.run_for(1)
+    assert restart_count == 5
+
+
+def test_a_job_leaves_a_drained_partner_once_another_host_joins():
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, last_step=1000, resources=Resources(max_nodes=1))
+    (partner,) = world.coordinator.jobs[job_id].run.partners.values()
+    reservations.set_drained(world.coordinator, [partner], True)
+    world.queue.run_for(10)
+    world.add_node(build_node("replacement", rack="rack0"))
+    world.run_until(lambda: reports.is_drained(world.coordinator, partner), 30)
+
+
+def test_a_node_whose_store_hangs_is_not_drained_with_the_only_copy():
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, last_step=1000)
+    agent = world.agents["node0"]
+    receive = agent.receive
+    agent.receive = lambda session, message: (
+        None if isinstance(message, messages.Fence) else receive(session, message)
+    )
+    world.agents.pop("node1").kill()
+    for name in ("node2", "node3"):
+        world.add_node(build_node(name))
+    reservations.set_drained(world.coordinator, ["node0"], True)
+    world.queue.run_for(20)
+    blocker = find_drain_blocker(world.coordinator, "node0")
+    assert f"of job {job_id} has no other copy" in blocker.reason
+    agent.receive = receive
+    world.run_until(lambda: reports.is_drained(world.coordinator, "node0"))
+
+
+def test_a_holder_that_was_down_when_its_job_was_archived_is_not_drained(monkeypatch):
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, last_step=8)
+    finish_job(world, job_id)
+    world.agents["node1"].kill()
+    world.queue.run_for(10)
+    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
+    wait_for_archive(world)
+    world.agents["node0"].kill()
+    world.queue.run_for(10)
+    assert find_drain_blocker(world.coordinator, "node1").is_permanent
+
+
+def test_archived_holders_that_return_on_one_host_get_another_copy(archives_jobs):
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, last_step=8)
+    wait_for_archive(world)
+    world.controllers[-1].kill()
+    agent = world.agents["node1"]
+    agent.kill()
+    world.add_node(replace(agent.node, host="host0"), agent.store.disk)
+    world.queue.run_for(2)
+    world.take_over()
+    world.queue.run_for(20)
+    world.add_node(build_node("node2", rack="rack0"))
+    world.run_until(lambda: "node2" in list_holders(world, job_id))
+
+
+def limit_disk(world, name, job_id, capacity_bytes):
+    """Make node `name` report its free space, and respect the space that a copy reserves."""
+    agent = world.agents[name]
+    send, receive = agent.send, agent.receive
+
+    def count_free_bytes():
+        chunk_count = sum(map(len, agent.store.disk.segments[job_id].values()))
+        return capacity_bytes - chunk_count * STATE_BYTES // CHUNK_COUNT
+
+    def send_message(message):
+        if isinstance(message, messages.Heartbeat):
+            message = replace(message, free_disk_bytes=count_free_bytes())
+        send(message)
+
+    def receive_message(session, message):
+        if isinstance(message, messages.CopyChunks):
+            chunk_count = sum(count_chunks(shard.chunks) for shard in message.source.shards)
+            byte_count = chunk_count * STATE_BYTES // CHUNK_COUNT
+            is_new = all(name not in shard.holders for shard in message.source.shards)
+            if is_new and byte_count + message.reserved_bytes > count_free_bytes():
+                fields = {key: getattr(message, key) for key in ("job_id", "generation", "copy_id")}
+                send(messages.CopyFinished(**fields, error="no space", stored_chunks=()))
+                return
+        receive(session, message)
+
+    agent.send, agent.receive = send_message, receive_message
+    return count_free_bytes
+
+
+def test_a_paused_job_reserves_no_space_for_its_next_step():
+    world = World(seed=1, node_count=3)
+    job_id = start_job(world, last_step=1000, resources=Resources(min_nodes=3))
+    for name in world.agents:
+        limit_disk(world, name, job_id, int(1.6 * STATE_BYTES))
+    world.agents.pop("node2").kill()
+    world.wait_for_status(job_id, "paused")
+    world.run_until(lambda: world.get_status(job_id).copy_count == 2)
+
+
+@pytest.mark.parametrize("is_wiped", [False, True])
+def test_copies_that_took_the_space_of_the_next_step_move_before_it(is_wiped):
+    world = World(seed=1, node_count=3)
+    job_id = start_job(world, last_step=1000, resources=Resources(min_nodes=3))
+    world.agents["node2"].kill()
+    world.wait_for_status(job_id, "paused")
+    hold_job(world, job_id)
+    key = get_latest_key(world, job_id)
+    disks = [world.agents[name].store.disk for name in ("node0", "node1")]
+    world.run_until(lambda: all(len(d.list_valid_chunks(job_id, key)) == 12 for d in disks))
+    for name in ("node0", "node1"):
+        limit_disk(world, name, job_id, int(1.2 * STATE_BYTES))
+    world.restart_node("node2", is_wiped=is_wiped)
+    world.queue.run_for(1)
+    world.run_command(commands.resume_job, job_id)
+    machine = world.coordinator.jobs[job_id]
+    while machine.run is None:
+        assert world.checker.count_copies(job_id, key) >= 2 and world.queue.now < 100
+        world.queue.run_for(0.01)
+    for name, disk in zip(("node0", "node1"), disks, strict=True):
+        assert len(disk.list_valid_chunks(job_id, key)) == count_chunks(machine.run.holdings[name])
+    world.wait_for_status(job_id, "running", key.step + 3)

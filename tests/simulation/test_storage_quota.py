@@ -1,0 +1,64 @@
+"""A storage quota stops no job that was admitted under it."""
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.controller import commands
+from soapstone.controller.queue import accounts, reports
+from soapstone.controller.recomputation_commands import verify_job
+from soapstone.protocol import api
+from soapstone.protocol.record import Sizing
+from soapstone.protocol.registry import Account, Limits
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Checkpoint, Model
+from tests.simulation.test_copies import update_checkpoint
+from tests.simulation.test_queue import submit_job
+from tests.simulation.test_scenarios import finish_job, hold_job
+from tests.simulation.world import World
+
+STEP_BYTES = 2000
+SIZING = Sizing(1, None, 1000, 4.0)
+
+
+def build_world(quota_bytes):
+    world = World(seed=1, node_count=4)
+    limits = Limits(storage_quota_bytes=quota_bytes)
+    accounts.add_account(world.coordinator, "a", Account("0" * 64, limits))
+    return world
+
+
+def test_failing_backups_are_not_charged():
+    world = build_world(2 * STEP_BYTES)
+    checkpoint = Checkpoint(backup_url="/hung", backup_every=3)
+    finish_job(world, submit_job(world, "a", last_step=30, sizing=SIZING, checkpoint=checkpoint))
+
+
+def test_the_progress_of_a_verification_is_not_charged():
+    world = build_world(2 * STEP_BYTES)
+    job_id = submit_job(world, "a", last_step=10, sizing=SIZING)
+    finish_job(world, job_id)
+    accounts.set_limits(world.coordinator, "a", Limits(storage_quota_bytes=STEP_BYTES))
+    world.run_command(verify_job, job_id, api.VerifyRequest())
+    world.run_until(lambda: not world.coordinator.jobs[job_id].record.is_recomputing)
+    assert world.coordinator.jobs[job_id].record.recomputation.matched_step == 10
+
+
+def test_an_update_does_not_change_the_size_of_kept_steps():
+    world = build_world(None)
+    model = Model({"min_plan_nodes": 1, "log_bytes": 500})
+    job_id = submit_job(world, "a", model=model, checkpoint=Checkpoint(keep_every=2))
+    world.wait_for_status(job_id, "running", 9)
+    hold_job(world, job_id)
+    stored_bytes = reports.list_usage(world.coordinator)[0].stored_bytes
+    update_checkpoint(world, job_id, keep_every=500)
+    assert reports.list_usage(world.coordinator)[0].stored_bytes == stored_bytes
+
+
+def test_an_update_is_admitted_with_the_steps_that_are_already_kept():
+    world = build_world(6 * STEP_BYTES)
+    checkpoint = Checkpoint(keep_every=2, keep_latest=4)
+    job_id = submit_job(world, "a", sizing=SIZING, checkpoint=checkpoint)
+    world.wait_for_status(job_id, "running", 9)
+    job = replace(world.coordinator.jobs[job_id].job, checkpoint=Checkpoint(keep_every=40))
+    with pytest.raises(InputError, match=r"needs 19.5 KiB of storage"):
+        commands.check_limits(world.coordinator, job_id, job, "a", SIZING)
