@@ -7,7 +7,7 @@ import pytest
 
 from soapstone.controller.election import Controller
 from soapstone.controller.metadata.etcd_store import EtcdStore
-from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.metadata.layout import DeposedError, Metadata
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.timeouts import Timeouts
 from tests.support.commands import wait_until
@@ -55,3 +55,23 @@ def test_a_clone_with_the_same_name_takes_over_at_most_once(tmp_path, etcd_optio
         return term_count
 
     assert asyncio.run(run_clones()) <= 2
+
+
+def test_a_clone_that_is_deposed_while_loading_stands_by(tmp_path, etcd_options):
+    options = ControllerOptions(
+        directory=tmp_path, secret=SECRET, token=TOKEN, etcd=etcd_options, timeouts=TIMEOUTS
+    )
+    metadata, clone = (Metadata(EtcdStore(etcd_options)) for _ in range(2))
+    controller = Controller("name", options, metadata, None)
+
+    def take_over():
+        clone.begin_term(clone.read_leadership(), "name")
+        raise DeposedError("the clone has taken over")
+
+    async def serve_term():
+        await controller._serve_term(await controller._win_election())
+
+    metadata.load_jobs = take_over
+    with pytest.raises(DeposedError):
+        asyncio.run(serve_term())
+    assert not controller._is_vacant(clone.read_term())

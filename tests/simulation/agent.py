@@ -331,9 +331,10 @@ class Worker(Process):
             self._report_step(step)
 
     def _report_step(self, step):
+        loss = 1 / step if step not in self._world.empty_steps else None
         self._report(
             messages.StepStored,
-            metrics=StepMetrics(step, 1 / step, 1.0, 0.001, 32),
+            metrics=StepMetrics(step, loss, 1.0, 0.001, 32),
             partial_digest=training.compute_digest(self._values, step),
             holders=tuple(self._start.holders),
             work=self._world.work.get(self.name, messages.StepWork()),

@@ -7,6 +7,7 @@ from soapstone.controller.listing import JobListing
 from soapstone.controller.membership import Membership
 from soapstone.controller.metadata.archive import ArchiveStore
 from soapstone.controller.metadata.layout import DeposedError, Metadata
+from soapstone.controller.metadata.rollback import read_rollback, write_rollback
 from soapstone.controller.metadata.store import MetadataUnavailableError, Outcome
 from soapstone.controller.restore.registry_mirror import RegistryMirror
 from soapstone.protocol import messages
@@ -91,6 +92,8 @@ class SimulatedController(Process):
         add_stored_jobs(
             self.coordinator, self.metadata.load_jobs(), store.totals, store.execute_request
         )
+        if (rollback := read_rollback(world.store)) is not None:
+            self.coordinator.restoration.resume_rollback(rollback)
         self.schedule(0.0, self._run_timer)
         self.schedule(PULSE_SECONDS, self._write_pulse)
 
@@ -221,7 +224,10 @@ class SimulatedController(Process):
         self._world.checker.check_allocation(self.coordinator)
 
     def _store_registry(self):
-        self.metadata.write_nodes(self.term, list(self.coordinator.membership.known.values()))
+        restoration = self.coordinator.restoration
+        write_rollback(self.metadata.store, self.term, restoration.get_unresolved_rollback())
+        if not restoration.is_awaiting_nodes:
+            self.metadata.write_nodes(self.term, list(self.coordinator.membership.known.values()))
         self.metadata.write_registry(self.term, self.coordinator.queue.registry)
         self._mirror.publish_registry(self.coordinator.queue.registry)
         self._mirror.advance()

@@ -181,7 +181,7 @@ def test_a_reboot_adopts_no_step_that_is_known_to_be_uncommitted(world, is_embed
     kill_nodes(world, list(world.agents))
     world.queue.run_for(0 if is_embedded else 1)
     restore_metadata(world, backup if is_embedded else world.store.entries)
-    world.coordinator.restoration.max_node_count = 4 if is_embedded else math.inf
+    world.coordinator.restoration.reports.max_node_count = 4 if is_embedded else math.inf
     world.coordinator.restoration.await_nodes(RollbackCause.REBOOT)
     restart_nodes(world, list(world.agents))
     assert world.wait_for_status(job_id).step == step

@@ -209,7 +209,7 @@ def test_kept_steps_that_no_manifest_describes_are_listed_again(world, is_forgot
 
 def test_a_backup_from_long_before_the_upgrade_loses_no_kept_step(world, monkeypatch):
     with monkeypatch.context() as patch:  # Metadata version 1 has no versions.
-        patch.setattr(RecordWriter, "add_version", lambda writer: None)
+        patch.setattr(RecordWriter, "add_version", lambda writer, kind: None)
         job_id = start_job(world, min_step=11, checkpoint=Checkpoint(keep_every=10))
         backup = dict(world.store.entries)
         finish_job(world, job_id)

@@ -52,10 +52,9 @@ class RollbackSchedule:
         name = f"job{next(self.world.sequence)}"
         origin = parent and Origin(parent.record.job_id, parent.record.list_checkpoints()[-1].step)
         checkpoint = Checkpoint(keep_every=8, backup_url="/backups")
-        job = build_job(LAST_STEP, checkpoint=checkpoint, start_step=origin.step if origin else 0)
+        step = origin.step if origin else 0
+        job = build_job(LAST_STEP, checkpoint=checkpoint, start_step=step, start_position=4 * step)
         job_id = self.world.submit_job(job, name, origin)
-        if origin is not None:  # Its samples start at position 0, unlike the reference's.
-            self.world.checker.miscomputed_job_ids.add(job_id)
         self.world.wait_for_status(job_id, min_step=job.start_step + 1, seconds=400)
         self.job_ids.append(job_id)
 

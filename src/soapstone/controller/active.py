@@ -30,17 +30,18 @@ from soapstone.controller.membership import Membership
 from soapstone.controller.metadata.archive import ArchiveStore
 from soapstone.controller.metadata.attachments import AttachmentStore
 from soapstone.controller.metadata.layout import DeposedError, Metadata, Term
-from soapstone.controller.metadata.rollback import clear_rollback, read_rollback, write_rollback
+from soapstone.controller.metadata.rollback import read_rollback, write_rollback
 from soapstone.controller.metadata.store import MAX_OPERATIONS
 from soapstone.controller.metadata.threads import CallKind, MetadataThreads, classify_write
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.estimates import Estimates
 from soapstone.controller.planning.planners import Planners
 from soapstone.controller.restore.block_mirror import BlockMirror
+from soapstone.controller.restore.evidence import StoredRollback
+from soapstone.controller.restore.host_file import HostFile
 from soapstone.controller.restore.registry_mirror import RegistryMirror
 from soapstone.controller.root_checker import RootChecker
 from soapstone.controller.shared_calls import CoalescedRead, ResumableCalls
-from soapstone.controller.status import is_served
 from soapstone.protocol import messages
 from soapstone.protocol.record import JobRecord, Sizing
 from soapstone.protocol.registry import Registry
@@ -72,12 +73,15 @@ class ActiveController:
         nodes: list[Node],
         registry: Registry,
         is_failover: bool,
+        host_file: HostFile,
     ) -> None:
         self.metadata = metadata
         self.attachments = AttachmentStore(metadata, term)
         self.options = options
         self._planners = planners
         self._term = term
+        self._host_file = host_file
+        self._stored_rollback: StoredRollback | None = None
         self._channels: dict[str, Channel] = {}
         self._outbox = Outbox()
         self._logged_generations: dict[tuple[str, messages.FailureKind], int] = {}
@@ -114,7 +118,7 @@ class ActiveController:
             options.data_roots,
         )
         if options.is_embedded:
-            self.coordinator.restoration.max_node_count = options.expected_node_count
+            self.coordinator.restoration.reports.max_node_count = options.expected_node_count
         self._registry_mirror = RegistryMirror(self.coordinator, options.token)
         self.block_mirror = BlockMirror(self.coordinator, self.attachments, self._threads)
         self.listing = JobListing(self.coordinator)
@@ -129,6 +133,7 @@ class ActiveController:
             self.attachments,
             self.block_mirror,
             self._run_for_job,
+            host_file,
         )
 
     def add_jobs(self, jobs: list[tuple[JobRecord, dict[str, bytes]]]) -> None:
@@ -136,8 +141,11 @@ class ActiveController:
         store = self._archive_store = ArchiveStore(self.metadata, self._term)
         self.entry_reader = EntryReader(self.coordinator.archive, store)
         add_stored_jobs(self.coordinator, jobs, store.totals, store.execute_request)
-        if (cause := read_rollback(self.metadata.store)) is not None:
-            self.coordinator.restoration.await_nodes(cause)
+        rollback = self._stored_rollback = read_rollback(self.metadata.store)
+        if rollback is not None:
+            restoration = self.coordinator.restoration
+            restoration.reports.reported_hosts |= self._host_file.hosts
+            restoration.resume_rollback(rollback)
         self.coordinator.membership.start_timers()
 
     async def run(self) -> None:
@@ -149,7 +157,6 @@ class ActiveController:
         self._start_task(self.block_mirror.synchronize_forever())
         self._start_task(self._pulse_forever())
         self._start_task(self.estimates.size_deferred_jobs_forever())
-        self._start_task(self._store_rollbacks_forever())
         for loop in self._maintenance.list_loops():
             self._start_task(loop)
         try:
@@ -391,33 +398,20 @@ class ActiveController:
             is_due = time.monotonic() - written_at > USAGE_WRITE_SECONDS
             if is_due and queue.has_unrecorded_usage():
                 queue.update_registry()
-            if (registry := queue.registry).sequence > self._registry_sequence:
+            registry = queue.registry
+            await self._store_rollback()
+            if registry.sequence > self._registry_sequence:
                 await self._repeat_call(self.metadata.write_registry, self._term, registry)
                 self._registry_mirror.publish_registry(registry)
                 self._registry_sequence, written_at = registry.sequence, time.monotonic()
 
-    async def _store_rollbacks_forever(self) -> None:
-        """Let the next controller continue a wait for nodes that this one has not finished."""
-        evidence = self.coordinator.restoration.evidence
-        stored_cause = None
-        while True:
-            await self._has_advanced.wait()
-            if evidence.cause is not stored_cause:
-                stored_cause = evidence.cause
-                await self._repeat_call(write_rollback, self.metadata.store, stored_cause)
-                await self._finish_restoration()
-
-    async def _finish_restoration(self) -> None:
-        """Spare the next controller the wait for nodes, once what they have reported is durable."""
-        coordinator = self.coordinator
-        await self.wait_until(
-            lambda: (
-                coordinator.restoration.is_complete
-                and all(map(is_served, coordinator.jobs.values()))
-            )
-        )
-        await self.confirm_registry()
-        await self._repeat_call(clear_rollback, self.metadata.store)
+    async def _store_rollback(self) -> None:
+        """Let the next controller continue a wait for nodes, until their reports are durable."""
+        rollback = self.coordinator.restoration.get_unresolved_rollback()
+        is_durable = self._registry_sequence >= self.coordinator.queue.registry.sequence
+        if rollback != self._stored_rollback and (rollback is not None or is_durable):
+            await self._repeat_call(write_rollback, self.metadata.store, self._term, rollback)
+            self._stored_rollback = rollback
 
     async def _send_with_blocks(
         self, channels: list[Channel], message: messages.WriteBackup, block_ids: list[str]

@@ -13,6 +13,7 @@ from soapstone.controller.metadata.rollback import RollbackDetector
 from soapstone.controller.metadata.store import DeposedError, MetadataUnavailableError
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.planners import Planners
+from soapstone.controller.restore.host_file import HostFile
 from soapstone.transport.channel import Channel
 
 logger = logging.getLogger(__name__)
@@ -20,6 +21,7 @@ logger = logging.getLogger(__name__)
 T = TypeVar("T")
 
 STANDBY_REASON = "this controller is standing by"
+NODE_READ_SECONDS = 5.0
 
 
 class Controller:
@@ -42,6 +44,7 @@ class Controller:
         assert isinstance(metadata.store, ChecksummedStore)
         self.store = metadata.store
         self._detector = RollbackDetector(metadata.store)
+        self._host_file = HostFile(options.directory / "hosts.json")
         self._planners = planners
         self._has_seen_active = False
 
@@ -66,20 +69,30 @@ class Controller:
         timeouts = self.options.timeouts
         observed: Leadership | None = None
         changed_at = 0.0
+        nodes_read_at = time.monotonic()
         while True:
             leadership = await asyncio.to_thread(self._metadata.read_leadership)
             self.standby_reason = STANDBY_REASON
             if leadership != observed:
                 self._has_seen_active |= observed is not None
+                self._detector.is_takeover_due &= not observed or observed.term == leadership.term
                 observed, changed_at = leadership, time.monotonic()
             is_silent = time.monotonic() - changed_at > timeouts.silence_seconds
-            if self._is_vacant(leadership.term) or is_silent or self.options.etcd is None:
+            is_due = self._detector.is_takeover_due or self.options.etcd is None
+            if self._is_vacant(leadership.term) or is_silent or is_due:
+                await asyncio.to_thread(self._detector.prepare_store)
                 # No controller of version 1 kept a revision, so an upgrade is not suspected.
                 if leadership.term and leadership.term.process_token and not self._has_seen_active:
-                    await asyncio.to_thread(self._detector.prepare_cold_start)
+                    arguments = (leadership.term, self.options.is_embedded)
+                    await asyncio.to_thread(self._detector.prepare_cold_start, *arguments)
                 term = await asyncio.to_thread(self._metadata.begin_term, leadership, self.name)
                 if term is not None:
+                    self._detector.is_takeover_due = False
                     return term
+            elif time.monotonic() - nodes_read_at > NODE_READ_SECONDS:
+                nodes_read_at = time.monotonic()
+                nodes = await asyncio.to_thread(self._metadata.read_nodes)
+                await asyncio.to_thread(self._host_file.add_hosts, {n.name: n.host for n in nodes})
             await asyncio.sleep(timeouts.heartbeat_seconds / 2)
 
     def _is_vacant(self, term: Term | None) -> bool:
@@ -92,6 +105,8 @@ class Controller:
         return term.controller == self.name and not self._has_seen_active
 
     async def _serve_term(self, term: Term) -> None:
+        # A clone may end the term while it is being loaded, and must not lose its own in turn.
+        is_failover, self._has_seen_active = self._has_seen_active, True
         nodes = await asyncio.to_thread(self._metadata.read_nodes)
         registry = await asyncio.to_thread(self._metadata.load_registry)
         jobs = await self._call_with_pulse(term, self._metadata.load_jobs)
@@ -102,11 +117,12 @@ class Controller:
             term,
             nodes,
             registry,
-            self._has_seen_active,
+            is_failover,
+            self._host_file,
         )
         await self._call_with_pulse(term, lambda: active.add_jobs(jobs))
         logger.info("controller %s is active in term %d", self.name, term.number)
-        self.active, self._has_seen_active = active, True
+        self.active = active
         try:
             await active.run()
         finally:

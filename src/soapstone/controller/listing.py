@@ -76,7 +76,7 @@ class JobListing:
         elapsed_seconds = self._coordinator.environment.get_time() - membership.started_at
         is_overdue = elapsed_seconds > self._coordinator.timeouts.silence_seconds
         machines = [job for job in jobs if isinstance(job, JobMachine)]
-        unverified = [job for job in machines if not job.replicas.is_verified]
+        unverified = [job for job in machines if not job.replicas.is_current]
         if not all(status.is_served(m) or (is_overdue and _is_restored(m)) for m in unverified):
             return False
         if is_overdue or len(machines) == len(jobs):
@@ -133,4 +133,4 @@ def _is_stored(machine: JobMachine) -> bool:
 
 def _is_restored(machine: JobMachine) -> bool:
     """An ended job was already shown from the archive, so its machine's survey is not awaited."""
-    return machine.record.state in FINAL_STATES and not machine.replicas.is_adopting
+    return machine.record.state in FINAL_STATES and not machine.replicas.may_be_behind

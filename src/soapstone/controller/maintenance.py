@@ -15,6 +15,7 @@ from soapstone.controller.metadata.layout import Metadata, Term
 from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.controller.metadata.threads import CallKind, MetadataThreads
 from soapstone.controller.restore.block_mirror import BlockMirror
+from soapstone.controller.restore.host_file import HostFile
 
 COMPACTION_SECONDS = 60.0
 BLOCK_DELETION_SECONDS = 3600.0
@@ -37,7 +38,9 @@ class MetadataMaintenance:
         attachments: AttachmentStore,
         block_mirror: BlockMirror,
         run_for_job: Callable[[str, Callable[[], Awaitable[None]]], Awaitable[None]],
+        host_file: HostFile,
     ) -> None:
+        self._host_file = host_file
         self._coordinator = coordinator
         self._metadata = metadata
         self._term = term
@@ -60,6 +63,9 @@ class MetadataMaintenance:
     async def _store_nodes_forever(self) -> None:
         while True:
             await asyncio.sleep(self._coordinator.timeouts.heartbeat_seconds)
+            restoration = self._coordinator.restoration
+            if restoration.is_awaiting_nodes:  # A successor would take a new node for a wiped one.
+                continue
             known = self._coordinator.membership.known
             changed = [
                 node for name, node in known.items() if self._stored_nodes.get(name) is not node
@@ -69,6 +75,8 @@ class MetadataMaintenance:
                     CallKind.OTHER, self._metadata.write_nodes, self._term, changed
                 )
                 self._stored_nodes |= {node.name: node for node in changed}
+            if not (hosts := restoration.get_node_hosts()).items() <= self._host_file.hosts.items():
+                await asyncio.to_thread(self._host_file.add_hosts, hosts)
 
     async def _compact_forever(self) -> None:
         while True:

@@ -284,7 +284,7 @@ class DigestRead(JobMessage, frozen=True, kw_only=True):
 class PrepareCommit(JobMessage, frozen=True, kw_only=True):
     """Fsync that `checkpoint` is complete and is about to be committed, and answer.
 
-    It has no `skip_steps`, because a store's record has room for those of one checkpoint.
+    Its `skip_steps` have at most its own step: a store's record has room for one full list.
     """
 
     checkpoint: Checkpoint

@@ -10,6 +10,7 @@ from soapstone.protocol.lineage import INITIAL_LINEAGE, Lineage, contains_versio
 
 JobState = Literal["queued", "starting", "running", "paused", "finished", "failed", "cancelled"]
 FINAL_STATES: tuple[JobState, ...] = ("finished", "failed", "cancelled")
+VersionKind = Literal["settings", "pins"]
 PROGRESS_PIN = "recomputation-progress"
 
 
@@ -113,6 +114,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     `lineage` gains a version whenever the job's `Manifest` changes. A rollback may have lost pins
     of the inclusive range `protected_steps`, so stores keep whatever they have of it.
 
+    `settings_version` is the version at which `get_settings` last changed. `due_version` says what
+    has changed before the stores had answered, and has no version yet.
+
     The inclusive range `suspect_steps` covers the unverified steps of the quarantines in
     `quarantine_ids`, which are node names and start times. While `is_verification_due`, the
     controller has yet to start their verification.
@@ -151,6 +155,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     account_id: int | None = None
     submission_hash: str | None = None
     lineage: Lineage = INITIAL_LINEAGE
+    settings_version: int | None = None
+    due_version: VersionKind | None = None
     protected_steps: tuple[int, int] | None = None
     suspect_steps: tuple[int, int] | None = None
     quarantine_ids: tuple[tuple[str, float], ...] = ()
@@ -197,23 +203,31 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         return [p for p in self.pins if p.lifetime_seconds is None and p.name != PROGRESS_PIN]
 
     def is_ancestor_of(self, lineage: Lineage) -> bool:
-        """Return whether the record with `lineage` is known to have had this record's pins.
+        """Return whether the record with `lineage` is known to have had this record's changes.
 
-        Metadata version 1 changed pins without adding a version, so those prove nothing.
+        Metadata version 1 changed pins and states without adding a version, so those prove nothing.
         """
-        is_unversioned = self.lineage == INITIAL_LINEAGE and bool(self.list_lasting_pins())
+        has_changed = bool(self.list_lasting_pins()) or self.is_held or self.state in FINAL_STATES
+        is_unversioned = self.lineage == INITIAL_LINEAGE and has_changed
         return not is_unversioned and contains_version(lineage, get_version(self.lineage))
+
+    def get_settings_version(self) -> int:
+        """Return `settings_version`, or its upper bound if metadata version 2 wrote the record."""
+        return get_version(self.lineage) if self.settings_version is None else self.settings_version
 
     def get_versioned_values(self) -> tuple[object, ...]:
         """Return the values of which a change adds a version to `lineage`."""
+        return self.get_settings(), self.protected_steps, self.list_lasting_pins()
+
+    def get_settings(self) -> tuple[object, ...]:
+        """Return the versioned values of which a merge of two records can keep only one."""
         return (
             self.specification_id,
             self.is_held,
             self.state if self.state in FINAL_STATES else None,
             self.wrong_step,
-            self.protected_steps,
             self.suspect_steps,
-            self.list_lasting_pins(),
+            self.recomputation and self.recomputation.previous,
         )
 
     def get_blob_ids(self) -> set[str]:

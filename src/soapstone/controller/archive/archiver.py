@@ -71,8 +71,12 @@ class Archiver:
     @property
     def is_audited(self) -> bool:
         """Whether every job that a member stores is known to the metadata, or known not to be."""
-        is_pending = self.audit.mismatched_ids or self._holders_of_unlisted_jobs
-        return self.audit.is_complete and not is_pending
+        return self.audit.is_complete and not self.has_due_restores
+
+    @property
+    def has_due_restores(self) -> bool:
+        """Whether the audit has found a job that has yet to be read from the archive."""
+        return bool(self.audit.mismatched_ids or self._holders_of_unlisted_jobs)
 
     def set_stored_totals(self, totals: ArchiveTotals) -> None:
         """Begin the term with the archive that `totals` sums up, whose index is yet to be read."""
@@ -140,6 +144,12 @@ class Archiver:
             self._send_request(self.remove_jobs(jobs))
             for _, entry in jobs:
                 self.redundancy.examine_entry(entry)
+        self._send_next_read()
+
+    def advance_audit(self) -> None:
+        """Instead of `advance`, restore every job that differs on a node, and archive none."""
+        self.audit.advance()
+        self._restoring_ids |= self.audit.mismatched_ids
         self._send_next_read()
 
     def remove_jobs(self, jobs: list[tuple[JobRecord, ArchiveEntry]]) -> ArchiveJobs:

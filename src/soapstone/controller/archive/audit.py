@@ -49,6 +49,10 @@ class ArchiveAudit:
         """Whether every job of every member has been compared."""
         return not self._audits
 
+    def list_pending_nodes(self) -> list[str]:
+        """Return the members that have jobs which have not been compared."""
+        return list(self._audits)
+
     def add_member(self, member: Member) -> None:
         """Begin the audit of a node that has just joined."""
         audit = self._audits[member.node.name] = _NodeAudit(member, iter(member.join.job_ids))

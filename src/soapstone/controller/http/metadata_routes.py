@@ -11,10 +11,12 @@ from soapstone.controller.membership import abbreviate_list
 from soapstone.controller.metadata.checksummed_store import ChecksummedStore
 from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.controller.options import ETCD_CHECK_SECONDS
+from soapstone.controller.queue.accounts import is_operator
 from soapstone.protocol import api
 from soapstone.protocol.identity import OPERATOR
 
 RESTORATION_PATHS = ("/metadata", "/nodes", "/cluster", "/drains")
+LISTING_PATHS = ("/jobs", "/queue", "/summary", "/metrics")
 
 
 async def wait_for_restoration(active: ActiveController, request: web.Request, path: str) -> None:
@@ -24,6 +26,7 @@ async def wait_for_restoration(active: ActiveController, request: web.Request, p
     """
     restoration = active.coordinator.restoration
     if restoration.is_complete:
+        _check_confirmed_jobs(active, request, path)
         return
     if path in RESTORATION_PATHS and authenticate_user(active, request) == OPERATOR:
         return
@@ -32,11 +35,33 @@ async def wait_for_restoration(active: ActiveController, request: web.Request, p
             "the metadata may have been restored from a backup, and is not served until these "
             f"nodes have joined, or `drain` has given them up: {abbreviate_list(names)}"
         )
-    if restoration.is_awaiting_nodes and not active.coordinator.membership.known:
+    if restoration.is_awaiting_nodes and not restoration.reports.knows_earlier_nodes:
         raise MetadataUnavailableError(
-            "the metadata was lost, and is not served until a node has joined"
+            "the metadata was lost, and is not served until a node has joined with its earlier "
+            "disk, or `drain` has given up a node"
         )
     await active.wait_until(lambda: restoration.is_complete)
+    _check_confirmed_jobs(active, request, path)
+
+
+def _check_confirmed_jobs(active: ActiveController, request: web.Request, path: str) -> None:
+    """Refuse to show an unconfirmed job. An operator's `rebuild` or `cancel` accepts its step."""
+    restoration = active.coordinator.restoration
+    job_ids = restoration.list_unconfirmed_jobs()
+    if not (request.method == "GET" and path in LISTING_PATHS):
+        job_ids = [key for key in job_ids if key == request.match_info.get("job_id")]
+    if not job_ids:
+        return
+    user = authenticate_user(active, request)
+    is_accepted = request.match_info.get("command") in ("rebuild", "cancel")
+    if is_accepted and is_operator(active.coordinator.queue.registry, user):
+        restoration.accept_step(job_ids[0])
+        return
+    raise MetadataUnavailableError(
+        "the metadata may be older than the disks of absent nodes, and no connected node has the "
+        f"recorded step of these jobs: {abbreviate_list(job_ids)}. They are not served until a "
+        "holder has joined, or an operator's `rebuild` or `cancel` accepts the loss of later steps"
+    )
 
 
 async def get_metadata_health(active: ActiveController, request: web.Request) -> api.MetadataHealth:

@@ -16,7 +16,7 @@ from soapstone.controller.job.preparation import PendingCommit
 from soapstone.controller.job.queue_view import QueueView
 from soapstone.controller.job.recomputation import Recomputer
 from soapstone.controller.job.reconciliation import (
-    adopt_prepared_step,
+    adopt_remaining_changes,
     reconcile_inventory,
     reconcile_loss,
 )
@@ -82,7 +82,6 @@ class JobMachine:
         self._retry_at = 0.0
         self._pending_commit: PendingCommit | None = None
         self._logged_error: str | None = None
-        record_suspect_steps(self)
         if self.phase is not JobPhase.ENDED:
             self._begin_generation()
         if self.record.state == "running":
@@ -121,9 +120,11 @@ class JobMachine:
         if self.run is not None:
             self._step_phase()
         self._maintain_stored_steps()
-        if self.record.is_recomputing:
-            self.apply_restart(self.recomputer.advance())
-        self.apply_restart(start_due_verification(self))
+        if self.replicas.is_verified:
+            record_suspect_steps(self)
+            if self.record.is_recomputing:
+                self.apply_restart(self.recomputer.advance())
+            self.apply_restart(start_due_verification(self))
         if self.run is None:
             self._step_phase()
 
@@ -262,6 +263,8 @@ class JobMachine:
         if not membership.may_start_workers:
             return
         source = self.startup.find_source()
+        if isinstance(source, BlockedReason) and not self.replicas.is_verified:
+            return
         if isinstance(source, BlockedReason) and self.record.is_recomputing:
             self.apply_restart(self.recomputer.finish(source.reason))
             return
@@ -313,7 +316,8 @@ class JobMachine:
         self.writer.update(pins=self.pin_timers.remove_expired_pins(self.record.pins, now))
         is_overdue = not self.context.membership.is_awaiting_return()
         self.replicas.fence_stores()
-        self.apply_restart(adopt_prepared_step(self))
+        if self.replicas.survey.is_complete:
+            self.apply_restart(adopt_remaining_changes(self))
         self.replicas.advance(may_repair=self.run.is_running if self.run else is_overdue)
         unlisted_steps = self.replicas.unlisted_steps
         if self.replicas.is_verified and (self.record.protected_steps or unlisted_steps.is_reading):
@@ -327,7 +331,8 @@ class JobMachine:
 
     def _show_blocked(self, blocked: BlockedReason) -> None:
         if blocked.state == "failed" or (blocked.is_missing_chunks and self.recomputer.is_optional):
-            self.fail(blocked.reason, blocked.is_input_error)
+            if self.replicas.is_verified:  # Otherwise the stores may know a later specification.
+                self.fail(blocked.reason, blocked.is_input_error)
             return
         self.show_state(blocked.state, blocked.reason)
         if blocked.is_missing_chunks:

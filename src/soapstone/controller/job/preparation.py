@@ -20,10 +20,12 @@ class PendingCommit:
         self._run = run
         names = () if context.writer.desired.is_recomputing else run.placement[0].holders
         self._awaited_names = set(names)
+        number = checkpoint.key.step
+        is_listed = any(start <= number < stop for start, stop in checkpoint.skip_steps)
         request = PrepareCommit(
             job_id=context.job_id,
             generation=run.generation,
-            checkpoint=replace(checkpoint, skip_steps=()),
+            checkpoint=replace(checkpoint, skip_steps=((number, number + 1),) if is_listed else ()),
         )
         context.environment.send(names, request)
 

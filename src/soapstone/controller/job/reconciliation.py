@@ -12,12 +12,15 @@ from soapstone.controller.restore.evidence import RollbackCause
 from soapstone.controller.restore.manifests import (
     describes_job,
     is_unknown,
+    lacks_specification,
     locate_checkpoint,
     protect_steps,
 )
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import Checkpoint, StateKey
+from soapstone.protocol.lineage import INITIAL_LINEAGE
 from soapstone.protocol.ranges import build_ranges
+from soapstone.protocol.record import Manifest
 from soapstone.protocol.skip_steps import list_skipped_steps
 
 if TYPE_CHECKING:
@@ -48,12 +51,14 @@ def adopt_inventory(
     """Add to the record what only the store of node `name` knows, if anything."""
     replicas = machine.replicas
     manifest = inventory.manifest
-    previous_step = machine.record.step
-    if (
-        manifest
-        and is_unknown(manifest, machine.record)
-        and describes_job(manifest, machine.job_hash)
-    ):
+    previous = machine.record
+    replicas.note_inventory(inventory)
+    is_new = manifest is not None and _is_adoptable(machine, manifest)
+    if manifest and is_new and lacks_specification(manifest, previous):
+        is_new = False
+        if manifest not in replicas.partial_manifests:
+            replicas.partial_manifests.append(manifest)
+    if manifest and is_new:
         replicas.adopt_manifest(manifest)
     elif not replicas.is_behind(inventory):
         return None
@@ -63,31 +68,57 @@ def adopt_inventory(
         schedule_backup(machine.writer, machine.job, has_disk=True)
         if inventory.manifest_version is None:
             protect_steps(machine.writer, step + 1, machine.record.step)
-    record = machine.record
-    if record.step > previous_step:
+    if machine.record.step > previous.step or machine.record.lineage != previous.lineage:
         machine.context.rollback.reporting_nodes.add(name)
-    floor = inventory.store_generation
+    return _build_restart(machine, f"the store of node {name}", inventory.store_generation)
+
+
+def adopt_remaining_changes(machine: "JobMachine") -> Restart | None:
+    """Adopt what another store might have superseded. Call it once enough stores have answered."""
+    manifests = machine.replicas.partial_manifests
+    restart = None
+    while manifests:
+        if _is_adoptable(machine, manifest := manifests.pop()):
+            machine.replicas.adopt_manifest(manifest)
+            restart = _build_restart(machine, "the stores", 0)
+    return _adopt_prepared_step(machine) or restart
+
+
+def _is_adoptable(machine: "JobMachine", manifest: Manifest) -> bool:
+    """Metadata version 1 added no versions, and its manifests were written after the upgrade."""
+    record = machine.record
+    is_lost = machine.writer.confirmed is None or machine.context.rollback.is_strong
+    is_unversioned = record.lineage == manifest.record.lineage == INITIAL_LINEAGE
+    is_first = not (machine.replicas.has_adopted_manifest or machine.replicas.is_verified)
+    is_new = is_unknown(manifest, record) or (is_lost and is_unversioned and is_first)
+    return is_new and describes_job(manifest, machine.job_hash)
+
+
+def _build_restart(machine: "JobMachine", source: str, floor: int) -> Restart:
+    """Return the restart into the state that the record has adopted from `source`."""
+    record = machine.record
     if record.wrong_step is not None:
         return Restart(record.state, record.reason, floor)
     if record.step == record.last_step and not record.is_recomputing:
         return Restart("finished", None, floor)
     if get_initial_phase(record) is JobPhase.PREPARING:
-        return Restart("starting", f"catching up with the store of node {name}", floor)
+        return Restart("starting", f"catching up with {source}", floor)
     return Restart(record.state, record.reason, floor)
 
 
-def adopt_prepared_step(machine: "JobMachine") -> Restart | None:
+def _adopt_prepared_step(machine: "JobMachine") -> Restart | None:
     """After a rollback, commit the step whose commit clients may have seen, and no store has."""
     replicas = machine.replicas
     record = machine.record
     if not machine.context.rollback.may_lack_commit or replicas.is_verified:
         return None
-    is_stopped = not machine.is_active or (record.recomputation and record.recomputation.previous)
-    if is_stopped or not replicas.survey.is_complete:
+    is_active = get_initial_phase(record) is JobPhase.PREPARING
+    if not is_active or (record.recomputation and record.recomputation.previous):
         return None
     for key, checkpoint in sorted(replicas.survey.prepared.items(), reverse=True):
         skipped_steps = list_skipped_steps(machine.job, key.step)
-        is_current = checkpoint.row.metrics.is_skipped == (key.step in skipped_steps)
+        is_listed = key.step in skipped_steps  # A step without samples is skipped, but not listed.
+        is_current = checkpoint.row.metrics.is_skipped if is_listed else not checkpoint.skip_steps
         is_current &= not _is_rejected(machine, checkpoint)
         if key.step == record.step + 1 and is_current and replicas.survey.is_available(checkpoint):
             checkpoint = replace(checkpoint, skip_steps=build_ranges(skipped_steps))

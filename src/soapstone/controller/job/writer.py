@@ -8,7 +8,7 @@ from soapstone.controller.environment import Environment, RecordWrite
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.lineage import choose_version, get_version, merge_lineages
-from soapstone.protocol.record import JobRecord
+from soapstone.protocol.record import JobRecord, VersionKind
 
 
 class RecordWriter:
@@ -16,6 +16,9 @@ class RecordWriter:
 
     Decisions build on `desired`. Only `confirmed`, which the metadata store has acknowledged,
     may be acted on outside the controller. It is None until a new job's first write.
+
+    Until `is_versioning`, a change only sets the record's `due_version`. The record may be a
+    restored one, and a version with the current time would outrank the stores' newer manifests.
     """
 
     def __init__(
@@ -24,6 +27,7 @@ class RecordWriter:
         self.desired = record
         self.confirmed = None if is_new else record
         self.blobs = blobs
+        self.is_versioning = False
         self._environment = environment
         self._in_flight: JobRecord | None = None
         self._rows: list[HistoryRow] = []
@@ -45,16 +49,34 @@ class RecordWriter:
         if all(getattr(previous, name) == value for name, value in changes.items()):
             return
         self.desired = replace(previous, sequence=previous.sequence + 1, **changes)
-        has_changed = self.desired.get_versioned_values() != previous.get_versioned_values()
-        if has_changed and "lineage" not in changes:
-            self.add_version()
+        if "lineage" in changes:
+            return
+        if self.desired.get_settings() != previous.get_settings():
+            self.add_version("settings")
+        elif self.desired.get_versioned_values() != previous.get_versioned_values():
+            self.add_version("pins")
 
-    def add_version(self) -> None:
+    def add_version(self, kind: VersionKind) -> None:
         """Extend this writer's range of the lineage. Another's may continue in a lost history."""
-        previous = get_version(self.desired.lineage)
+        record = self.desired
+        has_new_settings = "settings" in (kind, record.due_version)
+        if not self.is_versioning:
+            self.update(due_version="settings" if has_new_settings else "pins")
+            return
+        previous = get_version(record.lineage)
         unix_time = 0.0 if previous == self._own_version else self._environment.get_unix_time()
         version = self._own_version = choose_version(previous, unix_time)
-        self.update(lineage=merge_lineages(self.desired.lineage, ((version, version),)))
+        self.update(
+            lineage=merge_lineages(record.lineage, ((version, version),)),
+            settings_version=version if has_new_settings else record.get_settings_version(),
+            due_version=None,
+        )
+
+    def start_versioning(self) -> None:
+        """Add the version that is due, now that the record has everything that the stores know."""
+        self.is_versioning = True
+        if self.desired.due_version is not None:
+            self.add_version(self.desired.due_version)
 
     def append_row(self, row: HistoryRow) -> None:
         """Write `row` in the same transaction as the next record."""

@@ -17,12 +17,15 @@ class HighWaterMark:
 
     `revision` is 0 while nothing is known. The file is overwritten before a revision is acted on,
     but is not fsynced: a power loss may lower it, which never causes a false report. `suspicion` is
-    set if the file itself may have been rolled back.
+    set if the file itself may have been rolled back. The revision belongs to the metadata's
+    `epoch`. While `is_reset`, the file keeps its revision, so that a crash forgets no rollback.
     """
 
     def __init__(self, path: Path | None = None, owner: str = "") -> None:
         self.revision = 0
+        self.epoch = 0
         self.is_rolled_back = False
+        self.is_reset = False
         self.suspicion: RollbackCause | None = RollbackCause.NEW_DIRECTORY
         self._owner = owner
         self._boot_id = str(read_boot_id())
@@ -38,16 +41,21 @@ class HighWaterMark:
             if revision <= self.revision:
                 return
             self.revision = revision
-            if self._descriptor is not None:
-                line = f"{revision} {time.time_ns()} {self._boot_id} {self._owner}\n"
-                with suppress(OSError):  # A failing disk must not stop a controller on etcd.
-                    os.pwrite(self._descriptor, line.encode(), 0)
+            self._write_file()
 
     def reset_revision(self) -> None:
         """Accept the restored metadata's revision from the next call on."""
         with self._lock:
             self.revision = 0
             self.is_rolled_back = False
+            self.is_reset = True
+
+    def accept_epoch(self, epoch: int) -> None:
+        """Record that the metadata, and thus `revision`, is in `epoch`."""
+        with self._lock:
+            self.epoch = epoch
+            self.is_reset = False
+            self._write_file()
 
     def close(self) -> None:
         """Close the file."""
@@ -56,13 +64,20 @@ class HighWaterMark:
                 os.close(self._descriptor)
             self._descriptor = None
 
+    def _write_file(self) -> None:
+        if self._descriptor is not None and not self.is_reset:
+            line = f"{self.revision}/{self.epoch} {time.time_ns()} {self._boot_id} {self._owner}\n"
+            with suppress(OSError):  # A failing disk must not stop a controller on etcd.
+                os.pwrite(self._descriptor, line.encode(), 0)
+
     def _load_file(self, path: Path) -> None:
         """Restoring the file renews its change time. Restoring its whole disk needs a reboot."""
         line = path.read_bytes().partition(b"\n")[0].decode()
-        revision, written_ns, boot_id, owner = line.split(" ", 3)
+        position, written_ns, boot_id, owner = line.split(" ", 3)
         if owner != self._owner:
             return
-        self.revision = int(revision)
+        revision, _, epoch = position.partition("/")
+        self.revision, self.epoch = int(revision), int(epoch or 0)
         if boot_id != self._boot_id:
             self.suspicion = RollbackCause.REBOOT
         elif path.stat().st_ctime_ns - int(written_ns) < MAX_WRITE_NANOSECONDS:

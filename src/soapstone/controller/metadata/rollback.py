@@ -1,58 +1,95 @@
-"""The key `restored`, which exists from the discovery of old metadata until the nodes report."""
+"""The key `restored`, which exists from the discovery of old metadata until the nodes report.
+
+The key `epoch` rises with each rollback that a controller has noticed. Revisions start again from
+the snapshot's, so only those of one epoch can be compared.
+"""
 
 import logging
+import time
+
+from msgspec.msgpack import encode
 
 from soapstone.controller.metadata.checksummed_store import ChecksummedStore
+from soapstone.controller.metadata.layout import Term
 from soapstone.controller.metadata.migration import upgrade_store
-from soapstone.controller.metadata.store import MetadataStore, Transaction
-from soapstone.controller.restore.evidence import RollbackCause
+from soapstone.controller.metadata.store import (
+    MetadataStore,
+    MetadataUnavailableError,
+    Transaction,
+)
+from soapstone.controller.restore.evidence import RollbackCause, StoredRollback
+from soapstone.protocol.lineage import choose_version
 
 logger = logging.getLogger(__name__)
 
 RESTORED_KEY = "restored"
+EPOCH_KEY = "epoch"
 
 
-def read_rollback(store: MetadataStore) -> RollbackCause | None:
+def read_rollback(store: MetadataStore) -> StoredRollback | None:
     """Return why the metadata may be old, unless it has been compared with the nodes since."""
-    value = store.read_value(RESTORED_KEY)
-    return None if value is None else RollbackCause[value.decode()]
+    if (value := store.read_value(RESTORED_KEY)) is None:
+        return None
+    cause, *names = value.decode().split("\0")
+    return StoredRollback(RollbackCause[cause], frozenset(names))
 
 
-def write_rollback(store: MetadataStore, cause: RollbackCause) -> None:
-    """Record `cause`, unless one with a longer wait is recorded."""
-    strongest = max(cause, read_rollback(store) or cause, key=list(RollbackCause).index)
-    store.apply(Transaction(puts={RESTORED_KEY: strongest.name.encode()}))
-
-
-def clear_rollback(store: MetadataStore) -> None:
-    """Record that the metadata has caught up with the nodes."""
-    store.apply(Transaction(deleted_keys=(RESTORED_KEY,)))
+def write_rollback(store: MetadataStore, term: Term, rollback: StoredRollback | None) -> None:
+    """Record `rollback`, or that the metadata has caught up, unless `term` has ended."""
+    conditions: dict[str, bytes | None] = {"term": encode(term)}
+    if rollback is None:
+        store.apply(Transaction(conditions, deleted_keys=(RESTORED_KEY,)))
+    else:
+        value = "\0".join((rollback.cause.name, *sorted(rollback.abandoned_nodes)))
+        store.apply(Transaction(conditions, {RESTORED_KEY: value.encode()}))
 
 
 class RollbackDetector:
-    """Opens `store` for one controller process, active or not, and sets `RESTORED_KEY`."""
+    """Opens `store` for one controller process, active or not, and sets `RESTORED_KEY`.
+
+    While `is_takeover_due`, this process has recorded a rollback that no term has read.
+    """
 
     def __init__(self, store: ChecksummedStore) -> None:
+        self.is_takeover_due = False
         self._store = store
         self._suspicion = store.mark.suspicion
-        self._is_report_due = False
 
     def prepare_store(self) -> None:
-        """Make the store usable: migrate it, and record a rollback that an earlier call found."""
-        if self._store.mark.is_rolled_back:
-            self._is_report_due = True
-            self._store.mark.reset_revision()
+        """Make the store usable: migrate it, and record a rollback that no controller has."""
+        mark = self._store.mark
+        if mark.is_rolled_back:
+            mark.reset_revision()
         upgrade_store(self._store)
-        if self._is_report_due:
-            self._report_rollback(RollbackCause.ROLLBACK)
+        value = self._store.read_value(EPOCH_KEY)
+        epoch = int(value or 0)
+        if epoch > mark.epoch:  # The mark cannot show a rollback within an epoch that it missed.
+            self._suspicion = RollbackCause.NEW_DIRECTORY
+            mark.accept_epoch(epoch)
+        elif epoch < mark.epoch or mark.is_reset:
+            _log_rollback(RollbackCause.ROLLBACK)
+            epoch = choose_version(mark.epoch, time.time())
+            puts = {EPOCH_KEY: b"%d" % epoch, RESTORED_KEY: RollbackCause.ROLLBACK.name.encode()}
+            if not self._store.apply(Transaction({EPOCH_KEY: value}, puts)).is_applied:
+                raise MetadataUnavailableError("another controller is recording the rollback")
+            self.is_takeover_due = True
+            mark.accept_epoch(epoch)
 
-    def prepare_cold_start(self) -> None:
-        """Before a takeover from a controller that was never seen alive, assume the worst."""
-        if self._suspicion is not None:
-            self._report_rollback(self._suspicion)
+    def prepare_cold_start(self, term: Term, is_embedded: bool) -> None:
+        """Before a takeover from `term`, whose controller was never seen alive, assume the worst.
 
-    def _report_rollback(self, cause: RollbackCause) -> None:
-        logger.warning("%s; the nodes must report before jobs are served", cause.value)
-        write_rollback(self._store, cause)
-        self._suspicion = None
-        self._is_report_due = False
+        If the controller `is_embedded`, a restore of its disk restores the stores too.
+        """
+        if self._suspicion is None and is_embedded:
+            return
+        cause = self._suspicion or RollbackCause.RESTART
+        stored = read_rollback(self._store)
+        causes = list(RollbackCause)
+        if stored is None or causes.index(cause) > causes.index(stored.cause):
+            if cause is not RollbackCause.RESTART:
+                _log_rollback(cause)
+            write_rollback(self._store, term, StoredRollback(cause))
+
+
+def _log_rollback(cause: RollbackCause) -> None:
+    logger.warning("%s; the nodes must report before jobs are served", cause.value)

@@ -45,8 +45,7 @@ def set_drained(coordinator: Coordinator, names: Iterable[str], is_drained: bool
     selected, drained = set(names), set(coordinator.queue.registry.drained_nodes)
     if unknown := selected - drained - coordinator.restoration.get_node_hosts().keys():
         raise InputError(f"there is no node named {min(unknown)!r}")
-    if is_drained:
-        coordinator.restoration.abandoned_nodes |= selected
+    coordinator.restoration.set_abandoned(selected, is_drained)
     drained = drained | selected if is_drained else drained - selected
     coordinator.queue.update_registry(drained_nodes=tuple(sorted(drained)))
 

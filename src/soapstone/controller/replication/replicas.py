@@ -21,14 +21,16 @@ from soapstone.protocol.messages import (
     Inventory,
     Retain,
 )
-from soapstone.protocol.record import Manifest
+from soapstone.protocol.record import FINAL_STATES, Manifest
 
 
 class Replicas:
     """Keeps the stores of a job fenced, replicated and free of obsolete states.
 
     `is_verified` becomes true once the stores have shown that the record is not behind them.
-    While `is_adopting`, it was behind and is being corrected.
+    While `is_adopting`, it was behind and is being corrected. `reported_step` is the last step that
+    any store has shown, and the record's own once an operator has accepted that. Each of
+    `partial_manifests` lacks its specification, and is adopted if no store has an intact copy.
     """
 
     survey: Survey
@@ -36,12 +38,41 @@ class Replicas:
     trimming: Trimming
 
     def __init__(self, context: JobContext, count_reserved_bytes: Callable[[Member], int]) -> None:
-        self.is_verified = False
         self.is_adopting = False
+        self.has_adopted_manifest = False
+        self.reported_step = -1
+        self.partial_manifests: list[Manifest] = []
         self._context = context
         self._count_reserved_bytes = count_reserved_bytes
         self._is_new = context.writer.confirmed is None
         self._begin_survey()
+
+    @property
+    def is_verified(self) -> bool:
+        """Whether the record has everything that the stores know."""
+        return self._context.writer.is_versioning
+
+    @property
+    def is_current(self) -> bool:
+        """Whether the record is verified, and its lost pins have been listed again."""
+        return self.is_verified and not self.unlisted_steps.is_reading
+
+    @property
+    def may_be_behind(self) -> bool:
+        """Whether there is a reason to doubt the record, beyond the lack of inventories."""
+        evidence = self._context.rollback
+        is_suspect = evidence.is_strong and not evidence.is_resolved and not self.is_verified
+        return self.is_adopting or is_suspect or self.is_unconfirmed
+
+    @property
+    def is_unconfirmed(self) -> bool:
+        """Whether the job may have gone on, on hosts that have not reported since a rollback."""
+        evidence, record = self._context.rollback, self._context.writer.desired
+        if self.is_verified or not evidence.has_missing_hosts:
+            return False
+        is_likely = record.latest is not None and record.state not in FINAL_STATES
+        is_possible = record.step < record.last_step and (is_likely or evidence.is_strong)
+        return is_possible and self.reported_step < record.step
 
     @property
     def is_generation_confirmed(self) -> bool:
@@ -53,6 +84,19 @@ class Replicas:
     def is_idle(self) -> bool:
         """Whether every store has answered, and no copy or deletion is running or due."""
         return self.survey.is_complete and self.repair.is_idle and self.trimming.is_idle
+
+    def revoke_verification(self) -> None:
+        """Treat the record as one that may be behind the stores."""
+        self._context.writer.is_versioning = False
+
+    def note_inventory(self, inventory: Inventory) -> None:
+        """Raise `reported_step` to the last step that the store of `inventory` has seen."""
+        keys = [holding.key for holding in inventory.holdings]
+        keys += [item.key for item in (inventory.confirmed, inventory.prepared) if item]
+        steps = [key.step for key in keys]
+        if inventory.manifest_version is not None:
+            steps.append(self._context.writer.desired.start_step)
+        self.reported_step = max([self.reported_step, *steps])
 
     def raise_generation(self, floor: int = 0) -> None:
         """Begin a generation above both the current one and `floor`, and forget all inventories."""
@@ -79,8 +123,10 @@ class Replicas:
         if not self.is_generation_confirmed:
             return
         has_started = self._context.membership.has_started()
-        if self.survey.is_complete and (has_started or self._is_new):
-            self.is_verified, self.is_adopting = True, False
+        is_blocked = self._context.rollback.is_awaiting_nodes or self.is_unconfirmed
+        if self.survey.is_complete and (has_started or self._is_new) and not is_blocked:
+            self.is_adopting = False
+            self._context.writer.start_versioning()
         self.send_retain()
         if may_repair and has_started:
             self.repair.advance(busy_nodes=self.trimming.discarding_nodes)
@@ -144,6 +190,7 @@ class Replicas:
 
     def adopt_manifest(self, manifest: Manifest) -> None:
         """Merge a store's `manifest`, whose version the record lacks, into the record."""
+        self.has_adopted_manifest = True
         merge_manifest(self._context.writer, manifest)
         if manifest.record.latest is not None:
             self.adopt_checkpoint(manifest.record.latest.checkpoint)
@@ -153,9 +200,11 @@ class Replicas:
         if checkpoint is None or not self._is_ahead(checkpoint):
             return
         writer = self._context.writer
+        if checkpoint.key.step > writer.desired.step:  # A rebuilt step has its row already.
+            writer.append_row(checkpoint.row)
         writer.update(latest=locate_checkpoint(writer, checkpoint))
-        writer.append_row(checkpoint.row)
-        self.is_verified, self.is_adopting = False, True
+        self.is_adopting = True
+        self.revoke_verification()
 
     def _is_ahead(self, checkpoint: Checkpoint | None) -> bool:
         latest = self._context.writer.desired.latest

@@ -27,11 +27,13 @@ class Survey:
     an inventory or a loss changes what is known. A copy of each state in `failed_replays` has
     failed replay, and `has_confirmed_step` is true if any store has been told of a commit.
     `prepared` are the checkpoints whose commit a store expected, and has not heard of.
+    `unanswered` are the nodes that were asked and have sent no inventory, also after the timeout.
     """
 
     def __init__(self, context: JobContext, generation: int) -> None:
         self.generation = generation
         self.fenced: set[str] = set()
+        self.unanswered: set[str] = set()
         self.version = 0
         self.failed_replays: set[StateKey] = set()
         self.has_confirmed_step = False
@@ -46,8 +48,12 @@ class Survey:
     @property
     def is_complete(self) -> bool:
         """Whether every node that may hold chunks has answered, or has timed out."""
-        is_current = self._membership_version == self._context.membership.version
-        return is_current and not self._awaited
+        return self.is_current and not self._awaited
+
+    @property
+    def is_current(self) -> bool:
+        """Whether every member that may hold chunks has been asked."""
+        return self._membership_version == self._context.membership.version
 
     def advance(self) -> None:
         """Fence the members that hold the job, and repeat the fences that have not succeeded."""
@@ -67,6 +73,7 @@ class Survey:
         unfenced = [name for name in names if name not in self.fenced]
         unasked = [name for name in unfenced if name not in self._fence_sent_at]
         self._awaited.update(unasked)
+        self.unanswered.update(unasked)
         self._send_fences(unasked)
         return not unfenced
 
@@ -75,6 +82,7 @@ class Survey:
         if inventory.generation != self.generation or name not in self._fence_sent_at:
             return False
         self._awaited.discard(name)
+        self.unanswered.discard(name)
         if inventory.store_generation == self.generation:
             del self._fence_sent_at[name]
             self.fenced.add(name)
@@ -92,6 +100,7 @@ class Survey:
     def forget_node(self, name: str) -> None:
         """Drop what is known about node `name`, whose session has ended."""
         self.fenced.discard(name)
+        self.unanswered.discard(name)
         self._awaited.discard(name)
         self._fence_sent_at.pop(name, None)
         self._remove_holdings(name)

@@ -2,23 +2,42 @@
 
 from dataclasses import dataclass, field
 from enum import Enum
+from typing import NamedTuple
 
 
 class RollbackCause(Enum):
-    """Why a controller waits for the nodes, weakest first. Only `ROLLBACK` is proof."""
+    """Why a controller distrusts the metadata, weakest first. Only `ROLLBACK` is proof."""
 
+    RESTART = "no controller was running, so this controller's disk may have been restored"
     REBOOT = "this controller's machine has restarted, perhaps from a disk snapshot"
     NEW_DIRECTORY = "this controller's directory is new or a copy"
     ROLLBACK = "the metadata was restored or rolled back"
 
 
+class StoredRollback(NamedTuple):
+    """Why the metadata may be old, and the nodes that an operator has given up since."""
+
+    cause: RollbackCause
+    abandoned_nodes: frozenset[str] = frozenset()
+
+
 @dataclass
 class RollbackEvidence:
-    """What one term knows. `reporting_nodes` have just shown a commit that the metadata lacked.
+    """What one term knows. `reporting_nodes` have just shown a change that the metadata lacked.
 
     If the metadata `may_lack_commit`, a step that was prepared may also have been committed.
+    While `is_awaiting_nodes`, no job is verified. While `has_missing_hosts`, enough hosts to hide
+    a commit have not reported. `is_resolved` becomes true once every job has been verified.
     """
 
     cause: RollbackCause | None = None
     may_lack_commit: bool = False
+    is_awaiting_nodes: bool = False
+    has_missing_hosts: bool = False
+    is_resolved: bool = True
     reporting_nodes: set[str] = field(default_factory=set)
+
+    @property
+    def is_strong(self) -> bool:
+        """Whether the `cause` is one that no ordinary restart produces."""
+        return self.cause in (RollbackCause.NEW_DIRECTORY, RollbackCause.ROLLBACK)

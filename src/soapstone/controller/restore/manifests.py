@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Set
+from math import inf
 from typing import Any
 
 from msgspec import convert
@@ -10,7 +11,7 @@ from msgspec.structs import asdict, replace
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.protocol.api import Specification
-from soapstone.protocol.checkpoint import Checkpoint, Shard
+from soapstone.protocol.checkpoint import Checkpoint, Shard, StateKey
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.lineage import contains_version, get_version, merge_lineages
 from soapstone.protocol.messages import StoreManifest
@@ -29,8 +30,7 @@ MAX_ADOPTED_ROWS = 16
 
 _SPECIFICATION_FIELDS = ("specification_id", "name", "sizing")
 _OPTIONAL_BLOB_FIELDS = ("plan_id", "participation_id")
-_STATE_FIELDS = ("state", "reason", "is_held", "is_input_error", "wrong_step", "missing_backups")
-_SUSPICION_FIELDS = ("suspect_steps", "quarantine_ids")
+_STATE_FIELDS = ("state", "reason", "is_held", "is_input_error", "wrong_step")
 
 
 class ManifestPublisher:
@@ -54,6 +54,8 @@ class ManifestPublisher:
 
     def publish_record(self, record: JobRecord, fenced: Set[str]) -> None:
         """Send `record` to those of the `fenced` stores that lack it. Call it before `Retain`."""
+        if record.due_version is not None:
+            return
         if (version := get_version(record.lineage)) != self._version:
             self._version = version
             self._outdated = set(self._specification_ids)
@@ -80,6 +82,12 @@ def is_unknown(manifest: Manifest, record: JobRecord) -> bool:
     return not has_version or manifest.record.step > record.step
 
 
+def lacks_specification(manifest: Manifest, record: JobRecord) -> bool:
+    """Return whether the store of `manifest` has lost a specification that `record` lacks too."""
+    is_other = manifest.record.specification_id != record.specification_id
+    return is_other and manifest.specification is None
+
+
 def describes_job(manifest: Manifest, job_hash: str) -> bool:
     """Return whether `manifest` is known to be that of the job with the fingerprint `job_hash`."""
     if manifest.record.latest is not None:
@@ -95,35 +103,37 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
 
     If the manifest descends from the record, it replaces the record's settings and lasting pins.
     Otherwise both have changed: the later settings apply, and no pin of either is released.
+    The earlier `wrong_step` applies in both cases, with its state.
     """
     record = writer.desired
     stored = manifest.record
-    is_descendant = contains_version(stored.lineage, get_version(record.lineage))
-    changes: dict[str, Any] = {}
-    if get_version(stored.lineage) > get_version(record.lineage):
-        changes = {name: getattr(stored, name) for name in _STATE_FIELDS + _SUSPICION_FIELDS}
-        changes["is_verification_due"] = stored.suspect_steps is not None
-        if stored.recomputation and stored.is_recomputing and stored.recomputation.previous:
-            changes |= asdict(stored.recomputation.previous)
-        if record.recomputation and record.is_recomputing and stored.wrong_step is None:
-            # The recomputation continues, and the job enters the later state afterwards.
-            is_stopped = changes["is_held"] or changes["state"] in FINAL_STATES
-            previous = convert(changes, InactiveState) if is_stopped else None
-            changes["recomputation"] = replace(record.recomputation, previous=previous)
-            changes |= {name: getattr(record, name) for name in InactiveState.__struct_fields__}
+    is_descendant = all(contains_version(stored.lineage, last) for _, last in record.lineage)
+    own_version, stored_version = record.get_settings_version(), stored.get_settings_version()
+    is_later = is_descendant or stored_version > own_version
+    changes = _merge_suspicions(record, stored) if is_later else _merge_suspicions(stored, record)
+    if (stored.wrong_step or inf, not is_later) <= (record.wrong_step or inf, False):
+        changes |= _select_state(record, stored)
+    if is_later:
+        changes["missing_backups"] = stored.missing_backups
+        changes["due_version"] = record.due_version and "pins"
         if manifest.specification is not None:
             writer.add_blob(manifest.specification)
             changes |= {name: getattr(stored, name) for name in _SPECIFICATION_FIELDS}
+    if stored.request_count > record.request_count:
+        changes |= {"request_count": stored.request_count, "request_ids": stored.request_ids}
+    if stored_version >= own_version:  # A `resume` resets the time, and is a change of settings.
+        own_seconds = record.used_seconds if stored_version == own_version else 0.0
+        changes["used_seconds"] = max(own_seconds, stored.used_seconds)
     writer.update(
         pins=_merge_pins(writer, stored, is_descendant),
-        used_seconds=max(record.used_seconds, stored.used_seconds),
         lineage=merge_lineages(record.lineage, stored.lineage),
+        settings_version=stored_version if is_later else own_version,
         **changes,
     )
     if stored.protected_steps is not None:
         protect_steps(writer, *stored.protected_steps)
-    if not is_descendant:
-        writer.add_version()
+    if not is_descendant or writer.desired.get_versioned_values() != stored.get_versioned_values():
+        writer.add_version("pins")
 
 
 def protect_steps(writer: RecordWriter, first_step: int, last_step: int) -> None:
@@ -136,7 +146,7 @@ def locate_checkpoint(writer: RecordWriter, checkpoint: Checkpoint) -> StoredChe
     """Return `checkpoint` with the placement that the record has for it, or without holders."""
     for stored in writer.desired.list_checkpoints():
         if stored.checkpoint.key == checkpoint.key and writer.blobs[stored.placement_id]:
-            return stored
+            return replace(stored, checkpoint=checkpoint)
     placement = (Shard(((0, checkpoint.chunk_count),), ()),)
     return StoredCheckpoint(checkpoint, writer.add_blob(compress_value(placement)))
 
@@ -157,6 +167,36 @@ def _locate_pin(writer: RecordWriter, pin: Pin) -> Pin:
     return replace(pin, stored=locate_checkpoint(writer, pin.stored.checkpoint))
 
 
+def _select_state(record: JobRecord, stored: JobRecord) -> dict[str, Any]:
+    """Return the changes that give `record` the state of `stored`."""
+    changes = {name: getattr(stored, name) for name in _STATE_FIELDS}
+    if stored.recomputation and stored.is_recomputing and stored.recomputation.previous:
+        changes |= asdict(stored.recomputation.previous)
+    if record.recomputation and record.is_recomputing:
+        if stored.wrong_step != record.wrong_step:
+            changes["recomputation"] = stored.recomputation and replace(
+                stored.recomputation, is_active=False, previous=None, previous_plan_id=None
+            )
+            return changes
+        # The recomputation continues, and the job enters the later state afterwards.
+        is_stopped = changes["is_held"] or changes["state"] in FINAL_STATES
+        previous = convert(changes, InactiveState) if is_stopped else None
+        changes["recomputation"] = replace(record.recomputation, previous=previous)
+        changes |= {name: getattr(record, name) for name in InactiveState.__struct_fields__}
+    return changes
+
+
+def _merge_suspicions(earlier: JobRecord, later: JobRecord) -> dict[str, Any]:
+    """Return the suspect steps of `later`, and those of a quarantine that only `earlier` knows."""
+    added_ids = [item for item in earlier.quarantine_ids if item not in later.quarantine_ids]
+    steps = [*(later.suspect_steps or ()), *((added_ids and earlier.suspect_steps) or ())]
+    return {
+        "suspect_steps": (min(steps), max(steps)) if steps else None,
+        "quarantine_ids": (*later.quarantine_ids, *added_ids),
+        "is_verification_due": bool(steps),
+    }
+
+
 def _merge_pins(writer: RecordWriter, stored: JobRecord, is_descendant: bool) -> tuple[Pin, ...]:
     """Return the merged pins in order of step, and append the history rows of the new ones."""
     record = writer.desired
@@ -164,12 +204,21 @@ def _merge_pins(writer: RecordWriter, stored: JobRecord, is_descendant: bool) ->
     rows = {pin.stored.step: pin.stored.checkpoint.row for pin in pins.values()}
     for step in sorted(step for step in rows if step > record.step)[-MAX_ADOPTED_ROWS:]:
         writer.append_row(rows[step])
-    released = record.list_lasting_pins() if is_descendant else []
+    released = [
+        pin
+        for pin in record.list_lasting_pins()
+        if is_descendant and pin.stored.step <= stored.step
+    ]
     for pin in (pin for pin in record.pins if pin not in released):
         other = pins.get(pin.name, pin)
         if other.stored.step != pin.stored.step:
             name = f"{pin.name}-{other.stored.step}"
             pins |= {pin.name: pin, name: replace(other, name=name)}
         else:  # A later generation has rebuilt the step, because the earlier copies were lost.
-            pins[pin.name] = max(pin, other, key=lambda item: item.stored.checkpoint.key)
+            pins[pin.name] = max(pin, other, key=_rank_pin)
     return tuple(sorted(pins.values(), key=lambda pin: pin.stored.step))
+
+
+def _rank_pin(pin: Pin) -> tuple[StateKey, bool]:
+    """A `node_count` of 0 marks a row without metrics, and thus without the gradient exponent."""
+    return pin.stored.checkpoint.key, pin.stored.checkpoint.row.node_count > 0

@@ -33,6 +33,7 @@ class RegistryMirror:
         self._adopted_sequence = 0
         self._membership_version: int | None = None
         self._signed = self._sign_copy(self._durable_registry)
+        self._outdated_names: set[str] = set()
 
     def advance(self) -> None:
         """Tell all nodes of new ones, before these get a job."""
@@ -41,6 +42,7 @@ class RegistryMirror:
             self._membership_version = membership.version
             self._node_hosts = self._coordinator.restoration.get_node_hosts()
             self.publish_registry(self._durable_registry)
+        self._send_copies()
 
     def publish_registry(self, registry: Registry) -> None:
         """Send `registry`, which is durable, to all nodes if their copy has changed."""
@@ -49,8 +51,8 @@ class RegistryMirror:
             return  # A node has the only durable copy of a change.
         if (signed := self._sign_copy(registry)) != self._signed:
             self._signed = signed
-            names = list(self._coordinator.membership.members)
-            self._coordinator.environment.send(names, StoreRegistry(registry=signed))
+            self._outdated_names.update(self._coordinator.membership.members)
+        self._send_copies()
 
     def handle_join(self, join: Join) -> None:
         """Adopt the changes that only the node of `join` knows, or else bring it up to date."""
@@ -58,19 +60,32 @@ class RegistryMirror:
             return
         content = (join.registry or b"")[:-_SIGNATURE_BYTES]
         if hmac.compare_digest(self._append_signature(content), join.registry or b""):
-            self._merge_copy(decode(content, type=RegistryCopy))
-        if self._sign_copy(self._coordinator.queue.registry) == self._signed:
-            message = StoreRegistry(registry=self._signed)
-            self._coordinator.environment.send([join.node.name], message)
+            self._merge_copy(join.node.name, decode(content, type=RegistryCopy))
+        self._outdated_names.add(join.node.name)
+        self._send_copies()
 
-    def _merge_copy(self, copy: RegistryCopy) -> None:
+    def _send_copies(self) -> None:
+        """While nodes are awaited, an empty disk must stay empty, so that a successor sees it."""
         coordinator = self._coordinator
+        is_durable = self._durable_registry.sequence >= self._adopted_sequence
+        if self._outdated_names and is_durable and not coordinator.restoration.is_awaiting_nodes:
+            message = StoreRegistry(registry=self._signed)
+            coordinator.environment.send(sorted(self._outdated_names), message)
+            self._outdated_names.clear()
+
+    def _merge_copy(self, name: str, copy: RegistryCopy) -> None:
+        coordinator = self._coordinator
+        sequence = coordinator.queue.registry.sequence
         if changes := merge_registries(coordinator.queue.registry, copy.registry):
             coordinator.queue.update_registry(**changes)
         coordinator.restoration.add_deletions(copy.registry.deleted_jobs)
-        self._adopted_sequence = coordinator.queue.registry.sequence
-        coordinator.restoration.reported_hosts |= copy.node_hosts
-        self._node_hosts = copy.node_hosts | self._node_hosts
+        if coordinator.queue.registry.sequence > sequence:
+            self._adopted_sequence = coordinator.queue.registry.sequence
+            coordinator.restoration.evidence.reporting_nodes.add(name)
+        coordinator.restoration.add_reported_hosts(copy.node_hosts)
+        if not copy.node_hosts.keys() <= self._node_hosts.keys():
+            self._node_hosts = copy.node_hosts | self._node_hosts
+            self.publish_registry(self._durable_registry)
 
     def _sign_copy(self, registry: Registry) -> bytes:
         settings = replace(registry, sequence=0, usages={}, charged_at=None)

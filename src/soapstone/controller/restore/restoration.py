@@ -1,13 +1,13 @@
 """Waits for the nodes after a rollback of the metadata, and adopts the jobs that it forgot."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping, Set
 from math import inf
 from typing import TYPE_CHECKING
 
-from soapstone.controller.job.reconciliation import adopt_inventory
+from soapstone.controller.job.reconciliation import adopt_inventory, adopt_remaining_changes
 from soapstone.controller.job.writer import RecordWriter
-from soapstone.controller.replication.placement import COPY_COUNT
-from soapstone.controller.restore.evidence import RollbackCause, RollbackEvidence
+from soapstone.controller.restore.evidence import RollbackCause, RollbackEvidence, StoredRollback
+from soapstone.controller.restore.node_reports import NodeReports
 from soapstone.protocol.messages import Fence, Inventory
 from soapstone.protocol.record import JobRecord
 from soapstone.protocol.registry import Deletion
@@ -25,93 +25,145 @@ class Restoration:
 
     While `is_awaiting_nodes`, the metadata may be old, and nothing may be decided or shown from it.
     `unknown_job_ids` have committed steps but no manifest, and stay on the disks.
-    `reported_hosts` has the hosts of the nodes that other nodes know, and `abandoned_nodes` were
-    drained during this term. At most `max_node_count` nodes can join.
+    `abandoned_nodes` were drained after the rollback had been noticed.
     """
 
     def __init__(self, coordinator: "Coordinator") -> None:
-        self.is_awaiting_nodes = False
         self.unknown_job_ids: set[str] = set()
         self.evidence = RollbackEvidence()
-        self.reported_hosts: dict[str, str] = {}
+        self.reports = NodeReports(coordinator)
         self.abandoned_nodes: set[str] = set()
-        self.max_node_count = inf
         self._coordinator = coordinator
         self._wait_deadline = inf
         self._new_writers: list[RecordWriter] = []
         self._environment = coordinator.environment
         self._audit_deadline = -inf
         self._due_deletions: list[Deletion] = []
-        self._probe_deadlines: dict[tuple[str, str], float] = {}
+
+    @property
+    def is_awaiting_nodes(self) -> bool:
+        """Whether the nodes that have not reported may know more than the metadata."""
+        return self.evidence.is_awaiting_nodes
 
     @property
     def is_complete(self) -> bool:
         """Whether the metadata has every job and account that the nodes are expected to know."""
-        is_auditing = self._environment.get_time() < self._audit_deadline
+        now = self._environment.get_time()
         is_pending = (
-            self._probe_deadlines
+            any(now < deadline for deadline in self.reports.probe_deadlines.values())
             or self._due_deletions
             or self._new_writers
             or self.evidence.reporting_nodes
         )
-        return not (self.is_awaiting_nodes or is_auditing or is_pending)
+        return not (self.is_awaiting_nodes or now < self._audit_deadline or is_pending)
 
     def await_nodes(self, cause: RollbackCause) -> None:
-        """Serve and start nothing until the nodes have reported."""
-        self.evidence.cause = cause
-        is_embedded = self.max_node_count < inf  # A snapshot of its disk includes the stores.
-        self.evidence.may_lack_commit = cause is RollbackCause.ROLLBACK or not is_embedded
-        self.is_awaiting_nodes = True
+        """Serve and start nothing until the nodes have reported.
+
+        A mere `RESTART` delays only the jobs whose step no connected store has.
+        """
+        evidence = self.evidence
+        is_embedded = self.reports.max_node_count < inf  # A snapshot of its disk has the stores.
+        evidence.cause = cause
+        evidence.is_resolved = False
+        evidence.has_missing_hosts = self._has_missing_hosts()
+        if cause is RollbackCause.RESTART:
+            return
+        evidence.may_lack_commit = cause is RollbackCause.ROLLBACK or not is_embedded
+        evidence.is_awaiting_nodes = True
         self._wait_deadline = inf
+        for machine in self._coordinator.jobs.values():
+            machine.replicas.revoke_verification()
+            if machine.run is not None:
+                machine.restart("starting", "waiting for the nodes to report")
+
+    def resume_rollback(self, rollback: StoredRollback) -> None:
+        """Begin the term with the `rollback` that the metadata records."""
+        self.abandoned_nodes |= rollback.abandoned_nodes
+        self.await_nodes(rollback.cause)
+
+    def get_unresolved_rollback(self) -> StoredRollback | None:
+        """Return what a successor needs to continue the wait, or None if it need not wait."""
+        if self.evidence.cause is None or self.evidence.is_resolved:
+            return None
+        return StoredRollback(self.evidence.cause, frozenset(self.abandoned_nodes))
 
     def get_node_hosts(self) -> dict[str, str]:
         """Return the host of every node that has joined, also if the metadata has forgotten it."""
-        known = self._coordinator.membership.known
-        return self.reported_hosts | {name: node.host for name, node in known.items()}
+        return self.reports.get_node_hosts()
+
+    def add_reported_hosts(self, hosts: Mapping[str, str]) -> None:
+        """Add the `hosts` that a node knows, by node name. Forgotten ones begin the wait again."""
+        reports = self.reports
+        new_names = hosts.keys() - reports.get_node_hosts().keys()
+        reports.reported_hosts |= hosts
+        if new_names and (self.evidence.is_strong or reports.is_metadata_empty):
+            self.await_nodes(RollbackCause.ROLLBACK)
+
+    def set_abandoned(self, names: Set[str], is_abandoned: bool) -> None:
+        """Stop or continue waiting for the nodes `names`, which were drained or undrained."""
+        if not is_abandoned:
+            self.abandoned_nodes -= names
+        elif not self.evidence.is_resolved:
+            self.abandoned_nodes |= names
 
     def list_awaited_nodes(self) -> list[str]:
-        """Return the absent nodes, if they are on enough hosts to hide a committed step.
+        """Return the nodes that have not reported, if they are on enough hosts to hide a change.
 
         A drain from before the rollback exempts no node: it may be unfinished, or have been undone.
-        A node that returns with an empty disk hides as much as an absent one.
+        A node with an empty disk hides as much as an absent one, and is named last.
         """
-        members = self._coordinator.membership.members
-        if not self.is_awaiting_nodes or len(members) >= self.max_node_count:
+        if not self.is_awaiting_nodes:
             return []
-        hosts = self.get_node_hosts()
-        absent_names = sorted(hosts.keys() - members.keys() - self.abandoned_nodes)
-        wiped_names = [
-            name
-            for name, member in members.items()
-            if not (member.join.registry or member.join.job_ids) and name in self.reported_hosts
-        ]
-        host_count = len({hosts[name] for name in (*absent_names, *wiped_names)})
-        return absent_names if host_count >= COPY_COUNT else []
+        reports = self.reports
+        absent_names = reports.find_absent_nodes() - self.abandoned_nodes
+        empty_names = reports.find_empty_nodes() - self.abandoned_nodes
+        if not reports.can_hide_change(absent_names | empty_names):
+            absent_names |= reports.find_silent_nodes() - self.abandoned_nodes
+        if not reports.can_hide_change(absent_names | empty_names):
+            return []
+        return sorted(absent_names or empty_names)
+
+    def list_unconfirmed_jobs(self) -> list[str]:
+        """Return the jobs that may have a later step, on hosts that have not reported."""
+        if not self.evidence.has_missing_hosts or self.is_awaiting_nodes:
+            return []
+        return [key for key, job in self._coordinator.jobs.items() if job.replicas.is_unconfirmed]
+
+    def accept_step(self, job_id: str) -> None:
+        """Let the unconfirmed job `job_id` continue from its recorded step."""
+        machine = self._coordinator.jobs[job_id]
+        machine.replicas.reported_step = machine.record.step
 
     def advance(self) -> None:
-        """Stop waiting once enough nodes have reported, and for stores that do not answer."""
-        coordinator = self._coordinator
+        """Ask the stores while nodes are awaited, and stop waiting once enough have reported."""
+        coordinator, evidence = self._coordinator, self.evidence
         now = self._environment.get_time()
-        is_known = self.evidence.cause is RollbackCause.ROLLBACK
-        if not is_known and self.evidence.reporting_nodes - coordinator.membership.drained:
+        is_known = evidence.cause is RollbackCause.ROLLBACK
+        if not is_known and evidence.reporting_nodes - coordinator.membership.drained:
             self.await_nodes(RollbackCause.ROLLBACK)
-        self.evidence.reporting_nodes.clear()
-        if self.is_awaiting_nodes and self._has_enough_nodes(now):
-            self.is_awaiting_nodes = False
-            self._audit_deadline = now + coordinator.timeouts.startup_seconds
-            coordinator.membership.start_timers()
-            self._due_deletions += coordinator.queue.registry.deleted_jobs
+        evidence.reporting_nodes.clear()
+        self.reports.probe_deadlines = {
+            (name, job_id): deadline
+            for (name, job_id), deadline in self.reports.probe_deadlines.items()
+            if name in coordinator.membership.members
+        }
+        if self.is_awaiting_nodes:
+            self._survey_stores()
+            if self._has_enough_nodes(now):
+                self._end_wait(now)
         self._due_deletions = [
             item for item in self._due_deletions if not self._try_delete_job(item)
         ]
         self._new_writers = [writer for writer in self._new_writers if writer.confirmed is None]
         if coordinator.archive.is_audited:
             self._audit_deadline = -inf
-        self._probe_deadlines = {
-            (name, job_id): deadline
-            for (name, job_id), deadline in self._probe_deadlines.items()
-            if now < deadline and name in coordinator.membership.members
-        }
+        if not (evidence.is_resolved or self.is_awaiting_nodes):
+            machines = coordinator.jobs.values()
+            is_verified = all(machine.replicas.is_verified for machine in machines)
+            has_started = coordinator.membership.has_started()
+            evidence.is_resolved = is_verified and has_started and self.is_complete
+            evidence.has_missing_hosts = not evidence.is_resolved and self._has_missing_hosts()
 
     def add_deletions(self, deletions: Iterable[Deletion]) -> None:
         """Add durable `deletions` to the registry, and repeat those that it has forgotten."""
@@ -128,7 +180,8 @@ class Restoration:
         machine = self._coordinator.jobs.get(job_id)
         if machine is None or not machine.writer.blobs[machine.record.specification_id]:
             timeout_seconds = self._coordinator.timeouts.silence_seconds
-            self._probe_deadlines[name, job_id] = self._environment.get_time() + timeout_seconds
+            deadline = self._environment.get_time() + timeout_seconds
+            self.reports.probe_deadlines[name, job_id] = deadline
             self._environment.send([name], Fence(job_id=job_id, generation=PROBE_GENERATION))
 
     def handle_inventory(self, name: str, inventory: Inventory) -> None:
@@ -136,7 +189,7 @@ class Restoration:
         coordinator = self._coordinator
         job_id = inventory.job_id
         manifest = inventory.manifest
-        self._probe_deadlines.pop((name, job_id), None)
+        self.reports.probe_deadlines.pop((name, job_id), None)
         if manifest is None or manifest.specification is None:
             if inventory.confirmed is not None:
                 self.unknown_job_ids.add(job_id)
@@ -158,17 +211,65 @@ class Restoration:
         tables = (coordinator.jobs, coordinator.deleted, coordinator.archive.index.entries)
         return all(job_id not in table for table in tables)
 
+    def _survey_stores(self) -> None:
+        self._coordinator.archive.advance_audit()
+        for machine in self._coordinator.jobs.values():
+            machine.replicas.fence_stores()
+            machine.writer.flush()
+
     def _has_enough_nodes(self, now: float) -> bool:
         """A reboot alone delays the jobs for a limited time, because dead nodes never report."""
         coordinator = self._coordinator
         cause = self.evidence.cause
-        if cause is RollbackCause.ROLLBACK and not coordinator.membership.known:
+        is_informed = self.reports.knows_earlier_nodes or self.reports.has_all_nodes
+        if cause is RollbackCause.ROLLBACK and not (is_informed or self.abandoned_nodes):
             return False
         awaited_names = self.list_awaited_nodes()
         if cause is not RollbackCause.REBOOT or not coordinator.membership.members:
             return not awaited_names
         self._wait_deadline = min(self._wait_deadline, now + coordinator.timeouts.startup_seconds)
         return now >= self._wait_deadline or not awaited_names
+
+    def _has_missing_hosts(self) -> bool:
+        """After an ordinary restart, a drain means that the node is not expected."""
+        reports = self.reports
+        names = reports.find_absent_nodes()
+        if reports.max_node_count < inf:
+            return False
+        if not self.evidence.is_strong:
+            return reports.can_hide_change(names - self._coordinator.membership.drained)
+        return reports.can_hide_change(
+            names
+            | reports.find_empty_nodes()
+            | (self.abandoned_nodes & reports.find_silent_nodes())
+        )
+
+    def _end_wait(self, now: float) -> None:
+        """A node may leave at any time, so adopt everything while its inventories are known."""
+        coordinator = self._coordinator
+        self.evidence.has_missing_hosts = self._has_missing_hosts()
+        if self.evidence.has_missing_hosts and self.evidence.is_strong and self._load_hidden_jobs():
+            return
+        for machine in coordinator.jobs.values():
+            with machine.isolate_errors():
+                machine.apply_restart(adopt_remaining_changes(machine))
+        self.evidence.is_awaiting_nodes = False
+        self._audit_deadline = now + coordinator.timeouts.startup_seconds
+        coordinator.membership.start_timers()
+        self._due_deletions += coordinator.queue.registry.deleted_jobs
+
+    def _load_hidden_jobs(self) -> bool:
+        """Restore the archived jobs that no member stores. Return whether any may be left."""
+        archive = self._coordinator.archive
+        members = self._coordinator.membership.members.values()
+        stored_ids = {job_id for member in members for job_id in member.job_ids}
+        hidden_ids = [
+            job_id
+            for job_id, entry in archive.index.entries.items()
+            if entry.state not in (None, "finished") and job_id not in stored_ids
+        ]
+        archive.audit.mismatched_ids |= dict.fromkeys(hidden_ids)
+        return bool(hidden_ids) or not archive.index.is_complete
 
     def _try_delete_job(self, deletion: Deletion) -> bool:
         """Delete the job if it exists. Return False while it is being looked up in the archive."""

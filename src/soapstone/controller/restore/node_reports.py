@@ -1,0 +1,84 @@
+"""Tracks which nodes have yet to tell the controller what they store, after a rollback."""
+
+from collections.abc import Iterable
+from math import inf
+from typing import TYPE_CHECKING
+
+from soapstone.controller.replication.placement import COPY_COUNT
+
+if TYPE_CHECKING:
+    from soapstone.controller.coordinator import Coordinator
+
+
+class NodeReports:
+    """Every acknowledged change is on `COPY_COUNT` hosts, so fewer hosts cannot hide one.
+
+    `reported_hosts` has the hosts of the nodes that other nodes or the controller's directory
+    know. `probe_deadlines` has the unanswered probes, by node name and job id. At most
+    `max_node_count` nodes can join.
+    """
+
+    def __init__(self, coordinator: "Coordinator") -> None:
+        self.reported_hosts: dict[str, str] = {}
+        self.probe_deadlines: dict[tuple[str, str], float] = {}
+        self.max_node_count = inf
+        self._coordinator = coordinator
+        self._stored_names = frozenset(coordinator.membership.known)
+
+    @property
+    def is_metadata_empty(self) -> bool:
+        """Whether the metadata had no node at the start of the term."""
+        return not self._stored_names
+
+    @property
+    def knows_earlier_nodes(self) -> bool:
+        """Whether any source has named the nodes that had joined before this term."""
+        members = self._coordinator.membership.members.values()
+        has_jobs = any(member.join.job_ids for member in members)
+        return bool(self._stored_names or self.reported_hosts or has_jobs)
+
+    @property
+    def has_all_nodes(self) -> bool:
+        """Whether no further node can join."""
+        return len(self._coordinator.membership.members) >= self.max_node_count
+
+    def get_node_hosts(self) -> dict[str, str]:
+        """Return the host of every node that has joined, also if the metadata has forgotten it."""
+        known = self._coordinator.membership.known
+        return self.reported_hosts | {name: node.host for name, node in known.items()}
+
+    def can_hide_change(self, names: Iterable[str]) -> bool:
+        """Return whether the nodes `names` are on enough hosts to have all copies of a change."""
+        hosts = self.get_node_hosts()
+        return len({hosts[name] for name in names}) >= COPY_COUNT
+
+    def find_absent_nodes(self) -> set[str]:
+        """Return the nodes that are not connected."""
+        if self.has_all_nodes:
+            return set()
+        return self.get_node_hosts().keys() - self._coordinator.membership.members.keys()
+
+    def find_empty_nodes(self) -> set[str]:
+        """Return the members that had joined before, and have returned with an empty disk."""
+        return {
+            name
+            for name, member in self._coordinator.membership.members.items()
+            if not (member.join.registry or member.join.job_ids or self.has_all_nodes)
+            if name in self._stored_names or name in self.reported_hosts
+        }
+
+    def find_silent_nodes(self) -> set[str]:
+        """Return the members that store a job for which they have sent no inventory."""
+        coordinator = self._coordinator
+        members = coordinator.membership.members
+        if coordinator.archive.has_due_restores:
+            return set(members)
+        names = {name for name, _ in self.probe_deadlines}
+        names.update(coordinator.archive.audit.list_pending_nodes())
+        unasked_ids = set()
+        for job_id, machine in coordinator.jobs.items():
+            names |= machine.replicas.survey.unanswered
+            if not machine.replicas.survey.is_current:
+                unasked_ids.add(job_id)
+        names.update(name for name, item in members.items() if unasked_ids & item.job_ids)
+        return names & members.keys()

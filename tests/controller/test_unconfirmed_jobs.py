@@ -1,0 +1,41 @@
+"""The API shows no job whose step absent nodes may have passed, until an operator accepts it."""
+
+import pytest
+
+from soapstone.client import Client
+from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.restore.host_file import HostFile
+from soapstone.protocol.registry import Limits
+from tests.simulation.training import build_job
+from tests.support.commands import wait_until
+from tests.support.threaded_controller import ThreadedController
+
+
+@pytest.fixture
+def restored(tmp_path):
+    """Yield a restored controller, a job id and a user's token. Two nodes are absent."""
+    with ThreadedController(tmp_path) as controller:
+        job_id = controller.client.submit_job(build_job())
+        token = controller.client.add_user("ada", Limits())
+        assert Metadata(controller.store).read_nodes() == []
+        controller.store.mark.raise_revision(10**6)
+        HostFile(tmp_path / "hosts.json").add_hosts({"node0": "host0", "node1": "host1"})
+    with ThreadedController(tmp_path) as controller:
+        yield controller, job_id, token
+
+
+def test_nodes_that_only_the_controllers_directory_knows_are_awaited(restored):
+    controller, job_id, _ = restored
+    assert controller.client.get_metadata_health().awaited_nodes == ("node0", "node1")
+    assert controller.send_request("GET", f"/jobs/{job_id}")[0] == 503
+
+
+def test_only_an_operators_command_accepts_an_unconfirmed_step(restored):
+    controller, job_id, token = restored
+    controller.client.set_draining(["node0", "node1"], True)
+    wait_until(lambda: controller.call_in_loop(lambda a: a.coordinator.restoration.is_complete))
+    for method, path in [("GET", ""), ("GET", f"/{job_id}"), ("POST", f"/{job_id}/cancel")]:
+        status, body = controller.send_request(method, f"/jobs{path}", token=token)
+        assert (status, job_id.encode() in body) == (503, True)
+    assert controller.client.cancel_job(job_id).state == "cancelled"
+    assert Client(controller.address, token).get_status(job_id).state == "cancelled"

@@ -1,0 +1,146 @@
+"""After a rollback, nothing is served while two hosts are absent, empty or without an inventory."""
+
+import pytest
+
+from soapstone.controller import commands
+from soapstone.controller.archive import archiver
+from soapstone.controller.queue.reservations import set_drained
+from soapstone.controller.restore.evidence import RollbackCause
+from soapstone.protocol import messages
+from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
+from tests.simulation.test_restore import restore_metadata
+from tests.simulation.test_scenarios import hold_job, start_job
+from tests.simulation.world import World, build_node
+
+HOLDERS = ["node0", "node1"]
+
+
+class PausedJob:
+    """A job on `HOLDERS` alone, which is paused at `step`. The `backup` has an earlier one."""
+
+    def __init__(self, has_ended=False):
+        world = self.world = World(seed=1, node_count=3, stores_registry=True)
+        world.queue.run_for(2)
+        set_drained(world.coordinator, ["node2"], True)
+        self.job_id = start_job(world, last_step=1000)
+        if has_ended:
+            world.run_command(commands.cancel_job, self.job_id)
+            world.queue.run_for(20)
+        self.backup = dict(world.store.entries)
+        world.run_until(lambda: world.coordinator.archive.load_job(self.job_id))
+        world.run_command(commands.resume_job, self.job_id)
+        world.wait_for_status(self.job_id, min_step=20)
+        hold_job(world, self.job_id)
+        self.step = world.get_status(self.job_id).step
+        kill_nodes(world, list(world.agents))
+
+    def check_refusal(self):
+        self.world.queue.run_for(300)
+        assert self.world.get_status(self.job_id) is None
+
+    def check_return(self, name):
+        self.world.restart_node(name)
+        assert self.world.wait_for_status(self.job_id).step == self.step
+
+
+def fail_over(world):
+    world.controllers[-1].kill()
+    world.take_over()
+
+
+def drop_messages(agent, message_types):
+    """Make `agent` ignore `message_types`, as with a hung disk, and keep up its heartbeats."""
+    receive = agent.receive
+    agent.receive = lambda session, item: isinstance(item, message_types) or receive(session, item)
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_an_empty_holder_counts_as_absent(has_failover):
+    job = PausedJob()
+    world = job.world
+    restore_metadata(world, job.backup, is_detected=True)
+    world.restart_node("node2")
+    world.restart_node("node0", is_wiped=True)
+    world.queue.run_for(10)
+    if has_failover:
+        fail_over(world)
+    job.check_refusal()
+    assert world.coordinator.restoration.list_awaited_nodes() == ["node1"]
+    job.check_return("node1")
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_a_holder_without_an_inventory_counts_as_absent(monkeypatch, is_archived):
+    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
+    job = PausedJob(has_ended=is_archived)
+    world = job.world
+    restore_metadata(world, job.backup, is_detected=True)
+    restart_nodes(world, ["node0", "node2"])
+    drop_messages(world.agents["node0"], messages.Fence | messages.ReadInventories)
+    job.check_refusal()
+    assert world.coordinator.restoration.list_awaited_nodes() == HOLDERS
+    job.check_return("node0")
+
+
+@pytest.mark.parametrize("is_detected", [False, True])
+def test_an_empty_node_does_not_end_the_wait_for_lost_metadata(is_detected):
+    job = PausedJob()
+    world = job.world
+    restore_metadata(world, {}, is_detected)
+    world.add_node(build_node("new"))
+    world.queue.run_for(30)
+    assert world.coordinator.restoration.is_complete != is_detected
+    world.restart_node("node2")
+    world.queue.run_for(300)
+    assert world.coordinator.restoration.list_awaited_nodes() == HOLDERS
+    job.check_return("node0")
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_a_drain_of_all_holders_shows_no_older_step(monkeypatch, is_archived):
+    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
+    job = PausedJob(has_ended=is_archived)
+    world = job.world
+    restore_metadata(world, job.backup, is_detected=True)
+    set_drained(world.coordinator, list(world.agents), True)
+    job.check_refusal()
+    fail_over(world)
+    job.check_refusal()
+    restoration = world.coordinator.restoration
+    assert restoration.is_complete
+    assert restoration.list_unconfirmed_jobs() == [job.job_id]
+    job.check_return("node1")
+    world.run_until(lambda: "restored" not in world.store.entries)
+
+
+def test_an_operator_can_accept_the_recorded_step():
+    job = PausedJob()
+    world = job.world
+    restore_metadata(world, job.backup, is_detected=True)
+    set_drained(world.coordinator, list(world.agents), True)
+    job.check_refusal()
+    world.checker.check_status = lambda status: None
+    world.coordinator.restoration.accept_step(job.job_id)
+    assert world.wait_for_status(job.job_id).step < job.step
+
+
+def test_an_undrained_node_is_awaited_again():
+    job = PausedJob()
+    restore_metadata(job.world, job.backup, is_detected=True)
+    coordinator = job.world.coordinator
+    set_drained(coordinator, ["node0"], True)
+    set_drained(coordinator, ["node0"], False)
+    job.world.restart_node("node2")
+    job.check_refusal()
+    assert coordinator.restoration.list_awaited_nodes() == HOLDERS
+
+
+@pytest.mark.parametrize("cause", [RollbackCause.RESTART, RollbackCause.REBOOT])
+def test_a_cold_start_shows_no_step_that_no_store_has_reported(cause):
+    job = PausedJob()
+    restore_metadata(job.world, job.backup)
+    job.world.coordinator.restoration.await_nodes(cause)
+    job.world.restart_node("node2")
+    job.check_refusal()
+    assert job.world.coordinator.restoration.is_complete
+    job.check_return("node0")
