@@ -18,12 +18,14 @@ from soapstone.spec.job_file import (
 )
 from soapstone.spec.nesting import check_nested_values
 from soapstone.spec.settings import convert_value, format_setting
+from soapstone.spec.size_limits import check_job_sizes
 
 MAX_NAME_LENGTH = 200
 
 
 def check_job_values(job: Job) -> None:
     """Raise InputError if no job file could resolve to `job`. No file is read."""
+    check_job_sizes(job)
     check_nested_values("job", {"seed": job.seed, "model.config": job.model.config})
     check_nested_values("job", {"model.base_config": job.model.base_config})
     if not 0 <= job.start_step < job.last_step:

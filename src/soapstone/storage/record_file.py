@@ -2,10 +2,14 @@
 
 A write costs one fdatasync and allocates nothing, so a full disk can still confirm a step and
 delete the previous one. A torn write leaves the other slot valid.
+
+A job with hundreds of validated sources needs two large slots behind those. The first large record
+allocates both, which precedes the commit of its step.
 """
 
 import os
 from contextlib import suppress
+from itertools import accumulate, pairwise
 from pathlib import Path
 
 from soapstone.atomic_files import sync_path, write_atomically
@@ -15,6 +19,9 @@ from soapstone.storage.errors import CorruptDataError
 from soapstone.storage.ledger import StoreRecord
 
 _SLOT_COUNT = 2
+_LARGE_SLOT_BYTES = 8 * BLOCK_BYTES
+_SLOT_SIZES = (BLOCK_BYTES,) * _SLOT_COUNT + (_LARGE_SLOT_BYTES,) * _SLOT_COUNT
+_SLOT_OFFSETS = (0, *accumulate(_SLOT_SIZES))
 
 
 class RecordFile:
@@ -29,9 +36,9 @@ class RecordFile:
         record = StoreRecord()
         with suppress(OSError):
             data = self.path.read_bytes()
-            for offset in range(0, _SLOT_COUNT * BLOCK_BYTES, BLOCK_BYTES):
+            for start, stop in pairwise(_SLOT_OFFSETS):
                 with suppress(CorruptDataError):
-                    slot = data[offset : offset + BLOCK_BYTES]
+                    slot = data[start:stop]
                     sequence, candidate = unpack_envelope(slot, tuple[int, StoreRecord])
                     if sequence > self._sequence:
                         self._sequence, record = sequence, candidate
@@ -45,15 +52,20 @@ class RecordFile:
     def write_record(self, record: StoreRecord) -> None:
         """Make `record` durable, or raise OSError."""
         sequence = self._sequence + 1
-        slot = pack_envelope((sequence, record)).rjust(BLOCK_BYTES, b"\0")
-        if len(slot) > BLOCK_BYTES:
-            raise ValueError(f"a record of {len(slot)} bytes exceeds the slot of {BLOCK_BYTES}")
+        envelope = pack_envelope((sequence, record))
+        if len(envelope) > _LARGE_SLOT_BYTES:
+            raise ValueError(f"a record of {len(envelope)} bytes exceeds {_LARGE_SLOT_BYTES}")
+        first_index = 0 if len(envelope) <= BLOCK_BYTES else _SLOT_COUNT
+        slot = envelope.rjust(_SLOT_SIZES[first_index], b"\0")
         if sequence == 1:
-            write_atomically(self.path, slot * _SLOT_COUNT)
+            write_atomically(self.path, bytes(_SLOT_OFFSETS[first_index]) + slot * _SLOT_COUNT)
         else:
             descriptor = os.open(self.path, os.O_WRONLY)
             try:
-                write_all(descriptor, slot, sequence % _SLOT_COUNT * BLOCK_BYTES)
+                file_bytes = os.fstat(descriptor).st_size
+                if first_index and file_bytes < _SLOT_OFFSETS[-1]:
+                    write_all(descriptor, bytes(_SLOT_OFFSETS[-1] - file_bytes), file_bytes)
+                write_all(descriptor, slot, _SLOT_OFFSETS[first_index + sequence % _SLOT_COUNT])
                 os.fdatasync(descriptor)
             finally:
                 os.close(descriptor)

@@ -8,8 +8,12 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
+from msgspec.structs import replace
+
 from soapstone.optimizer.state import sum_digests
 from soapstone.protocol.messages import (
+    BlockRead,
+    CommitPrepared,
     CopyChunks,
     CopyFinished,
     DeleteJob,
@@ -194,7 +198,25 @@ class StoreService:
                 elif request is self._latest_retains[request.job_id]:  # Else it is superseded.
                     self.store.apply_retain(request)
             except Exception:
-                logger.exception("the store failed to apply %r", request)
+                logger.exception("the store failed to apply %.1000r", request)
+                with suppress(Exception):
+                    self._report_failure(request, reply)
+
+    def _report_failure(self, request: OrderedRequest, reply: Reply) -> None:
+        """Answer as after a failure of the disk, so that the controller does not wait."""
+        if isinstance(request, Fence):
+            reply(replace(self.store.read_inventory(request.job_id), generation=request.generation))
+        elif isinstance(request, PrepareCommit):
+            reply(
+                CommitPrepared(
+                    job_id=request.job_id,
+                    generation=request.generation,
+                    key=request.checkpoint.key,
+                    is_durable=False,
+                )
+            )
+        elif isinstance(request, ReadBlock):
+            reply(BlockRead(block_id=request.block_id, compressed=None))
 
     def _read_digest(self, request: ReadDigest, reply: Reply) -> None:
         job_id = request.job_id

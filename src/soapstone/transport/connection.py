@@ -1,6 +1,7 @@
 """Authenticated blocking connections: typed messages, and raw bytes without copies."""
 
 import socket
+import time
 from collections.abc import Callable, Iterable
 from contextlib import suppress
 from functools import cache
@@ -58,12 +59,28 @@ class Connection:
         self.socket.sendall(client.answer_challenge(challenge))
 
     def authenticate_as_server(self, get_secret: Callable[[int], str], label: str) -> int:
-        """Run the server's side with the secret of the client's identity, and return that."""
+        """Run the server's side with the secret of the client's identity, and return that.
+
+        The socket's timeout applies to the whole handshake. Set it again afterwards.
+        """
         configure_socket(self.socket)
-        hello = bytes(self._read_exactly(handshake.HELLO_BYTES))
+        timeout_seconds = self.socket.gettimeout() or handshake.HANDSHAKE_TIMEOUT_SECONDS
+        deadline = time.monotonic() + timeout_seconds
+        hello = self._read_before(deadline, handshake.HELLO_BYTES)
         server = handshake.ServerHandshake(get_secret(handshake.read_identity(hello)), label, hello)
         self.socket.sendall(server.challenge)
-        return server.verify_proof(bytes(self._read_exactly(handshake.PROOF_BYTES)))
+        return server.verify_proof(self._read_before(deadline, handshake.PROOF_BYTES))
+
+    def _read_before(self, deadline: float, byte_count: int) -> bytes:
+        data = b""
+        while len(data) < byte_count:
+            if (remaining_seconds := deadline - time.monotonic()) <= 0:
+                raise TimeoutError("the peer did not complete the handshake")
+            self.socket.settimeout(remaining_seconds)
+            if not (part := self.socket.recv(byte_count - len(data))):
+                raise ConnectionResetError("the peer closed the connection")
+            data += part
+        return data
 
     def _read_part(self, part: str, byte_count: int) -> bytearray:
         data = self._read_exactly(byte_count)

@@ -16,10 +16,47 @@ from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import Sizing
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.fingerprint import compute_job_fingerprint
+from soapstone.spec.size_limits import MAX_CONFIG_BYTES, MAX_SPECIFICATION_BYTES, check_size
 
 # The rest of the quota is left to the commits of accepted jobs. See journal/history-blocks.md.
 MAX_METADATA_FRACTION = 0.8
 FREE_SPACE_REUSE_SECONDS = 0.5
+# An update that adds no more than this is accepted when the metadata store is nearly full.
+MAX_UNCHECKED_GROWTH_BYTES = 4096
+
+
+class _RawModel(msgspec.Struct):
+    config: msgspec.Raw = msgspec.Raw()
+    base_config: msgspec.Raw = msgspec.Raw()
+
+
+class _RawJob(msgspec.Struct):
+    model: _RawModel
+
+
+class _RawBody(msgspec.Struct):
+    """A `Submission` has `specification`, and a `Specification` has `job`."""
+
+    specification: "_RawBody | None" = None
+    job: _RawJob | None = None
+
+
+def check_config_sizes(body: bytes) -> None:
+    """Refuse a large config before it is decoded: millions of small lists take seconds."""
+    if len(body) > MAX_CONFIG_BYTES:
+        raw = msgspec.json.decode(body, type=_RawBody)
+        if (job := (raw.specification or raw).job) is not None:
+            for name, config in msgspec.structs.asdict(job.model).items():
+                check_size(f"model.{name}", len(config), MAX_CONFIG_BYTES, "bytes of JSON")
+
+
+async def check_update_space(
+    active: ActiveController, specification: Specification, stored_bytes: int
+) -> None:
+    """Like `check_metadata_space`, for a `specification` that replaces one of `stored_bytes`."""
+    blob = await compute_for_job(specification.job, compress_value, specification)
+    if len(blob) > stored_bytes + MAX_UNCHECKED_GROWTH_BYTES:
+        await check_metadata_space(active)
 
 
 async def check_metadata_space(active: ActiveController) -> None:
@@ -49,7 +86,9 @@ async def admit_job(
     after InProgressError continues to wait for the same checks.
     """
     check_specification(specification)
-    key = user, await asyncio.to_thread(hash_bytes, msgspec.msgpack.encode(specification))
+    encoded = msgspec.msgpack.encode(specification)
+    check_size("the job", len(encoded), MAX_SPECIFICATION_BYTES, "bytes with its lists of files")
+    key = user, await asyncio.to_thread(hash_bytes, encoded)
     return await active.admissions.await_result(
         key, lambda: _check_job(active, specification, user)
     )

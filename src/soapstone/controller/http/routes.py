@@ -11,7 +11,12 @@ from aiohttp import web
 
 from soapstone.controller import commands, status
 from soapstone.controller.active import ActiveController
-from soapstone.controller.http.admission import admit_job, check_metadata_space
+from soapstone.controller.http.admission import (
+    admit_job,
+    check_config_sizes,
+    check_metadata_space,
+    check_update_space,
+)
 from soapstone.controller.http.authorization import authenticate_user, check_owner
 from soapstone.controller.http.listing_routes import find_listed_job
 from soapstone.controller.http.ordering import apply_job_command, check_request
@@ -94,6 +99,7 @@ async def confirm_job(active: ActiveController, job_id: str) -> None:
 
 
 async def submit_job(active: ActiveController, request: web.Request) -> api.JobStatus:
+    await _decode_body(request, check_config_sizes)
     submission = await _decode_body(request, decode_submission)
     user, sizing = authenticate_user(active, request), None
     owner = active.coordinator.queue.registry.get_owner(user)
@@ -128,11 +134,14 @@ async def get_specification(active: ActiveController, request: web.Request) -> w
 
 
 async def update_job(active: ActiveController, request: web.Request) -> web.Response:
+    await _decode_body(request, check_config_sizes)
     specification = await _decode_body(request, partial(decode_specification, format_name="json"))
     machine = await find_served_job(active, request)
     job_id, sizing = machine.record.job_id, None
     if check_request(active, request, machine.record) and specification != machine.specification:
         _check_precondition(request, machine.record)
+        stored_bytes = len(machine.writer.blobs[machine.record.specification_id])
+        await check_update_space(active, specification, stored_bytes)
         sizing = await admit_job(active, specification, authenticate_user(active, request))
         machine = await find_served_job(active, request)
 

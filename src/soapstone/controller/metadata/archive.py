@@ -34,6 +34,7 @@ from soapstone.controller.metadata.store import (
     DeposedError,
     Transaction,
 )
+from soapstone.controller.metadata.values import encode_stored
 from soapstone.protocol.archive import ArchiveEntry, ArchiveTotals, format_sort_key
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.record import JobRecord
@@ -174,4 +175,4 @@ def _build_inward_move(record: JobRecord, entry: ArchiveEntry) -> _Move:
 
 def _build_outward_move(entry: ArchiveEntry, record: JobRecord) -> _Move:
     deleted_keys = (get_archived_key(record.job_id), _get_index_key(entry.sort_key))
-    return _Move(entry, {f"jobs/{record.job_id}": encode(record)}, deleted_keys)
+    return _Move(entry, {f"jobs/{record.job_id}": encode_stored(record)}, deleted_keys)

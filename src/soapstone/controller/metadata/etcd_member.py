@@ -26,6 +26,11 @@ class MemberError(Exception):
 class MissingRevisionError(MemberError):
     """The member has not reached the requested revision, or has compacted it."""
 
+    @property
+    def is_compacted(self) -> bool:
+        """Whether the revision is too old, not too new."""
+        return "compacted" in str(self)
+
 
 class ResponseTooLargeError(Exception):
     """The JSON gateway of some etcd 3.4 releases limits a response to 4 MiB."""

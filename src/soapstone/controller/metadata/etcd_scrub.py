@@ -71,7 +71,10 @@ def scrub_pages(store: EtcdStore) -> Iterator[None]:
 
 
 def _read_page(members: list[EtcdMember], key_range: KeyRange) -> dict[EtcdMember, RangeResult]:
-    """Return `key_range` from each member that answers, at one revision unless all are equal."""
+    """Return `key_range` from each member that answers, at one revision unless all are equal.
+
+    A compaction of that revision proves nothing. Only a member that is behind it is suspect.
+    """
     results = {}
     for member in members:
         with suppress(MemberError):
@@ -82,8 +85,10 @@ def _read_page(members: list[EtcdMember], key_range: KeyRange) -> dict[EtcdMembe
     for member in list(results):
         try:
             results[member] = member.read_ranges([key_range], newest[1].revision)
-        except MissingRevisionError:
-            continue  # Its revisions have diverged, which its first result shows too.
+        except MissingRevisionError as error:
+            # Otherwise its revisions have diverged, which its first result shows too.
+            if error.is_compacted and results[member].revision != newest[1].revision:
+                del results[member]
         except MemberError:
             del results[member]
     return results

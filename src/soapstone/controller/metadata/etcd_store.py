@@ -30,8 +30,14 @@ from soapstone.controller.metadata.etcd_member import (
     RangeResult,
     ResponseTooLargeError,
 )
+from soapstone.controller.metadata.etcd_space import SpaceReclaimer, disarm_alarm
 from soapstone.controller.metadata.high_water_mark import HighWaterMark
-from soapstone.controller.metadata.store import MetadataUnavailableError, Outcome, Transaction
+from soapstone.controller.metadata.store import (
+    MAX_OPERATIONS,
+    MetadataUnavailableError,
+    Outcome,
+    Transaction,
+)
 from soapstone.controller.options import EtcdOptions
 from soapstone.spec.errors import InputError
 
@@ -63,8 +69,11 @@ class EtcdStore(ChecksummedStore):
         self._failed_at = dict.fromkeys(self.members, -math.inf)
         self._executor = ThreadPoolExecutor(MAX_WITNESS_THREADS, "witness")
         self._compaction_revision: int | None = None
+        self._reclaimer = SpaceReclaimer(self.members)
 
     def read_stored(self, ranges: Sequence[KeyRange]) -> tuple[list[Entry], int]:
+        if len(ranges) >= MAX_OPERATIONS:  # A read that uses the log adds one operation.
+            return self._read_in_parts(ranges)
         try:
             return self._try_members(lambda member: self._read_confirmed(member, ranges))
         except ResponseTooLargeError:
@@ -122,6 +131,8 @@ class EtcdStore(ChecksummedStore):
                 self._failed_at[member] = time.monotonic()
                 if "corrupt cluster" in str(error) and len(self.members) >= 3:
                     self._disarm_alarm(member)
+                if "database space exceeded" in str(error):
+                    self._reclaimer.reclaim_space()
         details = "; ".join(f"{endpoint}: {reason}" for endpoint, reason in failures.items())
         raise MetadataUnavailableError(f"etcd is unavailable ({details})")
 
@@ -132,10 +143,7 @@ class EtcdStore(ChecksummedStore):
         """etcd's CORRUPT alarm stops all members. Confirmed reads make that unnecessary."""
         logger.error("etcd has raised its CORRUPT alarm; disarming it")
         self.alarm_seen_at = time.monotonic()
-        with suppress(MemberError):
-            for alarm in member.post_request("/maintenance/alarm", {}).get("alarms", ()):
-                if alarm["alarm"] == "CORRUPT":
-                    member.post_request("/maintenance/alarm", alarm | {"action": "DEACTIVATE"})
+        disarm_alarm(member, "CORRUPT")
 
     def _read_confirmed(
         self, member: EtcdMember, ranges: Sequence[KeyRange]
@@ -204,7 +212,7 @@ class EtcdStore(ChecksummedStore):
         return Outcome(False, values), confirmed_revision
 
     def _read_in_parts(self, ranges: Sequence[KeyRange]) -> tuple[list[Entry], int]:
-        """Read `ranges`, which exceed one response, with smaller requests."""
+        """Read `ranges`, which exceed one request or response, with smaller requests."""
         if (middle := len(ranges) // 2) > 0:
             entries, _ = self.read_stored(ranges[:middle])
             page, revision = self.read_stored(ranges[middle:])

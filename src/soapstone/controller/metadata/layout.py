@@ -32,6 +32,7 @@ from soapstone.controller.metadata.store import (
     MetadataStore,
     Transaction,
 )
+from soapstone.controller.metadata.values import decode_stored, encode_stored
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.record import JobRecord
 from soapstone.protocol.registry import Registry
@@ -110,11 +111,11 @@ class Metadata:
     def load_registry(self) -> Registry:
         """Return the registry at the start of a term."""
         value = self._stored_registry = self.store.read_value("registry")
-        return Registry() if value is None else decode(value, type=Registry)
+        return Registry() if value is None else decode_stored(value, Registry)
 
     def write_registry(self, term: Term, registry: Registry) -> None:
         """Replace the registry that was last loaded or written. It settles like `write_record`."""
-        value = encode(registry)
+        value = encode_stored(registry)
         conditions = {"term": encode(term), "registry": self._stored_registry}
         outcome = self.store.apply(Transaction(conditions, {"registry": value}))
         if not outcome.is_applied and outcome.values["registry"] != value:
@@ -138,16 +139,21 @@ class Metadata:
         for blob_id, data in write.blobs.items():
             for puts in split_blob(get_blob_prefix(job_id, blob_id), data):
                 self.store.apply(Transaction(conditions, puts))
-        puts = {key: encode(record)}
+        puts = {key: encode_stored(record)}
         if record.is_deleted:
             deleted_prefixes = [f"blobs/{job_id}/", f"history/{job_id}/"]
         else:
             puts |= {get_row_key(job_id, row.metrics.step): encode(row) for row in write.rows}
             unused_ids = expected.get_blob_ids() - record.get_blob_ids() if expected else set()
             deleted_prefixes = [f"blobs/{job_id}/{blob_id}/" for blob_id in sorted(unused_ids)]
-        outcome = self.store.apply(Transaction(conditions, puts, tuple(deleted_prefixes)))
+        split_index = max(0, MAX_OPERATIONS - len(puts))
+        first_prefixes = tuple(deleted_prefixes[:split_index])
+        outcome = self.store.apply(Transaction(conditions, puts, first_prefixes))
         if not outcome.is_applied and outcome.values[key] != puts[key]:
             raise DeposedError(f"another controller has taken over job {job_id}")
+        for start in range(split_index, len(deleted_prefixes), MAX_OPERATIONS):
+            prefixes = tuple(deleted_prefixes[start : start + MAX_OPERATIONS])
+            self.store.apply(Transaction({key: puts[key]}, deleted_prefixes=prefixes))
 
     def replace_records(self, term: Term, writes: Sequence[RecordWrite]) -> None:
         """Apply `writes`, which change only existing records, in few transactions.
@@ -160,7 +166,7 @@ class Metadata:
             assert write.expected is not None
             key = f"jobs/{write.record.job_id}"
             conditions[key] = self._encode_record(write.expected)
-            puts[key] = encode(write.record)
+            puts[key] = encode_stored(write.record)
         byte_count = sum(len(value or b"") for value in (*conditions.values(), *puts.values()))
         if len(writes) > 1 and (byte_count > MAX_VALUE_BYTES or len(conditions) > MAX_OPERATIONS):
             self.replace_records(term, writes[: len(writes) // 2])
@@ -173,12 +179,12 @@ class Metadata:
     def read_record(self, job_id: str) -> JobRecord | None:
         """Return the record of `job_id`, or None."""
         value = self.store.read_value(f"jobs/{job_id}")
-        return None if value is None else decode(value, type=JobRecord)
+        return None if value is None else decode_stored(value, JobRecord)
 
     def read_records(self) -> list[JobRecord]:
         """Return all job records, in order of submission."""
         records = [
-            decode(value, type=JobRecord) for _, value in self.scan_prefix("jobs/", PAGE_SIZE)
+            decode_stored(value, JobRecord) for _, value in self.scan_prefix("jobs/", PAGE_SIZE)
         ]
         return sorted(records, key=lambda record: record.submitted_at)
 
@@ -186,7 +192,7 @@ class Metadata:
         """Return each unarchived record with its blobs, in order of submission, for a new term."""
         self._stored_records = {}
         for _, value in self.scan_prefix("jobs/", PAGE_SIZE):
-            record = decode(value, type=JobRecord)
+            record = decode_stored(value, JobRecord)
             self._stored_records[record.job_id] = (record, value)
         records = [record for record, _ in self._stored_records.values()]
         records.sort(key=lambda record: record.submitted_at)
@@ -204,7 +210,7 @@ class Metadata:
     def _encode_record(self, record: JobRecord) -> bytes:
         """Return the stored bytes of `record`, which an older release may have written."""
         loaded, value = self._stored_records.get(record.job_id, (None, b""))
-        return value if record is loaded else encode(record)
+        return value if record is loaded else encode_stored(record)
 
     def apply_in_term(
         self, term: Term, puts: dict[str, bytes], deleted_prefixes: tuple[str, ...] = ()

@@ -6,7 +6,7 @@ from collections import defaultdict
 
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.environment import PlanFailure, SizingRequest
-from soapstone.controller.planning.planners import MAX_SIZING_PROCESSES, Planners
+from soapstone.controller.planning.planners import Planners
 from soapstone.controller.queue.deferred_admission import DeferredAdmission
 from soapstone.controller.queue.forecast import iterate_starts
 from soapstone.controller.queue.reports import build_queue_model
@@ -31,16 +31,14 @@ class Estimates:
         self._coordinator = coordinator
         self._planners = planners
         self._sizings: dict[tuple[str, int], asyncio.Task[Sizing | PlanFailure]] = {}
-        self._sizing_slots = defaultdict[str, asyncio.Semaphore](
-            lambda: asyncio.Semaphore(MAX_SIZING_PROCESSES)
-        )
+        self._sizing_slots = defaultdict[str, asyncio.Lock](asyncio.Lock)
         self._starts: dict[str, float] = {}
         self._forecast: asyncio.Task[None] | None = None
         self._forecast_started_at = 0.0
         self._forecast_expires_at = 0.0
 
     async def size_job(self, request: SizingRequest, user: str) -> Sizing | PlanFailure:
-        """Return the planner's answer to `request`. Users take turns at the planner."""
+        """Return the planner's answer to `request`. A user occupies one planner at most."""
         key = hash_bytes(request.specification), len(request.cluster.nodes)
         async with self._sizing_slots[user]:
             if key not in self._sizings:

@@ -1,0 +1,32 @@
+"""The stored form of job records and the registry.
+
+A transaction has both the old and the new value, and etcd limits it to 1.5 MiB. A large value is
+therefore compressed: each pin repeats its job's skipped steps, and reservations repeat user names.
+"""
+
+import zlib
+from typing import TypeVar
+
+from msgspec.msgpack import decode, encode
+
+from soapstone.protocol.encoding import decompress_value
+from soapstone.protocol.record import JobRecord
+from soapstone.protocol.registry import Registry
+
+T = TypeVar("T", JobRecord, Registry)
+
+MAX_UNCOMPRESSED_BYTES = 128 << 10
+_ZLIB_HEADER = b"\x78"  # No MessagePack map starts with it.
+
+
+def encode_stored(value: JobRecord | Registry) -> bytes:
+    """Return the bytes to store for `value`."""
+    data = encode(value)
+    return data if len(data) <= MAX_UNCOMPRESSED_BYTES else zlib.compress(data, level=1)
+
+
+def decode_stored(data: bytes, value_type: type[T]) -> T:
+    """Return the value that `encode_stored` has encoded as `data`."""
+    if data.startswith(_ZLIB_HEADER):
+        return decompress_value(data, value_type)
+    return decode(data, type=value_type)

@@ -1,0 +1,87 @@
+"""A value that is too large is refused at admission, and one user occupies one planner."""
+
+import asyncio
+from types import SimpleNamespace
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from soapstone.controller.environment import SizingRequest
+from soapstone.controller.http import admission, routes
+from soapstone.controller.planning.estimates import Estimates
+from soapstone.protocol import api
+from soapstone.spec.cluster import Cluster
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Checkpoint, EpochOrder, InputFile, Mixture, SampleSource
+from tests.simulation.training import build_job
+from tests.support.threaded_controller import ThreadedController
+
+
+@pytest.fixture(scope="module")
+def controller(tmp_path_factory):
+    with ThreadedController(tmp_path_factory.mktemp("controller")) as controller:
+        yield controller
+
+
+def change_model(**changes):
+    return build_job(model=replace(build_job().model, **changes))
+
+
+def build_large_mixture():
+    return Mixture((SampleSource((), 1, EpochOrder(0), removed_samples=(0,) * 2**21),))
+
+
+@pytest.mark.parametrize(
+    ("build_large_job", "message"),
+    [
+        (lambda: change_model(weights=(InputFile("/" * 16385, 1, "0"),)), "init_from has 16385"),
+        (lambda: build_job(checkpoint=Checkpoint(backup_url="/" * 16385)), "backup_url has 16385"),
+        (lambda: change_model(config={"key": "x" * 2**20}), "model.config has"),
+        (lambda: change_model(base_config={"key": "x" * 2**20}), "model.base_config has"),
+        (lambda: build_job(skip_steps=tuple(range(1, 2**16 + 2))), "skip_steps has 65537"),
+        (lambda: build_job(mixture=build_large_mixture()), "values beside its token files"),
+        (lambda: change_model(generation_config="x" * (48 << 20)), "the limit is 50331648"),
+    ],
+)
+def test_an_oversized_job_is_refused(controller, build_large_job, message):
+    with pytest.raises(InputError, match=message):
+        controller.client.submit_job(build_large_job())
+
+
+def test_an_oversized_config_is_refused_before_it_is_decoded(controller, monkeypatch):
+    monkeypatch.setattr(routes, "decode_submission", None)
+    job = change_model(config={"key": [[]] * 2**20})
+    body = msgspec.json.encode(api.Submission(api.Specification(job), "key"))
+    assert controller.send_request("POST", "/jobs", body)[0] == 400
+
+
+def test_only_an_update_that_grows_needs_space_in_the_metadata(controller, monkeypatch):
+    client = controller.client
+    job_id = client.submit_job(build_job())
+    monkeypatch.setattr(admission, "MAX_METADATA_FRACTION", -1.0)
+    controller.call_in_loop(lambda active: setattr(active, "has_free_space_until", 0.0))
+    large_job = change_model(base_config={"key": list(range(10_000))})
+    with pytest.raises(InputError, match="of etcd's quota"):
+        client.update_job(job_id, api.Specification(large_job))
+    assert client.update_job(job_id, api.Specification(build_job(name="new"))).name == "new"
+
+
+def test_one_user_occupies_one_planner():
+    async def list_started_sizings():
+        started = []
+
+        async def size_job(request):
+            started.append(request.specification)
+            await asyncio.Event().wait()
+
+        estimates = Estimates(None, SimpleNamespace(size_job=size_job))
+        tasks = [
+            asyncio.create_task(estimates.size_job(SizingRequest(name, Cluster(())), name[:3]))
+            for name in (b"bob1", b"bob2", b"ada1")
+        ]
+        for _ in range(10 * len(tasks)):
+            await asyncio.sleep(0)
+        return started
+
+    assert asyncio.run(list_started_sizings()) == [b"bob1", b"ada1"]
