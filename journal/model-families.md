@@ -93,5 +93,6 @@ which shrinks the denominator. The tests run the two variants with biases at 3e-
 
 OLMo 2 has no norm on the residual stream, so its output norms drop the gradient of leading padding
 ([gradient-scale](gradient-scale.md)). They test their own input for zero. That would also drop those tokens' true gradient
-in a checkpoint with a nonzero padding row and an output projection of exactly zero, until its first update.
+in a checkpoint with a nonzero padding row and an output projection of exactly zero, until its first update, which
+[is fixed](bugs/olmo2-padding-gradient.md).
 Gemma has both kinds of norm, and drops it only in those of the stream.

@@ -275,8 +275,9 @@ class ReferenceTrainer:
         """Leave the mean gradient of `step` in `gradients`."""
         totals = self._run_batches(step, scale, [self._schedule.get_step(step)], training=True)
         chunks = zip(self.gradients, self._accumulators, strict=True)
-        square_sum = adamw.convert_gradients(chunks, totals.target_tokens, scale.exponent)
-        return totals._replace(square_sum=square_sum)
+        square_sums = adamw.convert_gradients(chunks, totals.target_tokens, scale.exponent)
+        chunk_sums = list(zip(self.graph.chunks, square_sums, strict=True))
+        return totals.add_gradients(self.graph, chunk_sums, scale.exponent)
 
     def apply_update(self, metrics: StepMetrics) -> None:
         """Run AdamW on `states`, unless the step is skipped."""

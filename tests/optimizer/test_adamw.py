@@ -42,7 +42,7 @@ def build_states():
 def apply_step(job, step, states, accumulators):
     gradients = [np.empty(len(accumulator), np.float32) for accumulator in accumulators]
     pairs = zip(gradients, accumulators, strict=True)
-    square_sum = convert_gradients(pairs, TARGET_TOKENS)
+    square_sum = sum(convert_gradients(pairs, TARGET_TOKENS))
     metrics = build_metrics(job, step, 0, square_sum, TARGET_TOKENS)
     for state, gradient, chunk in zip(states, gradients, CHUNKS, strict=True):
         update_chunk(state, gradient, build_update(job, metrics), chunk)
@@ -54,7 +54,7 @@ def apply_step(job, step, states, accumulators):
 def test_convert_gradient(size, scale, target_tokens):
     integers = generate_accumulator(size, size + 1, scale)
     accumulator, gradient = integers.copy(), np.full(size + 1, 9.0, np.float32)
-    square_sum = convert_gradients([(gradient[:size], accumulator[:size])], target_tokens)
+    (square_sum,) = convert_gradients([(gradient[:size], accumulator[:size])], target_tokens)
     expected = integers[:size] / 2.0**FIXED_POINT_BITS / target_tokens
     np.testing.assert_allclose(gradient[:size], expected, rtol=6e-8)
     exact = sum(Fraction(value) ** 2 for value in gradient[:size].tolist()) * 2**SQUARE_SUM_BITS

@@ -144,6 +144,7 @@ class Training:
         client = cluster.create_client()
         if client.get_metadata_health().is_awaiting_nodes:  # Compiling kernels outlasts a request.
             cluster.wait_for_nodes(functools.partial(print, flush=True))
+        specification = self._keep_gradient_version(client, specification)
         status = self._submit_or_resume(client, specification)
         write_json(self.directory.job_path, specification.job)
         if status.start_step < status.step < status.last_step:
@@ -161,6 +162,15 @@ class Training:
             pinned.write_model(self.directory.model_path)
         print(f"exported step {pinned.step} to {self.directory.model_path}", flush=True)
         check_backup(status)
+
+    def _keep_gradient_version(self, client: Client, specification: Specification) -> Specification:
+        """Without rows in `steps.jsonl`, a job of an earlier release is resolved as a new one."""
+        for status in client.list_jobs():
+            stored = client.get_job(status.job_id)
+            if not list_changes(stored, specification.job):
+                job = replace(specification.job, gradient_version=stored.gradient_version)
+                return replace(specification, job=job)
+        return specification
 
     def _submit_or_resume(self, client: Client, specification: Specification) -> JobStatus:
         """A stored job without a committed step, such as one that failed at once, is replaced."""

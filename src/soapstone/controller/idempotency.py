@@ -1,6 +1,7 @@
 """Tell a repeated submission from another job with the same idempotency key."""
 
 import msgspec
+from msgspec.structs import replace
 
 from soapstone.protocol.api import Submission
 from soapstone.protocol.identity import hash_bytes
@@ -30,7 +31,11 @@ def hash_submission(submission: Submission) -> str:
 
 def check_repetition(submission: Submission, record: JobRecord, job: Job) -> None:
     """Refuse `submission` unless it created `record`, whose `job` may have been updated since."""
-    fingerprint = compute_job_fingerprint(submission.specification.job)
+    # The repetition may come from a later release than `job`.
+    repeated = replace(submission.specification.job, gradient_version=job.gradient_version)
+    specification = replace(submission.specification, job=repeated)
+    submission = replace(submission, specification=specification)
+    fingerprint = compute_job_fingerprint(repeated)
     if (fingerprint, submission.origin) != (compute_job_fingerprint(job), record.origin):
         difference = "another model, data, starting point or training settings"
     elif record.submission_hash not in (None, hash_submission(submission)):

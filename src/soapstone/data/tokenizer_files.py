@@ -1,10 +1,11 @@
 """Locate and read the files of a Hugging Face tokenizer."""
 
+import glob
 import json
 from contextlib import suppress
 from pathlib import Path, PurePosixPath
 
-from soapstone.data.files import exists, expand_pattern, join_url, read_file, read_status
+from soapstone.data.files import exists, join_url, list_matches, read_file, read_status
 from soapstone.data.hub import resolve_directory
 from soapstone.data.roots import is_url
 from soapstone.spec.errors import InputError
@@ -59,13 +60,9 @@ def list_tokenizer_files(directory: str) -> list[str]:
 
 
 def _list_templates(directory: str) -> list[str]:
-    paths: list[PurePosixPath | Path] = []
-    if is_url(directory):
-        with suppress(InputError):  # Nothing matches, or the server has no listings.
-            paths += map(PurePosixPath, expand_pattern(join_url(directory, TOKENIZER_PATTERNS[-1])))
-    else:
-        paths += Path(directory).glob(TOKENIZER_PATTERNS[-1])
-    names = sorted(f"{TEMPLATE_DIRECTORY}/{path.name}" for path in paths)
+    escaped = directory if is_url(directory) else glob.escape(directory)
+    urls = list_matches(join_url(escaped, TOKENIZER_PATTERNS[-1]))
+    names = sorted(f"{TEMPLATE_DIRECTORY}/{PurePosixPath(url).name}" for url in urls)
     return [name for name in names if "*" not in name and is_tokenizer_name(name)]
 
 

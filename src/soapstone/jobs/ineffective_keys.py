@@ -3,15 +3,12 @@
 import math
 from collections.abc import Iterator
 
-from soapstone.kernels.constants import FIXED_POINT_BITS
+from soapstone.optimizer.resolution import MIN_EPSILON_RATIO, estimate_rounding_error
 from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT, get_kept_interval
 from soapstone.spec.errors import warn_user
 from soapstone.spec.job import Job
 from soapstone.spec.settings import format_setting
 from soapstone.spec.step_sizes import apply_planned_size
-
-_MIN_EPSILON_RATIO = 100
-"""With an `epsilon` of this many rounding errors, rounding changes an update by about 1%."""
 
 _Finding = tuple[str, object, str]
 """A key, its value, and what the job does instead."""
@@ -59,16 +56,15 @@ def _describe_decay(job: Job, decay_steps: int) -> str | None:
 def _check_epsilon(job: Job) -> Iterator[_Finding]:
     """Compare `epsilon` with the standard deviation of the mean gradient's rounding error."""
     job = apply_planned_size(job)
-    sample_tokens = job.data.mean_sample_tokens
-    token_count = job.global_batch_size * sample_tokens
-    block_count = job.global_batch_size * math.ceil(sample_tokens / job.token_block)
-    rounding_error = math.sqrt(block_count / 12) / token_count / 2**FIXED_POINT_BITS
-    min_epsilon = _MIN_EPSILON_RATIO * rounding_error
+    token_count = job.global_batch_size * job.data.mean_sample_tokens
+    rounding_error = estimate_rounding_error(job, token_count)
+    min_epsilon = MIN_EPSILON_RATIO * rounding_error
     if job.optimizer.epsilon < min_epsilon:
         effect = (
             f"at {token_count:,.0f} tokens a step, fixed-point sums round the mean gradient by "
-            f"about {rounding_error:.0e}, so weights with gradients near that get other updates "
-            f"than in PyTorch, or none; use at least {10.0 ** math.ceil(math.log10(min_epsilon)):g}"
+            f"about {rounding_error:.0e} where large gradients permit no larger scale, so weights "
+            "with gradients near that can get other updates than in PyTorch, or none; "
+            f"use at least {10.0 ** math.ceil(math.log10(min_epsilon)):g}"
         )
         yield "optimizer.epsilon", job.optimizer.epsilon, effect
 

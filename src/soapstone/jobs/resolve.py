@@ -11,6 +11,7 @@ from soapstone.jobs.continuation import continue_order
 from soapstone.jobs.datasets import resolve_datasets
 from soapstone.jobs.file_versions import check_same_files
 from soapstone.jobs.ineffective_keys import warn_of_ineffective_keys
+from soapstone.jobs.leading_padding import check_leading_padding
 from soapstone.jobs.length import apply_length
 from soapstone.jobs.model_sources import resolve_model
 from soapstone.jobs.phases import apply_phases
@@ -57,6 +58,8 @@ def resolve_job(
             job = apply_length(_continue_from(job, file, *origin, starts_new_epoch), file)
         else:
             job = apply_length(apply_phases(job, file.list_phases()), file)
+            if reads_data:
+                check_leading_padding(job)
     warn_of_ineffective_keys(job)
     return job
 
@@ -102,6 +105,7 @@ def _build_job(
         precision=file.training.precision,
         z_loss=file.training.z_loss,
         arithmetic_version=ARITHMETIC_VERSION,
+        gradient_version=previous.gradient_version if previous else 2,
         optimizer=file.optimizer,
         checkpoint=replace(file.checkpoint, backup_url=backup_url),
         resources=file.resources.build_resources(),

@@ -18,5 +18,6 @@ def build_graph(job: Job) -> Graph:
         mean_sample_tokens=job.data.mean_sample_tokens,
         bfloat16=job.precision == "bf16",
         z_loss=job.z_loss,
+        gradient_version=job.gradient_version,
     )
     return Graph(model.list_operators(options))

@@ -34,6 +34,7 @@ class BuildOptions(NamedTuple):
     mean_sample_tokens: float = 1.0
     bfloat16: bool = False
     z_loss: float = 0.0
+    gradient_version: int = 1
 
 
 class ModelSizes(Protocol):
@@ -196,8 +197,12 @@ class GraphBuilder:
         padding_index: int | None = None,
         *,
         has_unit_offset: bool = False,
+        is_branch: bool = False,
     ) -> Tensor:
-        """Append an `RmsNorm`. Plans may cut any dimension of `source` but the hidden one."""
+        """Append an `RmsNorm`. Plans may cut any dimension of `source` but the hidden one.
+
+        With `is_branch`, `source` is a block's output, which can be zero for a nonzero embedding.
+        """
         norm = RmsNorm(
             name,
             source,
@@ -206,6 +211,7 @@ class GraphBuilder:
             padding_index,
             has_unit_offset=has_unit_offset,
             allows_feature_cuts=source.features is not self.hidden,
+            keeps_moderate_gradients=is_branch and self._options.gradient_version > 1,
         )
         return self.add_operator(norm)
 

@@ -20,7 +20,8 @@ from soapstone.spec.metrics import StepMetrics
 SQUARE_SUM_BITS = 256
 """Sums of squares are scaled by 2 ** SQUARE_SUM_BITS, which makes each an integer below 2 ** 600.
 
-A nonzero mean gradient is a float32 of at least 2 ** -92, so its square is a multiple of 2 ** -230.
+A nonzero mean gradient of up to 2 ** 43 tokens is a float32 of at least 2 ** -105, so its square is
+a multiple of 2 ** -256.
 """
 
 _CLIPPING_EPSILON = 1e-6
@@ -42,21 +43,21 @@ def convert_gradients(
     chunks: Iterable[tuple[NDArray[Any], ...]],
     target_tokens: int,
     exponent: int = 0,
-) -> int:
+) -> list[int]:
     """For each (gradient, accumulator) of `chunks`, write the mean gradient and zero the latter.
 
-    The accumulators are scaled by 2 ** -`exponent`. Return the gradients' scaled sum of squares,
+    The accumulators are scaled by 2 ** -`exponent`. Return each gradient's scaled sum of squares,
     which is a term of the `square_sum` of `build_metrics`. A third element of a chunk receives
     the checksums of `convert_fixed_point`.
     """
-    scale = (1 << exponent) / (target_tokens << FIXED_POINT_BITS)
+    scale = math.ldexp(1 / target_tokens, exponent - FIXED_POINT_BITS)
     stream = LaunchStream()
     sums = []
     for gradient, accumulator, *checksums in chunks:
         with stream.capture_launches():
             sums.append(convert_fixed_point(gradient, accumulator, scale, *checksums))
     stream.finish_launches()
-    return sum(int(math.ldexp(math.fsum(terms.tolist()), SQUARE_SUM_BITS)) for terms in sums)
+    return [int(math.ldexp(math.fsum(terms.tolist()), SQUARE_SUM_BITS)) for terms in sums]
 
 
 def get_mean_loss(loss_sum: int, target_tokens: int) -> float:

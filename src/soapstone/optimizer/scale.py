@@ -30,7 +30,7 @@ class StepScale(NamedTuple):
         return 2.0**-self.exponent
 
 
-def find_lowest_exponent(exponent: int, headroom: int, margin_bits: int = 0) -> int:
-    """Return the lowest exponent, up to `exponent`, whose headroom exceeds `margin_bits`."""
+def find_lowest_exponent(exponent: int, headroom: int, minimum: int, margin_bits: int = 0) -> int:
+    """Return the lowest exponent in [`minimum`, `exponent`] with headroom above `margin_bits`."""
     decrement_count = max(0, headroom - margin_bits - 1) // EXPONENT_INCREMENT
-    return max(0, exponent - decrement_count * EXPONENT_INCREMENT)
+    return max(minimum, exponent - decrement_count * EXPONENT_INCREMENT)

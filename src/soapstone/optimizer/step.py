@@ -4,29 +4,35 @@ Every decision depends only on the job and on exact totals, so all nodes of any 
 """
 
 import logging
+from collections.abc import Sequence
 from typing import NamedTuple, Protocol
 
 from msgspec.structs import replace
 
 from soapstone.graph.batch import PassResults
+from soapstone.graph.graph import Chunk, Graph
 from soapstone.kernels.constants import MAX_HEADROOM_BITS
 from soapstone.optimizer import adamw
+from soapstone.optimizer.resolution import compute_resolution, find_smallest_magnitude
 from soapstone.optimizer.scale import MARGIN_BITS, StepScale, find_lowest_exponent
 from soapstone.optimizer.schedule import get_learning_rate
-from soapstone.spec.job import EXPONENT_INCREMENT, MAX_EXPONENT, Dataset, Job
+from soapstone.spec.job import EXPONENT_INCREMENT, MAX_EXPONENT, MIN_EXPONENT, Dataset, Job
 from soapstone.spec.metrics import StepMetrics
 
 logger = logging.getLogger(__name__)
 
 _HISTOGRAM_DIGIT_BITS = 16
+_EXCESS_RESOLUTION = 2.0 ** (EXPONENT_INCREMENT + MARGIN_BITS)
+"""A negative exponent rises again if that leaves the resolution a wide margin."""
 
 
 class StepTotals(NamedTuple):
     """Exact integer sums over the samples and chunks of one node, or of all nodes.
 
     `loss_sum` is in fixed point, and `square_sum` is scaled by 2 ** `adamw.SQUARE_SUM_BITS`. Digit
-    h of `headroom_histogram` counts the nodes whose largest value has headroom h. After an
-    overflow, the loss and the gradient are meaningless.
+    h of `headroom_histogram` counts the nodes whose largest value has headroom h, and digit
+    m of `magnitude_histogram` those for which `find_smallest_magnitude` gives m. After an overflow,
+    the loss and the gradient are meaningless.
     """
 
     target_tokens: int = 0
@@ -34,6 +40,7 @@ class StepTotals(NamedTuple):
     square_sum: int = 0
     headroom_histogram: int = 0
     non_finite_loss_count: int = 0
+    magnitude_histogram: int = 0
 
     @property
     def headroom(self) -> int:
@@ -44,6 +51,16 @@ class StepTotals(NamedTuple):
     def has_overflow(self) -> bool:
         """Whether a loss or a gradient was not finite, or reached the fixed-point limit."""
         return self.headroom == 0
+
+    def add_gradients(
+        self, graph: Graph, square_sums: Sequence[tuple[Chunk, int]], exponent: int
+    ) -> "StepTotals":
+        """Return the totals of one node, given its chunks' results of `adamw.convert_gradients`."""
+        magnitude = find_smallest_magnitude(graph, square_sums, self.target_tokens, exponent)
+        return self._replace(
+            square_sum=sum(square_sum for _, square_sum in square_sums),
+            magnitude_histogram=1 << _HISTOGRAM_DIGIT_BITS * magnitude,
+        )
 
 
 def build_totals(target_tokens: int, results: PassResults) -> StepTotals:
@@ -89,11 +106,11 @@ def run_step(job: Job, backend: StepBackend, step: int, exponent: int) -> StepMe
         metrics = StepMetrics(step, None, None, get_learning_rate(job, step), 0)
         next_exponent = exponent
     else:
-        exponent, totals = _compute_scaled_gradients(backend, step, exponent)
+        exponent, totals = _compute_scaled_gradients(job, backend, step, exponent)
         metrics = adamw.build_metrics(
             job, step, totals.loss_sum, totals.square_sum, totals.target_tokens
         )
-        next_exponent = find_lowest_exponent(exponent, totals.headroom, MARGIN_BITS)
+        next_exponent = _choose_exponent(exponent, totals, _get_resolution(job, exponent, totals))
     metrics = replace(metrics, gradient_exponent=exponent, next_gradient_exponent=next_exponent)
     backend.apply_update(metrics)
     if job.validation is None or not job.is_validation_step(step):
@@ -101,18 +118,37 @@ def run_step(job: Job, backend: StepBackend, step: int, exponent: int) -> StepMe
     return _add_validation_losses(job.validation, backend, metrics)
 
 
+def _get_resolution(job: Job, exponent: int, totals: StepTotals) -> float:
+    """Return `compute_resolution` of a step. Gradient version 1 takes any for sufficient."""
+    if job.gradient_version == 1:
+        return 1.0
+    magnitude = _find_lowest_bit(totals.magnitude_histogram) // _HISTOGRAM_DIGIT_BITS
+    return compute_resolution(job, magnitude, totals.target_tokens, exponent)
+
+
+def _choose_exponent(exponent: int, totals: StepTotals, resolution: float) -> int:
+    """Return the exponent for a gradient like the one that gave `totals` at `exponent`."""
+    if exponent < 0 and resolution >= _EXCESS_RESOLUTION:
+        return exponent + EXPONENT_INCREMENT
+    minimum = MIN_EXPONENT if resolution < 1 else min(exponent, 0)
+    return find_lowest_exponent(exponent, totals.headroom, minimum, MARGIN_BITS)
+
+
 def _compute_scaled_gradients(
-    backend: StepBackend, step: int, start_exponent: int
+    job: Job, backend: StepBackend, step: int, start_exponent: int
 ) -> tuple[int, StepTotals]:
     """Compute the gradient of `step`, and return its exponent and totals.
 
     After a spike, `start_exponent` can be so high that an ordinary gradient rounds to zero. So the
-    step is repeated if its exponent could fall by more than one increment.
+    step is repeated if its exponent could fall by more than one increment, or by one if its
+    smallest gradients need that.
     """
     while True:
         exponent, totals = _compute_without_overflow(backend, step, start_exponent)
-        lower_exponent = find_lowest_exponent(exponent, totals.headroom, MARGIN_BITS)
-        if exponent > start_exponent or lower_exponent >= exponent - EXPONENT_INCREMENT:
+        resolution = _get_resolution(job, exponent, totals)
+        lower_exponent = _choose_exponent(exponent, totals, resolution)
+        tolerated_decrement = 0 if resolution < 1 else EXPONENT_INCREMENT
+        if exponent > start_exponent or lower_exponent >= exponent - tolerated_decrement:
             return exponent, totals
         start_exponent = lower_exponent
 
@@ -133,9 +169,9 @@ def _compute_without_overflow(
             exponent = min(scale.exponent + EXPONENT_INCREMENT, MAX_EXPONENT)
             is_final = exponent == MAX_EXPONENT
             scale = StepScale(exponent, is_final or totals.non_finite_loss_count > 0, is_final)
-            logger.warning("step %d overflowed; repeating it at scale 2^-%d", step, exponent)
+            logger.warning("step %d overflowed; repeating it at scale 2^%d", step, -exponent)
             continue
-        exponent = max(start_exponent, find_lowest_exponent(scale.exponent, totals.headroom))
+        exponent = find_lowest_exponent(scale.exponent, totals.headroom, start_exponent)
         if exponent == scale.exponent:
             return exponent, totals
         scale = StepScale(exponent, is_inspected=True, is_final=True)

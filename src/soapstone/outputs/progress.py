@@ -91,7 +91,7 @@ class ProgressDisplay:
         metrics = self._recent_rows[-1].metrics
         text = "  skipped" if metrics.is_skipped else f"  loss {metrics.loss:.4f}"
         if metrics.gradient_exponent:
-            text += f"  gradient scale 2^-{metrics.gradient_exponent}"
+            text += f"  gradient scale 2^{-metrics.gradient_exponent}"
         if metrics.validation_loss is not None:
             text += f"  validation loss {metrics.validation_loss:.4f}"
         if 0 < len(losses := name_validation_losses(self._job, metrics)) <= MAX_SHOWN_SOURCES:

@@ -189,14 +189,14 @@ class Engine:
         self._hooks.before_overwrite()
         # The backward pass completes the last chunks first.
         collector = self._parameters.collector
-        sums = (
-            (number, collector.wait_for_chunk(step, number, batch.coverage))
-            for number in reversed(self.gradients)
-        )
-        square_sum = self.chunk_check.convert_gradients(sums, batch.target_tokens, scale.exponent)
+        numbers = list(reversed(self.gradients))
+        sums = ((n, collector.wait_for_chunk(step, n, batch.coverage)) for n in numbers)
+        square_sums = self.chunk_check.convert_gradients(sums, batch.target_tokens, scale.exponent)
         collector.check_step_end()
         offered = self._get_ready_assignment()
-        totals = build_totals(batch.target_tokens, results)._replace(square_sum=square_sum)
+        chunk_sums = [(self.graph.chunks[n], s) for n, s in zip(numbers, square_sums, strict=True)]
+        totals = build_totals(batch.target_tokens, results)
+        totals = totals.add_gradients(self.graph, chunk_sums, scale.exponent)
         totals, votes = self._sum_over_nodes(totals, offered.number, offered.number**2)
         self._step_end_time = time.monotonic()
         timings = self._executor.timings

@@ -24,10 +24,13 @@ EXPONENT_INCREMENT = 8
 MAX_EXPONENT = 88
 """With a larger one, a mean gradient could exceed float32, and the logit gradient underflow it."""
 
+MIN_EXPONENT = -32
+"""Small gradients lower the exponent at most to this, which resolves sums to 2 ** -62."""
+
 SnapshotInterval = Annotated[int, msgspec.Meta(ge=1, le=MAX_SNAPSHOT_INTERVAL)]
 BlockId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{32}$", max_length=32)]
 GradientExponent = Annotated[
-    int, msgspec.Meta(ge=0, le=MAX_EXPONENT, multiple_of=EXPONENT_INCREMENT)
+    int, msgspec.Meta(ge=MIN_EXPONENT, le=MAX_EXPONENT, multiple_of=EXPONENT_INCREMENT)
 ]
 Beta = Annotated[float, msgspec.Meta(ge=0, lt=1)]
 LossWeight = Annotated[float, msgspec.Meta(ge=0, le=1)]
@@ -354,7 +357,9 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     and none from `stop_position` on. The phases of `mixture`, if any, replace `global_batch_size`.
     Without `mixture`, the order has one source, `data`.
     `origin_digest` identifies a starting state that another job of the cluster stores.
-    `skip_steps` consume their samples and apply no update.
+    `skip_steps` consume their samples and apply no update. Stored jobs of earlier releases have
+    `gradient_version` 1, which has no negative gradient exponent and drops more of the gradient
+    of padding. Ordinary steps have the same bits in both versions.
     """
 
     name: str
@@ -366,6 +371,7 @@ class Job(msgspec.Struct, frozen=True, kw_only=True):
     token_block: int
     feature_block: int
     arithmetic_version: int
+    gradient_version: Literal[1, 2] = 1
     precision: Literal["fp32", "bf16"] = "fp32"
     z_loss: LossWeight = 0.0
     optimizer: Optimizer = Optimizer()

@@ -16,6 +16,9 @@ from soapstone.spec.plan import Phase
 if TYPE_CHECKING:
     from soapstone.kernels.rowwise.norm import RowSums
 
+_MAX_MODERATE_GRADIENT = 2.0**64
+"""Far above a gradient that fits the fixed-point sums, and far below the end of float32."""
+
 
 class _Norm(Operator):
     """A norm with parameters (weight,), or with (weight, bias) if it also subtracts the mean."""
@@ -30,6 +33,7 @@ class _Norm(Operator):
         self.output = Tensor(name, source.features)
         self._epsilon = epsilon
         self._padding_index: int | None = None
+        self._max_kept_gradient = 0.0
         self._has_unit_offset = False
 
     def list_passes(self, shard: Shard) -> list[Pass]:
@@ -79,7 +83,8 @@ class _Norm(Operator):
                 has_unit_offset=self._has_unit_offset,
             )
             if self._padding_index is not None:
-                _clear_padding(context.batch, tokens, self._padding_index, values, source_gradient)
+                padding = (self._padding_index, self._max_kept_gradient)
+                _clear_padding(context.batch, tokens, *padding, values, source_gradient)
 
         return [
             build_rowwise_pass(
@@ -116,6 +121,8 @@ class RmsNorm(_Norm):
     If its embedding is zero, so are all activations of the padding that starts a sample, and their
     gradient adds exactly zero to every parameter. But each norm multiplies it by 1 / sqrt(epsilon),
     until it is infinite and its products with zero are NaN. So that gradient is set to zero.
+    Where a zero `source` does not prove a zero embedding, set `keeps_moderate_gradients`: only a
+    gradient that this growth has made huge is then set to zero.
     """
 
     def __init__(
@@ -128,12 +135,14 @@ class RmsNorm(_Norm):
         *,
         has_unit_offset: bool = False,
         allows_feature_cuts: bool = False,
+        keeps_moderate_gradients: bool = False,
     ) -> None:
         if allows_feature_cuts and padding_index is not None:
             raise ValueError(f"padding_index={padding_index} of {name} needs whole rows")
         super().__init__(name, source, (weight,), epsilon)
         self.dimensions = (source.features,) if allows_feature_cuts else ()
         self._padding_index = padding_index
+        self._max_kept_gradient = _MAX_MODERATE_GRADIENT if keeps_moderate_gradients else 0.0
         self._has_unit_offset = has_unit_offset
         self._row_sums = (
             Tensor(f"{name}.sums", build_uncut_dimension("norm_sums", 1)),
@@ -188,9 +197,17 @@ class LayerNorm(_Norm):
 
 
 def _clear_padding(
-    batch: MicroBatch, tokens: range, padding_index: int, values: Matrix, gradient: Matrix
+    batch: MicroBatch,
+    tokens: range,
+    padding_index: int,
+    max_kept: float,
+    values: Matrix,
+    gradient: Matrix,
 ) -> None:
-    """Zero the `gradient` of each sample's leading padding, where its `values` are all zero."""
+    """Zero the `gradient` of each sample's leading padding, where its `values` are all zero.
+
+    A row stays if all its magnitudes are below `max_kept`.
+    """
     from soapstone.kernels.threadpool.pool import submit_launch
 
     if padding_index not in batch.inputs[batch.sample_boundaries[:-1]]:
@@ -201,7 +218,8 @@ def _clear_padding(
     leading_rows = np.flatnonzero(is_leading[batch.get_rows(tokens)])
 
     def clear_rows() -> int:
-        gradient[leading_rows[~values[leading_rows].any(axis=1)]] = 0
+        zero_rows = leading_rows[~values[leading_rows].any(axis=1)]
+        gradient[zero_rows[~(np.abs(gradient[zero_rows]) < max_kept).all(axis=1)]] = 0
         return 0
 
     submit_launch(clear_rows)

@@ -29,7 +29,9 @@ class Olmo2(LlamaLike):
         return source
 
     def add_output_norm(self, builder: GraphBuilder, name: str, source: Tensor) -> Tensor:
-        return self.add_norm(builder, name, source)
+        return builder.add_rms_norm(
+            name, source, self.norm_epsilon, self.zero_padding_index, is_branch=True
+        )
 
     def add_query_key_norm(self, builder: GraphBuilder, name: str, source: Tensor) -> Tensor:
         return builder.add_rms_norm(name, source, self.norm_epsilon)

@@ -67,18 +67,18 @@ class OwnedChunkCheck:
 
     def convert_gradients(
         self, sums: Iterable[tuple[int, NDArray[np.int64]]], target_tokens: int, exponent: int
-    ) -> int:
+    ) -> list[int]:
         """Run `adamw.convert_gradients` on the (number, accumulator) `sums` of all owned chunks."""
         checksums = np.zeros((len(self._numbers), 2), np.int64)
         chunks = (
             (self._arrays[number][-1], accumulator.reshape(-1), checksums[self._rows[number]])
             for number, accumulator in sums
         )
-        square_sum = adamw.convert_gradients(chunks, target_tokens, exponent)
+        square_sums = adamw.convert_gradients(chunks, target_tokens, exponent)
         for number, integer_sum in zip(self._numbers, checksums[:, 0].tolist(), strict=True):
             self._accumulator_check.subtract_checksum(self._chunks[number].parameter, integer_sum)
         self._checksums[:, -1] = checksums[:, 1]
-        return square_sum
+        return square_sums
 
     def compute_expected_update(self, update: adamw.Update) -> None:
         """Compute the checksums of the update's results, without changing any chunk.

@@ -1,0 +1,57 @@
+"""Whether the fixed-point sums of a step resolve its smallest gradients.
+
+Only the matrices of `Linear` count. Rows of an embedding or a head can have no gradient in an
+ordinary step, and that of a key's bias is always zero but for rounding.
+"""
+
+import math
+from collections.abc import Iterable
+
+from soapstone.graph.graph import Chunk, Graph
+from soapstone.graph.operators.linear import Linear
+from soapstone.kernels.constants import FIXED_POINT_BITS
+from soapstone.optimizer.adamw import SQUARE_SUM_BITS
+from soapstone.spec.job import Job
+
+MIN_GRADIENT_RATIO = 1024
+"""A gradient whose root mean square is this many rounding errors has an error of 0.1%."""
+
+MIN_EPSILON_RATIO = 100
+"""With an `epsilon` of this many rounding errors, rounding changes an update by about 1%."""
+
+_MAX_MAGNITUDE_BITS = 64
+
+
+def find_smallest_magnitude(
+    graph: Graph, square_sums: Iterable[tuple[Chunk, int]], target_tokens: int, exponent: int
+) -> int:
+    """Return the least bit length of the root mean square of a chunk's fixed-point sums.
+
+    `square_sums` has chunks of `graph`, each with its result of `adamw.convert_gradients`.
+    """
+    matrices = {op.parameters[0] for op in graph.operators if isinstance(op, Linear)}
+    scale_bits = 2 * (FIXED_POINT_BITS - exponent) - SQUARE_SUM_BITS
+    square_bits = (
+        (square_sum * int(target_tokens) ** 2 // chunk.region.element_count).bit_length()
+        + scale_bits
+        for chunk, square_sum in square_sums
+        if chunk.parameter in matrices
+    )
+    return max(0, (min(square_bits, default=2 * _MAX_MAGNITUDE_BITS) + 1) // 2)
+
+
+def estimate_rounding_error(job: Job, token_count: float, exponent: int = 0) -> float:
+    """Return the standard deviation of the rounding error of a mean over `token_count` tokens."""
+    sample_tokens = job.data.mean_sample_tokens
+    block_count = token_count / sample_tokens * math.ceil(sample_tokens / job.token_block)
+    return math.ldexp(math.sqrt(block_count / 12) / token_count, exponent - FIXED_POINT_BITS)
+
+
+def compute_resolution(job: Job, magnitude_bits: int, target_tokens: int, exponent: int) -> float:
+    """Return the tolerated rounding error of a step over its actual one. Below 1, it is too large.
+
+    `magnitude_bits` is the least result of `find_smallest_magnitude` on any node.
+    """
+    gradient = math.ldexp(1 / target_tokens, magnitude_bits - 1 + exponent - FIXED_POINT_BITS)
+    tolerance = min(gradient / MIN_GRADIENT_RATIO, job.optimizer.epsilon / MIN_EPSILON_RATIO)
+    return tolerance / estimate_rounding_error(job, target_tokens, exponent)
