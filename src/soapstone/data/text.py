@@ -89,7 +89,7 @@ def _read_plain_text(
     remainder = Piece("", "", ends_document=False)
     for text, input_bytes, is_last in _decode_blocks(url, "strict", allows_nul):
         extended = Piece(remainder.context, remainder.text + text, is_last)
-        *pieces, remainder = split_piece(extended, is_token_boundary)
+        *pieces, remainder = split_piece(extended, is_token_boundary, len(remainder.text))
         if is_last and remainder.text:
             pieces.append(remainder)
         yield TextBlock(input_bytes, partial(ParsedBlock, pieces, []))

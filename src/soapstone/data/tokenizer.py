@@ -9,6 +9,8 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from soapstone.data.text_pieces import BoundaryCheck
+from soapstone.data.token_boundaries import TokenBoundaries
 from soapstone.data.tokenizer_files import (
     BYTES_TOKENIZER,
     CONFIG_NAME,
@@ -48,11 +50,7 @@ class TextEncoder(NamedTuple):
     vocabulary_size: int
     start_ids: tuple[int, ...]
     end_ids: tuple[int, ...]
-
-    def is_token_boundary(self, left: str, right: str) -> bool:
-        """Return whether `left` keeps its ids when `right` is appended."""
-        left_ids = self.encode_text(left)
-        return self.encode_text(left + right)[: len(left_ids)] == left_ids
+    is_token_boundary: BoundaryCheck
 
 
 class ExportedTokenizer(NamedTuple):
@@ -155,6 +153,7 @@ def load_encoder(
             BYTES_VOCABULARY_SIZE,
             (),
             (BYTES_EOS_TOKEN_ID,),
+            lambda left, right: True,
         )
     from tokenizers import Tokenizer
 
@@ -174,9 +173,9 @@ def load_encoder(
             encodings = tokenizer.encode_batch_fast(texts, add_special_tokens=False)
         return [np.array(encoding.ids, np.int32) for encoding in encodings]
 
-    def encode_text(text: str) -> list[int]:
+    def encode(text: str) -> Any:
         with _refuse_unencodable_text(directory):
-            return list(tokenizer.encode(text, add_special_tokens=False).ids)
+            return tokenizer.encode(text, add_special_tokens=False)
 
     start_ids, end_ids = _find_enclosing_ids(tokenizer, loaded)
     if adds_bos and not start_ids:
@@ -185,7 +184,14 @@ def load_encoder(
         start_ids = (loaded.bos_token_id,)
     start_ids = () if adds_bos is False else start_ids
     vocabulary_size = max(loaded.vocabulary_size - 1, 0, *start_ids, *end_ids) + 1
-    return TextEncoder(encode_texts, encode_text, vocabulary_size, start_ids, end_ids)
+    return TextEncoder(
+        encode_texts,
+        lambda text: encode(text).ids,
+        vocabulary_size,
+        start_ids,
+        end_ids,
+        TokenBoundaries(tokenizer, encode).is_boundary,
+    )
 
 
 @contextmanager
