@@ -172,6 +172,7 @@ class Agent(Process):
                 job_ids=tuple(self.store.disk.records),
                 draining=self.draining,
                 registry=self.store.disk.registry,
+                miscomputation=self.store.disk.miscomputation,
             )
             self.send(join)
 

@@ -35,7 +35,7 @@ class Disk:
         self.disk_id = disk_id
         self.records = {}
         self.manifests = {}
-        self.registry = None
+        self.registry = self.miscomputation = None
         self.segments = defaultdict(dict)
         self.logged = {}
         self.is_failing = False

@@ -120,7 +120,11 @@ def test_steps_that_cannot_be_recomputed_stay_suspect(world):
     commands.delete_job(world.coordinator, parent_id).flush()
     world.wait_for_status(job_id, min_step=25)
     quarantine_node(world)
-    assert finish_job(world, job_id).suspect_steps == (11, 20)
+    status = world.wait_for_status(job_id, "failed")
+    assert (status.step, status.suspect_steps, status.wrong_step) == (25, (1, 20), None)
+    assert "steps 11 to 20 may be wrong" in status.reason  # The others are the deleted parent's.
+    world.run_command(commands.resume_job, job_id)
+    assert finish_job(world, job_id).suspect_steps == (1, 20)
 
 
 def test_a_users_verification_postpones_the_automatic_one(world):

@@ -11,10 +11,11 @@ CLEAN_RECOMPUTATION_COUNT = 90
 
 @dataclass
 class _Entry:
-    """Steps of one job, of which only the last had recomputations."""
+    """Steps of one job, of which only the last had recomputations. The time is the first's."""
 
     job_id: str
     first_step: int
+    committed_at: float
     last_step: int = 0
     recomputation_count: int = 0
 
@@ -26,17 +27,23 @@ class _NodeLedger:
 
 
 class CheckLedger:
-    """A step is clean for a node once `CLEAN_RECOMPUTATION_COUNT` of its checks have followed."""
+    """A step is clean for a node once `CLEAN_RECOMPUTATION_COUNT` of its checks have followed.
+
+    A node's steps that were committed before its Unix time in `clean_times` are clean.
+    """
 
     def __init__(self) -> None:
+        self.clean_times: dict[str, float] = {}
         self._ledgers: dict[str, _NodeLedger] = defaultdict(_NodeLedger)
 
-    def add_step(self, name: str, job_id: str, step: int, recomputation_count: int) -> None:
+    def add_step(
+        self, name: str, job_id: str, step: int, recomputation_count: int, committed_at: float = 0.0
+    ) -> None:
         """Note a committed `step`, in which node `name` passed `recomputation_count` checks."""
         ledger = self._ledgers[name]
         entries = ledger.entries
         if not entries or entries[-1].job_id != job_id or entries[-1].recomputation_count:
-            entries.append(_Entry(job_id, step))
+            entries.append(_Entry(job_id, step, committed_at))
         entries[-1].last_step = step
         entries[-1].recomputation_count = recomputation_count
         ledger.recomputation_count += recomputation_count
@@ -44,6 +51,8 @@ class CheckLedger:
         while entries[0].recomputation_count <= surplus_count:
             surplus_count -= entries[0].recomputation_count
             ledger.recomputation_count -= entries.popleft().recomputation_count
+        if ledger.recomputation_count >= CLEAN_RECOMPUTATION_COUNT:
+            self.clean_times[name] = entries[0].committed_at
 
     def list_suspect_steps(self, name: str) -> list[SuspectSteps] | None:
         """Return the steps after the last clean check of node `name`, or None if it had none."""

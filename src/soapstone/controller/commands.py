@@ -7,6 +7,7 @@ import msgspec
 
 from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.idempotency import check_repetition, hash_submission
+from soapstone.controller.job import ancestry
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.recomputation import VERIFIED_PREFIX
 from soapstone.controller.job.writer import RecordWriter
@@ -24,12 +25,12 @@ from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import OPERATOR, derive_job_id, hash_bytes
 from soapstone.protocol.record import FINAL_STATES, PROGRESS_PIN, JobRecord, Origin, Sizing
 from soapstone.protocol.skip_steps import check_skip_steps
-from soapstone.protocol.storage_notes import describe_suspect_steps
+from soapstone.protocol.storage_notes import describe_doubt
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.attachments import check_attachments
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.fingerprint import compute_job_fingerprint
-from soapstone.spec.job import Job
+from soapstone.spec.job import Ancestor, Job
 from soapstone.spec.job_checks import MAX_NAME_LENGTH, check_job_values
 from soapstone.spec.job_file import check_checkpoint_keys
 
@@ -75,6 +76,7 @@ def submit_job(
         check_specification(submission.specification)
         check_checkpoint_keys(f"job {job.name!r}", job.checkpoint)
         check_limits(coordinator, job_id, job, user, sizing)
+        ancestors = _check_ancestors(coordinator, job, submission.origin)
         if submission.origin is not None:
             _pin_origin(coordinator, job_id, job, submission.origin)
         elif job.start_step > 0 and job.initial_state is None:
@@ -91,6 +93,7 @@ def submit_job(
             account_id=registry.account_ids.get(user),
             sizing=sizing,
             origin=submission.origin,
+            ancestors=ancestors,
             submission_hash=hash_submission(submission),
             reason="waiting for nodes",
         )
@@ -226,10 +229,7 @@ def pin_step(machine: JobMachine, name: str, request: api.PinRequest) -> None:
         raise InputError(f"lifetime_seconds must be positive, not {lifetime_seconds}")
     record = machine.record
     is_latest = request.step is None and all(pin.name != name for pin in record.pins)
-    if record.wrong_step is not None and is_latest:
-        raise InputError(f"job {record.job_id} needs an explicit --step, since {record.reason}")
-    if record.suspect_steps is not None and is_latest:
-        reason = describe_suspect_steps(record.suspect_steps, record.is_awaiting_verification)
+    if is_latest and (reason := describe_doubt(record, record.step)) is not None:
         raise InputError(f"job {record.job_id} needs an explicit --step, since {reason}")
     pins = retention.add_pin(machine.record, name, request.step, lifetime_seconds)
     machine.writer.update(pins=pins)
@@ -283,6 +283,20 @@ def check_specification(specification: api.Specification) -> None:
             f"the job has arithmetic_version {job.arithmetic_version}, but the cluster computes "
             f"version {VERSIONS.arithmetic}"
         )
+
+
+def _check_ancestors(
+    coordinator: Coordinator, job: Job, origin: Origin | None
+) -> tuple[Ancestor, ...]:
+    """Return the ancestors of a new `job`. Raise InputError if one of them has proved wrong."""
+    ancestors = ancestry.list_backup_ancestors(job)
+    if origin is not None:
+        parent = find_job(coordinator, origin.job_id)
+        coordinator.verdicts.update_job(parent)
+        ancestors = ancestry.extend_ancestors(parent.record, parent.job, origin.step)
+    if reason := ancestry.describe_wrong_ancestor(ancestors, coordinator.queue.registry.verdicts):
+        raise InputError(f"--resume-from: the job would have wrong weights, because {reason}")
+    return ancestors
 
 
 def _pin_origin(coordinator: Coordinator, job_id: str, job: Job, origin: Origin) -> None:

@@ -14,11 +14,10 @@ from soapstone.controller.environment import (
 )
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.machine import JobMachine
-from soapstone.controller.job.suspect_steps import fail_resumed_jobs
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.membership import Membership
 from soapstone.controller.node_identity import check_cluster
-from soapstone.controller.quarantine import quarantine_node
+from soapstone.controller.quarantine import handle_miscomputation, store_clean_times
 from soapstone.controller.queue.job_queue import JobQueue
 from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX, select_spare_origins
 from soapstone.controller.restore.manifests import drop_lost_blobs
@@ -26,6 +25,7 @@ from soapstone.controller.restore.restoration import PROBE_GENERATION, Restorati
 from soapstone.controller.rotation import JobRotation
 from soapstone.controller.stragglers.links import request_link_measurements
 from soapstone.controller.timeouts import Timeouts
+from soapstone.controller.verdicts import VerdictTracker
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.record import JobRecord
@@ -67,6 +67,8 @@ class Coordinator:
         self.listing_version = 0
         self.archive = Archiver(self)
         self.restoration = Restoration(self)
+        self.verdicts = VerdictTracker(self)
+        self._joined_reports: dict[str, messages.WorkerFailed] = {}
         self._rotation = JobRotation(membership)
         self._copy_ids = count()  # A restored job keeps its generation, and must not reuse an id.
         self._data_roots = data_roots
@@ -108,9 +110,11 @@ class Coordinator:
 
     def delete_job(self, job_id: str) -> None:
         """Replace the record of a job without workers by its tombstone."""
+        self.verdicts.update_job(self.jobs[job_id])
         machine = self.deleting[job_id] = self.jobs.pop(job_id)
         writer = self.deleted[job_id] = machine.writer
         writer.update(is_deleted=True, latest=None, pins=(), plan_id=None)
+        self.verdicts.publish_verdict(writer.desired)
 
     def remove_job(self, job_id: str) -> None:
         """Drop the machine or the writer of a job that moves into the archive."""
@@ -149,6 +153,10 @@ class Coordinator:
         name, timeouts = join.node.name, self.timeouts
         if name in self._departed:
             self._rejoined.add(name)
+        if name not in self.membership.known and join.registry is None:  # It has never computed.
+            self.membership.checks.clean_times[name] = self.environment.get_unix_time()
+        if join.miscomputation is not None:
+            self._joined_reports[name] = join.miscomputation
         self.membership.add_member(join)
         if self.queue.registry.cluster_id is None and join.cluster_id is not None:
             self.queue.update_registry(cluster_id=join.cluster_id)
@@ -184,7 +192,7 @@ class Coordinator:
     def handle_message(self, name: str, message: messages.ToController) -> None:
         """Process a message from the connected node `name`."""
         if isinstance(message, messages.WorkerFailed) and message.kind == "miscomputation":
-            quarantine_node(self, name, message.reason)
+            handle_miscomputation(self, name, message)
         if isinstance(message, messages.Heartbeat):
             self.membership.record_heartbeat(name, message)
             self.environment.send([name], messages.Ping(unix_time=self.environment.get_unix_time()))
@@ -219,8 +227,7 @@ class Coordinator:
                 job.handle_written()
             job.writer.flush()
             record = job.writer.confirmed
-            if previous and record and record.wrong_step != previous.wrong_step:
-                fail_resumed_jobs(record, self.jobs.values())
+            self.verdicts.update_job(job)
             self.listing_version += not _is_progress(previous, record)
             self._rotation.wake_jobs([job_id])
             return
@@ -267,6 +274,10 @@ class Coordinator:
         self.restoration.advance()
         if self.restoration.is_awaiting_nodes:
             return
+        while self._joined_reports:  # By now the registry has what the nodes' copies know.
+            handle_miscomputation(self, *self._joined_reports.popitem())
+        store_clean_times(self)
+        self.verdicts.advance()
         if self.queue.is_decision_due():
             self.queue.grant_nodes(self.jobs.values(), self.archive.count_stored_bytes())
             self._rotation.wake_jobs(key for key, grant in self.queue.grants.items() if grant.nodes)
@@ -276,6 +287,7 @@ class Coordinator:
             if self._load_parent(job):
                 with job.isolate_errors():
                     job.advance()
+            self.verdicts.update_job(job)
             job.writer.flush()
         self.archive.advance(jobs)
         self._running_jobs = [job for job in jobs if job.run is not None]

@@ -2,39 +2,95 @@
 
 from typing import TYPE_CHECKING
 
-from soapstone.controller.job.suspect_steps import record_suspect_steps
-from soapstone.protocol.registry import Quarantine, SuspectSteps
+from msgspec.structs import replace
+
+from soapstone.controller.job.suspect_steps import find_suspect_steps
+from soapstone.protocol.messages import WorkerFailed
+from soapstone.protocol.registry import Quarantine, SuspectSteps, Verdict, limit_verdicts
 from soapstone.spec.errors import InputError
 
 if TYPE_CHECKING:
     from soapstone.controller.coordinator import Coordinator
 
+# With these limits, the quarantines of 1,000 nodes fit in the registry.
+MAX_LISTED_JOB_COUNT = 8
+MAX_REASON_LENGTH = 300
+CLEAN_TIME_INTERVAL_SECONDS = 600.0
+_UNKNOWN_STEPS = (1, 2**62)
+
+
+def handle_miscomputation(coordinator: "Coordinator", name: str, report: WorkerFailed) -> None:
+    """Quarantine node `name`, unless `report` is known. The node repeats it in every `Join`."""
+    registry = coordinator.queue.registry
+    report_id = (report.job_id, report.generation)
+    known = registry.quarantines.get(name) or registry.lifted_quarantines.get(name)
+    if known is None or known.report_id != report_id:
+        quarantine_node(coordinator, name, report.reason)
+        quarantines = coordinator.queue.registry.quarantines
+        quarantine = replace(quarantines[name], report_id=report_id)
+        coordinator.queue.update_registry(quarantines=quarantines | {name: quarantine})
+
 
 def quarantine_node(coordinator: "Coordinator", name: str, reason: str) -> None:
     """Record the quarantine of node `name` in the registry, unless it has one."""
-    quarantines = coordinator.queue.registry.quarantines
-    if name in quarantines:
+    registry = coordinator.queue.registry
+    if name in registry.quarantines:
         return
-    suspect_steps = coordinator.membership.checks.list_suspect_steps(name)
-    if suspect_steps is None:
-        suspect_steps = [
-            SuspectSteps(job_id, steps[0], steps[-1])
-            for job_id, machine in coordinator.jobs.items()
-            if (steps := machine.participation.get_steps(name))
-        ]
-    quarantine = Quarantine(reason, coordinator.environment.get_unix_time(), tuple(suspect_steps))
-    coordinator.queue.update_registry(quarantines=quarantines | {name: quarantine})
-    for item in suspect_steps:
-        coordinator.archive.load_job(item.job_id)
-        if (machine := coordinator.jobs.get(item.job_id)) is not None:
-            record_suspect_steps(machine)
-            machine.writer.flush()
+    checks = coordinator.membership.checks
+    listed = checks.list_suspect_steps(name)
+    unchecked_since: float | None = checks.clean_times.get(name, registry.clean_times.get(name, 0))
+    if listed is not None and len(listed) <= MAX_LISTED_JOB_COUNT:
+        unchecked_since = None
+    quarantine = Quarantine(
+        reason[:MAX_REASON_LENGTH], coordinator.environment.get_unix_time(), (), unchecked_since
+    )
+    if listed is None:
+        machines = coordinator.jobs.values()
+        listed = list(filter(None, (find_suspect_steps(m, name, quarantine) for m in machines)))
+    quarantine = replace(quarantine, suspect_steps=tuple(listed[-MAX_LISTED_JOB_COUNT:]))
+    coordinator.queue.update_registry(
+        quarantines=registry.quarantines | {name: quarantine},
+        verdicts=limit_verdicts(_suspect_deleted_jobs(coordinator, quarantine)),
+    )
+    coordinator.verdicts.advance()
 
 
 def lift_quarantine(coordinator: "Coordinator", name: str) -> None:
-    """Let node `name` compute again."""
-    quarantines = dict(coordinator.queue.registry.quarantines)
-    if quarantines.pop(name, None) is not None:
-        coordinator.queue.update_registry(quarantines=quarantines)
+    """Let node `name` compute again. The steps that it has made suspect stay so."""
+    registry = coordinator.queue.registry
+    quarantines = dict(registry.quarantines)
+    if (quarantine := quarantines.pop(name, None)) is not None:
+        lifted = registry.lifted_quarantines | {name: replace(quarantine, reason="")}
+        coordinator.queue.update_registry(quarantines=quarantines, lifted_quarantines=lifted)
     elif name not in coordinator.membership.known:
         raise InputError(f"there is no node named {name!r}")
+
+
+def store_clean_times(coordinator: "Coordinator") -> None:
+    """Copy the ledger's `clean_times` to the registry: a new node's at once, and others rarely."""
+    stored = coordinator.queue.registry.clean_times
+    current = coordinator.membership.checks.clean_times
+    if coordinator.membership.have_joins_settled() and any(
+        name not in stored or time - stored[name] > CLEAN_TIME_INTERVAL_SECONDS
+        for name, time in current.items()
+    ):
+        coordinator.queue.update_registry(clean_times=stored | current)
+
+
+def _suspect_deleted_jobs(coordinator: "Coordinator", quarantine: Quarantine) -> dict[str, Verdict]:
+    """Return the verdicts with those for deleted jobs, which nothing can verify any more."""
+    registry = coordinator.queue.registry
+    deletions = [(d.job_id, d.submitted_at, d.deleted_at) for d in registry.deleted_jobs]
+    deletions += [
+        (job_id, writer.desired.submitted_at, quarantine.started_at)
+        for job_id, writer in coordinator.deleted.items()
+        if not writer.is_idle
+    ]
+    verdicts = dict(registry.verdicts)
+    for job_id, submitted_at, deleted_at in deletions:
+        if job_id not in coordinator.jobs and quarantine.may_concern(job_id, deleted_at):
+            steps = quarantine.find_suspect_steps(job_id) or SuspectSteps(job_id, *_UNKNOWN_STEPS)
+            verdict = verdicts.get(job_id, Verdict(submitted_at))
+            bounds = (steps.first_step, steps.last_step, *(verdict.suspect_steps or ()))
+            verdicts[job_id] = replace(verdict, suspect_steps=(min(bounds), max(bounds)))
+    return verdicts

@@ -74,7 +74,7 @@ def cancel_verification(machine: JobMachine) -> None:
     if machine.record.is_recomputing and machine.recomputer.current.purpose == "verify":
         if machine.recomputer.current.is_automatic:
             machine.writer.update(is_verification_due=False)
-        machine.apply_restart(machine.recomputer.finish("cancelled by a user"))
+        machine.apply_restart(machine.recomputer.finish("cancelled by a user", is_cancelled=True))
 
 
 def _resolve_steps(machine: JobMachine, request: api.VerifyRequest) -> tuple[int, int]:

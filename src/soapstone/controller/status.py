@@ -40,6 +40,8 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     recent = StepTotals(1, row.step_seconds, row.metrics.target_tokens) if row else StepTotals()
     backup_pin = find_backup_pin(record.pins)
     previous = record.recomputation.previous if record.recomputation else None
+    inherited = record.inherited_suspicion
+    suspect_bounds = (*(record.suspect_steps or ()), *(inherited.steps if inherited else ()))
     priority = 0
     remaining_seconds = None
     with machine.isolate_errors():
@@ -75,12 +77,16 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         missing_backup_count=record.missing_backups.count,
         missing_backup_steps=list_missing_steps(record.missing_backups),
         kept_copy_counts=count_kept_copies(machine),
-        quarantines=select_quarantines(machine.context.membership.quarantines, record.job_id),
+        quarantines=select_quarantines(
+            machine.context.membership.quarantines, record.job_id, record.quarantine_ids
+        ),
         recomputation=record.recomputation,
         recomputation_state=record.state if record.is_recomputing else None,
         wrong_step=record.wrong_step,
-        suspect_steps=record.suspect_steps,
-        is_awaiting_verification=record.is_awaiting_verification,
+        suspect_steps=(min(suspect_bounds), max(suspect_bounds)) if suspect_bounds else None,
+        is_awaiting_verification=record.is_awaiting_verification
+        or (inherited is not None and inherited.is_awaiting_verification),
+        inherited_suspicion=inherited,
         recovery_count=record.recovery_count,
         moved_bytes=machine.moved_bytes,
         peak_memory_bytes=max(record.peak_memory_bytes, run.peak_memory_bytes if run else 0),
@@ -90,12 +96,17 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     )
 
 
-def select_quarantines(quarantines: Mapping[str, Quarantine], job_id: str) -> dict[str, Quarantine]:
+def select_quarantines(
+    quarantines: Mapping[str, Quarantine],
+    job_id: str,
+    known_ids: tuple[tuple[str, float], ...] = (),
+) -> dict[str, Quarantine]:
     """Return those of `quarantines`, which are by node, that make steps of `job_id` suspect."""
     return {
         name: quarantine
         for name, quarantine in quarantines.items()
         if quarantine.find_suspect_steps(job_id) is not None
+        or (name, quarantine.started_at) in known_ids
     }
 
 

@@ -32,7 +32,7 @@ from soapstone.models.weights import check_checkpoint
 from soapstone.protocol.skip_steps import list_skipped_steps
 from soapstone.spec.errors import InputError
 from soapstone.spec.fingerprint import compute_job_fingerprint
-from soapstone.spec.job import GradientExponent, InitialState, InputFile, Job
+from soapstone.spec.job import Ancestor, GradientExponent, InitialState, InputFile, Job
 
 PartReader = Callable[[Chunk, str], NDArray[np.float32]]
 """Returns one field of a chunk's `ChunkState`, by name."""
@@ -42,6 +42,7 @@ class Manifest(msgspec.Struct, frozen=True):
     """The content of `state.json`. It is written last, so it marks a backup as complete.
 
     The step after `step` starts at `gradient_exponent`. A node's backup names the job's `user`.
+    `ancestors` end with this step, so that a later verdict reaches the jobs that resume from it.
     """
 
     step: int
@@ -50,6 +51,7 @@ class Manifest(msgspec.Struct, frozen=True):
     gradient_exponent: GradientExponent = 0
     version: Literal[1, 2, 3] = 3
     user: str | None = None
+    ancestors: tuple[Ancestor, ...] = ()
 
 
 class Backup(NamedTuple):
@@ -115,7 +117,10 @@ def read_backup(location: Path | str) -> Backup:
         for part, name in PART_DIRECTORIES.items()
     }
     state = InitialState(
-        **files, digest=manifest.digest, gradient_exponent=manifest.gradient_exponent
+        **files,
+        digest=manifest.digest,
+        gradient_exponent=manifest.gradient_exponent,
+        ancestors=manifest.ancestors,
     )
     return Backup(manifest.job, manifest.step, state)
 

@@ -15,6 +15,7 @@ from soapstone.node.backup_service import BackupService
 from soapstone.node.discovery import MAX_RETRY_SECONDS, MIN_RETRY_SECONDS, connect_to_controller
 from soapstone.node.host import Host, identify_host
 from soapstone.node.memory import MemoryMeter, release_large_blocks_on_free
+from soapstone.node.miscomputation import MiscomputationFile
 from soapstone.node.options import NodeOptions
 from soapstone.node.profiler import get_core_count, profile_node
 from soapstone.node.session import Session
@@ -77,6 +78,7 @@ class _Agent:
         self._service = StoreService(self._store, options.secret, options.scrub_interval_seconds)
         self._backups = BackupService(self._store, options.secret)
         self._cluster_file = ClusterFile(Path(options.directory), options.secret)
+        self._miscomputations = MiscomputationFile(Path(options.directory))
         self._meter = MemoryMeter([os.getpid(), *([zygote.process_id] if zygote else [])])
 
     def close(self) -> None:
@@ -121,6 +123,7 @@ class _Agent:
                 block_ids=tuple(self._service.manifests.block_ids),
                 cluster_id=self._cluster_file.identity.cluster_id,
                 has_other_secret=self._cluster_file.has_other_secret,
+                miscomputation=self._miscomputations.report,
                 boot_id=host.boot_id,
                 is_container=host.is_container,
                 draining=options.store_only,
@@ -137,6 +140,7 @@ class _Agent:
                 self._meter,
                 self._backups,
                 self._cluster_file,
+                self._miscomputations,
             )
             try:
                 with closing(channel):

@@ -60,7 +60,14 @@ def _write_directory(task: BackupTask, directory: Path, record_progress: Progres
         return values
 
     with StateReader(request.source, task.secret, task.timeout_seconds) as reader:
-        manifest = Manifest(step, request.digest, job, request.gradient_exponent, user=request.user)
+        manifest = Manifest(
+            step,
+            request.digest,
+            job,
+            request.gradient_exponent,
+            user=request.user,
+            ancestors=request.ancestors,
+        )
         files = collect_tokenizer(job, request.blocks.get, may_convert=False)
         write_backup(manifest, graph, read_part, directory, tokenizer_files=files)
 

@@ -11,6 +11,7 @@ from soapstone.data.roots import restrict_process
 from soapstone.node.backup_service import BackupService
 from soapstone.node.link_meter import measure_links
 from soapstone.node.memory import MemoryMeter
+from soapstone.node.miscomputation import MiscomputationFile
 from soapstone.node.supervisor import Supervisor
 from soapstone.protocol import messages
 from soapstone.protocol.worker_messages import WorkerSettings
@@ -40,6 +41,7 @@ class Session:
     meter: MemoryMeter
     backups: BackupService
     cluster_file: ClusterFile
+    miscomputations: MiscomputationFile
 
     def __post_init__(self) -> None:
         self._loop = asyncio.get_running_loop()
@@ -141,6 +143,8 @@ class Session:
         if isinstance(report, messages.StepStored) and not self._has_stored_step:
             self._has_stored_step = True  # A job may end before the next periodic heartbeat.
             self._send_heartbeat(refresh_base=True)
+        if isinstance(report, messages.WorkerFailed) and report.kind == "miscomputation":
+            self.miscomputations.record_report(report)
         self.channel.send(report)
 
     async def _send_heartbeats(self, interval_seconds: float) -> None:

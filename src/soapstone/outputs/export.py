@@ -24,7 +24,7 @@ from soapstone.optimizer.state import sum_digests
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.protection import check_export_directory, check_initial_weights
 from soapstone.protocol.api import PinnedState
-from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.spec.errors import InputError, SoapstoneError, warn_user
 from soapstone.storage.client import StateReader
 from soapstone.storage.errors import ChunksUnavailableError
 
@@ -83,6 +83,9 @@ class PinnedStep:
         self._readers: dict[int, _ThreadReader] = defaultdict(_ThreadReader)
         self._failure: ChunksUnavailableError | None = None
         self._renew_pin(step)
+        self._warning = self._pinned.warning
+        if self._warning is not None:
+            warn_user(f"step {self.step} of job {job_id} is not known to be right: {self._warning}")
 
     def __enter__(self) -> Self:
         return self
@@ -111,7 +114,13 @@ class PinnedStep:
         """Write the weights, the optimizer state and the job."""
         self._check_directory(directory, is_full_state=True)
         self._failure = None
-        manifest = Manifest(self.step, self.digest, self.job, self._gradient_exponent)
+        manifest = Manifest(
+            self.step,
+            self.digest,
+            self.job,
+            self._gradient_exponent,
+            ancestors=self._pinned.ancestors,
+        )
         graph = build_graph(self.job)
         files = self._collect_tokenizer(directory)
         write_backup(manifest, graph, self._read_part, directory, THREAD_COUNT, files)
@@ -145,7 +154,8 @@ class PinnedStep:
         return is_backup(path) or (job is not None and not list_changes(job, self.job))
 
     def _renew_pin(self, step: int | None) -> None:
-        pinned = self._pinned = self._client.pin_step(self.job_id, self._pin_name, step)
+        pinned = self._client.pin_step(self.job_id, self._pin_name, step)
+        self._pinned: PinnedState = pinned
         self.step = pinned.checkpoint.key.step
         self.digest = pinned.checkpoint.row.digest
         self._gradient_exponent = pinned.checkpoint.row.metrics.next_gradient_exponent
@@ -174,7 +184,7 @@ class PinnedStep:
         raise self._failure
 
     def _record_digest(self, chunk: Chunk, chunk_digest: str) -> None:
-        """The read of the last chunk fails if the state is not the committed one."""
+        """The last chunk fails if the state is not the committed one, or has been doubted."""
         is_new = chunk.number not in self._chunk_digests
         self._chunk_digests[chunk.number] = chunk_digest
         if is_new and len(self._chunk_digests) == self._chunk_count:
@@ -184,3 +194,6 @@ class PinnedStep:
                     f"the stored chunks of step {self.step} of job {self.job_id} have digest "
                     f"{digest}, but {self.digest} was committed"
                 )
+            self._renew_pin(self.step)
+            if self._warning is None and (warning := self._pinned.warning) is not None:
+                raise SoapstoneError(f"job {self.job_id} needs an explicit --step, since {warning}")

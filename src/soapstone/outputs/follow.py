@@ -183,8 +183,9 @@ def check_finished(status: JobStatus) -> None:
         raise error_type(f"job {status.job_id} {status.state} after step {status.step}{reason}")
     if status.suspect_steps is not None:
         error = status.recomputation.error if status.recomputation else None
+        failure = f" Verifying them failed: {error or 'no earlier step is stored'}."
         raise SoapstoneError(
-            f"job {status.job_id} has finished, but {describe_quarantines(status)}. Verifying them "
-            f"failed: {error or 'no earlier step is stored'}. `export --step {status.step}` "
+            f"job {status.job_id} has finished, but {describe_quarantines(status)}."
+            f"{'' if status.inherited_suspicion else failure} `export --step {status.step}` "
             "exports the unverified result"
         )

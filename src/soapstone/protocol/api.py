@@ -6,13 +6,19 @@ from soapstone.protocol.checkpoint import Address, Checkpoint, HistoryRow, State
 from soapstone.protocol.credentials import ReadCredential
 from soapstone.protocol.identity import OPERATOR
 from soapstone.protocol.messages import Span
-from soapstone.protocol.record import FINAL_STATES, JobState, Origin, Recomputation
+from soapstone.protocol.record import (
+    FINAL_STATES,
+    InheritedSuspicion,
+    JobState,
+    Origin,
+    Recomputation,
+)
 from soapstone.protocol.registry import Count, Limits, Quarantine, TokenHash
 from soapstone.protocol.speed import Speed
 from soapstone.protocol.usage import Usage
 from soapstone.protocol.versions import Versions
 from soapstone.spec.cluster import Cluster, Node
-from soapstone.spec.job import InitialState, Job
+from soapstone.spec.job import Ancestor, InitialState, Job
 from soapstone.spec.plan import Plan, StrategyName
 
 API_PREFIX = "/api/v1"
@@ -78,7 +84,8 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     that one has proved wrong. `quarantines` are those of the nodes that have computed for the job.
     A job that has stopped keeps its `state` in a `verify`; `recomputation_state` is its workers'.
     The steps in the inclusive range `suspect_steps` may be wrong, and no `verify` has confirmed
-    them. While `is_awaiting_verification`, one is running or about to start.
+    them. While `is_awaiting_verification`, one is running or about to start. They include
+    the `inherited_suspicion`, which is about a job that this one descends from.
     """
 
     job_id: str
@@ -115,6 +122,7 @@ class JobStatus(msgspec.Struct, frozen=True, kw_only=True):
     quarantines: dict[str, Quarantine] = {}
     suspect_steps: tuple[int, int] | None = None
     is_awaiting_verification: bool = False
+    inherited_suspicion: InheritedSuspicion | None = None
     remaining_seconds: float | None = None
 
     @property
@@ -266,11 +274,16 @@ class PinRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class PinnedState(msgspec.Struct, frozen=True):
-    """A pinned checkpoint, its connected holders, and a credential for reading from them."""
+    """A pinned checkpoint, its connected holders, and a credential for reading from them.
+
+    `ancestors` end with this step. `warning` says why its weights are or may be wrong.
+    """
 
     checkpoint: Checkpoint
     location: StateLocation
     credential: ReadCredential
+    ancestors: tuple[Ancestor, ...] = ()
+    warning: str | None = None
 
 
 class ControllerStatus(msgspec.Struct, frozen=True):

@@ -8,6 +8,7 @@ import msgspec
 
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.record import JobState
+from soapstone.spec.job import Ancestor
 
 
 @lru_cache(maxsize=16384)
@@ -29,6 +30,7 @@ class ArchiveEntry(msgspec.Struct, frozen=True, kw_only=True, gc=False):
 
     `state` is None if the job is deleted. `version` is that of the record's lineage. `keys` are the
     stored states, newest first. `status` is the job's `JobStatus` in MessagePack.
+    `ancestors` is None in an entry of version 2.
     """
 
     job_id: str
@@ -41,6 +43,8 @@ class ArchiveEntry(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     groups: tuple[HolderGroup, ...] = ()
     stored_bytes: int = 0
     status: bytes = b""
+    ancestors: tuple[Ancestor, ...] | None = None
+    examined_quarantine_ids: tuple[tuple[str, float], ...] = ()
 
 
 class ArchiveTotals(msgspec.Struct, frozen=True):

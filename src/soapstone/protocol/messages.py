@@ -48,6 +48,7 @@ from soapstone.protocol.ranges import ChunkRanges
 from soapstone.protocol.record import JobRecord, Manifest
 from soapstone.protocol.versions import Versions
 from soapstone.spec.cluster import Node
+from soapstone.spec.job import Ancestor
 from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Task
 
@@ -75,6 +76,7 @@ class Join(Message, frozen=True, kw_only=True):
     The directory belongs to the cluster `cluster_id`, and `has_other_secret` if it last joined with
     another secret. A node whose host is not named by the operator sends its kernel's `boot_id`.
     `registry` is the content of the last `StoreRegistry`, and `block_ids` lists the stored blocks.
+    `miscomputation` is the last report of that kind that a worker of the node has ever sent.
     """
 
     versions: Versions
@@ -90,6 +92,7 @@ class Join(Message, frozen=True, kw_only=True):
     is_container: bool = False
     registry: bytes | None = None
     block_ids: tuple[str, ...] = ()
+    miscomputation: "WorkerFailed | None" = None
 
 
 class Welcome(Message, frozen=True, kw_only=True):
@@ -352,6 +355,7 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     user: str = OPERATOR
     timeout_seconds: float = math.inf
     blocks: dict[str, bytes] = {}
+    ancestors: tuple[Ancestor, ...] = ()
 
 
 class CopyFinished(JobMessage, frozen=True, kw_only=True):

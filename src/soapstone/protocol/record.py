@@ -7,6 +7,7 @@ import msgspec
 from soapstone.protocol.checkpoint import Checkpoint
 from soapstone.protocol.identity import OPERATOR, format_owner
 from soapstone.protocol.lineage import INITIAL_LINEAGE, Lineage, contains_version, get_version
+from soapstone.spec.job import Ancestor
 
 JobState = Literal["queued", "starting", "running", "paused", "finished", "failed", "cancelled"]
 FINAL_STATES: tuple[JobState, ...] = ("finished", "failed", "cancelled")
@@ -99,6 +100,14 @@ class Recomputation(msgspec.Struct, frozen=True, kw_only=True):
     is_automatic: bool = False
 
 
+class InheritedSuspicion(msgspec.Struct, frozen=True):
+    """The inclusive range of `steps` of the ancestor `job_id` that may be wrong."""
+
+    job_id: str
+    steps: tuple[int, int]
+    is_awaiting_verification: bool
+
+
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The durable state of a job. Fields that end in `_id` name immutable blobs.
 
@@ -119,7 +128,9 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     The inclusive range `suspect_steps` covers the unverified steps of the quarantines in
     `quarantine_ids`, which are node names and start times. While `is_verification_due`, the
-    controller has yet to start their verification.
+    controller has yet to start their verification. `unrelated_quarantines` concern no step.
+    The blob `participation_id` is complete up to `participation_step`. The job starts from a state
+    with `ancestors`; if one of those is wrong, `wrong_step` is `start_step`.
 
     `request_count` and `request_ids` are the job's `RequestLog`.
     """
@@ -161,6 +172,10 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     suspect_steps: tuple[int, int] | None = None
     quarantine_ids: tuple[tuple[str, float], ...] = ()
     is_verification_due: bool = False
+    unrelated_quarantines: tuple[tuple[str, float], ...] = ()
+    participation_step: int | None = None
+    ancestors: tuple[Ancestor, ...] = ()
+    inherited_suspicion: InheritedSuspicion | None = None
     request_ids: tuple[str, ...] = ()
     request_count: int = 0
 
@@ -184,6 +199,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def is_recomputing(self) -> bool:
         """Whether the job's workers compute committed steps again, instead of new ones."""
         return self.recomputation is not None and self.recomputation.is_active
+
+    @property
+    def has_wrong_origin(self) -> bool:
+        """Whether the state that the job has started from has proved wrong."""
+        return self.wrong_step == self.start_step
 
     @property
     def is_awaiting_verification(self) -> bool:

@@ -10,6 +10,7 @@ from soapstone.protocol.usage import Usage
 # These limits keep the registry within one transaction.
 MAX_ACCOUNT_COUNT = 1000
 MAX_RESERVATION_COUNT = 100
+MAX_VERDICT_COUNT = 2000
 
 TokenHash = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
 Count = Annotated[int, msgspec.Meta(ge=0, le=2**62)]
@@ -52,11 +53,22 @@ class SuspectSteps(msgspec.Struct, frozen=True):
 
 
 class Quarantine(msgspec.Struct, frozen=True):
-    """Why a node computes nothing until an operator allows it. `started_at` is in Unix seconds."""
+    """Why a node computes nothing until an operator allows it. Times are in Unix seconds.
+
+    With `unchecked_since`, `suspect_steps` may be incomplete: the node's steps are suspect in every
+    job that has committed one since then. `report_id` is the job and generation of the last report.
+    """
 
     reason: str
     started_at: float
     suspect_steps: tuple[SuspectSteps, ...] = ()
+    unchecked_since: float | None = None
+    report_id: tuple[str, int] | None = None
+
+    def may_concern(self, job_id: str, committed_at: float) -> bool:
+        """Return whether a job whose last commit was at `committed_at` may have suspect steps."""
+        is_recent = self.unchecked_since is not None and committed_at >= self.unchecked_since
+        return is_recent or self.find_suspect_steps(job_id) is not None
 
     def find_suspect_steps(self, job_id: str) -> SuspectSteps | None:
         """Return the suspect steps of the job `job_id`, if it has any."""
@@ -69,8 +81,33 @@ class Quarantine(msgspec.Struct, frozen=True):
             f"{item.job_id} --from-step {item.first_step} --to-step {item.last_step}`)"
             for item in self.suspect_steps
         ]
+        if self.unchecked_since is not None:
+            checks.append("perhaps steps of ended jobs, whose status names them")
         steps = ", ".join(checks) or "no committed step"
         return f"quarantined: {self.reason}; since its last clean check it has computed {steps}"
+
+
+class Verdict(msgspec.Struct, frozen=True, array_like=True):
+    """What a job's record says about its steps, for its descendants. It outlasts the job.
+
+    `verified_step` is the newest stored step before `wrong_step`.
+    """
+
+    submitted_at: float
+    wrong_step: int | None = None
+    verified_step: int | None = None
+    suspect_steps: tuple[int, int] | None = None
+    is_awaiting_verification: bool = False
+
+
+def limit_verdicts(verdicts: dict[str, Verdict]) -> dict[str, Verdict]:
+    """Return `MAX_VERDICT_COUNT` of `verdicts`, preferring wrong, suspect and then newer jobs."""
+
+    def rank_job(job_id: str) -> tuple[bool, bool, float]:
+        verdict = verdicts[job_id]
+        return bool(verdict.wrong_step), bool(verdict.suspect_steps), verdict.submitted_at
+
+    return {key: verdicts[key] for key in sorted(verdicts, key=rank_job)[-MAX_VERDICT_COUNT:]}
 
 
 class Deletion(msgspec.Struct, frozen=True, order=True, array_like=True):
@@ -90,6 +127,8 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     `account_ids` has the version that created each account, unless metadata version 1 stored it.
     `deleted_jobs` has the last deletions, oldest first. `setting_versions` is like
     `account_versions`, for the keys "drain/NODE", "quarantine/NODE" and "reservation/NAME".
+    `lifted_quarantines` has each node's last one, `clean_times` is that of the `CheckLedger`, and
+    `verdicts` are by job id.
     `request_count` and `request_ids` are the registry's `RequestLog`.
     """
 
@@ -105,8 +144,16 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     account_versions: dict[str, int] = {}
     deleted_jobs: tuple[Deletion, ...] = ()
     setting_versions: dict[str, int] = {}
+    lifted_quarantines: dict[str, Quarantine] = {}
+    clean_times: dict[str, float] = {}
+    verdicts: dict[str, Verdict] = {}
     request_ids: tuple[str, ...] = ()
     request_count: int = 0
+
+    def list_quarantines(self, since: float) -> list[tuple[str, Quarantine]]:
+        """Return the current quarantines and the lifted ones that began `since`, by node."""
+        lifted = (item for item in self.lifted_quarantines.items() if item[1].started_at >= since)
+        return [*lifted, *self.quarantines.items()]
 
     def get_owner(self, user: str) -> str:
         """Return the `JobRecord.owner` of the jobs of the account that is now named `user`."""

@@ -35,6 +35,8 @@ def merge_registries(own: Registry, copy: Registry) -> dict[str, Any]:
         settings = _merge_entries(_flatten_settings(own), _flatten_settings(copy), newer)
         changes["drained_nodes"] = tuple(sorted(_select_settings(settings, "drain/")))
         changes["quarantines"] = _select_settings(settings, "quarantine/")
+        changes["lifted_quarantines"] = _select_settings(settings, "lifted/")
+        changes["verdicts"] = _select_settings(settings, "verdict/")
         changes["reservations"] = _select_settings(settings, "reservation/")
         changes["setting_versions"] = own.setting_versions | newer
     return changes
@@ -44,6 +46,8 @@ def _flatten_settings(registry: Registry) -> dict[str, Any]:
     return {
         **{f"drain/{name}": True for name in registry.drained_nodes},
         **{f"quarantine/{name}": value for name, value in registry.quarantines.items()},
+        **{f"lifted/{name}": value for name, value in registry.lifted_quarantines.items()},
+        **{f"verdict/{job_id}": value for job_id, value in registry.verdicts.items()},
         **{f"reservation/{name}": value for name, value in registry.reservations.items()},
     }
 

@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 
 from soapstone.protocol.api import JobStatus
+from soapstone.protocol.record import InheritedSuspicion, JobRecord
 
 MAX_NAMED_STEP_COUNT = 30
 
@@ -39,14 +40,36 @@ def describe_quarantines(status: JobStatus) -> str:
         f"node {name} is quarantined: {quarantine.reason}"
         for name, quarantine in status.quarantines.items()
     ]
-    if status.suspect_steps is not None:
+    if status.inherited_suspicion is not None:
+        notes.append(_describe_inherited_suspicion(status.inherited_suspicion))
+    elif status.suspect_steps is not None:
         notes.append(describe_suspect_steps(status.suspect_steps, status.is_awaiting_verification))
     elif notes and status.wrong_step is None:
         notes.append("no step of this job is suspect any more")
     return "; ".join(notes)
 
 
-def describe_suspect_steps(steps: tuple[int, int], is_awaiting_verification: bool) -> str:
+def describe_doubt(record: JobRecord, step: int) -> str | None:
+    """Return why the weights after `step` of the job are or may be wrong, or None."""
+    if record.wrong_step is not None and record.wrong_step <= step:
+        return record.reason
+    if record.inherited_suspicion is not None:
+        return _describe_inherited_suspicion(record.inherited_suspicion)
+    if record.suspect_steps is not None and record.suspect_steps[0] <= step:
+        return describe_suspect_steps(record.suspect_steps, record.is_awaiting_verification)
+    return None
+
+
+def _describe_inherited_suspicion(suspicion: InheritedSuspicion) -> str:
+    steps = describe_suspect_steps(
+        suspicion.steps, suspicion.is_awaiting_verification, suspicion.job_id
+    )
+    return f"it descends from job {suspicion.job_id}, whose {steps}"
+
+
+def describe_suspect_steps(
+    steps: tuple[int, int], is_awaiting_verification: bool, job_id: str = "JOB"
+) -> str:
     """Name the inclusive range `steps`, and what will check it."""
     first_step, last_step = steps
     text = f"steps {first_step} to {last_step} may be wrong, because a node miscomputed"
@@ -54,5 +77,5 @@ def describe_suspect_steps(steps: tuple[int, int], is_awaiting_verification: boo
         return f"{text}; they are being verified"
     return (
         f"{text}; check them with "
-        f"`soapstone verify JOB --from-step {first_step} --to-step {last_step}`"
+        f"`soapstone verify {job_id} --from-step {first_step} --to-step {last_step}`"
     )

@@ -9,7 +9,16 @@ import hashlib
 
 import msgspec
 
-from soapstone.spec.job import Dataset, InputFile, Job, Model, Optimizer, Segment, TokenFile
+from soapstone.spec.job import (
+    Dataset,
+    InitialState,
+    InputFile,
+    Job,
+    Model,
+    Optimizer,
+    Segment,
+    TokenFile,
+)
 
 _IGNORED_FIELDS: dict[type, set[str]] = {
     Job: {"name", "origin_digest", "checkpoint", "resources", "skip_steps"},
@@ -22,6 +31,7 @@ _IGNORED_FIELDS: dict[type, set[str]] = {
         "base_config",
     },
     Dataset: {"checked_at_ns", "patterns_hash"},
+    InitialState: {"ancestors"},
     InputFile: {"url", "version", "content_hash", "stamp", "blocks"},
 }
 """Fields that do not affect the result. Files count by content, not by location.

@@ -297,11 +297,22 @@ class Model(msgspec.Struct, frozen=True):
     base_config: dict[str, Any] | None = None
 
 
+MAX_ANCESTOR_COUNT = 1000
+
+
+class Ancestor(msgspec.Struct, frozen=True, array_like=True):
+    """A `step` of the job `job_id` that a state is or descends from."""
+
+    job_id: Annotated[str, msgspec.Meta(max_length=64)]
+    step: int
+    submitted_at: float | None = None
+
+
 class InitialState(msgspec.Struct, frozen=True):
     """A full-state backup of `Job.start_step`, whose state digest is `digest`.
 
     Each part is a set of safetensors files with the tensor names and shapes of the model. The
-    first step starts at `gradient_exponent`.
+    first step starts at `gradient_exponent`. `ancestors` end with the job that wrote the backup.
     """
 
     weights: tuple[InputFile, ...]
@@ -309,6 +320,7 @@ class InitialState(msgspec.Struct, frozen=True):
     second_moment: tuple[InputFile, ...]
     digest: str
     gradient_exponent: GradientExponent = 0
+    ancestors: Annotated[tuple[Ancestor, ...], msgspec.Meta(max_length=MAX_ANCESTOR_COUNT)] = ()
 
 
 class Optimizer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

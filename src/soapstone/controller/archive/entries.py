@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 
 from msgspec.msgpack import encode
 
+from soapstone.controller.job.ancestry import list_ancestors
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.queue.admission import count_stored_bytes
 from soapstone.controller.replication.placement import add_recorded_holders
@@ -46,6 +47,8 @@ def build_entry(machine: JobMachine) -> ArchiveEntry:
         keys=tuple(stored.checkpoint.key for stored in record.list_checkpoints()),
         groups=_group_holders(machine),
         stored_bytes=count_stored_bytes(machine),
+        ancestors=list_ancestors(record, machine.job),
+        examined_quarantine_ids=record.quarantine_ids + record.unrelated_quarantines,
         status=encode(build_job_status(record, machine)),
     )
 

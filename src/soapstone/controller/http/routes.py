@@ -20,6 +20,7 @@ from soapstone.controller.http.admission import (
 from soapstone.controller.http.authorization import authenticate_user, check_owner
 from soapstone.controller.http.listing_routes import find_listed_job
 from soapstone.controller.http.ordering import apply_job_command, check_request
+from soapstone.controller.job.ancestry import extend_ancestors
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.shared_calls import InProgressError
 from soapstone.controller.stragglers.speeds import scale_cluster
@@ -29,6 +30,7 @@ from soapstone.protocol.encoding import decompress_broadcast
 from soapstone.protocol.file_lists import decode_specification, decode_submission
 from soapstone.protocol.identity import derive_job_id
 from soapstone.protocol.record import JobRecord
+from soapstone.protocol.storage_notes import describe_doubt
 from soapstone.spec.errors import InputError
 from soapstone.spec.plan import Plan
 
@@ -244,6 +246,7 @@ async def delete_job(active: ActiveController, request: web.Request) -> None:
 async def pin_step(active: ActiveController, request: web.Request) -> api.PinnedState:
     pin_request, name = await read_body(request, api.PinRequest), request.match_info["name"]
     machine = await find_served_job(active, request)
+    await active.wait_until(lambda: active.coordinator.verdicts.update_with_ancestors(machine))
     apply_job_command(
         active, request, machine, lambda: commands.pin_step(machine, name, pin_request)
     )
@@ -263,7 +266,9 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
     authenticate_user(active, request)  # A token that was revoked meanwhile gets no credential.
     expires_at = int(time.time()) + CREDENTIAL_SECONDS
     credential = derive_credential(active.options.secret, machine.record.job_id, expires_at)
-    return api.PinnedState(checkpoint, location, credential)
+    ancestors = extend_ancestors(machine.record, machine.job, stored.step)
+    warning = describe_doubt(machine.record, stored.step)
+    return api.PinnedState(checkpoint, location, credential, ancestors, warning)
 
 
 async def unpin_step(active: ActiveController, request: web.Request) -> api.JobStatus:

@@ -34,7 +34,7 @@ def handle_stored_step(
     stored = StoredCheckpoint(checkpoint, machine.writer.add_blob(run.encoded_placement))
     is_due = checkpoint_steps.is_checkpoint_step(machine.job, stored.step)
     commit_step(machine.context, machine.job, stored, is_due and _has_disk(machine.context, run))
-    _record_workers(machine, run, step)
+    _record_workers(machine, run, step, checkpoint.row)
     if not step.metrics.is_skipped:
         run.throughput.add_step(step.seconds, step.metrics.target_tokens)
     key = StateKey(step.metrics.step, run.generation)
@@ -44,12 +44,14 @@ def handle_stored_step(
     return _find_end(machine) or _find_move(machine, run, machine.job.last_step - key.step)
 
 
-def _record_workers(machine: "JobMachine", run: Run, step: StoredStep) -> None:
+def _record_workers(machine: "JobMachine", run: Run, step: StoredStep, row: HistoryRow) -> None:
     context = machine.context
     machine.participation.add_step(step.metrics.step, run.outline.nodes)
     for name, report in step.reports.items():
         count = report.work.recomputation_count
-        context.membership.checks.add_step(name, context.job_id, step.metrics.step, count)
+        context.membership.checks.add_step(
+            name, context.job_id, row.metrics.step, count, row.committed_at
+        )
 
 
 def _find_end(machine: "JobMachine") -> Restart | None:

@@ -25,7 +25,7 @@ from soapstone.controller.job.run import Run
 from soapstone.controller.job.specification import SpecificationCache
 from soapstone.controller.job.startup import Startup
 from soapstone.controller.job.supervision import can_reach_commit, detect_fault, find_preemption
-from soapstone.controller.job.suspect_steps import record_suspect_steps, start_due_verification
+from soapstone.controller.job.suspect_steps import start_due_verification
 from soapstone.controller.membership import Member
 from soapstone.controller.replication.backups import Backups
 from soapstone.controller.replication.replicas import Replicas
@@ -121,7 +121,6 @@ class JobMachine:
             self._step_phase()
         self._maintain_stored_steps()
         if self.replicas.is_verified:
-            record_suspect_steps(self)
             if self.record.is_recomputing:
                 self.apply_restart(self.recomputer.advance())
             self.apply_restart(start_due_verification(self))
@@ -377,7 +376,8 @@ class JobMachine:
         if reaction.stop_reason is not None:
             self.fail(reaction.stop_reason, is_input_error=fault.kind == "input")
             return
-        if reaction.pause_reason and self.policy.warning and self.recomputer.is_optional:
+        may_give_up = self.recomputer.is_optional and not self.recomputer.precedes_training
+        if reaction.pause_reason and self.policy.warning and may_give_up:
             self.fail(self.policy.warning)
             return
         if reaction.pause_reason is not None:

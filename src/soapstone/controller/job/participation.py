@@ -7,6 +7,8 @@ from soapstone.protocol.encoding import compress_value, decompress_value
 
 # A node's first and last step. The last is None while the node computes the job's latest step.
 StepSpans = dict[str, tuple[int, int | None]]
+# The span of the steps that any node may have computed: they were adopted from the stores.
+_UNKNOWN_NODE = ""
 
 
 class Participation:
@@ -23,12 +25,16 @@ class Participation:
 
     def add_step(self, step: int, names: tuple[str, ...]) -> None:
         """Record that the nodes `names` have computed `step`, and the earlier ones if unknown."""
-        if names == self._names:
+        unknown = self._get_unknown_steps(step - 1)
+        self._writer.update(participation_step=step)
+        if names == self._names and not unknown:
             return
         first_step = step if self._spans else self._writer.desired.start_step + 1
         spans: StepSpans = {
             name: (first, last or step - 1) for name, (first, last) in self._spans.items()
         }
+        if unknown:
+            spans[_UNKNOWN_NODE] = (spans.get(_UNKNOWN_NODE, unknown)[0], unknown[-1])
         for name in names:
             spans[name] = (spans[name][0] if name in spans else first_step, None)
         self._spans = spans
@@ -42,6 +48,14 @@ class Participation:
         first, last = self._spans[name]
         return range(first, (last or self._writer.desired.step) + 1)
 
+    def get_possible_steps(self, name: str) -> range:
+        """Return `get_steps(name)`, extended by the steps whose nodes are not known."""
+        unknown = self._get_unknown_steps(self._writer.desired.step)
+        ranges = list(filter(None, (self.get_steps(name), self.get_steps(_UNKNOWN_NODE), unknown)))
+        return (
+            range(min(r.start for r in ranges), max(r.stop for r in ranges)) if ranges else unknown
+        )
+
     def list_nodes(self, first_step: int, last_step: int) -> list[str]:
         """Return the nodes that may have computed a step from `first_step` to `last_step`."""
         return [
@@ -49,3 +63,10 @@ class Participation:
             for name, (first, last) in self._spans.items()
             if first <= last_step and (last is None or first_step <= last)
         ]
+
+    def _get_unknown_steps(self, last_step: int) -> range:
+        """Return the steps up to `last_step` that were committed after the last `add_step`."""
+        record = self._writer.desired
+        if not self._spans:
+            return range(record.start_step + 1, last_step + 1)
+        return range((record.participation_step or last_step) + 1, last_step + 1)

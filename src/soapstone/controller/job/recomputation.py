@@ -61,6 +61,11 @@ class Recomputer:
         is_needed = self.current.purpose == "rebuild" and self.current.last_step == record.step
         return not is_needed or record.wrong_step is not None
 
+    @property
+    def precedes_training(self) -> bool:
+        """Whether the active recomputation verifies suspect steps that the job would train on."""
+        return self.current.is_automatic and self.current.previous is None
+
     def describe(self) -> str:
         """Return the job's reason while it recomputes."""
         current = self.current
@@ -143,7 +148,7 @@ class Recomputer:
             return None
         return self.finish() if expected else self._extend_to_next_step()
 
-    def finish(self, error: str | None = None) -> Restart:
+    def finish(self, error: str | None = None, is_cancelled: bool = False) -> Restart:
         """End the recomputation, and return the restart into the state that the job had before."""
         record = self._writer.desired
         previous = self.current.previous
@@ -157,7 +162,26 @@ class Recomputer:
             return Restart(previous.state, previous.reason)
         if record.step == record.last_step:
             return Restart("finished", None)
+        if (
+            self.current.is_automatic
+            and not is_cancelled
+            and (stop := self.stop_at_suspect_steps())
+        ):
+            return stop
         return Restart("queued", f"continuing after `{self.current.purpose}`")
+
+    def stop_at_suspect_steps(self) -> Restart | None:
+        """Fail a job that would train on after suspect steps that nothing will verify."""
+        record = self._writer.desired
+        if record.suspect_steps is None or record.is_verification_due:
+            return None
+        error = record.recomputation.error if record.recomputation else None
+        reason = (
+            "steps {} to {} may be wrong, because a node miscomputed".format(*record.suspect_steps)
+            + f", and cannot be recomputed: {error or 'no earlier step is stored'}. `resume` "
+            "trains on from them, and they stay suspect"
+        )
+        return Restart("failed", reason)
 
     def interrupt(self, state: JobState, reason: str | None) -> Restart:
         """End the recomputation because the job stops. One that had ended keeps its state."""

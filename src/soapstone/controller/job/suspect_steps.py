@@ -3,27 +3,44 @@
 See journal/copies-review.md.
 """
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from typing import TYPE_CHECKING
 
 from soapstone.controller.job.phases import Restart
 from soapstone.controller.job.recovery import BlockedReason
-from soapstone.protocol.record import JobRecord
+from soapstone.protocol.registry import Quarantine, SuspectSteps
 
 if TYPE_CHECKING:
     from soapstone.controller.job.machine import JobMachine
 
 
-def record_suspect_steps(machine: "JobMachine") -> None:
-    """Add to the record the suspect steps of each quarantine that it does not know yet.
+def find_suspect_steps(
+    machine: "JobMachine", name: str, quarantine: Quarantine
+) -> SuspectSteps | None:
+    """Return the steps of the job that the `quarantine` of node `name` makes suspect."""
+    record = machine.record
+    if (listed := quarantine.find_suspect_steps(record.job_id)) is not None:
+        return listed
+    row = record.latest.checkpoint.row if record.latest else None
+    if row is None or not quarantine.may_concern(record.job_id, row.committed_at):
+        return None
+    steps = machine.participation.get_possible_steps(name)
+    return SuspectSteps(record.job_id, steps[0], steps[-1]) if steps else None
+
+
+def record_suspect_steps(
+    machine: "JobMachine", quarantines: Sequence[tuple[str, Quarantine]]
+) -> None:
+    """Add to the record the suspect steps of each of `quarantines` that it has not examined.
 
     The registry and the record are written separately, so a successor may find only the former.
     """
-    for name, quarantine in machine.context.membership.quarantines.items():
+    for name, quarantine in quarantines:
         record = machine.record
         quarantine_id = (name, quarantine.started_at)
-        steps = quarantine.find_suspect_steps(record.job_id)
-        if steps is not None and quarantine_id not in record.quarantine_ids:
+        if quarantine_id in record.quarantine_ids or quarantine_id in record.unrelated_quarantines:
+            continue
+        if (steps := find_suspect_steps(machine, name, quarantine)) is not None:
             last_step = min(steps.last_step, record.step)  # A failover may have lost its commit.
             bounds = (steps.first_step, last_step) if steps.first_step <= last_step else ()
             merged = (*bounds, *(record.suspect_steps or ()))
@@ -31,6 +48,10 @@ def record_suspect_steps(machine: "JobMachine") -> None:
                 suspect_steps=(min(merged), max(merged)) if merged else None,
                 is_verification_due=True,
                 quarantine_ids=(*record.quarantine_ids, quarantine_id),
+            )
+        elif quarantine.unchecked_since is not None:  # The node may compute for it after a repair.
+            machine.writer.update(
+                unrelated_quarantines=(*record.unrelated_quarantines, quarantine_id)
             )
 
 
@@ -50,21 +71,4 @@ def start_due_verification(machine: "JobMachine") -> Restart | None:
         if not isinstance(source, BlockedReason):
             source_step = source.stored.step if source else record.start_step
             return machine.recomputer.start("verify", source_step, last_step, is_automatic=True)
-    return None
-
-
-def fail_resumed_jobs(parent: JobRecord, machines: Iterable["JobMachine"]) -> None:
-    """Fail those of `machines` that have started from a step of `parent` that has proved wrong."""
-    for machine in machines:
-        origin = machine.record.origin
-        if origin is None or origin.job_id != parent.job_id:
-            continue
-        if parent.wrong_step is None or origin.step < parent.wrong_step:
-            continue
-        reason = f"it resumed from step {origin.step} of job {parent.job_id}, where {parent.reason}"
-        with machine.isolate_errors():
-            if machine.record.is_recomputing:
-                machine.recomputer.finish(reason)
-            machine.writer.update(wrong_step=origin.step + 1, suspect_steps=None, is_held=False)
-            machine.restart("failed", reason)
-        machine.writer.flush()
+    return machine.recomputer.stop_at_suspect_steps() if machine.is_active else None

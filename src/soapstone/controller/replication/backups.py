@@ -1,5 +1,6 @@
 """Has nodes write the backups that commits have pinned, one at a time for each job."""
 
+from soapstone.controller.job.ancestry import extend_ancestors
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.membership import Member
 from soapstone.controller.replication.backup_schedule import abandon_backups, list_waiting_pins
@@ -113,6 +114,7 @@ class Backups:
             gradient_exponent=checkpoint.row.metrics.next_gradient_exponent,
             url=f"{url.rstrip('/')}/{context.job_id}/step-{pin.stored.step}",
             user=record.user,
+            ancestors=extend_ancestors(record, job, pin.stored.step),
             timeout_seconds=timeout_seconds,
         )
         self._url = message.url

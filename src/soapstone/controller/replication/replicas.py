@@ -42,6 +42,7 @@ class Replicas:
         self.has_adopted_manifest = False
         self.reported_step = -1
         self.partial_manifests: list[Manifest] = []
+        self._was_unconfirmed = False
         self._context = context
         self._count_reserved_bytes = count_reserved_bytes
         self._is_new = context.writer.confirmed is None
@@ -61,8 +62,9 @@ class Replicas:
     def may_be_behind(self) -> bool:
         """Whether there is a reason to doubt the record, beyond the lack of inventories."""
         evidence = self._context.rollback
-        is_suspect = evidence.is_strong and not evidence.is_resolved and not self.is_verified
-        return self.is_adopting or is_suspect or self.is_unconfirmed
+        # A missing host has joined some time before its inventory arrives.
+        is_suspect = self._was_unconfirmed or (evidence.is_strong and not evidence.is_resolved)
+        return self.is_adopting or (is_suspect and not self.is_verified) or self.is_unconfirmed
 
     @property
     def is_unconfirmed(self) -> bool:
@@ -115,6 +117,7 @@ class Replicas:
 
     def fence_stores(self) -> None:
         """Ask the stores that have not answered in this generation."""
+        self._was_unconfirmed |= self.is_unconfirmed
         if self.is_generation_confirmed:
             self.survey.advance()
 

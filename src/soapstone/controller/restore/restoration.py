@@ -300,6 +300,9 @@ def _build_submitted_record(stored: JobRecord) -> JobRecord:
         origin=stored.origin,
         submission_hash=stored.submission_hash,
         quarantine_ids=stored.quarantine_ids,
+        unrelated_quarantines=stored.unrelated_quarantines,
+        ancestors=stored.ancestors,
+        inherited_suspicion=stored.inherited_suspicion,
         generation=stored.generation,
         reason="restored from the stores",
     )

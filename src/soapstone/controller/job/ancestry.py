@@ -1,0 +1,100 @@
+"""The jobs whose steps a job's weights descend from, and what their verdicts mean for it.
+
+See journal/bugs/descendants-of-wrong-steps.md.
+"""
+
+from collections.abc import Mapping, Sequence
+from typing import TYPE_CHECKING
+
+from soapstone.data.roots import list_backups
+from soapstone.protocol.record import InheritedSuspicion, JobRecord
+from soapstone.protocol.registry import Verdict
+from soapstone.spec.job import MAX_ANCESTOR_COUNT, Ancestor, Job
+
+if TYPE_CHECKING:
+    from soapstone.controller.job.machine import JobMachine
+
+
+def list_backup_ancestors(job: Job) -> tuple[Ancestor, ...]:
+    """Return the ancestors that the backup of `job` names. Up to version 2, only its path does."""
+    if (state := job.initial_state) is None:
+        return ()
+    backups = [backup for file in state.weights[:1] for backup in list_backups(file.url)]
+    return state.ancestors or tuple(Ancestor(item.job_id, job.start_step) for item in backups[-1:])
+
+
+def list_ancestors(record: JobRecord, job: Job) -> tuple[Ancestor, ...]:
+    """Return the job's ancestors, oldest first. A record of version 2 knows only its parent."""
+    if record.ancestors or record.start_step == 0:
+        return record.ancestors
+    if record.origin is not None:
+        return (Ancestor(record.origin.job_id, record.origin.step),)
+    return list_backup_ancestors(job)
+
+
+def extend_ancestors(record: JobRecord, job: Job, step: int) -> tuple[Ancestor, ...]:
+    """Return the ancestors of a job that starts from `step` of the job of `record`."""
+    parent = Ancestor(record.job_id, step, record.submitted_at)
+    return (*list_ancestors(record, job), parent)[-MAX_ANCESTOR_COUNT:]
+
+
+def describe_wrong_ancestor(
+    ancestors: Sequence[Ancestor], verdicts: Mapping[str, Verdict]
+) -> str | None:
+    """Return why a state with `ancestors` is wrong, or None if it is not known to be."""
+    for ancestor, verdict in _match_verdicts(ancestors, verdicts):
+        if verdict.wrong_step is not None and verdict.wrong_step <= ancestor.step:
+            remedy = (
+                "None of its earlier steps is stored"
+                if verdict.verified_step is None
+                else f"Resume a new job from step {verdict.verified_step}: "
+                f"--resume-from {ancestor.job_id} --step {verdict.verified_step}"
+            )
+            return (
+                f"it descends from step {ancestor.step} of job {ancestor.job_id}, whose first "
+                f"wrong step is step {verdict.wrong_step}. {remedy}"
+            )
+    return None
+
+
+def find_inherited_suspicion(
+    ancestors: Sequence[Ancestor], verdicts: Mapping[str, Verdict], known: InheritedSuspicion | None
+) -> InheritedSuspicion | None:
+    """Return the oldest suspect steps of `ancestors`. Only a verdict ends a `known` suspicion."""
+    if known is not None and known.job_id not in verdicts:
+        return known
+    for ancestor, verdict in _match_verdicts(ancestors, verdicts):
+        if verdict.suspect_steps is not None and verdict.suspect_steps[0] <= ancestor.step:
+            steps = (verdict.suspect_steps[0], min(verdict.suspect_steps[1], ancestor.step))
+            return InheritedSuspicion(ancestor.job_id, steps, verdict.is_awaiting_verification)
+    return None
+
+
+def inherit_verdicts(machine: "JobMachine", verdicts: Mapping[str, Verdict]) -> None:
+    """Fail the job if it descends from a wrong step, and mark it while a step is suspect."""
+    record = machine.record
+    if not verdicts or record.start_step == 0 or record.has_wrong_origin:
+        return
+    ancestors = list_ancestors(record, machine.job)
+    if (reason := describe_wrong_ancestor(ancestors, verdicts)) is None:
+        suspicion = find_inherited_suspicion(ancestors, verdicts, record.inherited_suspicion)
+        machine.writer.update(inherited_suspicion=suspicion)
+        return
+    if record.is_recomputing:
+        machine.recomputer.finish(reason)
+    machine.writer.update(
+        wrong_step=record.start_step, suspect_steps=None, inherited_suspicion=None, is_held=False
+    )
+    machine.restart("failed", reason)
+
+
+def _match_verdicts(
+    ancestors: Sequence[Ancestor], verdicts: Mapping[str, Verdict]
+) -> list[tuple[Ancestor, Verdict]]:
+    """A backup of another cluster may name a job with the same id, but not the same time."""
+    return [
+        (ancestor, verdict)
+        for ancestor in ancestors
+        if (verdict := verdicts.get(ancestor.job_id)) is not None
+        and ancestor.submitted_at in (None, verdict.submitted_at)
+    ]

@@ -1,0 +1,141 @@
+"""Carries quarantines and verdicts to every job that they concern, resident or archived.
+
+Everything here follows from the registry and the records, so a failover or a restore repeats it.
+"""
+
+from typing import TYPE_CHECKING
+
+from msgspec.msgpack import decode
+
+from soapstone.controller.job import ancestry
+from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.job.recomputation import VERIFIED_PREFIX
+from soapstone.controller.job.suspect_steps import record_suspect_steps
+from soapstone.protocol.api import JobStatus
+from soapstone.protocol.archive import ArchiveEntry
+from soapstone.protocol.record import JobRecord
+from soapstone.protocol.registry import Registry, Verdict, limit_verdicts
+
+if TYPE_CHECKING:
+    from soapstone.controller.coordinator import Coordinator
+
+ENTRIES_PER_ADVANCE = 500
+MAX_LOADING_JOB_COUNT = 64
+
+
+class VerdictTracker:
+    """Keeps the registry's `verdicts` equal to the records', and applies them to descendants.
+
+    After each change, and once in each term, it passes over the archive, and loads the jobs whose
+    entries are outdated.
+    """
+
+    def __init__(self, coordinator: "Coordinator") -> None:
+        self._coordinator = coordinator
+        self._applied: tuple[object, ...] | None = None
+        self._unexamined_ids: list[str] | None = None
+        self._loading_ids: set[str] = set()
+
+    @property
+    def _registry(self) -> Registry:
+        return self._coordinator.queue.registry
+
+    def advance(self) -> None:
+        """Update all resident jobs after a change, and continue the pass over the archive."""
+        while self._applied != (notices := self._get_notices()):
+            self._applied = notices
+            self._unexamined_ids = None
+            for machine in list(self._coordinator.jobs.values()):
+                self.update_job(machine)
+        self._examine_archive()
+
+    def update_job(self, machine: JobMachine) -> bool:
+        """Apply quarantines and verdicts, and publish the job's own. Return False if it must wait.
+
+        It waits until its record has everything that the stores know.
+        """
+        if not machine.replicas.is_verified:
+            return False
+        with machine.isolate_errors():
+            record_suspect_steps(
+                machine, self._registry.list_quarantines(machine.record.submitted_at)
+            )
+            ancestry.inherit_verdicts(machine, self._registry.verdicts)
+        machine.writer.flush()
+        self.publish_verdict(machine.record)
+        return True
+
+    def update_with_ancestors(self, machine: JobMachine) -> bool:
+        """Return whether the job's record now has the verdicts of all its ancestors."""
+        coordinator = self._coordinator
+        is_archive_current = self._unexamined_ids == [] and not self._loading_ids
+        is_archive_current &= self._applied == self._get_notices()
+        is_current = True
+        for ancestor in ancestry.list_ancestors(machine.record, machine.job):
+            if (other := coordinator.jobs.get(ancestor.job_id)) is not None:
+                is_current &= self.update_job(other)
+            elif not is_archive_current:
+                is_current &= coordinator.archive.load_job(ancestor.job_id)
+        return is_current and self.update_job(machine)
+
+    def publish_verdict(self, record: JobRecord) -> None:
+        """Copy to the registry what `record` says about its own steps."""
+        verdicts = self._registry.verdicts
+        known = verdicts.get(record.job_id)
+        if known is None and record.wrong_step is None and record.suspect_steps is None:
+            return
+        is_awaited = record.is_awaiting_verification and not record.is_deleted
+        verified = (pin for pin in record.pins if pin.name == f"{VERIFIED_PREFIX}{pin.stored.step}")
+        verdict = Verdict(
+            record.submitted_at,
+            record.wrong_step,
+            next((pin.stored.step for pin in verified), None),
+            record.suspect_steps,
+            is_awaited,
+        )
+        if verdict == known:
+            return
+        if (updated := limit_verdicts(verdicts | {record.job_id: verdict})) != verdicts:
+            self._coordinator.queue.update_registry(verdicts=updated)
+
+    def _get_notices(self) -> tuple[object, ...]:
+        return self._registry.verdicts, self._registry.quarantines
+
+    def _examine_archive(self) -> None:
+        archive = self._coordinator.archive
+        if not archive.index.is_complete:
+            return
+        if self._unexamined_ids is None:
+            self._unexamined_ids = list(archive.index.entries)
+        for job_id in list(self._loading_ids):
+            if archive.load_job(job_id):
+                machine = self._coordinator.jobs.get(job_id)
+                if machine is None or self.update_job(machine):
+                    self._loading_ids.remove(job_id)
+        for _ in range(min(ENTRIES_PER_ADVANCE, len(self._unexamined_ids))):
+            if len(self._loading_ids) >= MAX_LOADING_JOB_COUNT:
+                return
+            entry = archive.index.entries.get(self._unexamined_ids.pop())
+            if entry is not None and entry.state is not None and self._is_outdated(entry):
+                self._loading_ids.add(entry.job_id)
+
+    def _is_outdated(self, entry: ArchiveEntry) -> bool:
+        registry = self._registry
+        status = decode(entry.status, type=JobStatus)
+        has_verdict = status.wrong_step or (status.suspect_steps and not status.inherited_suspicion)
+        if has_verdict and entry.job_id not in registry.verdicts:
+            return True
+        if status.latest is not None and any(
+            (name, quarantine.started_at) not in entry.examined_quarantine_ids
+            and quarantine.may_concern(entry.job_id, status.latest.committed_at)
+            for name, quarantine in registry.list_quarantines(status.submitted_at)
+        ):
+            return True
+        if not registry.verdicts or status.start_step == 0:
+            return False
+        if entry.ancestors is None:
+            return True
+        if ancestry.describe_wrong_ancestor(entry.ancestors, registry.verdicts) is not None:
+            return status.wrong_step != status.start_step
+        known = status.inherited_suspicion
+        return ancestry.find_inherited_suspicion(entry.ancestors, registry.verdicts, known) != known

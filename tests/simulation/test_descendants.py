@@ -1,0 +1,204 @@
+"""Verdicts and quarantines reach every job that they concern, however it is stored or related."""
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.controller import commands, quarantine
+from soapstone.controller.archive import archiver
+from soapstone.controller.check_ledger import CLEAN_RECOMPUTATION_COUNT
+from soapstone.controller.job import ancestry
+from soapstone.controller.recomputation_commands import verify_job
+from soapstone.outputs.follow import check_finished
+from soapstone.protocol.api import PinRequest, VerifyRequest
+from soapstone.protocol.messages import StepWork, WorkerFailed
+from soapstone.protocol.record import Origin
+from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.spec.job import InitialState, InputFile
+from tests.simulation.test_restore import finish_job, restore_metadata
+from tests.simulation.test_suspect_steps import quarantine_node, start_job
+from tests.simulation.training import build_job
+from tests.simulation.world import World
+
+
+@pytest.fixture
+def world():
+    return World(seed=1, node_count=3, stores_registry=True)
+
+
+def build_child(step, **overrides):
+    return build_job(step + 3, start_step=step, start_position=4 * step, **overrides)
+
+
+def train_parent(world, wrong_steps=(14,)):
+    job_id = start_job(world, min_step=30, wrong_steps=wrong_steps)
+    finish_job(world, job_id)
+    world.miscompute = lambda name, step: 0
+    return job_id
+
+
+def train_child(world, parent_id, step):
+    load_job(world, parent_id)
+    job_id = world.submit_job(build_child(step), f"child-{step}", Origin(parent_id, step))
+    world.checker.miscomputed_job_ids.add(job_id)
+    finish_job(world, job_id)
+    return job_id
+
+
+def load_job(world, job_id):
+    world.run_until(lambda: world.coordinator.archive.load_job(job_id))
+    return world.coordinator.jobs[job_id]
+
+
+def start_verification(world, job_id):
+    machine = load_job(world, job_id)
+    world.run_until(lambda: machine.replicas.is_verified)
+    verify_job(machine, VerifyRequest())
+
+
+def delete_job(world, job_id):
+    commands.delete_job(world.coordinator, job_id).flush()
+    world.queue.run_for(3)
+
+
+def archive_jobs(world, monkeypatch):
+    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
+    world.run_until(lambda: not world.coordinator.jobs)
+
+
+def wait_for_suspicion(world, job_id):
+    world.run_until(lambda: getattr(world.get_status(job_id), "suspect_steps", None))
+    return world.get_status(job_id)
+
+
+def test_an_archived_child_fails(world, monkeypatch):
+    parent_id = train_parent(world)
+    good_id, wrong_id = (train_child(world, parent_id, step) for step in (10, 20))
+    archive_jobs(world, monkeypatch)
+    start_verification(world, parent_id)
+    assert "first wrong step is step 14" in world.wait_for_status(wrong_id, "failed").reason
+    assert world.get_status(good_id).state == "finished"
+
+
+def test_a_grandchild_fails_although_its_parent_was_deleted(world):
+    root_id = train_parent(world)
+    child_id = train_child(world, root_id, 20)
+    grandchild_id = train_child(world, child_id, 23)
+    delete_job(world, child_id)
+    start_verification(world, root_id)
+    world.wait_for_status(grandchild_id, "failed")
+    with pytest.raises(InputError, match="needs an explicit --step"):
+        world.run_command(commands.pin_step, grandchild_id, "export", PinRequest())
+
+
+def test_a_child_fails_if_the_controller_dies_at_the_verdict(world):
+    parent_id = train_parent(world)
+    child_id = train_child(world, parent_id, 20)
+    check_transaction = world.store.on_change
+
+    def kill_at_verdict(puts):
+        check_transaction(puts)
+        if world.checker.records[parent_id].wrong_step is not None:
+            world.store.on_change = check_transaction
+            world.controllers[-1].kill()
+
+    world.store.on_change = kill_at_verdict
+    start_verification(world, parent_id)
+    world.wait_for_status(child_id, "failed")
+
+
+@pytest.mark.parametrize("source", ["job id", "backup", "backup of version 2"])
+def test_a_new_job_from_a_wrong_step_is_refused(world, source):
+    parent_id = train_parent(world)
+    parent = world.coordinator.jobs[parent_id]
+    ancestors = ancestry.extend_ancestors(parent.record, parent.job, 20)
+    start_verification(world, parent_id)
+    world.wait_for_status(parent_id, "failed")
+    job, origin = build_child(20), Origin(parent_id, 20)
+    if source != "job id":
+        delete_job(world, parent_id)
+        files = (InputFile(f"/backups/{parent_id}/step-20/model.safetensors", 1, "0"),)
+        state = InitialState(files, files, files, "0", 0, ancestors if source == "backup" else ())
+        job, origin = replace(job, initial_state=state), None
+    with pytest.raises(InputError, match="first wrong step is step 14"):
+        world.submit_job(job, "child", origin)
+
+
+def test_a_child_is_suspect_until_its_cancelled_parent_is_verified(world):
+    parent_id = start_job(world)
+    world.run_command(commands.cancel_job, parent_id)
+    world.queue.run_for(5)
+    child_id = train_child(world, parent_id, 20)
+    quarantine_node(world)
+    world.queue.run_for(40)
+    status = world.get_status(child_id)
+    assert (status.suspect_steps, status.is_awaiting_verification) == ((1, 20), False)
+    with pytest.raises(SoapstoneError, match=f"soapstone verify {parent_id} --from-step 1"):
+        check_finished(status)
+    with pytest.raises(InputError, match="needs an explicit --step"):
+        world.run_command(commands.pin_step, child_id, "export", PinRequest())
+    start_verification(world, parent_id)
+    world.run_until(lambda: world.get_status(child_id).suspect_steps is None)
+
+
+def test_a_child_is_suspect_if_its_parent_was_deleted_before_the_quarantine(world):
+    parent_id = train_parent(world)
+    child_id = train_child(world, parent_id, 20)
+    delete_job(world, parent_id)
+    quarantine_node(world)
+    world.queue.run_for(40)
+    assert wait_for_suspicion(world, child_id).inherited_suspicion.job_id == parent_id
+
+
+@pytest.mark.parametrize("is_lifted", [False, True])
+def test_a_quarantine_without_a_clean_check_reaches_an_archived_job(world, monkeypatch, is_lifted):
+    job_id = train_parent(world)
+    archive_jobs(world, monkeypatch)
+    quarantine_node(world)
+    if is_lifted:
+        quarantine.lift_quarantine(world.coordinator, "node0")
+    assert world.wait_for_status(job_id, "failed").wrong_step == 14
+
+
+def test_a_clean_check_outlasts_its_controller(world, monkeypatch):
+    monkeypatch.setattr(quarantine, "CLEAN_TIME_INTERVAL_SECONDS", 1.0)
+    world.work["node0"] = StepWork(recomputation_count=CLEAN_RECOMPUTATION_COUNT)
+    old_id = train_parent(world, wrong_steps=())
+    recent_id = train_child(world, old_id, 20)
+    world.controllers[-1].kill()
+    world.wait_for_status(old_id, "finished")
+    quarantine_node(world)
+    world.queue.run_for(40)
+    assert world.get_status(old_id).recomputation is None
+    assert world.get_status(recent_id).recomputation.matched_step == 23
+
+
+@pytest.mark.parametrize("backup_step", [None, 5])
+def test_any_node_may_have_computed_adopted_steps(world, backup_step):
+    world.queue.run_for(5)
+    backup = dict(world.store.entries)
+    world.agents["node0"].kill()
+    job_id = start_job(world, min_step=5, wrong_steps=[24])
+    if backup_step is not None:
+        backup = dict(world.store.entries)
+    world.restart_node("node0")
+    world.run_command(commands.pause_job, job_id)
+    world.queue.run_for(5)
+    world.run_command(commands.resume_job, job_id)
+    finish_job(world, job_id)
+    world.miscompute = lambda name, step: 0
+    restore_metadata(world, backup, is_detected=True)
+    finish_job(world, job_id)
+    quarantine_node(world)
+    assert world.wait_for_status(job_id, "failed").wrong_step <= 24
+
+
+def test_a_report_that_no_controller_has_stored_returns_with_the_node(world):
+    job_id = start_job(world, wrong_steps=[14])
+    world.controllers[-1].kill()
+    report = WorkerFailed(job_id=job_id, generation=1, kind="miscomputation", reason="core 3")
+    world.agents["node0"].store.disk.miscomputation = report
+    assert world.wait_for_status(job_id, "failed").wrong_step == 14
+    quarantine.lift_quarantine(world.coordinator, "node0")
+    world.restart_node("node0")
+    world.queue.run_for(10)
+    assert not world.coordinator.queue.registry.quarantines
