@@ -5,15 +5,19 @@ import os
 import random
 import shutil
 
+import msgspec
 import pytest
+from msgspec.msgpack import decode, encode
 
 from soapstone.controller.metadata.checksummed_store import ALL_KEYS
 from soapstone.controller.metadata.checksums import append_checksum, correct_entry, verify_checksum
 from soapstone.controller.metadata.high_water_mark import HighWaterMark
+from soapstone.controller.metadata.layout import Leadership, Metadata, Term
 from soapstone.controller.metadata.migration import upgrade_store
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.metadata.store import (
     MAX_VALUE_BYTES,
+    DeposedError,
     MetadataUnavailableError,
     RolledBackError,
     Transaction,
@@ -174,9 +178,23 @@ def test_a_migration_that_another_controller_overtakes_changes_nothing(
 
 
 def test_version_2_becomes_version_3_with_its_values(store):
-    store.apply(Transaction(puts={"version": b"2", "term": b"term"}))
+    store.apply(Transaction(puts={"version": b"2", "blobs/1": b"blob"}))
     upgrade_store(store)
-    assert read_all_values(store) == {"version": b"3", "term": b"term"}
+    assert read_all_values(store).items() >= {"version": b"3", "blobs/1": b"blob"}.items()
+
+
+def test_no_running_controller_of_version_2_writes_after_the_migration(store):
+    """It conditions each write and takeover on the term, in an encoding of these three fields."""
+    old_type = msgspec.defstruct("Term", ["number", "controller", "process_token"])
+    store.apply(Transaction(puts={"version": b"2", "term": encode(old_type(7, "old", "token"))}))
+    upgrade_store(store)
+    metadata = Metadata(store)
+    for _ in range(2):
+        stored = store.read_value("term")
+        assert encode(decode(stored, type=old_type)) != stored
+        assert metadata.begin_term(metadata.read_leadership(), "new") is not None
+    with pytest.raises(DeposedError, match="a later release"):
+        metadata.begin_term(Leadership(Term(10, "later", "token", 4), None), "new")
 
 
 @pytest.mark.parametrize("stored", [b"99", append_checksum(b"version", b"99")])

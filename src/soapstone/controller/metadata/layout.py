@@ -36,6 +36,7 @@ from soapstone.controller.metadata.values import decode_stored, encode_stored
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.record import JobRecord
 from soapstone.protocol.registry import Registry
+from soapstone.protocol.versions import METADATA_VERSION
 from soapstone.spec.cluster import Node
 
 PAGE_SIZE = 256
@@ -50,11 +51,14 @@ class Term(msgspec.Struct, frozen=True, omit_defaults=True):
     """The period in which `controller` is the active one. No two terms are equal.
 
     `process_token` is random, and tells apart controllers on cloned machines. Version 1 has none.
+    A takeover is conditional on the term as its controller encodes it. So no release that lacks
+    the field `metadata_version` can end a term that has it, and later ones check its value.
     """
 
     number: int
     controller: str
     process_token: str | None = None
+    metadata_version: int | None = None
 
 
 class Leadership(msgspec.Struct, frozen=True):
@@ -86,7 +90,9 @@ class Metadata:
     def begin_term(self, observed: Leadership, controller: str) -> Term | None:
         """Make `controller` active if the leadership is still `observed`, or else return None."""
         number = observed.term.number + 1 if observed.term else 1
-        term = Term(number, controller, self.process_token)
+        if observed.term and (observed.term.metadata_version or 0) > METADATA_VERSION:
+            raise DeposedError("a later release has migrated the metadata")
+        term = Term(number, controller, self.process_token, METADATA_VERSION)
         conditions = {
             "term": encode(observed.term) if observed.term else None,
             "pulse": observed.pulse,

@@ -1,6 +1,6 @@
 """The metadata version, and the migration from version 1, whose values have no checksums.
 
-Version 3 only adds fields and keys to version 2, which therefore needs nothing but the new number.
+Version 3 only adds fields and keys to version 2, whose values therefore stay as they are.
 
 The first write replaces the version by a marker, which version 1 refuses and which tells every
 controller to continue the migration. Each batch is conditional on that marker and on the values
@@ -10,6 +10,9 @@ that it replaces, so a crash at any point, or a second controller at the same ti
 import logging
 from collections.abc import Iterator
 
+from msgspec.msgpack import decode, encode
+from msgspec.structs import replace
+
 from soapstone.controller.metadata.checksummed_store import (
     ALL_KEYS,
     ChecksummedStore,
@@ -17,6 +20,7 @@ from soapstone.controller.metadata.checksummed_store import (
     select_key,
 )
 from soapstone.controller.metadata.checksums import append_checksum, correct_entry
+from soapstone.controller.metadata.layout import Term
 from soapstone.controller.metadata.store import (
     MAX_OPERATIONS,
     MAX_VALUE_BYTES,
@@ -50,10 +54,18 @@ def upgrade_store(store: ChecksummedStore) -> None:
     if version == _MIGRATING:
         _add_checksums(store)
     elif version == _VERSION_2:
-        if not store.apply(Transaction({_KEY: version}, {_KEY: _CURRENT})).is_applied:
-            raise MetadataUnavailableError("another controller is migrating the metadata")
+        _migrate_version_2(store)
     elif version != _CURRENT:
         raise _build_refusal(version)
+
+
+def _migrate_version_2(store: ChecksummedStore) -> None:
+    """Mark the term too, which deposes a running controller of version 2 and bars its standbys."""
+    stored = store.read_value("term")
+    term = Term(0, "") if stored is None else decode(stored, type=Term)
+    puts = {_KEY: _CURRENT, "term": encode(replace(term, metadata_version=METADATA_VERSION))}
+    if not store.apply(Transaction({_KEY: _VERSION_2, "term": stored}, puts)).is_applied:
+        raise MetadataUnavailableError("another controller is migrating or using the metadata")
 
 
 def _add_checksums(store: ChecksummedStore) -> None:
