@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from soapstone.atomic_files import write_json
 from soapstone.cli.origin import OriginOptions
 from soapstone.data import fingerprints
+from soapstone.data.tokenizer_files import list_tokenizer_files
 from soapstone.jobs.backup import read_backup
 from soapstone.jobs.compare import list_changes
 from soapstone.jobs.resolve import resolve_job
@@ -25,6 +26,7 @@ from tests.support.checkpoints import (
     write_constant_model,
 )
 from tests.support.commands import write_job_file
+from tests.support.file_server import serve_directory
 
 
 @pytest.fixture(autouse=True)
@@ -114,12 +116,59 @@ def test_an_export_of_a_version_1_job_keeps_the_last_copy_of_its_tokenizer(base)
     shutil.rmtree(base)
     client = Mock(**{"get_job.return_value": remove_new_fields(job)})
     client.list_jobs.return_value = []
+    client.get_status.return_value.submitted_at = 0
     for train_path, output in ((None, "run/model"), (Path("run"), "new")):
         with pytest.warns(InputWarning, match="run/model"):
             files = PinnedStep(client, "job", None, train_path)._collect_tokenizer(Path(output))
         assert files == {"tokenizer.model": b"first"}
     with pytest.warns(InputWarning), pytest.raises(InputError, match="last copy"):
         PinnedStep(client, "job").write_model(Path("other"))
+
+
+def wait_for_next_file_time(path):
+    """Return a time after that of every earlier change of a file, and before every later one."""
+    path.touch()
+    start = path.stat().st_ctime
+    while path.stat().st_ctime == start:
+        path.touch()
+    return (start + path.stat().st_ctime) / 2
+
+
+@pytest.mark.parametrize("change", [None, "write", "move file", "move directory"])
+@pytest.mark.parametrize("has_earlier_export", [False, True])
+@pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
+def test_a_version_1_job_exports_no_tokenizer_that_replaced_its_own(
+    base, change, has_earlier_export
+):
+    job = remove_new_fields(resolve_fine_tuning())
+    if has_earlier_export:
+        write_constant_backup(job, Path("output"))
+    other = shutil.copytree(base, Path("other"))
+    (other / "tokenizer.model").write_text("second")
+    client = Mock(**{"read_attachment_block.return_value": None})
+    client.get_status.return_value.submitted_at = wait_for_next_file_time(Path("clock"))
+    (base / "notes.txt").touch()
+    if change == "write":
+        (base / "tokenizer.model").write_text("second")
+    elif change == "move file":
+        (other / "tokenizer.model").rename(base / "tokenizer.model")
+    elif change == "move directory":
+        base.rename("old")
+        other.rename(base)
+    client.get_job.return_value = resolve_fine_tuning(previous=job)
+    files = PinnedStep(client, "job")._collect_tokenizer(Path("output"))
+    assert files == ({"tokenizer.model": b"first"} if has_earlier_export or not change else {})
+
+
+def test_a_failed_listing_of_chat_templates_is_an_error(base):
+    def refuse_listing(request):
+        return (403, b"", {}) if "additional_chat_templates" in request.path else None
+
+    with serve_directory(base) as server:
+        assert list_tokenizer_files(server.url) == ["tokenizer.model"]
+        server.override_answer = refuse_listing
+        with pytest.raises(InputError, match="additional_chat_templates"):
+            list_tokenizer_files(server.url)
 
 
 def test_an_edited_tokenizer_is_refused_and_another_one_takes_effect(base):

@@ -31,14 +31,20 @@ from soapstone.spec.job_file import JobFile
 
 
 def resolve_model(
-    directory: Path, file: JobFile, pinned: Model | None, reads_tokenizer: bool = True
+    directory: Path,
+    file: JobFile,
+    pinned: Model | None,
+    reads_tokenizer: bool = True,
+    is_same_job: bool = False,
 ) -> Model:
     """Return the model of `file`, whose paths are relative to `directory`.
 
     `pinned` is the model of the job that is resumed. It stands in for a source that `file` still
     names but that cannot be read any more, and for a hub id, whose revision may have changed.
+    With `is_same_job`, a tokenizer that was never stored stays so: only an export knows the time
+    of submission, which shows whether its source is still that tokenizer.
     """
-    model = _read_model(directory, file, pinned, reads_tokenizer)
+    model = _read_model(directory, file, pinned, reads_tokenizer, is_same_job)
     checkpoint_config = (model.base_config or model.config) if model.weights else {}
     check_new_config(model.config, pinned.config if pinned else {}, checkpoint_config)
     warn_of_unused_window(model.config, file.model.overrides)
@@ -46,7 +52,7 @@ def resolve_model(
 
 
 def _read_model(
-    directory: Path, file: JobFile, pinned: Model | None, reads_tokenizer: bool
+    directory: Path, file: JobFile, pinned: Model | None, reads_tokenizer: bool, is_same_job: bool
 ) -> Model:
     table = file.model
     sources = locate_sources(table.config, table.init_from, table.tokenizer, directory)
@@ -72,7 +78,7 @@ def _read_model(
         model = freeze_model(sources, file.data.full_hash, table.overrides)
     tokenizer_keys = {"tokenizer"} if "tokenizer" in sources else {"tokenizer", "init_from"}
     if changed_keys.isdisjoint(tokenizer_keys):
-        return _read_tokenizer_again(model, pinned)
+        return _read_tokenizer_again(model, pinned, is_same_job)
     model = attach_tokenizer(model, *find_tokenizer(model))
     if (model.attachments or model.tokenizer) != (pinned.attachments or pinned.tokenizer):
         warn_user(
@@ -114,7 +120,7 @@ def _read_model_again(sources: dict[str, str], file: JobFile, pinned: Model) -> 
     return replace(model, sources=sources, generation_config=generation_config)
 
 
-def _read_tokenizer_again(model: Model, pinned: Model) -> Model:
+def _read_tokenizer_again(model: Model, pinned: Model, is_same_job: bool) -> Model:
     """Keep the stored tokenizer if files of its source are missing, and refuse edited ones."""
     directory = pinned.tokenizer
     files: Files = {}
@@ -127,7 +133,7 @@ def _read_tokenizer_again(model: Model, pinned: Model) -> Model:
             files = {}
     if files and pinned.tokenizer is None:
         return attach_tokenizer(model, directory, files)
-    if files and not pinned.attachments:
+    if files and not pinned.attachments and not is_same_job:
         with suppress(InputError):  # Metadata version 1 accepted any tokenizer.
             model = attach_tokenizer(model, directory, files)
             warn_of_unrecorded_tokenizer(str(directory))
@@ -135,7 +141,12 @@ def _read_tokenizer_again(model: Model, pinned: Model) -> Model:
     hashes = hash_files(files)
     omitted = (hashes.keys() - pinned.tokenizer_hashes.keys()) & set(ADDED_VOCABULARY_FILES)
     edited = sorted(dict(hashes.items() - pinned.tokenizer_hashes.items()).keys() - omitted)
-    if omitted and not edited and hashes.keys() >= pinned.tokenizer_hashes.keys():
+    if (
+        omitted
+        and not edited
+        and pinned.attachments
+        and hashes.keys() >= pinned.tokenizer_hashes.keys()
+    ):
         return attach_tokenizer(model, directory, files)
     if edited and pinned.attachments:
         raise InputError(

@@ -48,7 +48,9 @@ def resolve_job(
     pinned = previous or (origin[0] if origin else None)
     with prefix_errors(path):
         pinned_model = pinned.model if pinned else None
-        model = resolve_model(path.absolute().parent, file, pinned_model, reads_tokenizer)
+        model = resolve_model(
+            path.absolute().parent, file, pinned_model, reads_tokenizer, previous is not None
+        )
     job = _build_job(path, file, model, pinned, previous, reads_data)
     with prefix_errors(path):
         if previous is not None:

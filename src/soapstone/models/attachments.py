@@ -1,5 +1,6 @@
 """Find the content of a job's small files, for storing them and for exports."""
 
+import math
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 
@@ -16,6 +17,7 @@ from soapstone.data.tokenizer_files import (
     read_tokenizer_files,
 )
 from soapstone.models.export_layout import GENERATION_CONFIG_NAME
+from soapstone.models.unrecorded_tokenizer import has_changed_since
 from soapstone.spec.attachments import decompress_block, list_block_ids, split_files
 from soapstone.spec.errors import InputError, SoapstoneError, warn_user
 from soapstone.spec.job import Job, Model
@@ -99,10 +101,12 @@ def collect_tokenizer(
     read_block: BlockReader = lambda _: None,
     may_convert: bool = True,
     earlier_exports: Sequence[str] = (),
+    submitted_at: float = math.inf,
 ) -> Files:
     """Return the tokenizer files of an export. If they are lost, warn and return none.
 
-    `earlier_exports` of the job may have the last copy of a tokenizer that was never stored.
+    `earlier_exports` of the job may have the last copy of a tokenizer that was never stored. The
+    source of such a tokenizer is not used if it has changed since the Unix time `submitted_at`.
     """
     model = job.model
     if model.tokenizer is None:
@@ -112,13 +116,16 @@ def collect_tokenizer(
     if model.attachments:
         files = _join_blocks(job, read_block, may_convert)
     else:
-        directories = (model.tokenizer, *earlier_exports, *_list_origin_backups(job))
+        directories = [*earlier_exports, *_list_origin_backups(job)]
+        with suppress(SoapstoneError):
+            if not has_changed_since(model.tokenizer, submitted_at):
+                directories.insert(0, model.tokenizer)
         found = (_read_unrecorded_tokenizer(job, item, may_convert) for item in directories)
         files = next(filter(None, found), {})
     if not files:
         warn_user(
             "the export has no tokenizer: the job has no stored copy, and model.tokenizer = "
-            f"{model.tokenizer!r} no longer holds the files that it had at submission"
+            f"{model.tokenizer!r} has changed since submission"
         )
     return files
 

@@ -1,0 +1,35 @@
+# A job of the first release exported whatever tokenizer was at its source path
+
+## Found by
+
+It was a documented limit. A model reproduced it with a directory that 5c11f5c had trained: after other files were
+copied over the source, 61a24c2 exported those, with only a warning, although the directory's `model/` had the right
+ones.
+
+## Symptom
+
+An export whose tokenizer gave other ids than the model had trained on.
+
+## Cause
+
+The first release stored only the tokenizer's path. The source came before the job's own earlier export, and a resume
+stored the present files for good.
+
+## Fix
+
+The content was never recorded, but the time of submission was. A source counts only if no file's change time is later,
+and its directory was not renamed since. Modification times would miss `mv` and `cp -p`. Otherwise the export uses the
+job's earlier export or its origin's backup, or has no tokenizer and says so. A resume of the same job no longer stores
+the files.
+
+Still undetected: a source that is a URL, a renamed parent directory, and an earlier export that 61a24c2 had already
+filled from a replaced source.
+
+## Cost
+
+A source that was only copied, restored or had its mode changed no longer reaches exports, and the user has to copy it
+in.
+
+## Test
+
+`tests/jobs/test_model_sources.py::test_a_version_1_job_exports_no_tokenizer_that_replaced_its_own`.

@@ -1,0 +1,26 @@
+"""Detect a replaced tokenizer of a job of metadata version 1, which stored only its directory."""
+
+from pathlib import Path
+
+from soapstone.data.files import refuse_unreadable_files
+from soapstone.data.hub import find_cached_hub_id
+from soapstone.data.roots import is_url
+from soapstone.data.tokenizer_files import list_tokenizer_files
+
+
+@refuse_unreadable_files()
+def has_changed_since(directory: str, unix_time: float) -> bool:
+    """Return whether a local tokenizer was written, moved or linked there after `unix_time`.
+
+    No copy or rename keeps a change time. A snapshot in a hub cache is named by its content.
+    """
+    if is_url(directory) or find_cached_hub_id(directory):
+        return False
+    paths = [Path(directory, name) for name in list_tokenizer_files(directory)]
+    change_times = [status.st_ctime for path in paths for status in (path.stat(), path.lstat())]
+    if paths:
+        status = Path(directory).lstat()
+        # A new entry sets both times of a directory, and a rename only its change time.
+        if Path(directory).is_symlink() or status.st_ctime_ns != status.st_mtime_ns:
+            change_times.append(status.st_ctime)
+    return any(change_time > unix_time for change_time in change_times)
