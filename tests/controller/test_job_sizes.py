@@ -7,14 +7,23 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
+from soapstone.controller import maintenance
 from soapstone.controller.environment import SizingRequest
 from soapstone.controller.http import admission, routes
+from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.planning.estimates import Estimates
-from soapstone.protocol import api
+from soapstone.protocol import api, messages
+from soapstone.protocol.checkpoint import StateKey
+from soapstone.protocol.record import Pin, StoredCheckpoint
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, EpochOrder, InputFile, Mixture, SampleSource
+from tests.controller.metadata.test_metadata import build_creation
+from tests.simulation.test_scenarios import finish_job, start_job
 from tests.simulation.training import build_job
+from tests.simulation.world import World
+from tests.support.commands import wait_until
+from tests.support.stores import build_retain
 from tests.support.threaded_controller import ThreadedController
 
 
@@ -85,3 +94,54 @@ def test_one_user_occupies_one_planner():
         return started
 
     assert asyncio.run(list_started_sizings()) == [b"bob1", b"ada1"]
+
+
+def test_a_message_that_is_too_large_fails_only_its_job(controller):
+    client = controller.client
+    job_id, other_id = (client.submit_job(build_job()) for _ in range(2))
+    message = messages.Reschedule(job_id=job_id, generation=1, number=1, schedule=bytes(64 << 20))
+    controller.call_in_loop(lambda active: active.send([], message))
+    wait_until(lambda: client.get_status(job_id).state == "failed", 60)
+    assert "exceeds the limit" in client.get_status(job_id).reason
+    assert not client.get_status(other_id).is_final
+
+
+def test_reasons_and_pins_keep_a_record_small():
+    checkpoint = build_retain(1, StateKey(1, 1)).confirmed
+    metrics = replace(checkpoint.row.metrics, validation_losses=(0.1,) * 1000)
+    checkpoint = replace(checkpoint, row=replace(checkpoint.row, metrics=metrics))
+    stored = StoredCheckpoint(checkpoint, "placement")
+    environment = SimpleNamespace(get_unix_time=lambda: 1.0)
+    writer = RecordWriter(environment, build_creation().record, {}, is_new=False)
+    pins = tuple(Pin(f"pin{index}", stored) for index in range(100))
+    for _ in range(2):
+        sequence = writer.desired.sequence
+        writer.update(latest=stored, pins=pins, reason=f"cannot read {'x' * 2_000_000}: cause")
+    assert writer.desired.sequence == sequence
+    assert len(msgspec.msgpack.encode(writer.desired)) < 64 << 10
+    assert writer.desired.latest == stored
+    assert writer.desired.reason.endswith("x: cause")
+
+
+def test_jobs_pause_near_the_quota_of_the_metadata(tmp_path, monkeypatch):
+    def get_pause_reason():
+        return controller.controller.active.coordinator.membership.pause_reason
+
+    monkeypatch.setattr(maintenance, "SPACE_CHECK_SECONDS", 0.01)
+    with ThreadedController(tmp_path) as controller:
+        controller.store.read_used_fraction = lambda: 0.91
+        assert "90% of its quota" in wait_until(get_pause_reason)
+        controller.store.read_used_fraction = lambda: 0.84
+        wait_until(lambda: get_pause_reason() is None)
+
+
+def test_a_job_commits_nothing_while_the_metadata_is_full_and_then_continues():
+    world = World(seed=1, node_count=3)
+    job_id = start_job(world)
+    world.coordinator.membership.pause_reason = "full"
+    step = world.wait_for_status(job_id, "paused").step
+    world.queue.run_for(30)
+    status = world.wait_for_status(job_id, "paused")
+    assert (status.step, status.reason) == (step, "full")
+    world.coordinator.membership.pause_reason = None
+    finish_job(world, job_id)

@@ -38,6 +38,9 @@ class MemoryStore:
     def read_prefixes(self, prefixes):
         return [entry for prefix in prefixes for entry in self.read_range(prefix, "", None)]
 
+    def list_corrupt_keys(self, prefix):
+        return []
+
     def apply(self, transaction):
         """A transaction that times out is applied at once, later or never."""
         if self._queue is None or self._queue.random.random() >= self.timeout_rate:

@@ -27,7 +27,7 @@ def test_a_broadcast_keeps_its_order_and_shares_the_loop(
     channels = [SlowChannel() for _ in range(100)]
 
     async def run():
-        outbox = Outbox()
+        outbox = Outbox(pytest.fail)
         task = asyncio.create_task(outbox.send_forever())
         outbox.add_message(channels, "first")
         for turn in range(50):

@@ -37,7 +37,7 @@ from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.estimates import Estimates
 from soapstone.controller.planning.planners import Planners
 from soapstone.controller.restore.block_mirror import BlockMirror
-from soapstone.controller.restore.evidence import StoredRollback
+from soapstone.controller.restore.evidence import RollbackCause, StoredRollback
 from soapstone.controller.restore.host_file import HostFile
 from soapstone.controller.restore.registry_mirror import RegistryMirror
 from soapstone.controller.root_checker import RootChecker
@@ -47,8 +47,8 @@ from soapstone.protocol.record import JobRecord, Sizing
 from soapstone.protocol.registry import Registry
 from soapstone.spec.attachments import list_block_ids
 from soapstone.spec.cluster import Cluster, Node
+from soapstone.spec.size_limits import MAX_SPECIFICATION_BYTES
 from soapstone.transport.channel import Channel
-from soapstone.transport.frames import MAX_MESSAGE_BYTES
 from soapstone.transport.outbox import Outbox
 
 logger = logging.getLogger(__name__)
@@ -83,7 +83,7 @@ class ActiveController:
         self._host_file = host_file
         self._stored_rollback: StoredRollback | None = None
         self._channels: dict[str, Channel] = {}
-        self._outbox = Outbox()
+        self._outbox = Outbox(self._handle_unsent)
         self._logged_generations: dict[tuple[str, messages.FailureKind], int] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._plan_tasks: dict[tuple[str, bool], asyncio.Task[None]] = {}
@@ -142,6 +142,9 @@ class ActiveController:
         self.entry_reader = EntryReader(self.coordinator.archive, store)
         add_stored_jobs(self.coordinator, jobs, store.totals, store.execute_request)
         rollback = self._stored_rollback = read_rollback(self.metadata.store)
+        is_corrupt = any(map(self.metadata.store.list_corrupt_keys, ("registry", "jobs/")))
+        if is_corrupt and not (rollback and rollback.cause.is_strong):
+            rollback = StoredRollback(RollbackCause.CORRUPTION)
         if rollback is not None:
             restoration = self.coordinator.restoration
             restoration.reports.reported_hosts |= self._host_file.hosts
@@ -222,7 +225,9 @@ class ActiveController:
 
     async def load_job(self, job_id: str) -> None:
         """Restore `job_id` if it is archived. It then stays restored until the request ends."""
-        await self.wait_until(lambda: self.coordinator.archive.load_job(job_id))
+        archive, reports = self.coordinator.archive, self.coordinator.restoration.reports
+        # A corrupt record or specification returns from a node.
+        await self.wait_until(lambda: archive.load_job(job_id) and not reports.is_probing(job_id))
 
     def get_time(self) -> float:
         return time.monotonic()
@@ -278,6 +283,15 @@ class ActiveController:
                 self._log_failure(name, message)
             if not isinstance(message, messages.Heartbeat | messages.StepStored):
                 self._has_event.set()
+
+    def _handle_unsent(self, message: object, error: Exception) -> None:
+        """Fail the job of a `message` that cannot be encoded. Other jobs continue."""
+        logger.error("a %s message was not sent: %s", type(message).__name__, error)
+        if not isinstance(message, messages.JobMessage):
+            return
+        if (job := self.coordinator.jobs.get(message.job_id)) is not None and job.is_active:
+            job.fail(f"its {type(message).__name__} message cannot be sent to a node: {error}")
+            job.writer.flush()
 
     def _log_failure(self, name: str, failure: messages.WorkerFailed) -> None:
         """Log a generation's first failure of each kind. Every peer reports a lost worker."""
@@ -418,7 +432,7 @@ class ActiveController:
     ) -> None:
         read_block = self.block_mirror.read_block
         blocks = {key: block for key in set(block_ids) if (block := await read_block(key))}
-        if sum(map(len, blocks.values())) > MAX_MESSAGE_BYTES // 2:
+        if len(message.job) + sum(map(len, blocks.values())) > MAX_SPECIFICATION_BYTES:
             blocks = {}
         self._outbox.add_message(channels, replace(message, blocks=blocks))
 

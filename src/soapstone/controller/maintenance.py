@@ -18,6 +18,15 @@ from soapstone.controller.restore.block_mirror import BlockMirror
 from soapstone.controller.restore.host_file import HostFile
 
 COMPACTION_SECONDS = 60.0
+SPACE_CHECK_SECONDS = 2.0
+# Fractions of the metadata store's quota. What remains above the last is for commands.
+EARLY_COMPACTION_FRACTION = 0.5
+RESUME_FRACTION = 0.85
+PAUSE_FRACTION = 0.9
+FULL_METADATA_REASON = (
+    f"etcd has used {PAUSE_FRACTION:.0%} of its quota; jobs continue below {RESUME_FRACTION:.0%}, "
+    "after old jobs are deleted or the quota is raised"
+)
 BLOCK_DELETION_SECONDS = 3600.0
 PACKING_SECONDS = 2.0
 ARCHIVE_COMPACTION_TIME_FRACTION = 0.1
@@ -55,6 +64,7 @@ class MetadataMaintenance:
         return [
             self._store_nodes_forever(),
             self._compact_forever(),
+            self._check_space_forever(),
             self._compact_archive_forever(),
             self._delete_unused_blocks_forever(),
             self._pack_history_forever(),
@@ -82,6 +92,20 @@ class MetadataMaintenance:
         while True:
             await asyncio.sleep(COMPACTION_SECONDS)
             await self._threads.repeat_call(CallKind.OTHER, self._metadata.store.compact)
+
+    async def _check_space_forever(self) -> None:
+        """Keep etcd below its quota, at which it would refuse commands and deletions too."""
+        store, membership = self._metadata.store, self._coordinator.membership
+        while True:
+            await asyncio.sleep(SPACE_CHECK_SECONDS)
+            with suppress(MetadataUnavailableError):
+                fraction = await asyncio.to_thread(store.read_used_fraction)
+                if fraction > PAUSE_FRACTION:
+                    membership.pause_reason = FULL_METADATA_REASON
+                elif fraction < RESUME_FRACTION:
+                    membership.pause_reason = None
+                if fraction > EARLY_COMPACTION_FRACTION:
+                    await asyncio.to_thread(store.compact)
 
     async def _compact_archive_forever(self) -> None:
         while True:

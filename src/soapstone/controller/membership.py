@@ -110,6 +110,7 @@ class Membership:
         self.speeds = SpeedTracker()
         self.version = 0
         self.may_start_workers = True
+        self.pause_reason: str | None = None  # While it is set, no job of any member commits.
         self._environment = environment
         self._timeouts = timeouts
         self._expected_node_count = expected_node_count

@@ -17,6 +17,11 @@ def format_sort_key(submitted_at: float, job_id: str) -> str:
     return f"{10**17 - round(submitted_at * 1e6):018}-{job_id}"
 
 
+def parse_submission_time(sort_key: str) -> float:
+    """Return the `submitted_at` of `format_sort_key`, to a microsecond."""
+    return (10**17 - int(sort_key.partition("-")[0])) / 1e6
+
+
 class HolderGroup(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Exactly the nodes `holders` store `chunk_count` chunks, summed over the stored `steps`."""
 

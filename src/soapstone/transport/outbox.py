@@ -3,10 +3,10 @@
 import asyncio
 import time
 from collections import deque
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from soapstone.transport.channel import Channel
-from soapstone.transport.frames import encode_frame
+from soapstone.transport.frames import FrameError, encode_frame
 
 MIN_SLICE_SECONDS = 0.004
 
@@ -15,10 +15,12 @@ class Outbox:
     """A FIFO queue of messages, which `send_forever` encodes and sends in slices of time.
 
     A system call takes 30 to 500 microseconds, so a broadcast to 1,000 nodes would delay every
-    other task by up to 0.5 s (journal/status-latency.md).
+    other task by up to 0.5 s (journal/status-latency.md). A message that cannot be encoded is
+    dropped, and passed to `handle_error`.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, handle_error: Callable[[object, Exception], None]) -> None:
+        self._handle_error = handle_error
         self._queue: deque[tuple[Sequence[Channel], object]] = deque()
         self._has_message = asyncio.Event()
 
@@ -39,7 +41,11 @@ class Outbox:
         deadline = time.monotonic() + MIN_SLICE_SECONDS
         while self._queue:
             channels, message = self._queue.popleft()
-            frame = encode_frame(message)
+            try:
+                frame = encode_frame(message)
+            except (FrameError, OverflowError) as error:
+                self._handle_error(message, error)
+                continue
             for channel in channels:
                 channel.send_frame(frame)
                 if (paused_at := time.monotonic()) > deadline:

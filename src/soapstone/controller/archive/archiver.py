@@ -196,6 +196,10 @@ class Archiver:
         self.totals = result.totals
         for record, blobs in result.jobs:
             self._coordinator.add_job(record, blobs, is_new=False)
+        members = self._coordinator.membership.members
+        for job_id in result.corrupt_ids:
+            names = [name for name, member in members.items() if job_id in member.job_ids]
+            self._holders_of_unlisted_jobs[job_id] = names
 
     def _forget_entry(self, job_id: str) -> None:
         del self._restoring_ids[job_id]

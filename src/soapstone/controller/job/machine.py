@@ -261,6 +261,9 @@ class JobMachine:
             return
         if not membership.may_start_workers:
             return
+        if membership.pause_reason is not None:
+            self.show_state("paused", membership.pause_reason)
+            return
         source = self.startup.find_source()
         if isinstance(source, BlockedReason) and not self.replicas.is_verified:
             return
@@ -365,7 +368,9 @@ class JobMachine:
         membership = self.context.membership
         if run.is_awaiting_commit(self.record):  # Other writes, such as pins, are no progress.
             run.note_progress()
-        if (fault := detect_fault(run, self.policy, membership)) is not None:
+        if membership.pause_reason is not None:
+            self.restart("paused", membership.pause_reason)
+        elif (fault := detect_fault(run, self.policy, membership)) is not None:
             self._handle_fault(fault)
         elif (preemption := find_preemption(run, self.queue_view, membership)) is not None:
             self.apply_restart(None if can_reach_commit(run, membership) else preemption)

@@ -5,6 +5,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from soapstone.controller.environment import Environment, RecordWrite
+from soapstone.controller.job.record_size import bound_changes
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.lineage import choose_version, get_version, merge_lineages
@@ -45,7 +46,7 @@ class RecordWriter:
 
     def update(self, **changes: Any) -> None:
         """Change fields of the desired record, and add a version if its manifest changes."""
-        previous = self.desired
+        previous, changes = self.desired, bound_changes(changes)
         if all(getattr(previous, name) == value for name, value in changes.items()):
             return
         self.desired = replace(previous, sequence=previous.sequence + 1, **changes)

@@ -11,7 +11,7 @@ A job's blobs and history keep their keys.
 """
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from msgspec.msgpack import decode, encode
@@ -35,12 +35,18 @@ from soapstone.controller.metadata.store import (
     Transaction,
 )
 from soapstone.controller.metadata.values import encode_stored
-from soapstone.protocol.archive import ArchiveEntry, ArchiveTotals, format_sort_key
+from soapstone.protocol.archive import (
+    ArchiveEntry,
+    ArchiveTotals,
+    format_sort_key,
+    parse_submission_time,
+)
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.record import JobRecord
 
 TOTALS_KEY = "archive/totals"
 INDEX_PREFIX = "archive/index/"
+ARCHIVED_PREFIX = "archive/jobs/"
 UNCOMPACTED_PREFIX = "archive/uncompacted/"
 INDEX_PAGE_SIZE = 512
 _OPERATIONS_PER_MOVE = 4
@@ -107,16 +113,20 @@ class ArchiveStore:
 
     def _sum_index(self) -> ArchiveTotals:
         """Return the totals of an archive that is empty, or whose stored totals were corrupt."""
-        totals = ArchiveTotals()
+        entries = list(self._iterate_entries())
+        return ArchiveTotals().add_entries(entries, 1) if entries else ArchiveTotals()
+
+    def _iterate_entries(self) -> Iterator[ArchiveEntry]:
         after = ""
         while entries := self._read_index(after).entries:
-            totals = totals.add_entries(entries, 1)
+            yield from entries
             after = entries[-1].sort_key
-        return totals
 
     def _plan_restore(self, job_ids: list[str]) -> RestoredJobs:
         records = self._read_records(job_ids)
-        if not records:
+        orphans = self._find_orphaned_entries(job_ids)
+        records += [_build_deleted_record(entry) for entry in orphans if entry.state is None]
+        if not (records or orphans):
             return RestoredJobs([], self.totals)
         keys = list(map(_get_entry_key, records))
         entries = dict(self._store.read_prefixes(keys))
@@ -128,8 +138,20 @@ class ArchiveStore:
             value = entries.get(key)
             entry = decompress_value(value, ArchiveEntry) if value else build_tombstone(record)
             moves.append(_build_outward_move(entry, record))
+        lost = [entry for entry in orphans if entry.state is not None]
+        for entry in lost:
+            keys = [get_archived_key(entry.job_id), _get_index_key(entry.sort_key)]
+            moves.append(_Move(entry, {}, tuple(keys)))
         self._plan_moves(moves, -1)
-        return RestoredJobs(jobs, self.totals)
+        corrupt_ids = [r.job_id for r, blobs in jobs if blobs.get(r.specification_id) == b""]
+        return RestoredJobs(jobs, self.totals, corrupt_ids + [entry.job_id for entry in lost])
+
+    def _find_orphaned_entries(self, job_ids: list[str]) -> list[ArchiveEntry]:
+        """Return the entries of those of `job_ids` whose records are corrupt."""
+        corrupt_keys = self._store.list_corrupt_keys(ARCHIVED_PREFIX)
+        corrupt_ids = {job_id for job_id in job_ids if get_archived_key(job_id) in corrupt_keys}
+        entries = self._iterate_entries() if corrupt_ids else ()
+        return [entry for entry in entries if entry.job_id in corrupt_ids]
 
     def _plan_moves(self, moves: Iterable[_Move], factor: int) -> None:
         """Queue the transactions for `moves`, whose entries count `factor` times in the totals."""
@@ -162,6 +184,23 @@ def _get_index_key(sort_key: str) -> str:
 
 def _get_entry_key(record: JobRecord) -> str:
     return _get_index_key(format_sort_key(record.submitted_at, record.job_id))
+
+
+def _build_deleted_record(entry: ArchiveEntry) -> JobRecord:
+    """Return what is needed of the corrupt record of the deleted job of `entry`."""
+    user, _, account_id = entry.owner.partition("#")
+    return JobRecord(
+        job_id=entry.job_id,
+        name="",
+        submitted_at=parse_submission_time(entry.sort_key),
+        start_step=0,
+        last_step=0,
+        specification_id="",
+        user=user,
+        account_id=int(account_id) if account_id else None,
+        state="cancelled",
+        is_deleted=True,
+    )
 
 
 def _build_inward_move(record: JobRecord, entry: ArchiveEntry) -> _Move:

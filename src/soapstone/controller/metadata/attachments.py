@@ -70,6 +70,8 @@ class AttachmentStore:
             unused_ids.difference_update(value.hex(" ", _ID_BYTES).split())
             if not unused_ids:
                 break
+        if self._metadata.store.list_corrupt_keys(_JOBS):
+            return set()  # That job may use any block.
         for block_id in unused_ids:
             with self._lock:
                 if block_id not in self._recent_ids:

@@ -46,6 +46,13 @@ def split_blob(prefix: str, data: bytes) -> Iterator[dict[str, bytes]]:
         yield {f"{prefix}{part:06}": data[start : start + MAX_VALUE_BYTES]}
 
 
+def read_file_list(store: MetadataStore, file_list_id: str) -> bytes:
+    """Return a compressed list of token files, which is empty if it is missing or corrupt."""
+    entries = store.read_prefixes([f"file-lists/{file_list_id}/data/"])
+    data = b"".join(value for _, value in entries)
+    return data if hash_bytes(data) == file_list_id else b""
+
+
 def read_blobs(store: MetadataStore, records: Sequence[JobRecord]) -> list[dict[str, bytes]]:
     """Return the blobs of each of `records`, by id.
 
@@ -59,19 +66,19 @@ def read_blobs(store: MetadataStore, records: Sequence[JobRecord]) -> list[dict[
             parts[f"{directory}/"][part] = value
 
     @lru_cache(maxsize=1)
-    def read_file_list(file_list_id: str) -> bytes:
-        entries = store.read_prefixes([f"file-lists/{file_list_id}/data/"])
-        data = b"".join(value for _, value in entries)
-        return zlib.decompress(data) if hash_bytes(data) == file_list_id else b""
+    def decompress_file_list(file_list_id: str) -> bytes:
+        data = read_file_list(store, file_list_id)
+        return data and zlib.decompress(data)
 
     def assemble_blob(job_id: str, blob_id: str) -> bytes:
         values = parts[get_blob_prefix(job_id, blob_id)]
+        data = b"".join(value for part, value in values.items() if part != SHARED_PART)
+        if hash_bytes(data) == blob_id:  # Beside a shared one, it was restored from a node.
+            return data
         if SHARED_PART in values:
             shared = decompress_value(values[SHARED_PART], SharedSpecification)
-            if file_list := read_file_list(shared.file_list_id):
+            if file_list := decompress_file_list(shared.file_list_id):
                 return compress_value(msgspec.Raw(shared.head + file_list + shared.tail))
-        elif hash_bytes(data := b"".join(values.values())) == blob_id:
-            return data
         logger.warning("blob %s of job %s was replaced or is corrupt", blob_id, job_id)
         return b""
 

@@ -100,6 +100,11 @@ class ChecksummedStore(ABC):
         ranges = [KeyRange(prefix, get_prefix_end(prefix)) for prefix in prefixes]
         return self._verify_entries(self._read_entries(ranges)) if ranges else []
 
+    def list_corrupt_keys(self, prefix: str) -> list[str]:
+        keys = sorted(key for key in self.lost_keys.copy() if key.startswith(prefix))
+        entries = self._read_entries(list(map(select_key, keys))) if keys else []
+        return [key for key, stored in entries if self._decode_value(key, stored) is None]
+
     def apply(self, transaction: Transaction) -> Outcome:
         conditions = {
             key: None if value is None else append_checksum(key.encode(), value)

@@ -14,6 +14,7 @@ from soapstone.controller.metadata.blobs import (
     SHARED_PART,
     SharedSpecification,
     get_blob_prefix,
+    read_file_list,
     split_blob,
 )
 from soapstone.controller.metadata.history import pack_block
@@ -25,6 +26,9 @@ from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import JobRecord
 
 Conditions = dict[str, bytes | None]
+
+# Replaces a corrupt count, so that the list is never deleted. A reference may be corrupt too.
+UNKNOWN_COUNT = 2**62
 
 
 def compact_next_job(store: MetadataStore, term: Term) -> bool:
@@ -73,9 +77,10 @@ def _compact_specification(store: MetadataStore, record: JobRecord, conditions: 
     file_list = compress_value(msgspec.Raw(files))
     file_list_id = hash_bytes(file_list)
     count_key = f"file-lists/{file_list_id}/count"
-    if store.read_value(count_key) is None:
+    count = store.read_value(count_key)
+    if count is None or not read_file_list(store, file_list_id):
         for puts in split_blob(f"file-lists/{file_list_id}/data/", file_list):
-            if not store.apply(Transaction(conditions | {count_key: None}, puts)).is_applied:
+            if not store.apply(Transaction(conditions | {count_key: count}, puts)).is_applied:
                 return False
     puts = {
         prefix + SHARED_PART: compress_value(SharedSpecification(head, file_list_id, tail)),
@@ -91,7 +96,8 @@ def _apply_with_count(
     """Apply `transaction` and add `increment` to a file list's count. At 0, delete the list."""
     prefix = f"file-lists/{file_list_id}/"
     value = store.read_value(f"{prefix}count")
-    count = increment + (decode(value)[0] if value else 0)
+    is_corrupt = value is None and store.list_corrupt_keys(f"{prefix}count")
+    count = increment + (decode(value)[0] if value else UNKNOWN_COUNT if is_corrupt else 0)
     puts = {f"{prefix}count": encode((count, secrets.token_bytes(8)))} if count > 0 else {}
     combined = Transaction(
         transaction.conditions | {f"{prefix}count": value},

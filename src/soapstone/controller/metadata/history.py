@@ -8,7 +8,8 @@
 ==========================  ========================================================
 
 A block sorts where its rows did, and one transaction replaces them by it. Every range read
-therefore contains each row exactly once. See journal/history-blocks.md.
+therefore contains each row. A job that has returned from the nodes may have some twice.
+See journal/history-blocks.md.
 """
 
 from string import digits
@@ -33,17 +34,19 @@ def get_row_key(job_id: str, step: int) -> str:
 
 def read_rows(store: MetadataStore, job_id: str, after_step: int, limit: int) -> list[HistoryRow]:
     """Return the first `limit` rows after `after_step`, also while blocks are being packed."""
-    rows: list[HistoryRow] = []
-    page_size = BLOCK_PAGE_SIZE
-    while len(rows) < limit:
-        entries = store.read_range(f"history/{job_id}/", _get_cursor(job_id, after_step), page_size)
-        for key, value in entries:
-            rows += [row for row in _decode_entry(key, value) if row.metrics.step > after_step]
+    rows: dict[int, HistoryRow] = {}
+    cursor, page_size = _get_cursor(job_id, after_step), BLOCK_PAGE_SIZE
+    while True:
+        entries = store.read_range(f"history/{job_id}/", cursor, page_size)
+        rows |= _decode_entries(entries)
+        steps = sorted(step for step in rows if step > after_step)[:limit]
         if len(entries) < page_size:
             break
-        after_step = rows[-1].metrics.step
-        page_size = BLOCK_PAGE_SIZE if key.endswith(BLOCK_SUFFIX) else ROW_PAGE_SIZE
-    return rows[:limit]
+        cursor = entries[-1][0]
+        if len(steps) == limit and _has_all_rows(job_id, steps, after_step, cursor):
+            break
+        page_size = BLOCK_PAGE_SIZE if cursor.endswith(BLOCK_SUFFIX) else ROW_PAGE_SIZE
+    return [rows[step] for step in steps]
 
 
 def pack_block(
@@ -64,11 +67,13 @@ def pack_block(
     if not entries:
         return False
     first_key, first_value = entries[0]
-    if _is_complete_block(job_id, first_key):
-        return True  # Another call has advanced `packed_key` since it was read.
-    prefix = first_key.removesuffix(BLOCK_SUFFIX)[:-BLOCK_DIGITS]
+    is_packed = _is_complete_block(job_id, first_key)
+    prefix = first_key.removesuffix(BLOCK_SUFFIX)[: None if is_packed else -BLOCK_DIGITS]
     next_block = int(prefix.rpartition("/")[2]) + 1
     conditions = {packed_key: packed, first_key: first_value}
+    if is_packed:  # `packed_key` is corrupt, or another call has advanced it since it was read.
+        store.apply(Transaction(conditions, {packed_key: str(next_block).encode()}))
+        return True
     if next_block * BLOCK_STEPS - 1 <= committed_step:
         block = _encode_block([entry for entry in entries if entry[0].startswith(prefix)])
         puts = {packed_key: str(next_block).encode(), prefix + BLOCK_SUFFIX: block}
@@ -87,7 +92,19 @@ def _is_complete_block(job_id: str, key: str) -> bool:
 
 
 def _encode_block(entries: list[tuple[str, bytes]]) -> bytes:
-    return compress_value([row for entry in entries for row in _decode_entry(*entry)])
+    rows = _decode_entries(entries)
+    return compress_value([rows[step] for step in sorted(rows)])
+
+
+def _has_all_rows(job_id: str, steps: list[int], after_step: int, cursor: str) -> bool:
+    """Return whether no block behind the key `cursor` can fill a gap in `steps`."""
+    last_step = max(steps, default=after_step)
+    block_key = get_row_key(job_id, last_step)[:-BLOCK_DIGITS] + BLOCK_SUFFIX
+    return last_step == after_step + len(steps) or cursor >= block_key
+
+
+def _decode_entries(entries: list[tuple[str, bytes]]) -> dict[int, HistoryRow]:
+    return {row.metrics.step: row for entry in entries for row in _decode_entry(*entry)}
 
 
 def _get_cursor(job_id: str, step: int) -> str:

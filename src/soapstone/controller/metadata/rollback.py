@@ -29,7 +29,8 @@ EPOCH_KEY = "epoch"
 def read_rollback(store: MetadataStore) -> StoredRollback | None:
     """Return why the metadata may be old, unless it has been compared with the nodes since."""
     if (value := store.read_value(RESTORED_KEY)) is None:
-        return None
+        is_corrupt = store.list_corrupt_keys(RESTORED_KEY)
+        return StoredRollback(RollbackCause.ROLLBACK) if is_corrupt else None
     cause, *names = value.decode().split("\0")
     return StoredRollback(RollbackCause[cause], frozenset(names))
 

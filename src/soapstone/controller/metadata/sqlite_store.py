@@ -38,7 +38,7 @@ class SqliteStore(ChecksummedStore):
                 "CREATE TABLE IF NOT EXISTS entries (key TEXT PRIMARY KEY, value BLOB NOT NULL);"
                 "CREATE TABLE IF NOT EXISTS revision (number INTEGER NOT NULL); COMMIT"
             )
-            if self._connection.execute("PRAGMA integrity_check(1)").fetchall() != [("ok",)]:
+            if not self._is_intact():
                 self._rebuild_table()
 
     def read_stored(self, ranges: Sequence[KeyRange]) -> tuple[list[Entry], int]:
@@ -91,6 +91,9 @@ class SqliteStore(ChecksummedStore):
             0
         ]
 
+    def _is_intact(self) -> bool:
+        return self._connection.execute("PRAGMA integrity_check(1)").fetchall() == [("ok",)]
+
     def _rebuild_table(self) -> None:
         """SQLite stores each key in the table and its index. The checksums say which is right."""
         logger.warning("%s fails its integrity check, and is rebuilt from its rows", self._path)
@@ -110,6 +113,8 @@ class SqliteStore(ChecksummedStore):
                     valid_keys.add(entry[0])
                     if entry[0] != stored_key:
                         self.repaired_keys.add(key)
+            if not self._is_intact():  # The transaction is rolled back.
+                raise sqlite3.DatabaseError("it fails its integrity check also after a rebuild")
             if 0 < len(valid_keys) < len(indexed_keys):
                 self.lost_keys |= {
                     key.decode(errors="replace") for key in indexed_keys - valid_keys

@@ -54,6 +54,12 @@ class MetadataStore(Protocol):
     def read_prefixes(self, prefixes: Sequence[str]) -> list[tuple[str, bytes]]:
         """Return all entries of each of fewer than `MAX_OPERATIONS` `prefixes` in turn."""
 
+    def list_corrupt_keys(self, prefix: str) -> list[str]:
+        """Return the keys with `prefix` that reads have left out, because their values are corrupt.
+
+        Call this before acting on the absence of a key.
+        """
+
     def apply(self, transaction: Transaction) -> Outcome:
         """Apply `transaction` durably if its conditions hold."""
 

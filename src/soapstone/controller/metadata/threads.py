@@ -38,7 +38,7 @@ def classify_write(write: RecordWrite) -> CallKind:
     record = write.record
     if write.rows or record.state in ("starting", "running"):
         return CallKind.COMMIT
-    if write.expected is None or write.expected.get_blob_ids() != record.get_blob_ids():
+    if write.blobs or not write.expected or write.expected.get_blob_ids() != record.get_blob_ids():
         return CallKind.OTHER
     return CallKind.BATCH
 

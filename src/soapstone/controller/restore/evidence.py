@@ -11,7 +11,13 @@ class RollbackCause(Enum):
     RESTART = "no controller was running, so this controller's disk may have been restored"
     REBOOT = "this controller's machine has restarted, perhaps from a disk snapshot"
     NEW_DIRECTORY = "this controller's directory is new or a copy"
+    CORRUPTION = "a job's record or the registry is corrupt"
     ROLLBACK = "the metadata was restored or rolled back"
+
+    @property
+    def is_strong(self) -> bool:
+        """Whether no ordinary restart produces this cause."""
+        return self not in (RollbackCause.RESTART, RollbackCause.REBOOT)
 
 
 class StoredRollback(NamedTuple):
@@ -40,4 +46,4 @@ class RollbackEvidence:
     @property
     def is_strong(self) -> bool:
         """Whether the `cause` is one that no ordinary restart produces."""
-        return self.cause in (RollbackCause.NEW_DIRECTORY, RollbackCause.ROLLBACK)
+        return self.cause is not None and self.cause.is_strong

@@ -42,6 +42,11 @@ class NodeReports:
         """Whether no further node can join."""
         return len(self._coordinator.membership.members) >= self.max_node_count
 
+    def is_probing(self, job_id: str) -> bool:
+        """Return whether a node may yet answer a probe for `job_id` in time."""
+        now = self._coordinator.environment.get_time()
+        return any(key[1] == job_id and now < at for key, at in self.probe_deadlines.items())
+
     def get_node_hosts(self) -> dict[str, str]:
         """Return the host of every node that has joined, also if the metadata has forgotten it."""
         known = self._coordinator.membership.known

@@ -1,0 +1,41 @@
+"""Bounds the fields of a job's record. No write of a record that etcd refuses could be settled."""
+
+from typing import Any
+
+from msgspec.structs import replace
+
+from soapstone.protocol.record import Pin
+
+MAX_REASON_LENGTH = 4000
+MAX_PINNED_LOSS_COUNT = 16
+
+
+def bound_changes(changes: dict[str, Any]) -> dict[str, Any]:
+    """Return `changes` of a record with short reasons, and pins without long lists of losses."""
+    bounded = dict(changes)
+    if "reason" in changes:
+        bounded["reason"] = _shorten_reason(changes["reason"])
+    if recomputation := changes.get("recomputation"):
+        bounded["recomputation"] = replace(
+            recomputation, error=_shorten_reason(recomputation.error)
+        )
+    if "pins" in changes:
+        bounded["pins"] = tuple(map(_bound_pin, changes["pins"]))
+    return bounded
+
+
+def _shorten_reason(reason: str | None) -> str | None:
+    """Keep both ends, because the cause follows a long path."""
+    if reason is None or len(reason) <= MAX_REASON_LENGTH:
+        return reason
+    length = MAX_REASON_LENGTH // 2 - 2
+    return f"{reason[:length]}...{reason[-length:]}"
+
+
+def _bound_pin(pin: Pin) -> Pin:
+    """The job's history has the losses by source."""
+    checkpoint = pin.stored.checkpoint
+    if len(checkpoint.row.metrics.validation_losses) <= MAX_PINNED_LOSS_COUNT:
+        return pin
+    row = replace(checkpoint.row, metrics=replace(checkpoint.row.metrics, validation_losses=()))
+    return replace(pin, stored=replace(pin.stored, checkpoint=replace(checkpoint, row=row)))
