@@ -18,7 +18,7 @@ from urllib.parse import quote, unquote, urlsplit
 from soapstone.data.globbing import DirectoryEntry, match_segments, split_pattern
 from soapstone.data.http_listing import parse_listing
 from soapstone.data.parallel import map_in_threads
-from soapstone.data.roots import check_access, check_descriptor, is_url
+from soapstone.data.roots import check_access, check_descriptor, check_redirect, is_url
 from soapstone.spec.errors import DataChangedError, DataUnavailableError, InputError
 from soapstone.spec.job import FileStamp
 from soapstone.spec.units import format_bytes
@@ -106,12 +106,29 @@ def find_filesystem(url: str) -> tuple[Any, str]:
         raise InputError(f"{url}: {error}") from error
 
 
+@functools.cache
+def _build_redirect_check() -> Any:
+    """Return an aiohttp hook that refuses a redirect out of the data roots, before the request."""
+    import aiohttp
+
+    async def check_target(session: Any, context: Any, redirect: Any) -> None:
+        headers = redirect.response.headers
+        if location := headers.get("Location") or headers.get("URI"):
+            source = redirect.response.url
+            check_redirect(str(source), str(source.join(type(source)(location, encoded=True))))
+
+    hooks = aiohttp.TraceConfig()
+    hooks.on_request_redirect.append(check_target)
+    return hooks
+
+
 def _find_http_filesystem(url: str) -> tuple[Any, str]:
     """Use the proxy variables, and send percent escapes unchanged: a signature covers them."""
     import fsspec
 
     configured = fsspec.config.conf.get("http", {}) | fsspec.config.conf.get("https", {})
-    client_options = {"trust_env": True, "requote_redirect_url": False}
+    client_options: dict[str, Any] = {"trust_env": True, "requote_redirect_url": False}
+    client_options["trace_configs"] = [_build_redirect_check()]
     client_options |= configured.get("client_kwargs", {})
     # A server that compresses its answer ignores the range.
     headers = {
@@ -141,6 +158,8 @@ def _open_filesystem(url: str) -> Iterator[tuple[Any, str]]:
         raise
     except Exception as error:  # Each fsspec backend raises the exceptions of its own client.
         cause = error.__cause__ or error
+        if isinstance(cause, InputError):  # The HTTP backend wraps a refused redirect.
+            raise cause from None
         reason = getattr(cause, "strerror", None) or f"{type(cause).__name__}: {cause}"
         raise DataUnavailableError(f"cannot read {url}: {reason}") from error
 

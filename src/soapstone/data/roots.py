@@ -3,6 +3,7 @@
 import os
 import re
 from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import unquote
@@ -20,6 +21,8 @@ _PROTOCOL = re.compile(r"[a-z][a-z0-9+]*://")
 _BACKUP_DIRECTORY = re.compile(r"/(job-[0-9a-f]{12})(?:/\.?)*/(?:step-\d+|\.export-[^/]*)(?=/|$)")
 
 _process_roots: tuple[str, ...] = ()
+# The paths that were given to `open_directory`, by those that it has yielded.
+_open_directories: dict[str, str] = {}
 
 
 class BackupLocation(NamedTuple):
@@ -89,14 +92,53 @@ def get_process_roots() -> tuple[str, ...]:
 
 def check_access(url: str) -> None:
     """Raise InputError if this process may not open `url`."""
-    if _process_roots and not is_under_roots(url, _process_roots):
+    if _process_roots and not is_under_roots(_restore_path(url), _process_roots):
         raise InputError(describe_refusal(url, _process_roots))
 
 
 def check_descriptor(descriptor: int, url: str) -> None:
     """Check the file that was opened, because a link may have changed since `check_access`."""
-    if _process_roots and not is_under_roots(url, _process_roots, descriptor):
+    if _process_roots and not is_under_roots(_restore_path(url), _process_roots, descriptor):
         raise InputError(describe_refusal(url, _process_roots))
+
+
+def check_redirect(url: str, target: str) -> None:
+    """Raise InputError if this process may not follow the redirect from `url` to `target`."""
+    if not _process_roots:
+        return
+    job_ids = {backup.job_id for backup in list_backups(url)}
+    enters_backup = any(backup.job_id not in job_ids for backup in list_backups(target))
+    if enters_backup or not (is_url(target) and is_under_roots(target, _process_roots)):
+        raise InputError(
+            f"{url.partition('?')[0]!r} redirects to {target.partition('?')[0]!r}, which is in a "
+            f"job's backup or outside the cluster's data_roots ({', '.join(_process_roots)})"
+        )
+
+
+@contextmanager
+def open_directory(path: Path) -> Iterator[Path]:
+    """Check the directory `path`, which is no link, and yield a path that no link can redirect."""
+    descriptor = os.open(path, os.O_PATH | os.O_DIRECTORY | os.O_NOFOLLOW)
+    name = f"/proc/self/fd/{descriptor}"
+    try:
+        check_descriptor(descriptor, str(path))
+        _open_directories[name] = str(path)
+        yield Path(name)
+    finally:
+        _open_directories.pop(name, None)
+        os.close(descriptor)
+
+
+def is_open_directory(path: Path) -> bool:
+    """Return whether `path` is from `open_directory`. Resolving it would undo its protection."""
+    return str(path) in _open_directories
+
+
+def _restore_path(url: str) -> str:
+    for name, path in _open_directories.items():
+        if _has_prefix(url, name):
+            return path + url.removeprefix(name)
+    return url
 
 
 def _has_prefix(location: str, root: str) -> bool:

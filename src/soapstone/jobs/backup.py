@@ -43,6 +43,7 @@ class Manifest(msgspec.Struct, frozen=True):
 
     The step after `step` starts at `gradient_exponent`. A node's backup names the job's `user`.
     `ancestors` end with this step, so that a later verdict reaches the jobs that resume from it.
+    `account_id` tells that user from another account of the same name.
     """
 
     step: int
@@ -52,6 +53,7 @@ class Manifest(msgspec.Struct, frozen=True):
     version: Literal[1, 2, 3] = 3
     user: str | None = None
     ancestors: tuple[Ancestor, ...] = ()
+    account_id: int | None = None
 
 
 class Backup(NamedTuple):

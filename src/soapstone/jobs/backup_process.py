@@ -19,7 +19,10 @@ def _describe_backup(roots: tuple[str, ...], url: str) -> BackupDescription | st
     try:
         check_access(url)
         backup = read_backup(url)
-        return BackupDescription(backup.job, backup.step, backup.state, read_manifest(url).user)
+        manifest = read_manifest(url)
+        return BackupDescription(
+            backup.job, backup.step, backup.state, manifest.user, manifest.account_id
+        )
     except (SoapstoneError, OSError) as error:
         return str(error)
 

@@ -23,6 +23,7 @@ from soapstone.atomic_files import (
     sync_path,
     try_lock,
 )
+from soapstone.data.roots import is_open_directory
 from soapstone.failpoints import reach_failpoint
 from soapstone.models.export_layout import MARKER_NAMES, list_export_entries
 from soapstone.models.export_record import check_optional_files
@@ -47,14 +48,16 @@ def stage_directory(directory: Path, check_target: Callable[[Path], None]) -> It
     Other entries of `directory` stay. `check_target` raises if the export may not be replaced; it
     is called before the block, and again under the lock that orders concurrent writers.
     """
-    directory = Path(os.path.realpath(directory))
+    has_open_parent = is_open_directory(directory.parent)
+    directory = directory if has_open_parent else Path(os.path.realpath(directory))
     if directory.name.startswith(_STAGING_PREFIX):
         raise InputError(
             f"{directory}: later exports delete directories named {_STAGING_PREFIX}* as temporary; "
             "choose another name"
         )
     with refuse_unwritable("directory", directory):
-        create_directory(directory.parent)
+        if not has_open_parent:
+            create_directory(directory.parent)
         if _has_entries(directory):
             with _lock_directory(directory):
                 check_target(directory)

@@ -1,7 +1,6 @@
 """Every access of a node to a backup's path or URL. Only a backup's child process calls this."""
 
 import posixpath
-import stat
 from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
@@ -9,18 +8,15 @@ from typing import Any
 
 import msgspec
 
-from soapstone.atomic_files import create_directory
 from soapstone.data.files import exists, read_file
 from soapstone.data.roots import check_access
 from soapstone.jobs.backup import MANIFEST_NAME, PART_DIRECTORIES, Manifest
 from soapstone.models.export_layout import OPTIMIZER_NAME
 from soapstone.models.publishing import remove_stagings
+from soapstone.node.backup_directory import open_job_directory
 from soapstone.protocol.messages import WriteBackup
-from soapstone.spec.errors import refuse_unwritable
 from soapstone.storage.disk import BUFFER_BYTES
 from soapstone.storage.errors import StoreError
-
-PRIVATE_DIRECTORY_MODE = 0o700
 
 ProgressCallback = Callable[[int], None]
 """Takes a byte count, and cancels the backup by raising."""
@@ -40,13 +36,16 @@ def publish_backup(
 
     record_progress(0)  # A cancelled writer must not remove its successor's files.
     if staging_directory is None:
-        remove_stagings(Path(request.url).parent)
-        remove_stagings(Path(request.url) / OPTIMIZER_NAME)  # The first release staged here.
-    if _is_complete(request):
+        path = Path(request.url)
+        with open_job_directory(path.parent, may_create=True) as directory:
+            remove_stagings(directory)
+            remove_stagings(
+                directory / path.name / OPTIMIZER_NAME
+            )  # The first release staged here.
+            if not _is_complete(request):
+                write_directory(directory / path.name, record_progress)
         return
-    if staging_directory is None:
-        _create_private_directory(Path(request.url).parent)
-        write_directory(Path(request.url), record_progress)
+    if _is_complete(request):
         return
     write_directory(staging_directory, record_progress)
     if not _is_complete(request):  # Another node may have taken over in the meantime.
@@ -54,18 +53,9 @@ def publish_backup(
 
 
 def _check_destination(url: str) -> None:
-    """Files are renamed into place, so only a directory's link could redirect a write."""
+    """Stop once a link leads out of the roots, because the backup would not be at `url`."""
     for relative_path in PART_DIRECTORIES.values():
         check_access(f"{url}/{relative_path}")
-
-
-def _create_private_directory(path: Path) -> None:
-    """Create the directory of one job's backups, or close an existing one to other accounts."""
-    with refuse_unwritable("directory", path):
-        create_directory(path, PRIVATE_DIRECTORY_MODE)
-    if not path.is_symlink() and path.stat().st_mode & stat.S_IRWXO:
-        with suppress(OSError):  # Some network file systems have no modes.
-            path.chmod(PRIVATE_DIRECTORY_MODE)
 
 
 def _is_complete(request: WriteBackup) -> bool:

@@ -67,6 +67,7 @@ def _write_directory(task: BackupTask, directory: Path, record_progress: Progres
             request.gradient_exponent,
             user=request.user,
             ancestors=request.ancestors,
+            account_id=request.account_id,
         )
         files = collect_tokenizer(job, request.blocks.get, may_convert=False)
         write_backup(manifest, graph, read_part, directory, tokenizer_files=files)

@@ -3,6 +3,7 @@
 A thread in a frozen file system would keep even a killed agent alive, with its directory's lock.
 """
 
+import os
 import secrets
 import subprocess
 import sys
@@ -83,7 +84,9 @@ def _record_destination(disk: Disk, destination: Path) -> Iterator[None]:
     record_path = disk.directory / _DESTINATIONS_DIRECTORY_NAME / secrets.token_hex(8)
     with suppress(OSError):  # A node with a full disk still writes backups.
         create_directory(record_path.parent)
-        write_atomically(record_path, bytes(destination))
+        write_atomically(
+            record_path, os.fsencode("\0".join((str(destination), *get_process_roots())))
+        )
     try:
         yield
     except Exception:

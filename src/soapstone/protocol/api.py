@@ -204,6 +204,7 @@ class BackupDescription(msgspec.Struct, frozen=True):
     step: int
     state: InitialState
     user: str | None
+    account_id: int | None = None
 
 
 class DrainBlocker(msgspec.Struct, frozen=True):

@@ -353,6 +353,7 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     gradient_exponent: int = 0
     url: str
     user: str = OPERATOR
+    account_id: int | None = None
     timeout_seconds: float = math.inf
     blocks: dict[str, bytes] = {}
     ancestors: tuple[Ancestor, ...] = ()

@@ -9,6 +9,7 @@ from soapstone.controller.queue import accounts
 from soapstone.controller.shared_calls import compute_for_job
 from soapstone.data.roots import BackupLocation, describe_refusal, iterate_job_urls, list_backups
 from soapstone.protocol.api import BackupDescription
+from soapstone.protocol.identity import format_owner
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 
@@ -47,7 +48,7 @@ async def _describe_backup(active: ActiveController, url: str, user: str) -> Bac
 async def _check_backup_owner(
     active: ActiveController, backup: BackupLocation, key: str, user: str
 ) -> None:
-    """The backup of a job that this cluster does not know belongs to the user that it names."""
+    """The backup of a job that this cluster does not know belongs to the account that it names."""
     prefix = f"{key}: {backup.url} is another user's backup"
     advice = "Its owner can share the result of `export --full-state`"
     try:
@@ -55,9 +56,15 @@ async def _check_backup_owner(
     except web.HTTPForbidden as error:
         raise web.HTTPForbidden(text=f"{prefix}: {error.text}. {advice}") from None
     except UnknownJobError:
-        owner = (await active.backup_reader.describe_backup(backup.url, user)).user
-        if owner not in (None, user):
-            raise web.HTTPForbidden(text=f"{prefix}: it belongs to {owner}. {advice}") from None
+        description = await active.backup_reader.describe_backup(backup.url, user)
+        name = description.user
+        owner = name and format_owner(name, description.account_id)
+        if owner == active.coordinator.queue.registry.get_owner(user):
+            return
+        if name in (None, user):
+            reason = "it names no current account, so only an operator can use it"
+            raise web.HTTPForbidden(text=f"{prefix}: {reason}") from None
+        raise web.HTTPForbidden(text=f"{prefix}: it belongs to {name}. {advice}") from None
 
 
 BACKUP_ROUTES = (("GET", "/backup", get_backup),)

@@ -115,6 +115,7 @@ class Backups:
             url=f"{url.rstrip('/')}/{context.job_id}/step-{pin.stored.step}",
             user=record.user,
             ancestors=extend_ancestors(record, job, pin.stored.step),
+            account_id=record.account_id,
             timeout_seconds=timeout_seconds,
         )
         self._url = message.url
