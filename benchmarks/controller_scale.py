@@ -99,7 +99,7 @@ class EmulatedAgent:
                 generation=self.start.generation,
                 progress_count=time.monotonic_ns(),
             )
-            self.channel.send(messages.Heartbeat(worker=worker))
+            self.channel.send(messages.Heartbeat(worker=worker, free_disk_bytes=2**40))
             await asyncio.sleep(seconds)
 
     def _reply(self, request, message_type, **fields):

@@ -123,11 +123,11 @@ def test_a_storage_quota_counts_the_redo_log():
 
 def test_a_new_quota_does_not_fail_an_unsized_job_that_has_committed():
     world = World(seed=1, node_count=4)
+    accounts.add_account(world.coordinator, "a", Account("0" * 64))
     job_id, admission = submit_job(world, "a"), DeferredAdmission(world.coordinator)
     world.wait_for_status(job_id, "running", 2)
     assert admission.find_unsized_job() is None
-    limits = Limits(storage_quota_bytes=3000)
-    accounts.add_account(world.coordinator, "a", Account("0" * 64, limits))
+    accounts.set_limits(world.coordinator, "a", Limits(storage_quota_bytes=3000))
     admission.handle_sizing(*admission.find_unsized_job(), Sizing(1, None, 1000, 4.0))
     assert admission.find_unsized_job() is None
     world.wait_for_status(job_id, "running", 6)

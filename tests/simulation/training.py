@@ -55,13 +55,26 @@ def compute_reference_digest(seed, step):
     return compute_digest(values, step)
 
 
+def select_fitting_nodes(job, nodes):
+    """Return those of `nodes` that are large enough, or none if they do not suffice together."""
+    config = job.model.config
+    nodes = [
+        node
+        for node in nodes
+        if node.memory_bytes >= config.get("node_memory_bytes", 0)
+        and node.disk_bytes >= config.get("node_disk_bytes", 0)
+    ]
+    memory_gib = sum(node.memory_bytes for node in nodes) / 2**30
+    return nodes if memory_gib >= config["min_plan_nodes"] else []
+
+
 def plan_job(request, generator):
     """Give the chunks to random owners among all offered nodes, or all but the stragglers."""
     job = decompress_value(request.specification, Specification).job
-    names = tuple(node.name for node in request.cluster.nodes)
-    memory_gib = sum(node.memory_bytes for node in request.cluster.nodes) / 2**30
-    if memory_gib < job.model.config["min_plan_nodes"]:
-        return PlanFailure(f"the model does not fit on {len(names)} nodes", is_input_error=True)
+    names = tuple(node.name for node in select_fitting_nodes(job, request.cluster.nodes))
+    if not names:
+        reason = f"the model does not fit on {len(request.cluster.nodes)} nodes"
+        return PlanFailure(reason, is_input_error=True)
     fast = tuple(name for name in names if request.speeds.get(name, Speed()).cpu > 0.5)
     is_eviction = request.running and job.model.config["min_plan_nodes"] <= len(fast) < len(names)
     names = fast if is_eviction else names

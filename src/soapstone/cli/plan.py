@@ -59,11 +59,12 @@ def run_plan(
     from soapstone.jobs.source_usage import describe_source_usage, list_source_usage
     from soapstone.local.machine import divide_machine
     from soapstone.outputs.protection import check_text_outputs
-    from soapstone.planner.memory.fit import select_allowed_nodes
-    from soapstone.planner.planning import adapt_plan, find_plan, simulate_plan
+    from soapstone.planner.node_sets import try_node_sets
+    from soapstone.planner.planning import SimulatedPlan, adapt_plan, find_plan, simulate_plan
     from soapstone.planner.report.explain import explain_plan
     from soapstone.planner.report.rendering import render_explanation
     from soapstone.planner.report.timeline import build_predicted_trace
+    from soapstone.spec.cluster import Cluster
 
     machine_flags = options.list_given_options(context, "node_count", "core_count", "memory_bytes")
     flags = [*options.list_given_options(context, "cluster_path", "address"), *machine_flags[:1]]
@@ -91,12 +92,14 @@ def run_plan(
         cluster = read_cluster(cluster_path)
     else:
         cluster = create_client(address, ca_file).get_cluster()
-    with prefix_errors(job_path):
-        cluster = select_allowed_nodes(job, cluster)
+
+    def plan_on_nodes(nodes: Cluster) -> SimulatedPlan:
         if planning.plan is None:
-            simulated = find_plan(job, cluster, planning.strategy, planning.search_seed)
-        else:
-            simulated = simulate_plan(job, cluster, adapt_plan(job, cluster, planning.plan))
+            return find_plan(job, nodes, planning.strategy, planning.search_seed)
+        return simulate_plan(job, nodes, adapt_plan(job, nodes, planning.plan))
+
+    with prefix_errors(job_path):
+        simulated = try_node_sets(job, cluster, plan_on_nodes)
     if output is not None:
         options.write_output("--output", output, options.format_json(simulated.plan))
     if timeline is not None:

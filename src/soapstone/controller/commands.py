@@ -154,7 +154,6 @@ def update_job(
     machine.writer.update(
         specification_id=specification_id, name=specification.job.name, sizing=sizing
     )
-    machine.plans.max_unfit_count = 0
     if machine.is_active:
         machine.restart("queued", "the job was updated")
     elif machine.record.state == "failed" and has_new_skips:

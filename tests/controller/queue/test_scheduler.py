@@ -170,6 +170,14 @@ def test_a_reservation_applies_in_its_interval_and_is_not_charged():
     assert shares == pytest.approx([4, 7, 4], rel=0.1)
 
 
+def test_a_reservation_counts_towards_a_larger_job():
+    model = build_model(4, reservations={"two": Reservation(users=("a",), node_count=2)})
+    add_job(model, "a", 3, 3)
+    add_job(model, "b")
+    node_counts = run_model(model, 5000)
+    assert [node_counts[user] for user in "ab"] == pytest.approx([3, 1], rel=0.02)
+
+
 def test_idle_reserved_nodes_are_lent_and_a_quota_holds_on_an_idle_cluster():
     accounts = {"a": Account("0" * 64, Limits(node_quota=5))}
     reservations = {"all": Reservation(users=("b",), node_count=8)}

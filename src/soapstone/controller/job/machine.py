@@ -218,7 +218,6 @@ class JobMachine:
         self.policy.reset()
         self.policy.avoidance.clear()
         self.plans.forget_failure()
-        self.plans.max_unfit_count = 0
 
     def show_state(self, state: JobState, reason: str | None) -> None:
         """Record a state. A job that a fault has paused stays paused until it commits."""

@@ -10,6 +10,7 @@ import msgspec
 from soapstone.controller.environment import PlanFailure, PlanOutline, PlanRequest
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.run import Run, StoredStep
+from soapstone.controller.job.unfit_sets import UnfitSets
 from soapstone.controller.stragglers.adaptation import (
     MIN_RELATIVE_GAIN,
     Rebalancer,
@@ -25,7 +26,8 @@ from soapstone.controller.stragglers.speeds import (
 from soapstone.protocol.api import Planning
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.identity import hash_bytes
-from soapstone.spec.cluster import Cluster
+from soapstone.spec.cluster import Cluster, Node
+from soapstone.spec.plan import Plan
 
 # The nodes that the planner could choose from, as (name, cores, memory bytes).
 Offer = frozenset[tuple[str, int, int]]
@@ -36,13 +38,18 @@ RECENT_STEP_COUNT = 3
 
 
 class StoredPlan(msgspec.Struct, frozen=True):
-    """A plan, and the specification, nodes and speeds that it was made for."""
+    """A plan, and the specification, nodes and speeds that it was made for.
+
+    `given_plan_id` is the hash of the plan that the user had given, empty if there was none, or
+    None if an earlier release stored this.
+    """
 
     outline: PlanOutline
     specification_id: str
     offer: Offer
     is_repair: bool
     speeds: Speeds = {}
+    given_plan_id: str | None = None
 
 
 class TracedStep(msgspec.Struct, frozen=True):
@@ -62,9 +69,8 @@ def build_offer(cluster: Cluster) -> Offer:
 class PlanSelector:
     """Holds a job's `current` plan, and a `candidate` that a background search has found.
 
-    No plan fitted on `max_unfit_count` nodes. If the job `has_declined_growth`, the last larger
-    candidate was not worth a restart. `rebalancer` belongs to the last run that began a step.
-    `traced` is the last step with spans.
+    If the job `has_declined_growth`, the last further nodes were of no use, or not worth a restart.
+    `rebalancer` belongs to the last run that began a step. `traced` is the last step with spans.
     """
 
     def __init__(self, context: JobContext) -> None:
@@ -74,7 +80,8 @@ class PlanSelector:
         self._requested_at = 0.0
         self._failure: tuple[Offer, str, PlanFailure] | None = None
         self._planner_failure_count = 0
-        self.max_unfit_count = 0
+        self._unfit_sets = ("", UnfitSets())
+        self._given_plan_ids: dict[str, str] = {}
         self.has_declined_growth = False
         self._searched_offer: Offer | None = None
         self._search_trigger = SearchTrigger(context.environment.get_time())
@@ -94,22 +101,44 @@ class PlanSelector:
     def _searched_speeds(self) -> Speeds:
         return self.current.speeds if self.current else {}
 
-    def find_plan(self, cluster: Cluster, is_urgent: bool) -> PlanOutline | PlanFailure | None:
+    @property
+    def unfit_sets(self) -> UnfitSets:
+        """The node sets on which the present specification does not fit."""
+        specification_id = self._context.writer.desired.specification_id
+        if self._unfit_sets[0] != specification_id:
+            self._unfit_sets = (specification_id, UnfitSets())
+        return self._unfit_sets[1]
+
+    def find_plan(
+        self, cluster: Cluster, is_urgent: bool, given_plan: Plan | None = None
+    ) -> PlanOutline | PlanFailure | None:
         """Return a plan for `cluster` or why there is none, or None while it is being planned.
 
-        If `is_urgent`, new nodes are left to a later background search.
+        If `is_urgent`, new nodes are left to a later background search. A `given_plan` needs all
+        of its nodes only until it has run.
         """
         offer, current = build_offer(cluster), self._get_valid_plan()
-        if current is not None and not is_urgent and not offer <= current.offer:
+        failure = self._find_failure(cluster)
+        if current is not None and not (is_urgent or failure or offer <= current.offer):
             current = None
         if current is not None and _can_run(current, offer):
+            self._awaited.pop(False, None)  # Its result would replace the plan of the workers.
             return current.outline
-        specification_id = self._context.writer.desired.specification_id
-        if self._failure is not None and self._failure[:2] == (offer, specification_id):
-            return self._failure[2]
+        if failure is not None:
+            return failure
+        given_plan_id = self._hash_given_plan(given_plan)
+        if given_plan_id and self.current and self.current.given_plan_id in (None, given_plan_id):
+            current = self.current
         self._abandon_stale_repair(offer)
         self._request_plan(cluster, current.outline.plan if current else None, False)
         return None
+
+    def select_planned_nodes(self, nodes: Sequence[Node]) -> frozenset[str]:
+        """Return the names of the nodes of the valid plan if all are among `nodes`, or none."""
+        plan = self._get_valid_plan()
+        if plan is None or not _can_run(plan, build_offer(Cluster(tuple(nodes)))):
+            return frozenset()
+        return frozenset(plan.outline.nodes)
 
     def search_in_background(self, cluster: Cluster, is_searching: bool) -> None:
         """Plan for new nodes, and if the strategy `is_searching`, also improve on a repair."""
@@ -176,18 +205,24 @@ class PlanSelector:
                     result, running_step_seconds=None, unbalanced_step_seconds=None
                 )
             is_repair = request.previous is not None
-            plan = StoredPlan(result, specification_id, offer, is_repair, request.speeds)
+            known_id = self.current.given_plan_id if self.current and request.running else None
+            given_plan_id = self._given_plan_ids.get(specification_id, known_id)
+            plan = StoredPlan(
+                result, specification_id, offer, is_repair, request.speeds, given_plan_id
+            )
             if request.is_background:
                 self.candidate = plan
             else:
                 self._set_current(plan)
-        elif not request.is_background:
-            self._planner_failure_count += 1
-            if (
-                result.is_input_error
-                and specification_id == self._context.writer.desired.specification_id
-            ):
-                self.max_unfit_count = max(self.max_unfit_count, len(offer))
+                self.has_declined_growth = len(result.nodes) < len(offer)
+        elif request.is_background:
+            self.has_declined_growth |= result.is_input_error
+        else:
+            self._planner_failure_count += not result.is_input_error
+            is_current = specification_id == self._context.writer.desired.specification_id
+            nodes = request.cluster.nodes
+            if result.is_input_error and is_current and not self.select_planned_nodes(nodes):
+                self.unfit_sets.add_failure(nodes, result)
             if result.is_input_error or self._planner_failure_count >= MAX_PLANNER_FAILURES:
                 self._failure = (offer, specification_id, result)
 
@@ -237,8 +272,27 @@ class PlanSelector:
         self._awaited.clear()
 
     def forget_failure(self) -> None:
-        """Let the planner try again for a cluster that it has failed on."""
+        """Let the planner try again for the clusters that it has failed on."""
         self._failure, self._planner_failure_count = None, 0
+        self._unfit_sets = ("", UnfitSets())
+
+    def _find_failure(self, cluster: Cluster) -> PlanFailure | None:
+        if self.unfit_sets.is_unfit(cluster.nodes):
+            return self.unfit_sets.failure
+        key = (build_offer(cluster), self._context.writer.desired.specification_id)
+        if self._failure is None or self._failure[:2] != key:
+            return None
+        # An offer lacks the disks, so only `unfit_sets` can tell that a job still does not fit.
+        failure = self._failure[2]
+        has_plan = bool(self.select_planned_nodes(cluster.nodes))
+        return failure if has_plan or not failure.is_input_error else None
+
+    def _hash_given_plan(self, plan: Plan | None) -> str:
+        specification_id = self._context.writer.desired.specification_id
+        if specification_id not in self._given_plan_ids:
+            plan_id = hash_bytes(msgspec.msgpack.encode(plan)) if plan else ""
+            self._given_plan_ids = {specification_id: plan_id}
+        return self._given_plan_ids[specification_id]
 
     def _get_rebalancer(self, run: Run) -> Rebalancer:
         if self.rebalancer is None or self.rebalancer.run is not run:
@@ -272,7 +326,10 @@ class PlanSelector:
     def _set_current(self, plan: StoredPlan) -> None:
         self.current, self.candidate, self._searched_offer = plan, None, None
         self.has_declined_growth, self._searched_speeds = False, plan.speeds
-        self.forget_failure()
+        self._failure, self._planner_failure_count = None, 0
+        if self.unfit_sets.failure is not None and self._get_valid_plan() is not None:
+            known = self._context.membership.known
+            self.unfit_sets.add_success([known[name] for name in plan.outline.nodes])
         writer = self._context.writer
         writer.update(plan_id=writer.add_blob(compress_value(plan)))
 

@@ -1,12 +1,13 @@
 """What the queue reads from a job, and what it has granted the job."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from typing import TYPE_CHECKING
 
 from soapstone.controller.job.phases import JobPhase
+from soapstone.controller.job.unfit_sets import Requirement
 from soapstone.controller.queue.allocation import compute_quantum
 from soapstone.controller.queue.scheduler import Grant
-from soapstone.spec.cluster import Cluster
+from soapstone.spec.cluster import Cluster, Node
 
 if TYPE_CHECKING:
     from soapstone.controller.job.machine import JobMachine
@@ -22,6 +23,8 @@ class QueueView:
         self.cluster = Cluster(())
         self._machine = machine
         self._assigned_nodes: frozenset[str] = frozenset()
+        self._requirement_inputs: tuple[object, ...] = ()
+        self._requirement: Requirement | None = None
 
     @property
     def needs_nodes(self) -> bool:
@@ -73,6 +76,33 @@ class QueueView:
                 others, max_count - len(names)
             )
         return frozenset(names[:max_count])
+
+    def find_requirement(
+        self, pools: Sequence[Sequence[Node]], min_nodes: int
+    ) -> Requirement | None:
+        """Return the nodes that may fit a job whose plans have failed, or None if none are left.
+
+        Each of `pools` contains the one before, and the last has all usable nodes. The job stays
+        on its nodes if they may fit, and takes avoided ones last.
+        """
+        machine = self._machine
+        unfit_sets, max_nodes = machine.plans.unfit_sets, machine.job.resources.max_nodes
+        avoided, held = set(machine.policy.avoidance.list_avoided()), self.held_nodes
+        inputs = (pools, min_nodes, avoided, held, unfit_sets, unfit_sets.version)
+        if inputs == self._requirement_inputs:
+            return self._requirement
+        trusted = [[node for node in pool if node.name not in avoided] for pool in pools]
+        own = [node for node in trusted[-1] if node.name in held]
+        requirements = (
+            unfit_sets.find_requirement(option, min_nodes, max_nodes)
+            for option in ([own], trusted, pools)
+        )
+        requirement = next(filter(None, requirements), None)
+        if requirement is None and (names := machine.plans.select_planned_nodes(pools[-1])):
+            requirement = Requirement(len(names), names)
+        self._requirement_inputs = inputs
+        self._requirement = requirement
+        return requirement
 
     def accept_grant(self, grant: Grant, cluster: Cluster) -> None:
         """Take the queue's decision. `cluster` describes `grant.available`."""

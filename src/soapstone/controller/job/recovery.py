@@ -1,6 +1,6 @@
 """Decides whether a job can start its workers, and from which state."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 
 import msgspec
@@ -8,12 +8,13 @@ import msgspec
 from soapstone.controller.environment import PlanFailure, PlanOutline
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.partners import PartnerSelector
+from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.run import Run, Start
 from soapstone.controller.replication.placement import COPY_COUNT, count_hosts, split_placement
 from soapstone.controller.replication.replicas import Replicas
 from soapstone.controller.replication.survey import Survey
 from soapstone.protocol.record import JobState, StoredCheckpoint
-from soapstone.spec.cluster import Cluster
+from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.job import Job
 
 
@@ -56,6 +57,7 @@ class Recovery:
     avoided_nodes: frozenset[str]
     cluster: Cluster
     waiting: BlockedReason
+    plans: PlanSelector
     find_plan: Callable[[], PlanOutline | PlanFailure | None]
 
     def try_start(self) -> tuple[Run, Start] | BlockedReason | None:
@@ -81,12 +83,16 @@ class Recovery:
     def _check_nodes(self) -> BlockedReason | None:
         membership = self.context.membership
         host_count = count_hosts(member.node for member in membership.list_writable())
-        usable_count = len(membership.list_usable())
+        usable = membership.list_usable()
         min_nodes = self.job.resources.min_nodes or 1
         if host_count < COPY_COUNT:
             reason = f"each step is stored on {COPY_COUNT} hosts, but {host_count} can store"
-        elif usable_count < min_nodes:
-            reason = f"{usable_count} nodes can compute, but the job needs {min_nodes}"
+        elif len(usable) < min_nodes:
+            reason = f"{len(usable)} nodes can compute, but the job needs {min_nodes}"
+        elif (failure := self.plans.unfit_sets.failure) and not self._may_fit(usable):
+            if self._is_final(len(usable)):
+                return BlockedReason("failed", failure.reason, is_input_error=True)
+            reason = failure.reason
         elif not self.cluster.nodes:
             return self.waiting
         else:
@@ -94,23 +100,22 @@ class Recovery:
         return self._wait_for_nodes(reason)
 
     def _explain_plan_failure(self, failure: PlanFailure) -> BlockedReason:
-        membership = self.context.membership
-        node_count = len(self.cluster.nodes)
-        if not failure.is_input_error or self._has_best_nodes():
-            return BlockedReason("failed", failure.reason, failure.is_input_error)
-        if node_count < len(membership.list_usable()):
-            return BlockedReason("queued", f"no plan fits the {node_count} free nodes")
-        if membership.is_complete() and not membership.describe_unavailable():
-            return BlockedReason("failed", failure.reason, is_input_error=True)
-        return self._wait_for_nodes(failure.reason)
+        """`_check_nodes` has found that a job that does not fit has other nodes left to try."""
+        if not failure.is_input_error:
+            return BlockedReason("failed", failure.reason)
+        return BlockedReason("queued", f"no plan fits the {len(self.cluster.nodes)} free nodes")
 
-    def _has_best_nodes(self) -> bool:
-        """Return whether the job has its `max_nodes`, and no other node has more memory."""
-        offered = {node.name: node.memory_bytes for node in self.cluster.nodes}
-        others = (n for name, n in self.context.membership.known.items() if name not in offered)
-        return len(offered) == self.job.resources.max_nodes and all(
-            node.memory_bytes <= min(offered.values()) for node in others
-        )
+    def _may_fit(self, nodes: Sequence[Node]) -> bool:
+        has_candidate = self.plans.unfit_sets.has_candidate(nodes, self.job.resources.max_nodes)
+        return has_candidate or bool(self.plans.select_planned_nodes(nodes))
+
+    def _is_final(self, usable_count: int) -> bool:
+        """Return whether a job that fits no usable nodes would fit no others either."""
+        membership = self.context.membership
+        if membership.is_complete() and not membership.describe_unavailable():
+            return True
+        has_max_nodes = usable_count >= (self.job.resources.max_nodes or usable_count + 1)
+        return has_max_nodes and not self._may_fit(list(membership.known.values()))
 
     def _wait_for_nodes(self, reason: str) -> BlockedReason:
         """Pause for `reason`. A suspected node is better than none, so exclusions end early."""

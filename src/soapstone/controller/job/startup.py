@@ -55,6 +55,7 @@ class Startup:
         """Start workers from `source`. Return None while an answer is awaited."""
         machine = self._machine
         view = machine.queue_view
+        given_plan = machine.specification.planning.plan
         outcome = Recovery(
             machine.context,
             machine.job,
@@ -64,10 +65,13 @@ class Startup:
             frozenset(machine.policy.avoidance.list_avoided()),
             view.cluster,
             BlockedReason("starting" if view.held_nodes else "queued", view.grant.reason),
-            lambda: machine.plans.find_plan(view.cluster, self._is_urgent),
+            machine.plans,
+            lambda: machine.plans.find_plan(view.cluster, self._is_urgent, given_plan),
         ).try_start()
         if isinstance(outcome, BlockedReason) and outcome.state == "queued":
             self._is_urgent = False
+            if machine.policy.pause_reason is not None:  # The fault is why it avoids idle nodes.
+                return BlockedReason("paused", machine.policy.pause_reason)
         if not isinstance(outcome, tuple):
             return outcome
         run, start = outcome

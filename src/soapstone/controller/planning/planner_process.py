@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 import traceback
+from functools import partial
 
 import msgspec
 
@@ -20,6 +21,7 @@ from soapstone.controller.stragglers.speeds import scale_cluster
 from soapstone.models.build import build_graph
 from soapstone.planner.cost.durability import get_log_bytes_per_element
 from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
+from soapstone.planner.node_sets import try_node_sets
 from soapstone.planner.planning import adapt_plan, plan_job
 from soapstone.planner.replan.rebalance import rebalance_plan, search_with_eviction
 from soapstone.protocol.api import Specification
@@ -33,21 +35,29 @@ from soapstone.protocol.record import Sizing
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
+from soapstone.spec.node_orders import list_node_counts
 from soapstone.spec.plan import Plan, Schedule
 from soapstone.transport.frames import PREFIX_BYTES, decode_body, decode_prefix, encode_frame
 
 
 def choose_plan(specification: Specification, cluster: Cluster, previous: Plan | None) -> Plan:
-    """Plan as the user asked. A given plan that has lost nodes is repaired like any other."""
+    """Plan as the user asked. A given plan that has lost nodes is repaired like any other.
+
+    If nothing fits all nodes, the smaller ones are left out, as they were in the job's sizing.
+    """
     job, planning = specification.job, specification.planning
     if planning.plan is not None:
         try:
-            plan = adapt_plan(job, cluster, planning.plan)
+            plan = try_node_sets(job, cluster, partial(adapt_plan, job, plan=planning.plan))
             return msgspec.structs.replace(plan, may_reassign=planning.plan.may_reassign)
         except InputError:
             if previous is None:
                 raise
-    plan = plan_job(job, cluster, planning.strategy, planning.search_seed, previous)
+
+    def plan_on_nodes(nodes: Cluster) -> Plan:
+        return plan_job(job, nodes, planning.strategy, planning.search_seed, previous)
+
+    plan = try_node_sets(job, cluster, plan_on_nodes, list_node_counts(len(cluster.nodes)))
     return msgspec.structs.replace(plan, may_reassign=True)
 
 
@@ -74,7 +84,7 @@ def outline_plan(job: Job, plan: Plan) -> PlanOutline:
 def find_replacement(specification: Specification, cluster: Cluster, running: Plan) -> PlanOutline:
     """Return a searched plan, and what the `running` one achieves on the same `cluster`."""
     job, seed = specification.job, specification.planning.search_seed
-    plan = search_with_eviction(job, cluster, seed)
+    plan = try_node_sets(job, cluster, partial(search_with_eviction, job, search_seed=seed))
     outline = outline_plan(job, msgspec.structs.replace(plan, may_reassign=True))
     if not {node.name for node in cluster.nodes}.issuperset(running.nodes):
         return outline

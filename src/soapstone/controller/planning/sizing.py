@@ -1,13 +1,14 @@
 """Estimates the node counts that a job can use. This runs in the planner's process."""
 
 from bisect import bisect_left
-from functools import cache
+from functools import cache, partial
 
 from soapstone.models.build import build_graph
 from soapstone.planner.cost.durability import choose_snapshot_interval, get_log_bytes_per_element
 from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
-from soapstone.planner.memory.fit import check_totals, select_allowed_nodes
+from soapstone.planner.memory.fit import check_totals
+from soapstone.planner.node_sets import try_node_sets
 from soapstone.planner.planning import adapt_plan, check_fit, pause_collector
 from soapstone.planner.problem import Problem
 from soapstone.planner.search.enumeration import Candidate, Enumerator
@@ -16,6 +17,7 @@ from soapstone.protocol.record import Sizing
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
+from soapstone.spec.node_orders import list_node_counts, list_node_orders
 from soapstone.spec.plan import StrategyName
 
 # Scaling has flattened where twice the nodes are less than this many times as fast.
@@ -25,13 +27,17 @@ MIN_DOUBLING_SPEEDUP = 1.25
 @pause_collector()
 def size_job(specification: Specification, cluster: Cluster) -> Sizing:
     """Return the job's range of node counts, or raise InputError if it can never fit."""
+    return try_node_sets(specification.job, cluster, partial(_size_on_nodes, specification))
+
+
+def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
     job, planning = specification.job, specification.planning
-    nodes = sorted(select_allowed_nodes(job, cluster).nodes, key=lambda node: -node.memory_bytes)
+    nodes = list_node_orders(cluster.nodes)[0]
     cluster = cluster.select_nodes(nodes)
     parameter_count = build_graph(job).parameter_count
     if planning.plan is None:
         min_nodes, max_nodes, node_seconds = _find_node_range(job, cluster, planning.strategy)
-        counts = {max(min_nodes, count) for count in _list_node_counts(len(nodes))}
+        counts = {max(min_nodes, count) for count in list_node_counts(len(nodes))}
         offers = (Hardware(cluster.select_nodes(nodes[:count])) for count in counts)
         interval = job.checkpoint.snapshot_every or max(
             choose_snapshot_interval(job, parameter_count, hardware) for hardware in offers
@@ -47,11 +53,6 @@ def size_job(specification: Specification, cluster: Cluster) -> Sizing:
         step_node_seconds=node_seconds,
         log_bytes=get_log_bytes_per_element(interval) * parameter_count,
     )
-
-
-def _list_node_counts(node_count: int) -> list[int]:
-    """Return the powers of two below `node_count`, and `node_count`."""
-    return sorted({min(2**power, node_count) for power in range(node_count.bit_length() + 1)})
 
 
 def _find_node_range(
@@ -75,8 +76,17 @@ def _find_node_range(
         uniform_seconds = _find_best_seconds(enumerator.list_baseline("3d"))
         return uniform_seconds or _find_best_seconds(enumerator.list_regular())
 
-    counts = _list_node_counts(len(nodes))
-    count = next((count for count in counts if estimate_seconds(count) is not None), None)
+    def is_fitting(count: int) -> bool:
+        """An estimate can be far below the memory of the assembled plan, as for deep models."""
+        if estimate_seconds(count) is None:
+            return False
+        try:
+            check_fit(job, cluster.select_nodes(nodes[:count]), strategy)
+        except InputError:
+            return False
+        return True
+
+    count = next(filter(is_fitting, list_node_counts(len(nodes))), None)
     if count is None:
         check_fit(job, cluster, strategy)
         return len(nodes), None, 0.0

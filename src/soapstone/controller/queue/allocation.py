@@ -20,7 +20,7 @@ class Demand(msgspec.Struct, frozen=True):
     If `is_running`, the job holds `plan_nodes`; otherwise it held them last. It `is_protected`
     during the first `quantum_seconds` of a run, and then neither grows nor yields to fair share.
     Unless it `can_grow`, it is offered only nodes that no other job can use. A job `is_new` until
-    its first commit. It gets none of its `avoided_nodes`.
+    its first commit. It gets none of its `avoided_nodes`, and no node without its `required_nodes`.
     """
 
     job_id: str
@@ -33,6 +33,7 @@ class Demand(msgspec.Struct, frozen=True):
     is_new: bool = False
     quantum_seconds: float = MIN_QUANTUM_SECONDS
     avoided_nodes: frozenset[str] = frozenset()
+    required_nodes: frozenset[str] = frozenset()
 
     @property
     def min_nodes(self) -> int:
@@ -78,13 +79,19 @@ def build_claims(
 
 
 def select_nodes(
-    demands: Sequence[Demand], names: Sequence[str], counts: Mapping[str, int]
+    demands: Sequence[Demand],
+    names: Sequence[str],
+    counts: Mapping[str, int],
+    excess_nodes: Mapping[str, float],
 ) -> dict[str, frozenset[str]]:
     """Return `counts[job_id]` of the nodes `names` for each job, moving as few as possible.
 
     A job takes the nodes that it holds, then idle ones that it held last, then other idle ones,
     and only then those that a running job must release. Waiting jobs choose first. A job that
     shrinks keeps the nodes that others avoid.
+
+    Before all that, jobs take their required nodes. Of several that require one node, a protected
+    job keeps it, and otherwise the user with the least `excess_nodes` gets it.
     """
     granted = [demand for demand in demands if counts[demand.job_id]]
     held = frozenset().union(*(demand.held_nodes for demand in demands))
@@ -102,6 +109,16 @@ def select_nodes(
         for name in taken:
             del free[name]
 
+    def rank_demand(demand: Demand) -> tuple[bool, float, int, bool]:
+        keeps_nodes = demand.is_protected and demand.required_nodes <= demand.held_nodes
+        excess = excess_nodes.get(demand.user, 0.0)
+        return not keeps_nodes, excess, -demand.resources.priority, not demand.is_running
+
+    for demand in sorted((d for d in granted if d.required_nodes), key=rank_demand):
+        if free.keys() >= demand.required_nodes:
+            take_nodes(demand, sorted(demand.required_nodes))
+        else:
+            granted.remove(demand)
     for demand in granted:
         take_nodes(demand, sorted(demand.held_nodes, key=lambda name: (name not in avoided, name)))
     for demand in granted:

@@ -55,7 +55,8 @@ class DeferredAdmission:
             self._inconclusive.add((specification_id, len(request.cluster.nodes)))
 
     def _has_quota(self, machine: JobMachine) -> bool:
-        limits = self._coordinator.queue.registry.get_limits(machine.record.user)
+        registry = self._coordinator.queue.registry
+        limits = registry.get_limits(registry.get_charged_user(machine.record.owner))
         return limits.node_quota is not None or limits.storage_quota_bytes is not None
 
     def _is_conclusive(self, machine: JobMachine, request: SizingRequest) -> bool:
@@ -73,7 +74,7 @@ class DeferredAdmission:
 
     def _apply_limits(self, machine: JobMachine, sizing: Sizing) -> None:
         """Active jobs that are still unsized do not count, because they were submitted later."""
-        user = machine.record.user
+        user = self._coordinator.queue.registry.get_charged_user(machine.record.owner)
         others = [
             other
             for other in self._coordinator.jobs.values()

@@ -79,10 +79,16 @@ class Division:
         self._free_count = node_count
         self._rules = rules
         self._claims = group_claims(claims)
-        for users, reserved_count in rules.reservations:
+        self._unused_counts: dict[int, int] = {}
+        unused_counts = {}
+        for index, (users, reserved_count) in enumerate(rules.reservations):
             before = self._user_counts.copy()
             self._fill(self._iterate_fair, users, reserved_count)
-            self.reserved_counts += self._user_counts - before
+            added = self._user_counts - before
+            self.reserved_counts += added
+            if added.total() < reserved_count:
+                unused_counts[index] = reserved_count - added.total()
+        self._unused_counts = unused_counts
         for iterate in (
             partial(self._iterate_urgent, rules.starved_job_ids),
             partial(self._iterate_urgent, rules.urgent_job_ids),
@@ -119,7 +125,17 @@ class Division:
                 self._user_counts[user] += size
                 self._free_count -= size
                 budget -= size
+                self._credit_reservations(user, size)
             push_increment(user)
+
+    def _credit_reservations(self, user: str, node_count: int) -> None:
+        """A job that is larger than what is left of its user's reservations still uses that."""
+        for index, unused_count in self._unused_counts.items():
+            if user in self._rules.reservations[index][0]:
+                count = min(node_count, unused_count)
+                self._unused_counts[index] -= count
+                self.reserved_counts[user] += count
+                node_count -= count
 
     def _count_shared(self, user: str) -> int:
         return self._user_counts[user] - self.reserved_counts[user]

@@ -36,6 +36,8 @@ class ModelledJob:
     can_grow: bool = True
     started_at: float | None = None
     start_count: int = 0
+    avoided_nodes: frozenset[str] = frozenset()
+    required_nodes: frozenset[str] = frozenset()
 
     @property
     def step_seconds(self) -> float:
@@ -59,6 +61,8 @@ class ModelledJob:
             can_grow=self.can_grow,
             is_new=self.is_new,
             quantum_seconds=quantum_seconds,
+            avoided_nodes=self.avoided_nodes,
+            required_nodes=self.required_nodes,
         )
 
     def move_to(self, nodes: frozenset[str], now: float) -> None:

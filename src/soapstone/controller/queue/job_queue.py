@@ -7,13 +7,14 @@ from msgspec.structs import replace
 
 from soapstone.controller.environment import Environment
 from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.job.unfit_sets import Requirement
 from soapstone.controller.membership import Membership
 from soapstone.controller.queue import admission
 from soapstone.controller.queue.allocation import Demand
 from soapstone.controller.queue.scheduler import Grant, Scheduler
 from soapstone.protocol.registry import Registry
 from soapstone.protocol.registry_versions import add_setting_versions
-from soapstone.spec.cluster import Cluster
+from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.job import Resources
 
 # While no job or node changes, only the passing of time can change a decision.
@@ -30,6 +31,7 @@ class _Needs(NamedTuple):
     inputs: tuple[object, ...]
     demand: Demand
     disk: admission.DiskDemand
+    may_fit: bool
 
 
 class JobQueue:
@@ -123,18 +125,42 @@ class JobQueue:
                 view.accept_grant(grant, self._network.select_nodes(available))
 
     def _update_needs(
-        self, machine: JobMachine, previous: _Needs | None, usable: Collection[str], is_alone: bool
+        self,
+        machine: JobMachine,
+        previous: _Needs | None,
+        usable: Mapping[str, Node],
+        is_alone: bool,
     ) -> None:
         """The needs of a job that has never had nodes change only with their `inputs`."""
         record = machine.record
-        inputs = (record, machine.plans.max_unfit_count, len(usable), is_alone)
-        has_had_nodes = record.plan_id is not None or record.state == "starting"
+        user = self.registry.get_charged_user(record.owner)
+        inputs = (record, user, len(usable), is_alone)
+        has_failed = machine.plans.unfit_sets.failure is not None
+        has_had_nodes = record.plan_id is not None or record.state == "starting" or has_failed
         if previous is not None and previous.inputs == inputs and not has_had_nodes:
             self._needs[machine] = previous
             return
         with machine.isolate_errors():
-            demand = _build_demand(machine, usable, is_alone)
-            self._needs[machine] = _Needs(inputs, demand, admission.compute_disk_demand(machine))
+            min_nodes = _count_min_nodes(machine, len(usable))
+            requirement: Requirement | None = Requirement(min_nodes)
+            if has_failed:
+                pools = self._list_pools(record.job_id, usable)
+                requirement = machine.queue_view.find_requirement(pools, min_nodes)
+            demand = _build_demand(
+                machine, user, usable, requirement or Requirement(min_nodes), is_alone
+            )
+            disk = admission.compute_disk_demand(machine)
+            self._needs[machine] = _Needs(inputs, demand, disk, requirement is not None)
+
+    def _list_pools(self, job_id: str, usable: Mapping[str, Node]) -> list[list[Node]]:
+        """Return the nodes that no other job holds, those that none also requires, and all."""
+        others = [d for d in self.demands if d.is_running and d.job_id != job_id]
+        held = frozenset().union(*(demand.held_nodes for demand in others))
+        required = held & frozenset().union(*(demand.required_nodes for demand in others))
+        return [
+            [node for name, node in usable.items() if name not in excluded]
+            for excluded in (held, required, ())
+        ]
 
     def _read_unix_time(self) -> float:
         """Keep a change of the system clock from counting as time in which jobs held nodes."""
@@ -153,38 +179,49 @@ class JobQueue:
         disk_demands = [needs.disk for needs in self._needs.values()]
         obstacles = admission.find_disk_shortages(disk_demands, self._membership.list_writable())
         exceeded = admission.find_exceeded_quotas(machines, archived_bytes, self.registry)
-        for machine in self._needs if exceeded else ():
-            if machine.record.user in exceeded:
-                obstacles[machine.record.job_id] = exceeded[machine.record.user]
+        for needs in self._needs.values():
+            if needs.demand.user in exceeded:
+                obstacles[needs.demand.job_id] = exceeded[needs.demand.user]
+            elif not needs.may_fit:
+                obstacles[needs.demand.job_id] = "no plan fits the usable nodes"
         return obstacles
 
 
-def _build_demand(machine: JobMachine, usable: Collection[str], is_alone: bool) -> Demand:
-    record, plan, held = machine.record, machine.plans.current, machine.queue_view.held_nodes
-    resources = _resolve_resources(machine, len(usable), is_alone)
+def _build_demand(
+    machine: JobMachine,
+    user: str,
+    usable: Collection[str],
+    requirement: Requirement,
+    is_alone: bool,
+) -> Demand:
+    record, plan, view = machine.record, machine.plans.current, machine.queue_view
+    held = view.held_nodes
     return Demand(
         record.job_id,
-        resources,
-        avoided_nodes=machine.queue_view.select_avoided_nodes(usable, resources.min_nodes or 1),
+        _resolve_resources(machine, requirement.node_count, is_alone),
+        avoided_nodes=view.select_avoided_nodes(usable, requirement.node_count) - requirement.names,
+        required_nodes=requirement.names,
         plan_nodes=held or frozenset(plan.outline.nodes if plan else ()),
         is_running=bool(held),
-        user=record.user,
-        is_protected=bool(held) and not is_alone and machine.queue_view.is_protected,
+        user=user,
+        is_protected=bool(held) and not is_alone and view.is_protected,
         can_grow=not machine.plans.has_declined_growth,
         is_new=record.latest is None,
-        quantum_seconds=machine.queue_view.quantum_seconds,
+        quantum_seconds=view.quantum_seconds,
     )
 
 
-def _resolve_resources(machine: JobMachine, usable_count: int, is_alone: bool) -> Resources:
-    """Fill in the planner's limits. The only job of a cluster is offered every node.
-
-    A job that needs more nodes than it can have is offered those, so that the planner says why.
-    """
+def _count_min_nodes(machine: JobMachine, usable_count: int) -> int:
+    """A job that needs more nodes than it can have is offered those, and the planner says why."""
     resources, sizing = machine.job.resources, machine.record.sizing
-    needed_count = max(sizing.min_nodes if sizing else 1, machine.plans.max_unfit_count + 1)
-    needed_count = min(needed_count, usable_count, resources.max_nodes or usable_count)
-    min_nodes, max_nodes = max(resources.min_nodes or 1, needed_count), resources.max_nodes
+    count = min(sizing.min_nodes if sizing else 1, resources.max_nodes or usable_count)
+    return max(resources.min_nodes or 1, min(count, usable_count))
+
+
+def _resolve_resources(machine: JobMachine, min_nodes: int, is_alone: bool) -> Resources:
+    """Fill in the planner's limits. The only job of a cluster is offered every node."""
+    resources, sizing = machine.job.resources, machine.record.sizing
+    max_nodes = resources.max_nodes
     if max_nodes is None and sizing is not None and sizing.max_nodes is not None and not is_alone:
         max_nodes = max(min_nodes, sizing.max_nodes)
     return replace(resources, min_nodes=min_nodes, max_nodes=max_nodes)

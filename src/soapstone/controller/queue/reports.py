@@ -47,7 +47,10 @@ def is_drained(coordinator: Coordinator, name: str) -> bool:
 
 
 def build_queue_model(coordinator: Coordinator) -> QueueModel:
-    """Return a copy of the queue. It leaves out jobs of unknown speed that hold no nodes."""
+    """Return a copy of the queue. It leaves out jobs of unknown speed that hold no nodes.
+
+    A job that faults have paused is left out too, because nodes are not what it waits for.
+    """
     queue, now = coordinator.queue, coordinator.environment.get_unix_time()
     machines = [(demand, coordinator.jobs.get(demand.job_id)) for demand in queue.demands]
     jobs = [_model_job(demand, machine, now) for demand, machine in machines if machine]
@@ -58,6 +61,8 @@ def build_queue_model(coordinator: Coordinator) -> QueueModel:
 def _model_job(demand: Demand, machine: JobMachine, now: float) -> ModelledJob | None:
     """Scale the last measured step, or else the predicted one, linearly with the node count."""
     record, plan, run = machine.record, machine.plans.current, machine.run
+    if machine.policy.pause_reason is not None:
+        return None
     row = record.latest.checkpoint.row if record.latest else None
     if row is not None and plan is not None:
         node_seconds = row.step_seconds * len(plan.outline.nodes)
@@ -87,8 +92,10 @@ def _model_job(demand: Demand, machine: JobMachine, now: float) -> ModelledJob |
         running_at=running_at,
         is_new=demand.is_new,
         can_grow=demand.can_grow,
+        avoided_nodes=demand.avoided_nodes,
+        required_nodes=demand.required_nodes,
     )
     if (limit_seconds := demand.resources.time_limit_seconds) is not None:
         allowed_count = max(0.0, limit_seconds - record.used_seconds) // job.step_seconds + 1
-        job.step_count -= max(0, record.last_step - record.step - int(allowed_count))
+        job.step_count -= int(max(0.0, record.last_step - record.step - allowed_count))
     return job

@@ -1,7 +1,7 @@
 """The queue policy over time: charges usage, and decides which job has which nodes."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from statistics import fmean
 
 import msgspec
@@ -20,6 +20,9 @@ from soapstone.protocol.usage import Usage, charge_usage, compute_fair_shares
 
 # A light user has at most this fraction of the mean usage of the users with jobs.
 LIGHT_USAGE_FRACTION = 0.5
+UNSUITABLE_NODES_REASON = (
+    "other jobs are using the nodes that it needs; the rest are too small, or it avoids them"
+)
 
 
 class Grant(msgspec.Struct, frozen=True):
@@ -61,11 +64,13 @@ class Scheduler:
         claims = build_claims(candidates, len(names), self._counts)
         rules = self._build_rules(candidates, len(names), registry, fmean(quanta))
         rules = self._aging.promote_jobs(claims, rules, max(quanta))
-        division, selected = _divide_nodes(candidates, claims, names, rules)
+        division, selected, limited_ids = _divide_nodes(candidates, claims, names, rules)
         self._counts = division.counts
         self._aging.record_decision(claims, len(names), rules, division.counts)
         self._measure_shares(claims, division.reserved_counts, rules)
-        return self._build_grants(demands, selected, rules, division.reserved_counts)
+        grants = self._build_grants(demands, selected, rules, division.reserved_counts)
+        waiting_ids = (job_id for job_id in limited_ids if not selected[job_id])
+        return grants | dict.fromkeys(waiting_ids, Grant(reason=UNSUITABLE_NODES_REASON))
 
     def shift_clock(self, seconds: float) -> None:
         """Move `charged_at` by `seconds`, by which the system clock has been changed."""
@@ -140,7 +145,7 @@ class Scheduler:
                 continue
             available = nodes - held | nodes & demand.held_nodes
             least_count = max(demand.min_nodes, 0 if demand.is_running else len(nodes) / 2)
-            if len(available) < least_count:
+            if len(available) < least_count or not available >= demand.required_nodes:
                 available = frozenset()
             reason = "other jobs release its nodes at their next commit"
             grants[demand.job_id] = Grant(nodes, available, reason)
@@ -152,7 +157,7 @@ def _select_candidates(demands: Sequence[Demand], node_count: int) -> list[Deman
     earlier_counts: dict[tuple[object, ...], int] = {}
     candidates = []
     for demand in demands:
-        if not (demand.is_running or demand.avoided_nodes):
+        if not (demand.is_running or demand.avoided_nodes or demand.required_nodes):
             resources = demand.resources
             key = (demand.user, resources.priority, resources.min_nodes, demand.is_new)
             if (earlier_count := earlier_counts.get(key, 0)) >= node_count:
@@ -164,20 +169,24 @@ def _select_candidates(demands: Sequence[Demand], node_count: int) -> list[Deman
 
 def _divide_nodes(
     demands: Sequence[Demand], claims: list[Claim], names: Sequence[str], rules: Rules
-) -> tuple[Division, dict[str, frozenset[str]]]:
-    """If only nodes that a job avoids are left for its share, other jobs get them."""
-    division = Division(claims, len(names), rules)
-    selected = select_nodes(demands, names, division.counts)
-    max_counts = {
-        demand.job_id: len(selected[demand.job_id])
-        for demand in demands
-        if demand.avoided_nodes and len(selected[demand.job_id]) < division.counts[demand.job_id]
-    }
-    if not max_counts:
-        return division, selected
-    division = Division(limit_claims(claims, max_counts), len(names), rules)
-    division.counts = dict.fromkeys(max_counts, 0) | division.counts
-    return division, select_nodes(demands, names, division.counts)
+) -> tuple[Division, dict[str, frozenset[str]], Collection[str]]:
+    """If only nodes that a job cannot use are left for its share, other jobs get them.
+
+    Also return the ids of the jobs that this has limited.
+    """
+    max_counts: dict[str, int] = {}
+    while True:
+        division = Division(limit_claims(claims, max_counts), len(names), rules)
+        division.counts = dict.fromkeys(max_counts, 0) | division.counts
+        selected = select_nodes(demands, names, division.counts, rules.excess_nodes)
+        limits = {
+            job_id: len(nodes)
+            for job_id, nodes in selected.items()
+            if len(nodes) < division.counts[job_id]
+        }
+        if not limits:
+            return division, selected, max_counts
+        max_counts |= limits
 
 
 def _find_light_jobs(

@@ -1,0 +1,42 @@
+"""Sizing and planning on nodes of which some are too small."""
+
+import pytest
+
+from soapstone.controller.planning import sizing
+from soapstone.controller.planning.planner_process import choose_plan
+from soapstone.controller.planning.sizing import size_job
+from soapstone.protocol.api import Planning, Specification
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Resources
+from tests.support.planning import GIB, describe_cluster, describe_job
+
+MIB = 2**20
+
+
+@pytest.mark.parametrize("strategy", ["search", "fsdp", "data"])
+def test_an_accepted_job_is_planned_without_the_small_nodes(strategy):
+    cluster = describe_cluster(5, memory_bytes=[100 * MIB, 2 * GIB, *[100 * MIB] * 3])
+    specification = Specification(describe_job(512, 3), Planning(strategy))
+    assert size_job(specification, cluster).min_nodes == 1
+    assert choose_plan(specification, cluster, None).nodes == ("node1",)
+
+
+def test_a_job_is_sized_on_a_smaller_node_if_the_largest_lacks_disk():
+    cluster = describe_cluster(2, memory_bytes=[16 * GIB, 8 * GIB], disk_bytes=[MIB, 100 * GIB])
+    specification = Specification(describe_job(512, 3, resources=Resources(max_nodes=1)))
+    assert size_job(specification, cluster).min_nodes == 1
+
+
+def test_a_job_is_refused_if_only_its_estimate_fits(monkeypatch):
+    monkeypatch.setattr(sizing, "_find_best_seconds", lambda candidates: 1.0)
+    job = describe_job(512, 3, sequence_length=16384)
+    cluster = describe_cluster(2, memory_bytes=400 * MIB)
+    with pytest.raises(InputError, match="does not fit on 2 nodes"):
+        size_job(Specification(job, Planning("pipeline")), cluster)
+
+
+def test_no_set_below_min_nodes_is_planned():
+    cluster = describe_cluster(2, memory_bytes=[2 * GIB, 50 * MIB])
+    job = describe_job(512, 3, resources=Resources(min_nodes=2))
+    with pytest.raises(InputError, match="does not fit"):
+        choose_plan(Specification(job, Planning("data")), cluster, None)
