@@ -17,6 +17,7 @@ from soapstone.protocol.archive import ArchiveEntry, format_sort_key
 from soapstone.protocol.record import FINAL_STATES
 
 MAX_SUMMARIZED_JOBS = 100
+MAX_LOST_JOBS = 1000
 
 ListedJob = JobMachine | ArchiveEntry
 
@@ -112,12 +113,19 @@ class JobListing:
             self.build_status(machines[record.job_id]) for record in records if record.latest
         ]
         job_ids = archive.redundancy.underreplicated_ids
-        entries = map(archive.index.entries.__getitem__, islice(job_ids, MAX_SUMMARIZED_JOBS))
+        lost_ids = archive.redundancy.lost_ids
+        listed_ids = [
+            *islice(lost_ids, MAX_LOST_JOBS),
+            *islice((key for key in job_ids if key not in lost_ids), MAX_SUMMARIZED_JOBS),
+        ]
         at_risk = [item for item in statuses if item.is_underreplicated or item.backup_error]
+        at_risk += (self.build_status(archive.index.entries[key]) for key in listed_ids)
+        lost = [item for item in at_risk if _has_lost_step(item)]
+        others = [item for item in at_risk if not _has_lost_step(item)]
         return api.JobSummary(
             job_counts=job_counts,
             underreplicated_count=len(job_ids) + sum(item.is_underreplicated for item in statuses),
-            jobs_at_risk=[*at_risk, *map(self.build_status, entries)][:MAX_SUMMARIZED_JOBS],
+            jobs_at_risk=lost[:MAX_LOST_JOBS] + others[: max(0, MAX_SUMMARIZED_JOBS - len(lost))],
             is_counted=archive.is_surveyed,
         )
 
@@ -125,6 +133,10 @@ class JobListing:
         """A job is listed until its deletion is durable, because a failover could undo that."""
         deleting = filter(_is_stored, self._coordinator.deleting.values())
         return [*self._coordinator.jobs.values(), *deleting]
+
+
+def _has_lost_step(job: api.JobStatus) -> bool:
+    return 0 in (job.copy_count, *job.kept_copy_counts.values())
 
 
 def _is_stored(machine: JobMachine) -> bool:

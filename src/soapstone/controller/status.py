@@ -39,14 +39,15 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
     run, survey, latest = machine.run, machine.replicas.survey, machine.record.latest
     recent = StepTotals(1, row.step_seconds, row.metrics.target_tokens) if row else StepTotals()
     backup_pin = find_backup_pin(record.pins)
-    previous = record.recomputation.previous if record.recomputation else None
     inherited = record.inherited_suspicion
     suspect_bounds = (*(record.suspect_steps or ()), *(inherited.steps if inherited else ()))
+    if record.is_recomputing:  # It trains nothing meanwhile.
+        recent = StepTotals()
     priority = 0
     remaining_seconds = None
     with machine.isolate_errors():
         priority = machine.job.resources.priority
-        if row is not None and (previous or record).state == "running":
+        if row is not None and record.state == "running" and not record.is_recomputing:
             if run is not None:
                 interval = machine.job.validate_every if machine.job.validation else None
                 recent = run.throughput.sum_recent_steps(interval or 1) or recent

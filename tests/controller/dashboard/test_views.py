@@ -1,6 +1,7 @@
 """The web page's views in headless Chromium. A stub API encodes the protocol's own structs."""
 
 import time
+from email.utils import formatdate
 from importlib.resources import files
 from urllib.parse import unquote, urlsplit
 
@@ -81,7 +82,7 @@ class StubSite:
         self.page.evaluate("document.dispatchEvent(new Event('visibilitychange'))")
         expect(self.page.locator("main")).to_contain_text(expected_text)
 
-    def _build_responses(self):
+    def build_responses(self):
         start_at = time.time() + 10 * 86400
         responses = {
             "nodes": self.nodes,
@@ -109,7 +110,7 @@ class StubSite:
         if not path.startswith(api.API_PREFIX):
             file_path = files(dashboard) / (path.lstrip("/") or "static/index.html")
             route.fulfill(path=file_path, headers=PAGE_HEADERS)
-        elif path in (responses := self._build_responses()):
+        elif path in (responses := self.build_responses()):
             route.fulfill(body=msgspec.json.encode(responses[path]))
         else:
             route.fulfill(status=404, json={"error": f"there is no {path}"})
@@ -283,3 +284,93 @@ def test_a_phone_shows_whole_names_figures_and_legible_charts(page, site, tmp_pa
         assert page.evaluate("document.documentElement.scrollWidth") == viewport["width"]
     expect(page.locator(".tiles strong").nth(1)).to_be_in_viewport()
     page.screenshot(path=tmp_path / "phone_job.png", full_page=True)
+
+
+def test_omitted_jobs_are_counted(page, site):
+    site.jobs = [build_status("lost", "finished", copy_count=0)]
+    summary = api.JobSummary(
+        job_counts={}, underreplicated_count=8, jobs_at_risk=site.jobs, is_counted=True
+    )
+    page.route("**/summary", lambda route: route.fulfill(body=msgspec.json.encode(summary)))
+    site.open_view()
+    expect(page.locator("main")).to_contain_text("7 more jobs have fewer than two copies")
+
+
+def test_a_scrolled_page_shows_that_it_is_not_up_to_date(page, site):
+    page.set_viewport_size(PHONE_VIEWPORT)
+    site.open_view("jobs/job0")
+    page.locator("#nodes-workers").scroll_into_view_if_needed()
+    page.route("**/api/**", lambda route: route.fulfill(status=502, body="<h1>Bad Gateway</h1>"))
+    site.refresh_view("name of job0")
+    expect(page.locator("#error")).to_contain_text("Not up to date: 502")
+    assert page.evaluate("scrollY") > 200
+    assert page.locator("#error").bounding_box()["y"] == 0
+
+
+def test_older_jobs_begin_at_their_first_page(page, site):
+    site.jobs = [build_status(f"job{index}", "finished") for index in range(101)]
+    site.open_view()
+    page.click("text=Next")
+    page.click("text=Older jobs")
+    expect(page.locator("main h2")).to_have_text(["Ended jobs"])
+    assert "1 to 50 of 100" in page.inner_text(".pager")
+
+
+def test_times_follow_the_clock_of_the_controller(page, site):
+    controller_time = time.time() - 3600
+    job = build_status("job0", "queued", submitted_at=controller_time - 7200)
+    body = msgspec.json.encode([api.build_queue_entry(job, controller_time + 7200)])
+    headers = {"Date": formatdate(controller_time, usegmt=True)}
+
+    def add_date(route):
+        path = urlsplit(route.request.url).path
+        other = msgspec.json.encode(site.build_responses()[path])
+        route.fulfill(body=body if path.endswith("queue") else other, headers=headers)
+
+    page.route("**/api/**", add_date)
+    site.open_view()
+    assert all(text in page.inner_text("#queue") for text in ("2 h ago", "starts in about 2 h"))
+
+
+def test_old_figures_go_or_are_marked(page, site):
+    site.jobs = [build_status("job0", recomputation_state="running")]
+    site.nodes = [build_node_status("node0", speed=Speed(cpu=0.5))]
+    site.open_view("nodes")
+    assert "of its speed when it last computed" in page.inner_text("main")
+    site.open_view("jobs/job0")
+    expect(page.locator("h1")).to_have_text("name of job0")
+    assert "4.2K" not in page.inner_text(".tiles")
+    site.jobs = []
+    expect(page.locator("#error")).to_contain_text("there is no")
+    assert page.inner_text("main") == ""
+
+
+def test_blank_names_and_long_input(page, site):
+    site.jobs = [build_status("job0", name=" ")]
+    site.open_view()
+    assert page.inner_text("#queue a") == "job0"
+    page.route("**/jobs/xx*", lambda route: route.fulfill(status=400, body="line too long"))
+    page.fill("#query", "x" * 9000)
+    page.press("#query", "Enter")
+    expect(page.locator("main")).to_contain_text("No job matches.")
+    page.click("#sign-out")
+    page.fill("#token", "x" * 9000)
+    page.press("#token", "Enter")
+    page.evaluate("document.dispatchEvent(new Event('visibilitychange'))")
+    assert page.inner_text("#error") == "A token has at most 8000 characters."
+
+
+def test_quarantines_and_doubtful_steps_are_named(page, site):
+    quarantines = {"node7": Quarantine("core 3 is wrong", 1.7e9)}
+    site.jobs = [
+        build_status("suspect", suspect_steps=(150, 190), quarantines=quarantines),
+        build_status("wrong", "failed", wrong_step=170),
+    ]
+    site.open_view()
+    assert page.locator("#at-risk .problem").all_inner_texts() == [
+        "Steps 150 to 190 are suspect and not yet verified",
+        "Computed on nodes that are now quarantined: node7",
+    ]
+    site.open_view("jobs/wrong")
+    expect(page.locator("h1")).to_have_text("name of wrong")
+    assert page.locator(".problem").all_inner_texts() == ["Step 170 was computed incorrectly"]

@@ -23,13 +23,15 @@ REPAIR_RETRY_SECONDS = 300.0
 class RedundancyMonitor:
     """`degraded_ids` are the archived jobs with a chunk on too few reliable hosts or racks.
 
-    `underreplicated_ids` are those of them with a chunk on fewer than two connected hosts. Only
-    the jobs of a node that has changed are examined. In a cluster with one rack, one suffices.
+    `underreplicated_ids` are those of them with a chunk on fewer than two connected hosts, and
+    `lost_ids` those with a chunk on none. Only the jobs of a node that has changed are examined. In
+    a cluster with one rack, one suffices.
     """
 
     def __init__(self, index: ArchiveIndex, membership: Membership) -> None:
         self.degraded_ids: set[str] = set()
         self.underreplicated_ids: set[str] = set()
+        self.lost_ids: set[str] = set()
         self._index = index
         self._membership = membership
         self._membership_version: int | None = None
@@ -69,7 +71,7 @@ class RedundancyMonitor:
             self._unexamined_ids[entry.job_id] = None
 
     def examine_entry(self, entry: ArchiveEntry) -> bool:
-        """Bring the two sets up to date for `entry`, and return whether it is degraded."""
+        """Bring the sets up to date for `entry`, and return whether it is degraded."""
         self.forget_job(entry.job_id)
         for group in entry.groups:
             holders = self.list_holders(entry, group)
@@ -78,12 +80,15 @@ class RedundancyMonitor:
                 self.degraded_ids.add(entry.job_id)
             if count_hosts(item.node for item in holders) < COPY_COUNT:
                 self.underreplicated_ids.add(entry.job_id)
+            if not holders:
+                self.lost_ids.add(entry.job_id)
         return entry.job_id in self.degraded_ids
 
     def forget_job(self, job_id: str) -> None:
         """Stop counting `job_id` as degraded."""
         self.degraded_ids.discard(job_id)
         self.underreplicated_ids.discard(job_id)
+        self.lost_ids.discard(job_id)
         self._unrepaired_ids.pop(job_id, None)
 
     def pop_repairable_jobs(self, limit: int) -> Iterator[str]:

@@ -15,7 +15,10 @@ JOB_GAUGES: dict[str, tuple[str, Callable[[JobStatus], float | None]]] = {
     "step": ("The last committed step.", lambda job: job.step),
     "last_step": ("The step at which the job finishes.", lambda job: job.last_step),
     "loss": ("The loss of the last step.", lambda job: job.loss),
-    "tokens_per_second": ("The rate of recent steps.", lambda job: job.tokens_per_second),
+    "tokens_per_second": (
+        "The rate of recent steps, and 0 unless the job is running.",
+        lambda job: job.tokens_per_second if job.state == "running" else 0,
+    ),
     "step_seconds": (
         "The last step's time.",
         lambda job: job.latest.step_seconds if job.latest else None,

@@ -5,6 +5,11 @@ import { patchNode } from "./patch.js";
 const PAGE_SIZE = 50;
 const pageIndices = new Map();
 
+/** Lets every table begin at its first page, as a new view must. */
+export function resetPages() {
+  pageIndices.clear();
+}
+
 export function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
   element.append(...children.flat().filter((child) => child !== null && child !== undefined));

@@ -5,6 +5,14 @@ const COMPACT = new Intl.NumberFormat("en", { notation: "compact", maximumSignif
 const DURATION_UNITS = [["d", 86400], ["h", 3600], ["min", 60], ["s", 1], ["ms", 0.001]];
 const BYTE_UNITS = [["TiB", 2 ** 40], ["GiB", 2 ** 30], ["MiB", 2 ** 20]];
 
+let clockOffsetSeconds = 0;
+
+/** Takes the `Date` header of a response, since the browser's clock may differ from the controller's. */
+export function setControllerTime(dateHeader) {
+  clockOffsetSeconds = (Date.parse(dateHeader) - Date.now()) / 1000 || 0;
+}
+
+const getControllerTime = () => Date.now() / 1000 + clockOffsetSeconds;
 const allowMissing = (format) => (value) => (Number.isFinite(value) ? format(value) : "–");
 
 function formatQuantity(value, units) {
@@ -17,5 +25,7 @@ export const formatCompact = allowMissing(COMPACT.format);
 export const formatLoss = allowMissing((loss) => loss.toFixed(4));
 export const formatRatio = allowMissing((ratio) => `${ratio.toFixed(2)}×`);
 export const formatSeconds = allowMissing((seconds) => formatQuantity(seconds, DURATION_UNITS));
-export const formatTimeUntil = (unixTime) => formatSeconds(Math.max(1, unixTime - Date.now() / 1000));
+export const formatTimeUntil = (unixTime) => formatSeconds(Math.max(1, unixTime - getControllerTime()));
+export const formatTimeSince = (unixTime) => formatSeconds(Math.max(1, Math.round(getControllerTime() - unixTime)));
+export const formatJobName = (job) => (job.name.trim() ? job.name : job.job_id);
 export const formatBytes = allowMissing((byteCount) => formatQuantity(byteCount, BYTE_UNITS));

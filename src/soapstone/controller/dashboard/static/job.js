@@ -2,7 +2,7 @@
 
 import { computeChartWidth, createChart } from "./chart.js";
 import { createCard, createElement, createLabel, createNote, createTiles } from "./elements.js";
-import { formatBytes, formatCompact, formatInteger, formatLoss, formatRatio, formatSeconds, formatTimeUntil } from "./formats.js";
+import { formatBytes, formatCompact, formatInteger, formatJobName, formatLoss, formatRatio, formatSeconds, formatTimeUntil } from "./formats.js";
 import { createNodeTable } from "./nodes.js";
 import { createProblemCard } from "./problems.js";
 
@@ -38,14 +38,14 @@ function describeGradient({ loss, gradient_norm }) {
 
 function createFigures(job, predicted) {
   const seconds = job.latest?.step_seconds;
-  const isRunning = job.state === "running";
+  const isRunning = job.state === "running" && job.recomputation_state === null;
   const remainingSeconds = job.remaining_seconds;
   const remaining = Number.isFinite(remainingSeconds) ? `, ${formatSeconds(remainingSeconds)} left` : "";
   return createTiles([
     ["Step", formatInteger(job.step), `of ${formatInteger(job.last_step)}${remaining}`],
     ["Loss", formatLoss(job.loss), job.latest && describeGradient(job.latest.metrics)],
     ["Tokens per second", formatCompact(isRunning ? job.tokens_per_second : null),
-      isRunning ? job.latest && `on ${formatInteger(job.latest.node_count)} nodes` : "not running"],
+      isRunning ? job.latest && `on ${formatInteger(job.latest.node_count)} nodes` : "not training"],
     ["Last step", formatSeconds(seconds),
       predicted && `${formatRatio(seconds / predicted.step_seconds)} the predicted ${formatSeconds(predicted.step_seconds)}`],
     ["Peak memory", formatBytes(job.peak_memory_bytes || null), predicted && `predicted ${formatBytes(predicted.peak_memory_bytes)}`],
@@ -83,7 +83,7 @@ export async function buildJobView(fetchJson, jobId) {
   return {
     isPartial: !curves.is_complete,
     elements: [
-      createElement("div", {}, createElement("h1", {}, job.name),
+      createElement("div", {}, createElement("h1", {}, formatJobName(job)),
         createElement("p", { class: "muted" }, createLabel(job.state), ` · ${details.join(" · ")}`)),
       createProblemCard(job),
       waitCard,

@@ -1,5 +1,7 @@
 // Signs in, selects the view from the URL's fragment, and refreshes it.
 
+import { resetPages } from "./elements.js";
+import { setControllerTime } from "./formats.js";
 import { buildJobView } from "./job.js";
 import { buildNodesView } from "./nodes.js";
 import { patchChildren } from "./patch.js";
@@ -9,6 +11,7 @@ const REFRESH_MILLISECONDS = 3000;
 const PARTIAL_REFRESH_MILLISECONDS = 200;
 const RESIZE_DELAY_MILLISECONDS = 200;
 const REQUEST_TIMEOUT_MILLISECONDS = 10000;
+const MAX_TOKEN_LENGTH = 8000;
 
 const [main, errorBanner, signInForm, signOutButton, tokenInput] =
   ["main", "#error", "#sign-in", "#sign-out", "#token"].map((selector) => document.querySelector(selector));
@@ -21,9 +24,11 @@ async function fetchJson(path) {
     headers: { Authorization: `Bearer ${sessionStorage.getItem("token")}` },
     signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS),
   });
-  const body = await response.json();
-  if (!response.ok) throw Object.assign(new Error(body.error), { status: response.status });
-  return body;
+  setControllerTime(response.headers.get("Date"));
+  if (response.ok) return response.json();
+  // The HTTP server itself, or a proxy, refuses some requests without a JSON body.
+  const { error } = await response.json().catch(() => ({ error: `${response.status} ${response.statusText}` }));
+  throw Object.assign(new Error(error), { status: response.status });
 }
 
 function buildView() {
@@ -59,7 +64,7 @@ function describeError(error) {
 async function refreshView() {
   const refreshIndex = ++refreshCount;
   clearTimeout(refreshTimer);
-  if (!sessionStorage.getItem("token")) return showSignIn("");
+  if (!sessionStorage.getItem("token")) return showSignIn(signInForm.hidden ? "" : errorBanner.textContent);
   signInForm.hidden = true;
   signOutButton.hidden = false;
   searchForm.hidden = false;
@@ -69,6 +74,7 @@ async function refreshView() {
   showError(view.error ? describeError(view.error) : "");
   // A row that moved between the press and the release of a button would lose the click.
   const isPressed = main.querySelector("a:active, button:active") !== null;
+  if (view.error?.status === 404) main.replaceChildren();
   if (!view.error && !isPressed) patchChildren(main, view.elements.filter(Boolean));
   scheduleRefresh(view.isPartial ? PARTIAL_REFRESH_MILLISECONDS : REFRESH_MILLISECONDS);
 }
@@ -84,8 +90,10 @@ searchForm.onsubmit = (event) => {
 };
 signInForm.onsubmit = (event) => {
   event.preventDefault();
-  sessionStorage.setItem("token", tokenInput.value.trim());
+  const token = tokenInput.value.trim();
   signInForm.reset();
+  if (token.length > MAX_TOKEN_LENGTH) return showSignIn(`A token has at most ${MAX_TOKEN_LENGTH} characters.`);
+  sessionStorage.setItem("token", token);
   refreshView();
 };
 signOutButton.onclick = () => {
@@ -93,6 +101,7 @@ signOutButton.onclick = () => {
   refreshView();
 };
 window.onhashchange = () => {
+  resetPages();
   main.replaceChildren();
   refreshView();
 };

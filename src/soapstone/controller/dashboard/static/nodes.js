@@ -23,9 +23,10 @@ const COLUMNS = {
 };
 
 /** Describes each resource whose measured `speed` makes the node a straggler. */
-function listSlowResources({ speed }) {
+function listSlowResources({ speed, job_id }) {
+  const time = job_id === null ? " when it last computed" : "";
   return Object.entries(RESOURCE_NAMES).filter(([field]) => speed && speed[field] * STRAGGLER_RATIO <= 1)
-    .map(([field, name]) => `${name} at ${formatRatio(speed[field])} of its speed`);
+    .map(([field, name]) => `${name} at ${formatRatio(speed[field])} of its speed${time}`);
 }
 
 function describeProblem(status) {

@@ -1,7 +1,7 @@
 // The first page: totals, problems, the queue, the nodes and the ended jobs. Also the job search.
 
 import { createCard, createElement, createLabel, createNote, createTable, createTiles } from "./elements.js";
-import { formatCompact, formatInteger, formatLoss, formatSeconds, formatTimeUntil } from "./formats.js";
+import { formatCompact, formatInteger, formatJobName, formatLoss, formatTimeSince, formatTimeUntil } from "./formats.js";
 import { createNodeMap, createNodeTable, needsAttention } from "./nodes.js";
 import { createProblemLines, listProblems } from "./problems.js";
 
@@ -11,7 +11,7 @@ const SEARCHED_JOB_LIMIT = 1000;
 
 const COLUMNS = {
   Job: (job) => [
-    createElement("a", { class: "name", href: `#/jobs/${job.job_id}` }, job.name || job.job_id),
+    createElement("a", { class: "name", href: `#/jobs/${job.job_id}` }, formatJobName(job)),
     createElement("small", { class: "muted" }, job.job_id),
   ],
   User: (job) => job.user,
@@ -23,7 +23,7 @@ const COLUMNS = {
   Loss: (job) => formatLoss(job.loss),
   "Tokens/s": (job) => formatCompact(job.state === "running" ? job.tokens_per_second : null),
   Nodes: (job) => formatInteger(job.nodes.length || null),
-  Submitted: (job) => `${formatSeconds(Math.max(1, Math.round(Date.now() / 1000 - job.submitted_at)))} ago`,
+  Submitted: (job) => `${formatTimeSince(job.submitted_at)} ago`,
   Reason: (job) => describeReason(job) && createElement("span", { class: "reason" }, describeReason(job)),
 };
 const PROBLEM_COLUMNS = { Job: COLUMNS.Job, User: COLUMNS.User, State: COLUMNS.State, Problem: createProblemLines };
@@ -39,11 +39,19 @@ function createJobTable(key, jobs, columns = COLUMNS) {
   return createTable(key, columns, [...Map.groupBy(jobs, getJobId).values()].map(([job]) => job), getJobId);
 }
 
+function isUnderreplicated(job) {
+  return [0, 1].includes(job.copy_count) || Object.keys(job.kept_copy_counts).length > 0;
+}
+
 /** Lists the jobs without a reachable copy first, and then those with other errors. */
-function createRiskCard(jobs) {
+function createRiskCard(summary, queue) {
+  const jobs = [...summary.jobs_at_risk, ...queue];
   const getRank = (job) => (job.copy_count === 0) + (listProblems(job)[0].severity === "error");
   const atRisk = jobs.filter((job) => listProblems(job).length).sort((first, second) => getRank(second) - getRank(first));
-  return atRisk.length ? createCard("Jobs at risk", createJobTable("at-risk", atRisk, PROBLEM_COLUMNS)) : null;
+  const listedIds = new Set(jobs.filter(isUnderreplicated).map((job) => job.job_id));
+  const omittedCount = summary.underreplicated_count - listedIds.size;
+  const note = omittedCount > 0 ? createNote(`${formatInteger(omittedCount)} more jobs have fewer than two copies.`) : null;
+  return atRisk.length ? createCard("Jobs at risk", createJobTable("at-risk", atRisk, PROBLEM_COLUMNS), note) : null;
 }
 
 function createTotals(summary, queue, nodes) {
@@ -77,7 +85,7 @@ export async function buildEndedView(fetchJson, beforeId) {
 /** Returns the job with the id `jobId` in a list, which is empty if there is none. */
 async function fetchJobsById(fetchJson, jobId) {
   try {
-    return /^[\w-]+$/.test(jobId) ? [await fetchJson(`jobs/${jobId}`)] : [];
+    return /^[\w-]{1,64}$/.test(jobId) ? [await fetchJson(`jobs/${jobId}`)] : [];
   } catch (error) {
     if (error.status === 404) return [];
     throw error;
@@ -103,7 +111,7 @@ export async function buildQueueView(fetchJson) {
   const current = CURRENT_STATES.flatMap((state) => queue.filter((job) => job.state === state));
   return {
     elements: [
-      createRiskCard([...summary.jobs_at_risk, ...queue]),
+      createRiskCard(summary, queue),
       createTotals(summary, queue, nodes),
       createCard("Queue", current.length ? createJobTable("queue", current) : createNote("No job is running or waiting.")),
       createNodeMap(nodes),
