@@ -32,4 +32,5 @@ in.
 
 ## Test
 
-`tests/jobs/test_model_sources.py::test_a_version_1_job_exports_no_tokenizer_that_replaced_its_own`.
+`tests/jobs/test_model_sources.py::test_a_version_1_job_exports_no_tokenizer_that_replaced_its_own`, and
+`tests/node/test_agent_backups.py::test_a_backup_omits_an_unstored_tokenizer_that_has_changed_since_submission`.

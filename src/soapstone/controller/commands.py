@@ -20,6 +20,7 @@ from soapstone.controller.replication.backup_schedule import (
 )
 from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX
 from soapstone.controller.restore.unlisted_steps import RESTORED_PREFIX
+from soapstone.jobs.compare import format_changes, list_model_changes
 from soapstone.protocol import api
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import OPERATOR, derive_job_id, hash_bytes
@@ -302,7 +303,9 @@ def _pin_origin(coordinator: Coordinator, job_id: str, job: Job, origin: Origin)
     parent = find_job(coordinator, origin.job_id)
     if job.start_step != origin.step:
         raise InputError(f"start_step {job.start_step} differs from origin step {origin.step}")
-    if (job.model.config, job.feature_block) != (parent.job.model.config, parent.job.feature_block):
-        raise InputError(f"the model config or feature_block differs from job {origin.job_id}'s")
+    old = parent.job
+    is_same = (job.model.config, job.feature_block) == (old.model.config, old.feature_block)
+    if not is_same and (changes := list_model_changes(old, job)):
+        raise InputError(f"the model differs from job {origin.job_id}'s: {format_changes(changes)}")
     pins = retention.add_pin(parent.record, ORIGIN_PIN_PREFIX + job_id, origin.step, None)
     parent.writer.update(pins=pins)

@@ -69,7 +69,9 @@ def _write_directory(task: BackupTask, directory: Path, record_progress: Progres
             ancestors=request.ancestors,
             account_id=request.account_id,
         )
-        files = collect_tokenizer(job, request.blocks.get, may_convert=False)
+        files = collect_tokenizer(
+            job, request.blocks.get, may_convert=False, submitted_at=request.submitted_at
+        )
         write_backup(manifest, graph, read_part, directory, tokenizer_files=files)
 
 

@@ -343,7 +343,8 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     `job` is a compressed `Job` of `user`, and `digest` the committed one. `store_progress_count`
     rises meanwhile. A complete backup with that digest at `url` is left as it is. The backup fails
     after `timeout_seconds` without progress. `gradient_exponent` is that of the next step.
-    `blocks` are the compressed blocks of the job's attachments, by id.
+    `blocks` are the compressed blocks of the job's attachments, by id. A tokenizer that the job did
+    not store is left out if it has changed since `submitted_at`.
     """
 
     copy_id: int
@@ -357,6 +358,7 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     timeout_seconds: float = math.inf
     blocks: dict[str, bytes] = {}
     ancestors: tuple[Ancestor, ...] = ()
+    submitted_at: float = math.inf
 
 
 class CopyFinished(JobMessage, frozen=True, kw_only=True):

@@ -117,6 +117,7 @@ class Backups:
             ancestors=extend_ancestors(record, job, pin.stored.step),
             account_id=record.account_id,
             timeout_seconds=timeout_seconds,
+            submitted_at=record.submitted_at,
         )
         self._url = message.url
         transfer = Transfer(context, target, 2 * timeout_seconds)  # The node reports first.
