@@ -1,7 +1,7 @@
 """The commands `rebuild` and `verify`. Like those of `commands`, they are idempotent."""
 
 from soapstone.controller.job.machine import JobMachine
-from soapstone.controller.job.recovery import BlockedReason
+from soapstone.controller.job.recovery import BlockedReason, Source
 from soapstone.protocol import api
 from soapstone.protocol.record import PROGRESS_PIN
 from soapstone.spec.errors import InputError
@@ -25,6 +25,10 @@ def rebuild_job(machine: JobMachine, resumes_job: bool = True) -> None:
         )
     step = max(lost_steps)
     source = machine.startup.find_earlier_state(step - 1)
+    is_lost = isinstance(source, Source) and source.survey.is_complete and not source.is_available
+    if is_lost and record.origin is not None:
+        origin = f"step {record.start_step} of job {record.origin.job_id}"
+        source = BlockedReason("failed", f"{origin} has lost chunks too; `rebuild` that job first")
     if isinstance(source, BlockedReason):
         url = machine.job.checkpoint.backup_url
         backups = f"a backup in {url.rstrip('/')}/{record.job_id}" if url else "a backup"

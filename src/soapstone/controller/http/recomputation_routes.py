@@ -18,6 +18,8 @@ async def _find_surveyed_job(active: ActiveController, request: web.Request) -> 
     await active.wait_until(lambda: machine.replicas.survey.is_complete)
     if machine.record.origin is not None:
         await active.load_job(machine.record.origin.job_id)
+        if (parent := active.coordinator.jobs.get(machine.record.origin.job_id)) is not None:
+            await active.wait_until(lambda: parent.replicas.survey.is_complete)
     return await find_served_job(active, request)  # It may have been archived or deleted meanwhile.
 
 

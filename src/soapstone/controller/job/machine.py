@@ -192,7 +192,7 @@ class JobMachine:
 
     def fail(self, reason: str, is_input_error: bool = False) -> None:
         """Fail the job, or only its recomputation if the job does not need that."""
-        if self.recomputer.is_optional:
+        if self.recomputer.may_fail_alone:
             self.apply_restart(self.recomputer.finish(reason))
         else:
             self.restart("failed", reason)
@@ -331,7 +331,8 @@ class JobMachine:
         self.writer.update(controller=self._controller)
 
     def _show_blocked(self, blocked: BlockedReason) -> None:
-        if blocked.state == "failed" or (blocked.is_missing_chunks and self.recomputer.is_optional):
+        gives_up = blocked.is_missing_chunks and self.recomputer.may_fail_alone
+        if blocked.state == "failed" or gives_up:
             if self.replicas.is_verified:  # Otherwise the stores may know a later specification.
                 self.fail(blocked.reason, blocked.is_input_error)
             return
@@ -380,7 +381,7 @@ class JobMachine:
         if reaction.stop_reason is not None:
             self.fail(reaction.stop_reason, is_input_error=fault.kind == "input")
             return
-        may_give_up = self.recomputer.is_optional and not self.recomputer.precedes_training
+        may_give_up = self.recomputer.may_fail_alone and not self.recomputer.precedes_training
         if reaction.pause_reason and self.policy.warning and may_give_up:
             self.fail(self.policy.warning)
             return

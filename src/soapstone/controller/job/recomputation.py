@@ -2,7 +2,8 @@
 
 The job's ordinary workers do this, in ordinary runs. Each step is stored on two hosts, compared
 with the history, and kept by `PROGRESS_PIN` instead of being committed. So a fault or a preemption
-costs one step, and the committed step never changes. See journal/recomputation.md.
+costs one step, and the committed step never changes. While all holders of the progress are away,
+a second such pin keeps it, and the workers begin earlier. See journal/recomputation.md.
 """
 
 from collections.abc import Collection
@@ -62,6 +63,12 @@ class Recomputer:
         return not is_needed or record.wrong_step is not None
 
     @property
+    def may_fail_alone(self) -> bool:
+        """Whether a recomputation is active whose failure keeps the job from no further step."""
+        record = self._writer.desired
+        return self.is_optional or (record.is_recomputing and record.step == record.last_step)
+
+    @property
     def precedes_training(self) -> bool:
         """Whether the active recomputation verifies suspect steps that the job would train on."""
         return self.current.is_automatic and self.current.previous is None
@@ -104,11 +111,13 @@ class Recomputer:
         )
         self._writer.update(recomputation=recomputation, is_held=False, is_input_error=False)
         self._reset_attempts()
+        self._pin_origin()
         return Restart("queued", self.describe())
 
     def advance(self) -> Restart | None:
         """End a rebuild whose step has intact copies again, and time the wait for other nodes."""
         machine = self._machine
+        self._pin_origin()
         if self.current.purpose == "verify":
             self._time_wait()
             return None
@@ -141,9 +150,20 @@ class Recomputer:
             matched_step=number if expected else min(self.current.matched_step, number - 1),
             has_shared_nodes=self.current.has_shared_nodes or is_shared,
         )
-        self._replace_progress_pin(Pin(PROGRESS_PIN, stored))
+        later_pins = [
+            pin
+            for pin in machine.record.pins
+            if pin.name == PROGRESS_PIN
+            and pin.lifetime_seconds is None
+            and number < pin.stored.step < self.current.last_step
+        ][-1:]
+        self._replace_progress_pin(Pin(PROGRESS_PIN, stored), *later_pins)
         self._restore_lost_checkpoints(stored)
         machine.replicas.survey.add_step(stored.checkpoint.key, run.holdings, run.placement)
+        if later_pins and machine.replicas.survey.is_available(later_pins[0].stored.checkpoint):
+            self._update(step=later_pins[0].stored.step)
+            self._replace_progress_pin(*later_pins)
+            return Restart("starting", f"the holders of step {self.current.step} have returned")
         if number < self.current.last_step:
             return None
         return self.finish() if expected else self._extend_to_next_step()
@@ -196,10 +216,11 @@ class Recomputer:
         return Restart(state, reason)
 
     def resume_afterwards(self) -> None:
-        """Let the job train once the recomputation has ended."""
+        """Let the job train once the recomputation has ended, with a new time limit."""
         previous = self.current.previous
         if previous is not None and previous.state != "finished":
             self._update(previous=None)
+            self._writer.update(used_seconds=0.0)
 
     def select_distrusted_nodes(self, usable: Collection[str], max_count: int) -> list[str]:
         """Return up to `max_count` of the `usable` nodes whose results are being checked.
@@ -213,6 +234,11 @@ class Recomputer:
         selected = _select_all_or_half(original, max_count)
         others = [name for name in deviating if name not in selected]
         return selected + _select_all_or_half(others, max_count - len(selected))
+
+    def _pin_origin(self) -> None:
+        """The parent may have released the step that the job began with, and may drop it."""
+        if self.current.step == self._writer.desired.start_step:
+            self._machine.startup.pin_origin()
 
     def _extend_to_next_step(self) -> Restart | None:
         """The history lacks the digest of the last step, so only a later one can confirm it."""

@@ -1,12 +1,15 @@
 """Chooses the state that a job's next run loads, and starts its workers."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from typing import TYPE_CHECKING
 
 from soapstone.controller.job.partners import PartnerSelector
 from soapstone.controller.job.recovery import BlockedReason, Recovery, Source
 from soapstone.controller.job.run import Run
+from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX, add_pin
 from soapstone.protocol.encoding import compress_value
+from soapstone.spec.errors import InputError
 
 if TYPE_CHECKING:
     from soapstone.controller.job.machine import JobMachine
@@ -50,6 +53,16 @@ class Startup:
                 return Source(parent.replicas.survey, stored)
         reason = f"step {record.start_step} of job {record.origin.job_id} is no longer stored"
         return BlockedReason("failed", reason)
+
+    def pin_origin(self) -> None:
+        """Have the parent keep the step that the job started from, if it still stores that."""
+        record = self._machine.record
+        parent = self._get_job(record.origin.job_id) if record.origin else None
+        name = ORIGIN_PIN_PREFIX + record.job_id
+        if parent is not None and all(pin.name != name for pin in parent.record.pins):
+            with suppress(InputError):  # The step is gone, or the parent has no room for a pin.
+                parent.writer.update(pins=add_pin(parent.record, name, record.start_step, None))
+                parent.writer.flush()
 
     def start_run(self, source: Source | None) -> Run | BlockedReason | None:
         """Start workers from `source`. Return None while an answer is awaited."""
