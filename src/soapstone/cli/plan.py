@@ -73,7 +73,8 @@ def run_plan(
             f"{flags[0]} excludes {flags[1]}, which describes other hardware; {_NODE_LIMIT_HINT}"
         )
     planning = options.build_planning(strategy, search_seed, plan_path)
-    job = resolve_job(job_path, overrides or (), reads_data=not without_data, reads_tokenizer=False)
+    settings = [*(overrides or ()), "data.full_hash=false"]  # A plan needs only the sizes.
+    job = resolve_job(job_path, settings, reads_data=not without_data, reads_tokenizer=False)
     check_text_outputs(
         {"--output": output, "--timeline": timeline, "--picture": picture},
         job,

@@ -176,10 +176,10 @@ class Training:
         """A stored job without a committed step, such as one that failed at once, is replaced."""
         for status in client.list_jobs():
             stored = client.get_specification(status.job_id)
+            if status.step > status.start_step:  # `steps.jsonl` may have lost its rows.
+                with prefix_errors(self.job_path):
+                    check_same_files(stored.job, specification.job, self.accepts_timestamps)
             if not list_changes(stored.job, specification.job):
-                if status.step > status.start_step:  # `steps.jsonl` may have lost its rows.
-                    with prefix_errors(self.job_path):
-                        check_same_files(stored.job, specification.job, self.accepts_timestamps)
                 check_skip_steps(stored.job, specification.job, status.step)
                 if stored != specification and (
                     status.state != "finished"

@@ -31,6 +31,7 @@ from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.attachments import check_attachments
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.fingerprint import compute_job_fingerprint
+from soapstone.spec.input_files import find_edited_file
 from soapstone.spec.job import Ancestor, Job
 from soapstone.spec.job_checks import MAX_NAME_LENGTH, check_job_values
 from soapstone.spec.job_file import check_checkpoint_keys
@@ -138,6 +139,9 @@ def update_job(
             f"job {machine.record.job_id}: only the name, resources, checkpoint settings, planning "
             "options, locations of files and uncommitted skip_steps can change"
         )
+    if edited := find_edited_file(machine.job, specification.job):
+        key, _, file = edited
+        raise InputError(f"{key}: the content of {file.url} has changed since submission")
     check_skip_steps(machine.job, specification.job, machine.record.step)
     has_new_skips = not set(specification.job.skip_steps).issubset(machine.job.skip_steps)
     if specification == machine.specification:

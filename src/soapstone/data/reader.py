@@ -8,7 +8,7 @@ from threading import Lock
 
 import numpy as np
 
-from soapstone.data.block_checksums import SMALL_BLOCK_BYTES
+from soapstone.data.block_checksums import CHECKSUM_BYTES, SMALL_BLOCK_BYTES, choose_block_bytes
 from soapstone.data.documents import count_inputs, count_samples
 from soapstone.data.indexes import Offsets
 from soapstone.data.token_source import Tokens, TokenSource
@@ -26,11 +26,13 @@ def estimate_reader_bytes(dataset: Dataset) -> int:
     segment_count = sum(len(file.segments) for file in dataset.files)
     cache_bytes = min(MAX_CACHE_BYTES, dataset.sample_count * _CACHED_DOCUMENT_BYTES)
     files = dataset.list_input_files()
-    block_bytes = max((file.blocks.block_bytes for file in files if file.blocks), default=0)
+    # `plan` records no checksums, and must predict the memory of a job that has them.
+    total_bytes = sum(item.file.size_bytes for item in dataset.files)
+    block_bytes = choose_block_bytes(total_bytes)
     return (
         (len(dataset.files) + 2 * len(dataset.parts)) * _FILE_BYTES
-        + sum(len(file.blocks.checksums) for file in files if file.blocks)
-        + 2 * (block_bytes - min(block_bytes, SMALL_BLOCK_BYTES))  # A read can touch two blocks.
+        + sum(-(-file.size_bytes // block_bytes) for file in files) * CHECKSUM_BYTES
+        + 2 * (block_bytes - SMALL_BLOCK_BYTES)  # A read can touch two blocks.
         + segment_count * _SEGMENT_BYTES
         + (cache_bytes if segment_count else 0)
     )

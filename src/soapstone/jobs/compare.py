@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from soapstone.data.sources import find_epoch, get_mixture
 from soapstone.jobs.phases import list_phase_settings
+from soapstone.spec.input_files import find_edited_file
 from soapstone.spec.job import Dataset, DatasetPart, InputFile, Job
 
 _ROTARY_KEYS = (
@@ -42,6 +43,9 @@ def list_changes(old: Job, new: Job) -> list[Change]:
         *_compare_values(_get_model_values(old), _get_model_values(new)),
         *_compare_values(_get_source_values(old), _get_source_values(new)),
     ]
+    if not changes and (edited := find_edited_file(old, new)):
+        _, old_file, new_file = edited
+        return [Change(f"hash of {new_file.url}", old_file.content_hash, new_file.content_hash)]
     # With equal keys, only the jobs that they continue can give them different orders.
     return changes or _compare_values(_get_order_values(old), _get_order_values(new))
 

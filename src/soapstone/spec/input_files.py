@@ -5,6 +5,16 @@ from collections.abc import Iterator
 from soapstone.spec.job import InputFile, Job
 
 
+def find_edited_file(old: Job, new: Job) -> tuple[str, InputFile, InputFile] | None:
+    """Return the key and both versions of a file whose hash shows what its fingerprint does not."""
+    pairs = zip(iterate_input_files(old), iterate_input_files(new), strict=False)
+    for (key, old_file), (_, new_file) in pairs:
+        hashes = {old_file.content_hash, new_file.content_hash} - {None}
+        if len(hashes) > 1 and old_file.fingerprint == new_file.fingerprint:
+            return key, old_file, new_file
+    return None
+
+
 def iterate_input_files(job: Job) -> Iterator[tuple[str, InputFile]]:
     """Yield each file that nodes read for `job`, after the key or option that names it."""
     for key, dataset in (("data.paths", job.data), ("data.validation_paths", job.validation)):

@@ -1,0 +1,20 @@
+# `tokenize` differed from Transformers within long runs
+
+**Found by** the developers' own list of limits (K11). It was reproduced with the command: with GPT-2's and SmolLM2's tokenizers, a document of
+700,000 equal letters or dashes had other ids than Transformers gives, and with SmolLM2's also one of spaces.
+
+**Cause.** A long document is cut into pieces. A cut was accepted if the 128 characters before it kept their ids when the next 128 followed. In a
+run, that window starts elsewhere than the run does, and BPE's pairs and a pre-tokenizer's groups of three digits count from the start.
+
+**Fix.** A longer window only moves the problem, so `data/token_boundaries.py` asks for a reason why distant text cannot matter. The cut must end a
+run of letters or digits. There, the pre-tokenizer must end a word, or no token of a BPE vocabulary may have the two adjacent characters next to
+each other. The following ids must stay the same with one character less of context, which rules out pre-tokenizers that count characters. Text
+without such a place is not cut. `bytes` is cut anywhere.
+
+After the fix, nine texts (prose, digits, equal letters, dashes, spaces, repeated words, DNA, Japanese and hexadecimal) had Transformers' ids with the
+tokenizers of GPT-2, SmolLM2, T5 and a multilingual MiniLM.
+
+**Cost.** Text without a cut is tokenized by one process, in memory: 700,000 letters of DNA took 3.0 s instead of 1.2 s, on a busy machine. A custom
+regular expression that looks over 128 characters past the end of a word could still differ.
+
+**Test.** `tests/data/test_distant_text.py`.
