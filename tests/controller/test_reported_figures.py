@@ -27,22 +27,24 @@ def test_the_summary_lists_every_job_without_a_copy(monkeypatch):
     assert len(lost_ids) > 2 and lost_ids <= {job.job_id for job in summary.jobs_at_risk}
 
 
-def test_a_repaired_archived_job_is_listed_with_its_new_holders(monkeypatch):
+def test_a_repaired_archived_job_is_listed_with_two_copies(monkeypatch):
     monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
     world = World(seed=1, node_count=2)
     (job_id,) = archive_jobs(world, job_count=1)
     coordinator = world.coordinator
     cache = ListingCache(coordinator, world.controllers[-1].listing)
 
-    def list_copy_count(groups):
-        entry = msgspec.structs.replace(coordinator.archive.index.entries[job_id], groups=groups)
-        coordinator.archive.index.entries[job_id] = entry
+    entry = coordinator.archive.index.entries[job_id]
+
+    def list_copy_count():
         coordinator.listing_version += 1
         return msgspec.json.decode(cache.encode_listing("all", lambda: [entry]))[0]["copy_count"]
 
-    groups = coordinator.archive.index.entries[job_id].groups
-    degraded = tuple(msgspec.structs.replace(g, holders=("node0", "gone")) for g in groups)
-    assert [list_copy_count(degraded), list_copy_count(groups)] == [1, 2]
+    job_ids = coordinator.membership.members["node1"].job_ids
+    job_ids.remove(job_id)
+    assert list_copy_count() == 1
+    job_ids.add(job_id)  # A repair onto the same node gives an equal entry.
+    assert list_copy_count() == 2
 
 
 def test_a_job_that_does_not_train_has_no_speed():

@@ -61,7 +61,8 @@ class ListingCache:
     ) -> list[bytes | ListedJob]:
         def encode_static(job: ListedJob) -> bytes:
             if isinstance(job, ArchiveEntry):
-                return self._encode_cached(job.job_id, (job.status, job.groups, node_version))
+                copy_counts = tuple(self._coordinator.archive.redundancy.count_copies(job).items())
+                return self._encode_cached(job.job_id, (job.status, copy_counts, node_version))
             record = job.writer.confirmed
             assert record is not None
             start_at = starts.get(record.job_id) if starts else None
