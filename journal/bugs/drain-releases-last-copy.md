@@ -18,8 +18,7 @@ holders only once the whole step had two copies, so it now records them after ev
 one session, so a copy that it had lost would have counted.
 
 **Cost and limits.** The drain of a node with a failing disk waits for any step that lacks a copy, also one that the
-node never held. An archive entry still omits a holder whose store hung when the job was archived. The drain is then
-blocked while that node is connected, but not once it has disconnected.
+node never held. A job that lacks a copy is not archived while one of its stores has not answered, because its entry
+would omit that node.
 
-**Tests.** `tests/simulation/test_copy_placement.py`: `test_a_node_whose_store_hangs_...` and
-`test_a_holder_that_was_down_...`.
+**Tests.** `tests/simulation/test_copy_placement.py`: `test_a_node_whose_store_hangs_...` and both `test_a_holder_...`.

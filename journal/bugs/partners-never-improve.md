@@ -21,7 +21,9 @@ owner's rack.
 that has been replaced meanwhile, so the copying would not end while the partners stay in one rack.
 
 **Cost and limits.** One restart, with full snapshots on the new holders. A better partner may keep failing, so the
-delay between such restarts starts at 30 s and doubles. Copies that only add a rack need a disk with 20% free, and leave
-10%. With several racks, a controller examines all archived entries after a takeover, 1,000 holder groups an advance.
+delay between such restarts starts at 30 s and doubles. Copies that only add a rack need a disk that is half free, or
+has 20% free and is about as full as a holder's; otherwise the first node of a new rack would be filled with old jobs.
+Steps that find no such disk stay in one rack. With several racks, a controller examines all archived entries after a
+takeover, 1,000 holder groups an advance.
 
 **Tests.** `tests/simulation/test_copy_placement.py`, the first five.

@@ -2,7 +2,8 @@
 
 **Found by.** Independent model testers, clients and storage: `clients/paused_job_blocks_cluster`,
 `clients/small_disk_node_fails_job`, `storage/small_disks_fail_job`, `clients/node_quota_deadlock`,
-`clients/small_job_starves_large_model`, `clients/added_small_nodes_fail_job`.
+`clients/small_job_starves_large_model`, `clients/added_small_nodes_fail_job`. Later also
+`core/verify_blocks_job_on_small_nodes`.
 
 **How it showed.** One killed node left the whole cluster idle: a job that no longer fitted was granted every node, and
 held none. With unequal nodes, jobs failed as bad input beside idle nodes that had room, or waited for ever.

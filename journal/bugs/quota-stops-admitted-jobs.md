@@ -11,7 +11,8 @@ and releases, and decided from the present settings whether an old step has a re
 
 **Fix.** Steps that are stored only for a backup, a recomputation or a resumed job are not charged. A kept or listed
 step counts as a snapshot by its pin. The admission of an update had the same mistake, and now counts the steps that the
-earlier settings have kept.
+earlier settings have kept. It also charged an ended job for steps that it will never write
+(`operator/quota_blocks_backup_of_ended_job`), and now skips the quotas for it.
 
 **Cost and limits.** `usage` can be below the bytes on disk by those steps.
 

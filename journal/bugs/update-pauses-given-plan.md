@@ -6,7 +6,7 @@
 nodes".
 
 **Cause.** A given plan is repaired only from a previous plan, and any new specification dropped that. So did a start
-after a failover or a preemption, if the offer had a new node.
+after a failover or a preemption, if the offer had a new node (`core/failover_pauses_plan_job`).
 
 **Fix.** A stored plan has the hash of the given plan that it stems from. While that is unchanged, it is always passed
 to the planner, which tries the given plan first.

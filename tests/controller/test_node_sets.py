@@ -5,6 +5,7 @@ import pytest
 from soapstone.controller.planning import sizing
 from soapstone.controller.planning.planner_process import choose_plan
 from soapstone.controller.planning.sizing import size_job
+from soapstone.planner import planning
 from soapstone.protocol.api import Planning, Specification
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Resources
@@ -33,6 +34,16 @@ def test_a_job_is_refused_if_only_its_estimate_fits(monkeypatch):
     cluster = describe_cluster(2, memory_bytes=400 * MIB)
     with pytest.raises(InputError, match="does not fit on 2 nodes"):
         size_job(Specification(job, Planning("pipeline")), cluster)
+
+
+def test_a_repair_that_does_not_fit_falls_back_to_a_search(monkeypatch):
+    def refuse_repair(*arguments):
+        raise InputError("the job does not fit")
+
+    specification = Specification(describe_job(64, 1))
+    previous = choose_plan(specification, describe_cluster(3), None)
+    monkeypatch.setattr(planning, "repair_plan", refuse_repair)
+    assert len(choose_plan(specification, describe_cluster(2), previous).nodes) == 2
 
 
 def test_no_set_below_min_nodes_is_planned():

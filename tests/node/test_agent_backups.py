@@ -1,6 +1,7 @@
 """Backups that a node writes from stored chunks."""
 
 import os
+import queue
 import threading
 from contextlib import closing, suppress
 from unittest.mock import Mock
@@ -13,6 +14,7 @@ from msgspec.structs import replace
 from soapstone.jobs.backup import MANIFEST_NAME
 from soapstone.models.build import build_graph
 from soapstone.node import backup_destination, backup_process, backups
+from soapstone.node.backup_service import BackupService
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.messages import WriteBackup
@@ -148,6 +150,13 @@ def test_a_staging_directory_of_the_first_release_is_removed(store, backup_reque
     run_backup(store, backup_request)
     assert compute_backup_digest(tmp_path / "backups/step-3") == backup_request.digest
     assert not staging.exists()
+
+
+def test_a_backup_reports_the_checked_steps_without_one(store, backup_request):
+    service, replies = BackupService(store.store, stores.SECRET), queue.Queue()
+    service.start_backup(replace(backup_request, checked_steps=(1, 2, 3)), replies.put)
+    answer = replies.get()
+    assert (answer.error, answer.absent_steps) == (None, (1, 2))
 
 
 def find_writer():

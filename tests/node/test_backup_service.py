@@ -38,6 +38,7 @@ def test_hung_backups_time_out_and_delay_no_other_destination(
         if request.job_id.startswith("hung"):
             hung_writers.put(is_cancelled)
             is_released.wait()
+        return []
 
     monkeypatch.setattr(backup_service, "back_up_state", hang_or_return)
     service = backup_service.BackupService(

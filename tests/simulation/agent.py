@@ -122,6 +122,11 @@ class Agent(Process):
                     generation=request.generation,
                     copy_id=request.copy_id,
                     error=None if is_stored else "the copy failed",
+                    absent_steps=tuple(
+                        step
+                        for step in getattr(request, "checked_steps", ())
+                        if f"{request.url.rpartition('-')[0]}-{step}" not in self.world.backups
+                    ),
                 )
                 self.send(result)
 

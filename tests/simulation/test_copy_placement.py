@@ -111,14 +111,32 @@ def test_a_job_leaves_a_drained_partner_once_another_host_joins():
     world.run_until(lambda: reports.is_drained(world.coordinator, partner), 30)
 
 
-def test_a_node_whose_store_hangs_is_not_drained_with_the_only_copy():
-    world = World(seed=1, node_count=2)
-    job_id = start_job(world, last_step=1000)
-    agent = world.agents["node0"]
+def ignore_fences(agent):
+    """Make the store of `agent` hang, and return its previous `receive`."""
     receive = agent.receive
     agent.receive = lambda session, message: (
         None if isinstance(message, messages.Fence) else receive(session, message)
     )
+    return receive
+
+
+def test_a_holder_whose_store_hung_when_its_job_ended_is_not_drained(archives_jobs):
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, last_step=1000)
+    ignore_fences(world.agents["node1"])
+    world.run_command(commands.cancel_job, job_id)
+    world.queue.run_for(30)
+    for agent in world.agents.values():
+        agent.kill()
+    world.queue.run_for(10)
+    assert find_drain_blocker(world.coordinator, "node1").is_permanent
+
+
+def test_a_node_whose_store_hangs_is_not_drained_with_the_only_copy():
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, last_step=1000)
+    agent = world.agents["node0"]
+    receive = ignore_fences(agent)
     world.agents.pop("node1").kill()
     for name in ("node2", "node3"):
         world.add_node(build_node(name))

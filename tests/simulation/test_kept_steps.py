@@ -96,6 +96,33 @@ def test_a_backup_that_ends_just_after_an_update_is_repeated_at_the_new_url(worl
     world.run_until(lambda: list_backup_steps(world, "/new") == [8])
 
 
+def skip_backup_as_first_release(world, job_id, step):
+    """Leave the record and the destination as the first release does after skipping `step`."""
+    world.run_until(lambda: world.get_status(job_id).pending_backup_step is None)
+    del world.backups[f"/backups/{job_id}/step-{step}"]
+    world.coordinator.jobs[job_id].writer.update(submission_hash=None)
+    world.queue.run_for(2)
+    world.controllers[-1].kill()
+    world.take_over()
+
+
+def test_backups_that_the_first_release_skipped_are_reported(world):
+    job_id = start_job(world, 11, checkpoint=Checkpoint(backup_url="/backups", backup_every=5))
+    skip_backup_as_first_release(world, job_id, 5)
+    status = finish_job(world, job_id)
+    assert (status.missing_backup_count, status.missing_backup_steps) == (1, (5,))
+
+
+def test_existing_backups_are_not_missing_after_their_url_is_set_again(world):
+    job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=10))
+    finish_job(world, job_id)
+    world.run_until(lambda: list_backup_steps(world, "/backups") == [10, 20, 30])
+    for url in (None, "/backups"):
+        update_checkpoint(world, job_id, backup_url=url, backup_every=10 if url else None)
+        world.queue.run_for(5)
+    assert world.get_status(job_id).missing_backup_count == 0
+
+
 def test_a_failing_backup_is_given_up_when_its_step_fills_a_disk():
     world = World(seed=1, node_count=2)
     job_id = start_job(world, checkpoint=Checkpoint(backup_url="/hung", backup_every=20))

@@ -54,6 +54,15 @@ def test_an_update_does_not_change_the_size_of_kept_steps():
     assert reports.list_usage(world.coordinator)[0].stored_bytes == stored_bytes
 
 
+def test_an_ended_job_can_be_updated_at_the_quota():
+    world = build_world(2 * STEP_BYTES)
+    job_id = submit_job(world, "a", last_step=5, sizing=SIZING)
+    finish_job(world, job_id)
+    accounts.set_limits(world.coordinator, "a", Limits(storage_quota_bytes=STEP_BYTES))
+    job = replace(world.coordinator.jobs[job_id].job, checkpoint=Checkpoint(backup_url="/backups"))
+    commands.check_limits(world.coordinator, job_id, job, "a", SIZING)
+
+
 def test_an_update_is_admitted_with_the_steps_that_are_already_kept():
     world = build_world(6 * STEP_BYTES)
     checkpoint = Checkpoint(keep_every=2, keep_latest=4)

@@ -9,13 +9,14 @@ from soapstone.controller import commands
 from soapstone.controller.environment import PlanFailure
 from soapstone.controller.queue import accounts, reports, reservations
 from soapstone.controller.queue.forecast import iterate_starts
+from soapstone.controller.recomputation_commands import verify_job
 from soapstone.planner.planning import plan_job as plan_real_job
 from soapstone.protocol import api
 from soapstone.protocol.record import Sizing
 from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.job import Model, Resources
 from tests.simulation import training
-from tests.simulation.test_queue import SharedSchedule, submit_job
+from tests.simulation.test_queue import SharedSchedule, submit_job, wait_for_node_count
 from tests.simulation.test_scenarios import finish_job, start_job
 from tests.simulation.world import World, build_node
 from tests.support.planning import describe_cluster, describe_job
@@ -182,6 +183,28 @@ def test_a_repair_that_ends_after_its_lost_node_has_returned_is_ignored():
     assert machine.plans.find_plan(cluster, is_urgent=True) == plan.outline
     world.queue.run_for(60)
     assert machine.plans.current == plan
+
+
+def test_a_verification_uses_the_original_node_if_the_others_are_too_small():
+    world = build_world((4, 1), (1, 1), (1, 1))
+    job_id = submit_job(world, "a", model=build_model(4), resources=Resources(1, 1))
+    wait_for_steps(world, job_id)
+    world.run_command(verify_job, job_id, api.VerifyRequest())
+    wait_for_steps(world, job_id)
+    assert world.get_status(job_id).recomputation.error is None
+
+
+def test_a_background_search_whose_planner_fails_is_repeated(monkeypatch):
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, last_step=10_000)
+    failures, plan_job = [PlanFailure("the planner was killed", False)], training.plan_job
+    monkeypatch.setattr(
+        training,
+        "plan_job",
+        lambda *arguments: failures.pop() if failures else plan_job(*arguments),
+    )
+    world.add_node(build_node("node2", rack="rack0"))
+    wait_for_node_count(world, job_id, 3)
 
 
 def test_a_job_without_its_data_keeps_that_reason_while_it_waits_for_nodes():

@@ -39,9 +39,7 @@ def publish_backup(
         path = Path(request.url)
         with open_job_directory(path.parent, may_create=True) as directory:
             remove_stagings(directory)
-            remove_stagings(
-                directory / path.name / OPTIMIZER_NAME
-            )  # The first release staged here.
+            remove_stagings(directory / path.name / OPTIMIZER_NAME)  # The first release's.
             if not _is_complete(request):
                 write_directory(directory / path.name, record_progress)
         return
@@ -50,6 +48,16 @@ def publish_backup(
     write_directory(staging_directory, record_progress)
     if not _is_complete(request):  # Another node may have taken over in the meantime.
         _upload_directory(staging_directory, request.url, record_progress)
+
+
+def list_absent_steps(request: WriteBackup, on_progress: ProgressCallback) -> list[int]:
+    """Return those of `request.checked_steps` without a complete backup beside `request.url`."""
+    absent_steps = []
+    for step in request.checked_steps:
+        on_progress(0)
+        if not exists(f"{posixpath.dirname(request.url)}/step-{step}/{MANIFEST_NAME}"):
+            absent_steps.append(step)
+    return absent_steps
 
 
 def _check_destination(url: str) -> None:

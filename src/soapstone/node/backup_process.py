@@ -17,7 +17,7 @@ from soapstone.graph.graph import Chunk
 from soapstone.jobs.backup import Manifest, write_backup
 from soapstone.models.attachments import collect_tokenizer
 from soapstone.models.build import build_graph
-from soapstone.node.backup_destination import ProgressCallback, publish_backup
+from soapstone.node.backup_destination import ProgressCallback, list_absent_steps, publish_backup
 from soapstone.protocol.encoding import decompress_value
 from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.errors import SoapstoneError
@@ -80,15 +80,16 @@ def _serve_agent(connection: Connection) -> None:
         connection.send(byte_count)
         connection.receive(bool)
 
-    failure = None
+    result: list[int] | str
     try:
         task = connection.receive(BackupTask)
         restrict_process(task.data_roots)
         run_task(task, record_progress)
+        result = list_absent_steps(task.request, record_progress)
     except Exception as error:
-        failure = str(error) if isinstance(error, SoapstoneError) else repr(error)
+        result = str(error) if isinstance(error, SoapstoneError) else repr(error)
     with suppress(OSError):
-        connection.send(failure)
+        connection.send(result)
 
 
 if __name__ == "__main__":

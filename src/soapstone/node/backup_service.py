@@ -6,13 +6,15 @@ import time
 from concurrent.futures import Future, wait
 from weakref import WeakValueDictionary
 
+from msgspec.structs import replace
+
 from soapstone.node.backups import (
     POLL_SECONDS,
     back_up_state,
     clean_destination,
     list_destination_records,
 )
-from soapstone.protocol.messages import WriteBackup
+from soapstone.protocol.messages import CopyFinished, WriteBackup
 from soapstone.storage.errors import StoreError
 from soapstone.storage.service import Reply, run_transfer, start_daemon
 from soapstone.storage.store import ChunkStore
@@ -58,7 +60,7 @@ class BackupService:
         attempt = _Attempt(request, destination)
         self._attempts[request.job_id] = attempt
         start_daemon("backup", lambda: attempt.write_backup(self._store, self._secret))
-        start_daemon("backup-timeout", lambda: reply(run_transfer(request, attempt.wait_for_end)))
+        start_daemon("backup-timeout", lambda: reply(attempt.wait_for_answer()))
 
     def cancel_backups(self) -> None:
         """Make the backups started so far fail at their next chunk."""
@@ -76,6 +78,7 @@ class _Attempt:
         self._has_slot = False
         self._progressed_at = time.monotonic()
         self._result: Future[None] = Future()
+        self._absent_steps: list[int] = []
 
     def write_backup(self, store: ChunkStore, secret: str) -> None:
         try:
@@ -85,7 +88,7 @@ class _Attempt:
             self._has_slot = True
             try:
                 self._check_cancelled()
-                back_up_state(
+                self._absent_steps = back_up_state(
                     store, self._request, secret, self.is_cancelled, self._record_progress
                 )
             finally:
@@ -95,7 +98,11 @@ class _Attempt:
         else:
             self._result.set_result(None)
 
-    def wait_for_end(self) -> None:
+    def wait_for_answer(self) -> CopyFinished:
+        answer = run_transfer(self._request, self._wait_for_end)
+        return replace(answer, absent_steps=tuple(self._absent_steps))
+
+    def _wait_for_end(self) -> None:
         """Raise the error of `write_backup`, or StoreError once it has timed out."""
         timeout_seconds = self._request.timeout_seconds
         while not wait([self._result], min(timeout_seconds, POLL_SECONDS)).done:

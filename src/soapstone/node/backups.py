@@ -32,8 +32,11 @@ def back_up_state(
     secret: str,
     is_cancelled: threading.Event,
     on_progress: Callable[[], None] = lambda: None,
-) -> None:
-    """Return once `request.url` holds a complete backup. A URL's is staged on the node's disk."""
+) -> list[int]:
+    """Complete the backup at `request.url`, and return the checked steps that have none.
+
+    A backup to a URL is staged on the node's disk.
+    """
     disk = store.disk
     with ExitStack() as stack:
         staging_directory = None
@@ -47,15 +50,15 @@ def back_up_state(
                 request, staging_directory, secret, disk.timeout_seconds, get_process_roots()
             )
         )
-        # The child reports byte counts, each of which needs a reply, then an error or None.
+        # The child reports byte counts, each of which needs a reply, then an error or the steps.
         while True:
             has_report = wait([child.socket], POLL_SECONDS)
             if is_cancelled.is_set():
                 raise StoreError(f"the backup to {request.url} was cancelled")
             if not has_report:
                 continue
-            if (report := child.receive(int | str | None)) is None:
-                return
+            if isinstance(report := child.receive(int | str | list[int]), list):
+                return report
             if isinstance(report, str):
                 raise StoreError(report)
             disk.transferred_bytes += report

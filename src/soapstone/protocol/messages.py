@@ -345,6 +345,7 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     after `timeout_seconds` without progress. `gradient_exponent` is that of the next step.
     `blocks` are the compressed blocks of the job's attachments, by id. A tokenizer that the job did
     not store is left out if it has changed since `submitted_at`.
+    The node also looks for the job's backups of `checked_steps`.
     """
 
     copy_id: int
@@ -355,6 +356,7 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     url: str
     user: str = OPERATOR
     account_id: int | None = None
+    checked_steps: tuple[int, ...] = ()
     timeout_seconds: float = math.inf
     blocks: dict[str, bytes] = {}
     ancestors: tuple[Ancestor, ...] = ()
@@ -365,13 +367,15 @@ class CopyFinished(JobMessage, frozen=True, kw_only=True):
     """Answers `CopyChunks` or `WriteBackup`. Without an `error`, all chunks are durable.
 
     The store received `moved_bytes` from other nodes. If the error is a lack of disk space,
-    `stored_chunks` are those that are durable nevertheless.
+    `stored_chunks` are those that are durable nevertheless. `absent_steps` are those of the
+    `checked_steps` of a backup that have none.
     """
 
     copy_id: int
     error: str | None = None
     moved_bytes: int = 0
     stored_chunks: ChunkRanges | None = None
+    absent_steps: tuple[int, ...] = ()
 
 
 class ChunksLost(Message, frozen=True, kw_only=True):

@@ -9,6 +9,7 @@ from soapstone.controller.replication.placement import (
     choose_partners,
     get_missing_chunks,
     plan_copies,
+    plan_rack_copies,
     split_placement,
 )
 from soapstone.protocol.checkpoint import Shard
@@ -93,6 +94,19 @@ def test_owners_of_one_rack_use_another_rack_and_a_draining_node_comes_last():
     assert choose_partners(owners, [*members, draining]) == {"a": "b", "b": "a"}
     assert choose_partners(owners[:1], [members[0], draining]) == {"a": "d"}
     assert choose_partners(owners[:1], [members[0], build_member("e", host="a")]) is None
+
+
+@pytest.mark.parametrize(
+    ("holder_fraction", "target_fraction", "is_copied"),
+    [(0.9, 0.6, True), (0.9, 0.4, False), (0.3, 0.25, True), (0.05, 0.15, False)],
+)
+def test_a_copy_for_another_rack_needs_free_disk_space(holder_fraction, target_fraction, is_copied):
+    members = {member.node.name: member for member in build_members(3, nodes_per_rack=2)}
+    fractions = (holder_fraction, holder_fraction, target_fraction)
+    for member, fraction in zip(members.values(), fractions, strict=True):
+        member.heartbeat = Heartbeat(free_disk_bytes=int(fraction * member.node.disk_bytes))
+    placement = (Shard(((0, 4),), ("n0", "n1")),)
+    assert ("n2" in plan_rack_copies(placement, members, list(members.values()))) == is_copied
 
 
 def test_copies_replace_lost_draining_and_failing_holders():

@@ -80,6 +80,7 @@ class PlanSelector:
         self._requested_at = 0.0
         self._failure: tuple[Offer, str, PlanFailure] | None = None
         self._planner_failure_count = 0
+        self._search_failure_count = 0
         self._unfit_sets = ("", UnfitSets())
         self._given_plan_ids: dict[str, str] = {}
         self.has_declined_growth = False
@@ -217,6 +218,9 @@ class PlanSelector:
                 self.has_declined_growth = len(result.nodes) < len(offer)
         elif request.is_background:
             self.has_declined_growth |= result.is_input_error
+            self._search_failure_count += not result.is_input_error
+            if not result.is_input_error and self._search_failure_count % MAX_PLANNER_FAILURES:
+                self._searched_offer = None
         else:
             self._planner_failure_count += not result.is_input_error
             is_current = specification_id == self._context.writer.desired.specification_id

@@ -87,7 +87,8 @@ class QueueView:
         """
         machine = self._machine
         unfit_sets, max_nodes = machine.plans.unfit_sets, machine.job.resources.max_nodes
-        avoided, held = set(machine.policy.avoidance.list_avoided()), self.held_nodes
+        avoided = self.select_avoided_nodes({node.name for node in pools[-1]}, min_nodes)
+        held = self.held_nodes
         inputs = (pools, min_nodes, avoided, held, unfit_sets, unfit_sets.version)
         if inputs == self._requirement_inputs:
             return self._requirement

@@ -4,6 +4,7 @@ import os
 import signal
 import sys
 import traceback
+from contextlib import suppress
 from functools import partial
 
 import msgspec
@@ -55,7 +56,10 @@ def choose_plan(specification: Specification, cluster: Cluster, previous: Plan |
                 raise
 
     def plan_on_nodes(nodes: Cluster) -> Plan:
-        return plan_job(job, nodes, planning.strategy, planning.search_seed, previous)
+        if previous is not None:
+            with suppress(InputError):  # A repair tries only a few shapes.
+                return plan_job(job, nodes, planning.strategy, planning.search_seed, previous)
+        return plan_job(job, nodes, planning.strategy, planning.search_seed)
 
     plan = try_node_sets(job, cluster, plan_on_nodes, list_node_counts(len(cluster.nodes)))
     return msgspec.structs.replace(plan, may_reassign=True)

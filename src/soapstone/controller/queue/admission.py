@@ -89,6 +89,8 @@ def check_limits(
     The user's other jobs are `others`, and archived ones that store `archived_bytes`. A job that
     is updated has a `record`.
     """
+    if record is not None and record.state in FINAL_STATES:
+        return  # It needs no nodes, and stores no further step.
     min_nodes = max(job.resources.min_nodes or 1, sizing.min_nodes if sizing else 1)
     if limits.node_quota is not None and min_nodes > limits.node_quota:
         raise InputError(

@@ -1,7 +1,7 @@
 """Which steps wait for a backup, and which were due and have none."""
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.replication.retention import BACKUP_PREFIX, list_backup_pins
@@ -80,6 +80,36 @@ def record_missing_backup(writer: RecordWriter, step: int) -> None:
     writer.update(missing_backups=_build_missing(missing.count + 1, spans))
 
 
+def list_uncertain_steps(record: JobRecord, job: Job) -> tuple[int, ...]:
+    """Return the newest steps for which only the destination can tell whether a backup is missing.
+
+    A step may have been backed up before `backup_url` was unset. The first release, whose records
+    have no `submission_hash`, skipped backups without recording that.
+    """
+    missing = record.missing_backups
+    steps = set(list_missing_steps(missing))
+    # Older steps that have dropped out of the ranges are already counted.
+    if record.submission_hash is None and len(missing.ranges) < MAX_MISSING_RANGE_COUNT:
+        interval = get_backup_interval(job)
+        due_steps = range((record.start_step // interval + 1) * interval, record.step + 1, interval)
+        steps.update(due_steps[-MAX_LISTED_STEP_COUNT:])
+    steps -= {pin.stored.step for pin in list_backup_pins(record.pins)}
+    return tuple(sorted(steps)[-MAX_LISTED_STEP_COUNT:])
+
+
+def correct_missing_backups(
+    writer: RecordWriter, checked_steps: Iterable[int], absent_steps: Set[int]
+) -> None:
+    """Make exactly the `absent_steps` of the `checked_steps` missing, unless they are pending."""
+    pending_steps = {pin.stored.step for pin in list_backup_pins(writer.desired.pins)}
+    listed_spans = [range(*fields) for fields in writer.desired.missing_backups.ranges]
+    for step in checked_steps:
+        if step not in absent_steps:
+            _remove_missing_backup(writer, step)
+        elif step not in pending_steps and not any(step in span for span in listed_spans):
+            record_missing_backup(writer, step)
+
+
 def list_missing_steps(missing: MissingBackups) -> tuple[int, ...]:
     """Return the newest `MAX_LISTED_STEP_COUNT` steps of `missing`, in ascending order."""
     steps: deque[int] = deque(maxlen=MAX_LISTED_STEP_COUNT)
@@ -97,10 +127,14 @@ def _pin_for_backup(writer: RecordWriter, stored: StoredCheckpoint) -> None:
     name = f"{BACKUP_PREFIX}{stored.step}"
     if all(pin.name != name for pin in writer.desired.pins):
         writer.update(pins=(*writer.desired.pins, Pin(name, stored)))
+    _remove_missing_backup(writer, stored.step)
+
+
+def _remove_missing_backup(writer: RecordWriter, step: int) -> None:
     missing = writer.desired.missing_backups
     spans = [range(*fields) for fields in missing.ranges]
-    if any(stored.step in span for span in spans):
-        spans = _remove_step(spans, stored.step)
+    if any(step in span for span in spans):
+        spans = _remove_step(spans, step)
         writer.update(missing_backups=_build_missing(missing.count - 1, spans))
 
 

@@ -3,7 +3,12 @@
 from soapstone.controller.job.ancestry import extend_ancestors
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.membership import Member
-from soapstone.controller.replication.backup_schedule import abandon_backups, list_waiting_pins
+from soapstone.controller.replication.backup_schedule import (
+    abandon_backups,
+    correct_missing_backups,
+    list_uncertain_steps,
+    list_waiting_pins,
+)
 from soapstone.controller.replication.repair import Transfer
 from soapstone.controller.replication.retention import list_backup_pins
 from soapstone.controller.replication.survey import Survey
@@ -26,6 +31,9 @@ class Backups:
         self._context = context
         self._active: tuple[int, Transfer, Pin] | None = None
         self._result: CopyFinished | None = None
+        self._checked_steps: tuple[int, ...] = ()
+        self._attempted_settings_version: int | None = None
+        self._checked_settings_version: int | None = None
         self._url = ""
         self._attempted_backup_url: str | None = None
         self._failure_count = 0
@@ -71,6 +79,9 @@ class Backups:
         if self._active is None or result is None:
             return
         if result.error is None:
+            writer = self._context.writer
+            correct_missing_backups(writer, self._checked_steps, set(result.absent_steps))
+            self._checked_settings_version = self._attempted_settings_version
             self._remove_pin(self._active[2])
             self._active, self.error, self._failure_count = None, None, 0
         else:
@@ -104,6 +115,9 @@ class Backups:
         members = self._list_writers()
         target = members[self._failure_count % len(members)].node.name
         timeout_seconds = context.timeouts.stall_seconds * self._get_backoff_factor()
+        self._attempted_settings_version = record.get_settings_version()
+        is_checked = record.get_settings_version() == self._checked_settings_version
+        self._checked_steps = () if is_checked else list_uncertain_steps(record, job)
         message = WriteBackup(
             job_id=context.job_id,
             generation=survey.generation,
@@ -116,6 +130,7 @@ class Backups:
             user=record.user,
             ancestors=extend_ancestors(record, job, pin.stored.step),
             account_id=record.account_id,
+            checked_steps=self._checked_steps,
             timeout_seconds=timeout_seconds,
             submitted_at=record.submitted_at,
         )

@@ -18,6 +18,8 @@ from soapstone.spec.cluster import Node
 COPY_COUNT = 2
 # Copies that only add a rack start on a disk with twice this fraction free, and leave this much.
 SPARE_DISK_FRACTION = 0.1
+# Below this free fraction, a disk takes them only from one that is about as full.
+AMPLE_DISK_FRACTION = 0.5
 
 
 def build_placement(holdings: Mapping[str, ChunkRanges], chunk_count: int) -> Placement:
@@ -175,20 +177,24 @@ def plan_rack_copies(
     placement: Placement, members: Mapping[str, Member], candidates: Sequence[Member]
 ) -> dict[str, list[Shard]]:
     """Return, by target node, a copy in another rack of each shard that one rack holds."""
-    targets = [
-        member
-        for member in candidates
-        if member.is_reliable_holder
-        and member.heartbeat.free_disk_bytes >= 2 * count_spare_bytes(member.node)
-    ]
+    if count_racks(member.node for member in members.values()) < COPY_COUNT:
+        return {}
     loads = _count_loads(placement)
     copies = defaultdict(list)
     for shard in placement:
-        holders = [members[name].node for name in shard.holders if members[name].is_reliable_holder]
-        if count_racks(holders) != 1:
+        holders = [members[name] for name in shard.holders if members[name].is_reliable_holder]
+        nodes = [member.node for member in holders]
+        if count_racks(nodes) != 1:
             continue
-        others = [member for member in targets if member.node.rack != holders[0].rack]
-        if (target := _choose_target(holders, others, loads)) is not None:
+        fraction = min(map(_get_free_fraction, holders)) - SPARE_DISK_FRACTION
+        min_fraction = max(2 * SPARE_DISK_FRACTION, min(fraction, AMPLE_DISK_FRACTION))
+        targets = [
+            member
+            for member in candidates
+            if member.node.rack != nodes[0].rack and member.is_reliable_holder
+            if _get_free_fraction(member) >= min_fraction
+        ]
+        if (target := _choose_target(nodes, targets, loads)) is not None:
             copies[target.node.name].append(shard)
             loads[target.node.name] += count_chunks(shard.chunks)
     return copies
@@ -222,6 +228,10 @@ def count_hosts(nodes: Iterable[Node]) -> int:
 def count_racks(nodes: Iterable[Node]) -> int:
     """Return the number of distinct racks of `nodes`."""
     return len({node.rack for node in nodes})
+
+
+def _get_free_fraction(member: Member) -> float:
+    return member.heartbeat.free_disk_bytes / max(1, member.node.disk_bytes)
 
 
 def _count_loads(placement: Placement) -> Counter[str]:

@@ -95,7 +95,12 @@ class Repair:
 
     @property
     def is_idle(self) -> bool:
-        """Whether no copy is running or due."""
+        """Whether no copy is running or due, and no chunk waits for a store that may have one."""
+        if self._survey.unanswered and any(
+            self._survey.count_copies(stored.checkpoint) < COPY_COUNT
+            for stored in self._context.writer.desired.list_checkpoints()
+        ):
+            return False
         versions = (self._survey.version, self._context.membership.version)
         return versions == self._checked_versions and not (self._copies or self._full_targets)
 
