@@ -25,6 +25,7 @@ from soapstone.models.config import get_default_blocks, read_model
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.encoding import decompress_broadcast
+from soapstone.protocol.lineage import get_version
 from soapstone.protocol.ranges import build_ranges
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.cluster import Node
@@ -116,6 +117,11 @@ class EmulatedAgent:
                 self._reply(
                     message, messages.Inventory, store_generation=generation, holdings=holdings
                 )
+            case messages.StoreManifest():
+                version = get_version(message.record.lineage)
+                self._reply(message, messages.ManifestStored, version=version, is_durable=True)
+            case messages.StoreRegistry(sequence=sequence):
+                self.channel.send(messages.RegistryStored(sequence=sequence, is_durable=True))
             case messages.PrepareCommit():
                 key = message.checkpoint.key
                 self._reply(message, messages.CommitPrepared, key=key, is_durable=True)

@@ -35,6 +35,12 @@ wait, because the only node that knows one may leave at any time. Nothing is wri
 - Every takeover without a living predecessor is suspect (`RESTART`). Waiting for all but one host there would let two retired nodes block every
   restart of a controller, so this cause applies only the rule for unconfirmed jobs.
 
+Three flaws of the first version showed in the simulation, under other seeds and timings:
+
+- A job stopped being unconfirmed when a holder joined, so the old step was served until its inventory arrived, or for good if its disk hung.
+- A snapshot that named one host ended the wait without any node. Proof of a rollback now needs one node with its disk, whose registry names the others.
+- A store that had lost the job's manifest counted as a report, although the only other copy was on the absent host.
+
 Stored disk ids were considered and left out: a disk that was replaced long before the restore would count as empty.
 
 ## What remains

@@ -65,13 +65,13 @@ def test_a_clone_that_is_deposed_while_loading_stands_by(tmp_path, etcd_options)
     controller = Controller("name", options, metadata, None)
 
     def take_over():
-        clone.begin_term(clone.read_leadership(), "name")
+        assert clone.begin_term(clone.read_leadership(), "name")
         raise DeposedError("the clone has taken over")
 
     async def serve_term():
         await controller._serve_term(await controller._win_election())
 
-    metadata.load_jobs = take_over
+    metadata.read_nodes = take_over  # It is called before the first pulse, which would compete.
     with pytest.raises(DeposedError):
         asyncio.run(serve_term())
     assert not controller._is_vacant(clone.read_term())

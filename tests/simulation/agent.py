@@ -64,7 +64,12 @@ class Agent(Process):
             case messages.PrepareCommit():
                 self.send(self.store.prepare_commit(message))
             case messages.StoreRegistry():
-                self.store.disk.registry = message.registry
+                self.send(self.store.store_registry(message))
+            case messages.ReadDeletions():
+                deletions = tuple(sorted(self.store.disk.deletions))
+                self.send(messages.DeletionsRead(deletions=deletions))
+            case messages.ReadRows():
+                self.send(self.store.read_rows(message))
             case messages.ReadDigest(job_id=job_id, holding=holding):
                 chunks = iterate_chunks(holding.chunks)
                 values = {chunk: self.store.read(job_id, holding.key, chunk) for chunk in chunks}
@@ -80,7 +85,7 @@ class Agent(Process):
             case messages.Retain():
                 self.store.retain(message)
             case messages.StoreManifest():
-                self.store.store_manifest(message)
+                self.send(self.store.store_manifest(message))
             case messages.DeleteJob():
                 self.store.delete_job(message.job_id)
             case messages.CopyChunks() | messages.WriteBackup():
@@ -293,12 +298,13 @@ class Worker(Process):
         if self.applied_step != step - 1 or self._committed_step < step - 1:
             return
         error = self._world.miscompute(self.name, step)
+        is_wrong = (self.job_id, step) in self._world.miscomputed_steps
+        gradient = Gradient(training.compute_gradient(self._job, step) + is_wrong, self._key)
         self._values = {
-            chunk: training.update_value(value, self._job, step) + error
+            chunk: training.apply_gradient(value, gradient.value) + error
             for chunk, value in self._values.items()
         }
         self.applied_step = step
-        gradient = Gradient(training.compute_gradient(self._job, step), self._key)
         self._key = StateKey(step, self.generation)
         logged = dict.fromkeys(self._snapshots.list_logged_chunks(step), gradient)
         self._store_step(step, self._values | logged)

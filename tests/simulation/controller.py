@@ -89,7 +89,7 @@ class SimulatedController(Process):
         self.coordinator = Coordinator(
             self.name, self, world.timeouts, membership, Cluster(()), self.metadata.load_registry()
         )
-        self._mirror = RegistryMirror(self.coordinator, "token") if world.stores_registry else None
+        self.mirror = RegistryMirror(self.coordinator, "token") if world.stores_registry else None
         self.listing = JobListing(self.coordinator)
         store = self._archive_store = ArchiveStore(self.metadata, term)
         add_stored_jobs(
@@ -121,12 +121,14 @@ class SimulatedController(Process):
         name = session.agent.name
         if self._sessions.get(name) is session:
             self.coordinator.handle_message(name, message)
+            if isinstance(message, messages.RegistryStored) and self.mirror is not None:
+                self.mirror.handle_answer(name, message)
         elif self._is_valid_join(session, message):
             self.handle_close(self._sessions.get(name, session))
             self._sessions[name] = session
             self.coordinator.handle_join(message)
-            if self._mirror is not None:
-                self._mirror.handle_join(message)
+            if self.mirror is not None:
+                self.mirror.handle_join(message)
         if not isinstance(message, messages.Heartbeat):
             self.advance_soon()
 
@@ -221,7 +223,7 @@ class SimulatedController(Process):
 
     def _advance(self):
         self._is_advance_due = False
-        if self._mirror is not None:
+        if self.mirror is not None:
             self._store_registry()
         self.coordinator.advance()
         self._world.checker.check_allocation(self.coordinator)
@@ -232,8 +234,8 @@ class SimulatedController(Process):
         if not restoration.is_awaiting_nodes:
             self.metadata.write_nodes(self.term, list(self.coordinator.membership.known.values()))
         self.metadata.write_registry(self.term, self.coordinator.queue.registry)
-        self._mirror.publish_registry(self.coordinator.queue.registry)
-        self._mirror.advance()
+        self.mirror.publish_registry(self.coordinator.queue.registry)
+        self.mirror.advance()
 
     def _run_timer(self):
         self.advance_soon()

@@ -36,6 +36,8 @@ class Disk:
         self.records = {}
         self.manifests = {}
         self.registry = self.miscomputation = None
+        self.deletions = set()
+        self.rows = defaultdict(dict)
         self.segments = defaultdict(dict)
         self.logged = {}
         self.is_failing = False
@@ -86,12 +88,37 @@ class Store:
 
     def store_manifest(self, request):
         ledger = self._ledgers.get(request.job_id)
-        if ledger and ledger.accepts_generation(request.generation) and not self.disk.is_failing:
+        is_fenced = ledger is not None and ledger.accepts_generation(request.generation)
+        if is_durable := is_fenced and not self.disk.is_failing:
             previous = self.disk.manifests.get(request.job_id)
             specification = request.specification
             if previous and previous.record.specification_id == request.record.specification_id:
                 specification = specification or previous.specification
             self.disk.manifests[request.job_id] = Manifest(request.record, specification)
+        return messages.ManifestStored(
+            job_id=request.job_id,
+            generation=request.generation,
+            version=get_version(request.record.lineage),
+            is_durable=is_durable,
+        )
+
+    def store_registry(self, request):
+        if not self.disk.is_failing:
+            self.disk.registry = request.registry
+            self.disk.deletions.update(request.deletions)
+        is_durable = not self.disk.is_failing
+        return messages.RegistryStored(sequence=request.sequence, is_durable=is_durable)
+
+    def read_rows(self, request):
+        rows = self.disk.rows[request.job_id].items()
+        return messages.RowsRead(
+            job_id=request.job_id,
+            generation=request.generation,
+            page=request.page,
+            rows=tuple(
+                row for step, row in rows if step // messages.ROW_PAGE_STEPS == request.page
+            ),
+        )
 
     def prepare_commit(self, request):
         ledger = self._ledgers.get(request.job_id)
@@ -109,6 +136,7 @@ class Store:
         ledger = self._ledgers.get(retain.job_id)
         if ledger and (record := ledger.decide_retain(retain)) and not self.disk.is_failing:
             ledger.record = self.disk.records[retain.job_id] = record
+            self.disk.rows[retain.job_id][retain.confirmed.key.step] = retain.confirmed.row
             for segment_id in ledger.remove_obsolete(retain):
                 with self._world.checker.check_deletion(retain.job_id, segment_id.key, self.disk):
                     self.disk.segments[retain.job_id].pop(segment_id, None)
@@ -135,6 +163,7 @@ class Store:
         self._world.checker.check_job_deletion(job_id)
         for table in (self._ledgers, self.disk.records, self.disk.segments, self.disk.manifests):
             table.pop(job_id, None)
+        self.disk.rows.pop(job_id, None)
 
     def write(self, job_id, generation, key, values, on_result):
         """Write a segment, and call `on_result` with whether it is durable."""

@@ -56,6 +56,20 @@ def start_rebuild(world, recomputed_step=20):
     return job_id, step
 
 
+def wait_for_load(world, job_id):
+    """Return the first reason that names a load. Polling would miss one that lasts under 0.1 s."""
+    reasons = []
+
+    def handle_change(puts):
+        world.checker.check_transaction(puts)
+        if "loading" in (reason := world.checker.records[job_id].reason or ""):
+            reasons.append(reason)
+
+    world.store.on_change = handle_change
+    world.run_until(lambda: reasons)
+    return reasons[0]
+
+
 def kill_node(world, job_id):
     world.restart_node("node3")
 
@@ -74,8 +88,7 @@ def cancel_and_resume(world, job_id):
 def test_a_rebuild_keeps_its_progress(world, interrupt):
     job_id, step = start_rebuild(world)
     interrupt(world, job_id)
-    world.run_until(lambda: "loading" in (world.checker.records[job_id].reason or ""))
-    assert world.checker.records[job_id].reason in ("loading step 20", "loading step 21")
+    assert wait_for_load(world, job_id) in ("loading step 20", "loading step 21")
     wait_for_recomputed_step(world, job_id, 60)
     assert world.get_status(job_id).step == step
     assert len([s for s in list_stored_steps(world, job_id) if s < 100]) <= 6

@@ -7,6 +7,7 @@ from soapstone.controller import commands
 from soapstone.controller.archive import archiver
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.recomputation_commands import rebuild_job, verify_job
 from soapstone.protocol import api
 from soapstone.protocol.record import Origin
@@ -124,6 +125,9 @@ def test_kept_steps_since_the_restore_do_not_outrank_the_commands_of_a_late_node
     for name in ("node0", "node1"):
         world.agents[name].store.disk.manifests.clear()
     restore_with_join_order(world, backup, ["node0", "node1"])
+    assert world.coordinator.restoration.list_awaited_nodes() == ["node2"]
+    set_drained(world.coordinator, ["node2"], True)
+    world.wait_for_status(job_id, min_step=20)
     world.restart_node("node2")
     world.queue.run_for(10)
     assert get_settings(world, job_id) == ("renamed", "cancelled")
@@ -174,7 +178,11 @@ def test_a_late_manifest_completes_a_kept_step_that_was_listed_without_metrics(w
     expected = [pin.stored.checkpoint for pin in world.checker.records[job_id].pins]
     for name in ("node0", "node1"):
         world.agents[name].store.disk.manifests.clear()
-    restore_with_join_order(world, backup, list(world.agents))
+    restore_with_join_order(world, backup, ["node0", "node1"])
+    set_drained(world.coordinator, ["node2"], True)
+    world.wait_for_status(job_id)
+    world.restart_node("node2")
+    world.queue.run_for(10)
     assert [pin.stored.checkpoint for pin in world.checker.records[job_id].pins] == expected
 
 

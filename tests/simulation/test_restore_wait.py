@@ -143,4 +143,7 @@ def test_a_cold_start_shows_no_step_that_no_store_has_reported(cause):
     job.world.restart_node("node2")
     job.check_refusal()
     assert job.world.coordinator.restoration.is_complete
+    job.world.restart_node("node1")
+    drop_messages(job.world.agents["node1"], messages.Fence)
+    job.check_refusal()
     job.check_return("node0")

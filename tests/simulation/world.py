@@ -38,7 +38,7 @@ class World:
     """`step_errors` makes workers fail at a step. `slow_seconds` lengthens every step, and
     `plan_seconds` every search. Workers report the `work` of their node. Those of the nodes in
     `node_errors` fail when they load, and each adds `miscompute(name, step)` to its values.
-    `empty_steps` have no samples.
+    `empty_steps` have no samples, and all nodes miscompute the (job id, step) `miscomputed_steps`.
     With `stores_registry`, controllers write the registry to the metadata store and the nodes.
     """
 
@@ -66,6 +66,7 @@ class World:
         self.step_errors, self.work = {}, {}
         self.node_errors = {}
         self.empty_steps = set()
+        self.miscomputed_steps = set()
         self.miscompute = lambda name, step: 0
         self.slow_seconds = self.plan_seconds = 0.0
         for index in range(node_count):

@@ -36,6 +36,7 @@ from soapstone.controller.metadata.threads import CallKind, MetadataThreads, cla
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.estimates import Estimates
 from soapstone.controller.planning.planners import Planners
+from soapstone.controller.restore.acknowledgement import PendingCommand
 from soapstone.controller.restore.block_mirror import BlockMirror
 from soapstone.controller.restore.evidence import RollbackCause, StoredRollback
 from soapstone.controller.restore.host_file import HostFile
@@ -201,6 +202,18 @@ class ActiveController:
         writer.flush()
         await self.wait_until(lambda: writer.is_confirmed(sequence))
 
+    async def confirm_command(self, writer: RecordWriter) -> None:
+        """Like `confirm_changes`, but return once they would also survive a restore."""
+        command = PendingCommand(self.coordinator, self._registry_mirror, writer)
+        await self.confirm_changes(writer)
+        await self.wait_until(command.is_durable)
+
+    async def confirm_registry_command(self) -> None:
+        """Like `confirm_registry`, but return once the changes would also survive a restore."""
+        sequence = self.coordinator.queue.registry.sequence
+        await self.confirm_registry()
+        await self.wait_until(partial(self._registry_mirror.is_stored, sequence))
+
     async def confirm_registry(self) -> None:
         """Return once the registry's changes so far are durable, and this term has not ended."""
         sequence = self.coordinator.queue.registry.sequence
@@ -279,6 +292,8 @@ class ActiveController:
                 self.coordinator.handle_message(name, message)
             if isinstance(message, messages.BlockRead):
                 self.block_mirror.handle_answer(name, message)
+            if isinstance(message, messages.RegistryStored):
+                self._registry_mirror.handle_answer(name, message)
             if isinstance(message, messages.WorkerFailed):
                 self._log_failure(name, message)
             if not isinstance(message, messages.Heartbeat | messages.StepStored):

@@ -29,7 +29,7 @@ from soapstone.controller.verdicts import VerdictTracker
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.record import JobRecord
-from soapstone.protocol.registry import Deletion, Registry
+from soapstone.protocol.registry import Registry
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.cluster import Cluster
 
@@ -202,12 +202,14 @@ class Coordinator:
                         job.run.handle_heartbeat(name, message)
         elif isinstance(message, messages.LinksMeasured):
             self.membership.record_links(name, message)
+        elif isinstance(message, messages.DeletionsRead):
+            self.restoration.deletions.handle_log(name, message)
         elif isinstance(message, messages.Inventories):
             self.archive.audit.handle_inventories(name, message)
         elif isinstance(message, messages.Inventory) and message.generation == PROBE_GENERATION:
             self.restoration.handle_inventory(name, message)
         elif (
-            not isinstance(message, messages.Join | messages.BlockRead)
+            not isinstance(message, messages.Join | messages.BlockRead | messages.RegistryStored)
             and message.job_id in self.jobs
         ):
             job = self.jobs[message.job_id]
@@ -236,11 +238,7 @@ class Coordinator:
         self.deleted[job_id].flush()
         if self.deleted[job_id].is_idle:
             self.deleting.pop(job_id, None)
-            record = self.deleted[job_id].desired
-            deletion = Deletion(
-                self.environment.get_unix_time(), job_id, record.submitted_at, record.owner
-            )
-            self.restoration.add_deletions([deletion])
+            self.restoration.deletions.record_tombstone(self.deleted[job_id].desired)
         if (origin := self.deleted[job_id].desired.origin) is not None:
             self.archive.load_job(origin.job_id)  # It may have a pin to release.
         members = self.membership.members

@@ -135,7 +135,10 @@ class MetadataMaintenance:
         while True:
             await asyncio.sleep(PACKING_SECONDS)
             for job_id, job in list(self._coordinator.jobs.items()):
-                step = job.writer.confirmed.step if job.writer.confirmed else 0
+                record = job.writer.confirmed
+                step = record.step if record else 0
+                if record and record.missing_rows:  # A packed block can gain no row.
+                    step = record.missing_rows[0] - 1
                 if (block_count := (step + 1) // BLOCK_STEPS) > block_counts.get(job_id, 0):
                     await self._run_for_job(job_id, partial(self._pack_history, job_id, step))
                     block_counts[job_id] = block_count

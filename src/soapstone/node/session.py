@@ -108,6 +108,8 @@ class Session:
                 | messages.Retain()
                 | messages.StoreManifest()
                 | messages.StoreRegistry()
+                | messages.ReadDeletions()
+                | messages.ReadRows()
             ):
                 self.service.submit_request(message, self.send_from_thread)
             case messages.StoreBlock() | messages.ReadBlock() | messages.ReadDigest():

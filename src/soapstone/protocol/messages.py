@@ -41,11 +41,12 @@ from typing import Literal
 
 import msgspec
 
-from soapstone.protocol.checkpoint import Address, Checkpoint, StateKey, StateLocation
+from soapstone.protocol.checkpoint import Address, Checkpoint, HistoryRow, StateKey, StateLocation
 from soapstone.protocol.identity import OPERATOR
 from soapstone.protocol.lineage import Lineage
 from soapstone.protocol.ranges import ChunkRanges
 from soapstone.protocol.record import JobRecord, Manifest
+from soapstone.protocol.registry import Deletion
 from soapstone.protocol.versions import Versions
 from soapstone.spec.cluster import Node
 from soapstone.spec.job import Ancestor
@@ -53,6 +54,7 @@ from soapstone.spec.metrics import StepMetrics
 from soapstone.spec.plan import Task
 
 CHANNEL_LABEL = "controller"
+ROW_PAGE_STEPS = 1000
 
 
 class Message(msgspec.Struct, frozen=True, kw_only=True, tag=True):
@@ -236,7 +238,7 @@ class Inventories(Message, frozen=True, kw_only=True):
 
 
 class StoreManifest(JobMessage, frozen=True, kw_only=True):
-    """Replace the job's `Manifest`, if `generation` is the store's own. There is no answer.
+    """Replace the job's `Manifest`, if `generation` is the store's own, and answer.
 
     `specification` is None if it is that of the stored manifest.
     """
@@ -245,10 +247,52 @@ class StoreManifest(JobMessage, frozen=True, kw_only=True):
     specification: bytes | None
 
 
+class ManifestStored(JobMessage, frozen=True, kw_only=True):
+    """Answers the `StoreManifest` whose record has `version`."""
+
+    version: int
+    is_durable: bool
+
+
 class StoreRegistry(Message, frozen=True, kw_only=True):
-    """Keep the controller's signed copy of the `registry` for the next `Join`."""
+    """Keep the controller's signed copy of the `registry` for the next `Join`, and answer.
+
+    The registry has only the last `deletions`. The store adds them to all that it has been sent.
+    """
 
     registry: bytes
+    sequence: int = 0
+    deletions: tuple[Deletion, ...] = ()
+
+
+class RegistryStored(Message, frozen=True, kw_only=True):
+    """Answers the `StoreRegistry` with `sequence`."""
+
+    sequence: int
+    is_durable: bool
+
+
+class ReadDeletions(Message, frozen=True, kw_only=True):
+    """Answer with `DeletionsRead`."""
+
+
+class DeletionsRead(Message, frozen=True, kw_only=True):
+    """The `deletions` of all `StoreRegistry` messages that the store has applied."""
+
+    deletions: tuple[Deletion, ...]
+
+
+class ReadRows(JobMessage, frozen=True, kw_only=True):
+    """Answer with `RowsRead`, for the steps whose quotient by `ROW_PAGE_STEPS` is `page`."""
+
+    page: int
+
+
+class RowsRead(JobMessage, frozen=True, kw_only=True):
+    """The history `rows` of `page` that the store has had in a `Retain`."""
+
+    page: int
+    rows: tuple[HistoryRow, ...]
 
 
 class StoreBlock(Message, frozen=True, kw_only=True):
@@ -573,6 +617,8 @@ ToAgent = (
     | ReadInventories
     | StoreManifest
     | StoreRegistry
+    | ReadDeletions
+    | ReadRows
     | CopyChunks
     | WriteBackup
     | DiscardChunks
@@ -590,6 +636,10 @@ ToController = (
     | CommitPrepared
     | BlockRead
     | DigestRead
+    | ManifestStored
+    | RegistryStored
+    | DeletionsRead
+    | RowsRead
     | CopyFinished
     | ChunksLost
     | ChunksFound

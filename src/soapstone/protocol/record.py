@@ -124,7 +124,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     of the inclusive range `protected_steps`, so stores keep whatever they have of it.
 
     `settings_version` is the version at which `get_settings` last changed. `due_version` says what
-    has changed before the stores had answered, and has no version yet.
+    has changed before the stores had answered, and has no version yet. The history rows of the
+    inclusive range `missing_rows` have yet to be read from the stores.
 
     The inclusive range `suspect_steps` covers the unverified steps of the quarantines in
     `quarantine_ids`, which are node names and start times. While `is_verification_due`, the
@@ -169,6 +170,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     settings_version: int | None = None
     due_version: VersionKind | None = None
     protected_steps: tuple[int, int] | None = None
+    missing_rows: tuple[int, int] | None = None
     suspect_steps: tuple[int, int] | None = None
     quarantine_ids: tuple[tuple[str, float], ...] = ()
     is_verification_due: bool = False
@@ -237,14 +239,15 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
 
     def get_versioned_values(self) -> tuple[object, ...]:
         """Return the values of which a change adds a version to `lineage`."""
-        return self.get_settings(), self.protected_steps, self.list_lasting_pins()
+        is_finished = self.state == "finished"  # That follows from the step.
+        return self.get_settings(), is_finished, self.protected_steps, self.list_lasting_pins()
 
     def get_settings(self) -> tuple[object, ...]:
         """Return the versioned values of which a merge of two records can keep only one."""
         return (
             self.specification_id,
             self.is_held,
-            self.state if self.state in FINAL_STATES else None,
+            self.state if self.state in ("failed", "cancelled") else None,
             self.wrong_step,
             self.suspect_steps,
             self.recomputation and self.recomputation.previous,

@@ -2,33 +2,46 @@
 
 ===============================  ==================================================
 `registry`                       the content of the last `StoreRegistry`
+`deletions`                      the deletions of every `StoreRegistry`
 `blocks/BLOCK_ID`                a compressed block of an attachment
 `jobs/ID/manifest`               the job's record, as of its last `StoreManifest`
 `jobs/ID/BLOB_ID.specification`  the specification that this record refers to
+`jobs/ID/rows-PAGE`              the history row of every `Retain`
 ===============================  ==================================================
 
-Other nodes have the same files, so one that cannot be written or read is only logged.
+Other nodes have the same files, so one that cannot be written or read is no error of the disk.
 """
 
 import logging
 import os
+from collections.abc import Sequence
 from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
 
 from soapstone.atomic_files import create_directory, write_atomically
+from soapstone.protocol.checkpoint import HistoryRow, StateKey
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.lineage import Lineage, get_version
 from soapstone.protocol.messages import (
+    ROW_PAGE_STEPS,
     BlockRead,
+    DeletionsRead,
     Inventory,
+    ManifestStored,
     ReadBlock,
+    ReadRows,
+    RegistryStored,
+    Retain,
+    RowsRead,
     StoreBlock,
     StoreManifest,
     StoreRegistry,
 )
 from soapstone.protocol.record import JobRecord, Manifest
+from soapstone.protocol.registry import Deletion
+from soapstone.storage.append_log import append_values, compress_log, read_values
 from soapstone.storage.envelope import pack_envelope, unpack_envelope
 from soapstone.storage.errors import CorruptDataError, StoreError
 from soapstone.storage.store import JOBS_DIRECTORY_NAME, ChunkStore
@@ -46,6 +59,8 @@ class ManifestFiles:
         self._store = store
         self._directory = store.disk.directory
         self.registry = self._read_file(self._directory / "registry")
+        self._logged_deletions: set[Deletion] = set()
+        self._logged_keys: dict[str, StateKey] = {}
         self._blocks_directory = self._directory / "blocks"
         self.block_ids: frozenset[str] = frozenset()
         with suppress(OSError):
@@ -68,25 +83,55 @@ class ManifestFiles:
         compressed = self._read_file(self._blocks_directory / request.block_id)
         return BlockRead(block_id=request.block_id, compressed=compressed)
 
-    def store_registry(self, request: StoreRegistry) -> None:
-        """Replace the copy of the registry."""
-        self.registry = request.registry
-        self._write_file(self._directory / "registry", request.registry)
+    def store_registry(self, request: StoreRegistry) -> RegistryStored:
+        """Replace the copy of the registry, and log its new deletions."""
+        added = [item for item in request.deletions if item not in self._logged_deletions]
+        is_logged = not added or self._append_values(self._directory / "deletions", added)
+        if is_logged:
+            self._logged_deletions = set(request.deletions)
+        is_durable = is_logged and self._write_file(self._directory / "registry", request.registry)
+        if is_durable:
+            self.registry = request.registry
+        return RegistryStored(sequence=request.sequence, is_durable=is_durable)
 
-    def store_manifest(self, request: StoreManifest) -> None:
+    def read_deletions(self) -> DeletionsRead:
+        """Return the answer to `ReadDeletions`."""
+        with self._store.disk.track_call():
+            deletions = read_values(self._directory / "deletions", Deletion)
+        return DeletionsRead(deletions=tuple(set(deletions)))
+
+    def store_manifest(self, request: StoreManifest) -> ManifestStored:
         """Replace the job's manifest, unless the store is fenced at another generation."""
-        try:
-            self._store.check_generation(request.job_id, request.generation)
-        except StoreError:
+        is_fenced = self._is_fenced(request.job_id, request.generation)
+        return ManifestStored(
+            job_id=request.job_id,
+            generation=request.generation,
+            version=get_version(request.record.lineage),
+            is_durable=is_fenced and self._write_manifest(request.record, request.specification),
+        )
+
+    def store_row(self, retain: Retain) -> None:
+        """Log the history row of the step that `retain` confirms, and compress a complete page."""
+        job_id, key = retain.job_id, retain.confirmed.key
+        if self._logged_keys.get(job_id) == key or not self._is_fenced(job_id, retain.generation):
             return
-        path = self._get_specification_path(request.record)
-        if request.specification is not None:
-            self._write_file(path, request.specification)
-        is_written = self._write_file(path.with_name("manifest"), pack_envelope(request.record))
-        if is_written and request.specification is not None:
-            with suppress(OSError):
-                for obsolete_path in set(path.parent.glob("*.specification")) - {path}:
-                    obsolete_path.unlink()
+        path = self._get_rows_path(job_id, key.step // ROW_PAGE_STEPS)
+        if self._append_values(path, [retain.confirmed.row]):
+            self._logged_keys[job_id] = key
+            if (key.step + 1) % ROW_PAGE_STEPS == 0:
+                with self._store.disk.track_call(), suppress(OSError):
+                    compress_log(path)
+
+    def read_rows(self, request: ReadRows) -> RowsRead:
+        """Return the answer to `request`."""
+        with self._store.disk.track_call():
+            rows = read_values(self._get_rows_path(request.job_id, request.page), HistoryRow)
+        return RowsRead(
+            job_id=request.job_id,
+            generation=request.generation,
+            page=request.page,
+            rows=tuple(rows),
+        )
 
     def attach_manifest(self, inventory: Inventory, lineage: Lineage | None) -> Inventory:
         """Add the manifest's version, and the manifest unless `lineage` has that or is None."""
@@ -119,6 +164,39 @@ class ManifestFiles:
     def _get_specification_path(self, record: JobRecord) -> Path:
         name = f"{record.specification_id}.specification"
         return self._directory / JOBS_DIRECTORY_NAME / record.job_id / name
+
+    def _get_rows_path(self, job_id: str, page: int) -> Path:
+        return self._directory / JOBS_DIRECTORY_NAME / job_id / f"rows-{page}"
+
+    def _is_fenced(self, job_id: str, generation: int) -> bool:
+        try:
+            self._store.check_generation(job_id, generation)
+        except StoreError:
+            return False
+        return True
+
+    def _write_manifest(self, record: JobRecord, specification: bytes | None) -> bool:
+        path = self._get_specification_path(record)
+        if specification is not None:
+            if not self._write_file(path, specification):
+                return False
+        elif not os.access(path, os.R_OK):
+            return False
+        is_written = self._write_file(path.with_name("manifest"), pack_envelope(record))
+        if is_written and specification is not None:
+            with suppress(OSError):
+                for obsolete_path in set(path.parent.glob("*.specification")) - {path}:
+                    obsolete_path.unlink()
+        return is_written
+
+    def _append_values(self, path: Path, values: Sequence[object]) -> bool:
+        with self._store.disk.track_call():
+            try:
+                append_values(path, values)
+            except OSError as error:
+                logger.warning("cannot append to %s: %s", path, error)
+                return False
+        return True
 
     def _read_file(self, path: Path) -> bytes | None:
         with self._store.disk.track_call(), suppress(OSError):

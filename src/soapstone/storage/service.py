@@ -23,8 +23,10 @@ from soapstone.protocol.messages import (
     Inventories,
     PrepareCommit,
     ReadBlock,
+    ReadDeletions,
     ReadDigest,
     ReadInventories,
+    ReadRows,
     Retain,
     StoreBlock,
     StoreManifest,
@@ -57,6 +59,8 @@ OrderedRequest = (
     | StoreBlock
     | ReadBlock
     | ReadDigest
+    | ReadDeletions
+    | ReadRows
 )
 Reply = Callable[[ToController], None]
 CopyFunction = Callable[[ChunkStore, CopyChunks, str, threading.Event], int]
@@ -184,9 +188,13 @@ class StoreService:
                 elif isinstance(request, PrepareCommit):
                     reply(self.store.apply_prepare(request))
                 elif isinstance(request, StoreManifest):
-                    self.manifests.store_manifest(request)
+                    reply(self.manifests.store_manifest(request))
                 elif isinstance(request, StoreRegistry):
-                    self.manifests.store_registry(request)
+                    reply(self.manifests.store_registry(request))
+                elif isinstance(request, ReadDeletions):
+                    reply(self.manifests.read_deletions())
+                elif isinstance(request, ReadRows):
+                    reply(self.manifests.read_rows(request))
                 elif isinstance(request, StoreBlock):
                     self.manifests.store_block(request)
                 elif isinstance(request, ReadBlock):
@@ -195,8 +203,10 @@ class StoreService:
                     self._read_digest(request, reply)
                 elif isinstance(request, DeleteJob):
                     self.store.delete_job(request.job_id)
-                elif request is self._latest_retains[request.job_id]:  # Else it is superseded.
-                    self.store.apply_retain(request)
+                else:
+                    if request is self._latest_retains[request.job_id]:  # Else it is superseded.
+                        self.store.apply_retain(request)
+                    self.manifests.store_row(request)
             except Exception:
                 logger.exception("the store failed to apply %.1000r", request)
                 with suppress(Exception):

@@ -22,6 +22,7 @@ from soapstone.controller.archive.requests import (
 )
 from soapstone.controller.job.machine import JobMachine
 from soapstone.protocol.archive import ArchiveEntry, ArchiveTotals
+from soapstone.protocol.lineage import get_version
 from soapstone.protocol.record import FINAL_STATES, JobRecord
 
 if TYPE_CHECKING:
@@ -271,4 +272,6 @@ def find_surplus_jobs(records: Iterable[JobRecord]) -> set[str]:
 
 def _is_idle(machine: JobMachine) -> bool:
     replicas = machine.replicas
-    return machine.writer.is_idle and replicas.is_verified and replicas.is_idle
+    if not (machine.writer.is_idle and replicas.is_verified and replicas.is_idle):
+        return False
+    return replicas.manifests.copies.is_stored(get_version(machine.record.lineage))

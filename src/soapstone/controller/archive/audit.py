@@ -117,7 +117,7 @@ def _matches_entry(name: str, inventory: Inventory, entry: ArchiveEntry) -> bool
     """Return whether node `name` has the chunks of `entry`, and nothing newer or obsolete."""
     if inventory.store_generation > entry.generation:
         return False
-    if (inventory.manifest_version or 0) > entry.version:
+    if inventory.manifest_version != entry.version:  # The first release wrote no manifest.
         return False
     confirmed_keys = (inventory.confirmed.key,) if inventory.confirmed else ()
     if inventory.holdings and (confirmed_keys != entry.keys[:1] or not entry.keys):

@@ -23,6 +23,7 @@ def is_archivable(record: JobRecord) -> bool:
     return (
         record.state in FINAL_STATES
         and not (record.is_recomputing or record.is_awaiting_verification)
+        and record.missing_rows is None
         and find_backup_pin(record.pins) is None
         and all(pin.lifetime_seconds is None for pin in record.pins)
     )

@@ -57,7 +57,7 @@ async def apply_registry_command(
             command,
             lambda key: queue.update_registry(**append_request(queue.registry, key)),
         )
-    await active.confirm_registry()
+    await active.confirm_registry_command()
 
 
 def _run_command(

@@ -81,7 +81,7 @@ def get_confirmed_record(machine: JobMachine) -> JobRecord:
 
 async def confirm_and_report(active: ActiveController, machine: JobMachine) -> api.JobStatus:
     """Wait until a command is durable, and return the job's status."""
-    await active.confirm_changes(machine.writer)
+    await active.confirm_command(machine.writer)
     return status.build_job_status(get_confirmed_record(machine), machine)
 
 
@@ -122,7 +122,7 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
         raise
     active.coordinator.membership.may_start_workers = True
     if submission.origin is not None and submission.origin.job_id in active.coordinator.jobs:
-        await active.confirm_changes(active.coordinator.jobs[submission.origin.job_id].writer)
+        await active.confirm_command(active.coordinator.jobs[submission.origin.job_id].writer)
     await active.confirm_changes(machine.writer)
     await active.wait_until(lambda: status.is_served(machine))
     return await confirm_and_report(active, machine)
@@ -240,7 +240,7 @@ async def delete_job(active: ActiveController, request: web.Request) -> None:
     except commands.BackupPendingError as error:
         await asyncio.sleep(BACKUP_POLL_SECONDS)
         raise InProgressError(f"{error}; repeat the request") from None
-    await confirm_job(active, job_id)
+    await active.confirm_command(active.coordinator.deleted[job_id])
 
 
 async def pin_step(active: ActiveController, request: web.Request) -> api.PinnedState:

@@ -137,6 +137,10 @@ class JobMachine:
             case messages.CommitPrepared() if self._pending_commit is not None:
                 self._pending_commit.handle_answer(name, message)
                 self._handle_stored_step()
+            case messages.ManifestStored():
+                self.replicas.manifests.handle_answer(name, message)
+            case messages.RowsRead():
+                self.replicas.missing_rows.handle_rows(name, message)
             case messages.DigestRead():
                 self.replicas.unlisted_steps.handle_digest(message)
             case messages.CopyFinished():

@@ -53,6 +53,7 @@ def adopt_inventory(
     manifest = inventory.manifest
     previous = machine.record
     replicas.note_inventory(inventory)
+    machine.context.rollback.check_manifest(name, inventory)
     is_new = manifest is not None and _is_adoptable(machine, manifest)
     if manifest and is_new and lacks_specification(manifest, previous):
         is_new = False
@@ -100,6 +101,7 @@ def _build_restart(machine: "JobMachine", source: str, floor: int) -> Restart:
     if record.wrong_step is not None:
         return Restart(record.state, record.reason, floor)
     if record.step == record.last_step and not record.is_recomputing:
+        machine.writer.update(is_held=False)
         return Restart("finished", None, floor)
     if get_initial_phase(record) is JobPhase.PREPARING:
         return Restart("starting", f"catching up with {source}", floor)

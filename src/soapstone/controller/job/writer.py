@@ -82,6 +82,7 @@ class RecordWriter:
     def append_row(self, row: HistoryRow) -> None:
         """Write `row` in the same transaction as the next record."""
         self._rows.append(row)
+        self.desired = replace(self.desired, sequence=self.desired.sequence + 1)
 
     def add_blob(self, data: bytes) -> str:
         """Return the id of `data`, which is stored if the record refers to it at `flush`."""

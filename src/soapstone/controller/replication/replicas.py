@@ -7,11 +7,12 @@ from soapstone.controller.membership import Member
 from soapstone.controller.replication.repair import Repair
 from soapstone.controller.replication.survey import Survey
 from soapstone.controller.replication.trimming import Trimming
+from soapstone.controller.restore.manifest_publisher import ManifestPublisher
 from soapstone.controller.restore.manifests import (
-    ManifestPublisher,
     locate_checkpoint,
     merge_manifest,
 )
+from soapstone.controller.restore.missing_rows import MissingRows
 from soapstone.controller.restore.unlisted_steps import UnlistedSteps
 from soapstone.protocol.checkpoint import Checkpoint
 from soapstone.protocol.messages import (
@@ -38,7 +39,7 @@ class Replicas:
     trimming: Trimming
 
     def __init__(self, context: JobContext, count_reserved_bytes: Callable[[Member], int]) -> None:
-        self.is_adopting = False
+        self.is_adopting = context.writer.desired.missing_rows is not None
         self.has_adopted_manifest = False
         self.reported_step = -1
         self.partial_manifests: list[Manifest] = []
@@ -62,7 +63,6 @@ class Replicas:
     def may_be_behind(self) -> bool:
         """Whether there is a reason to doubt the record, beyond the lack of inventories."""
         evidence = self._context.rollback
-        # A missing host has joined some time before its inventory arrives.
         is_suspect = self._was_unconfirmed or (evidence.is_strong and not evidence.is_resolved)
         return self.is_adopting or (is_suspect and not self.is_verified) or self.is_unconfirmed
 
@@ -70,7 +70,11 @@ class Replicas:
     def is_unconfirmed(self) -> bool:
         """Whether the job may have gone on, on hosts that have not reported since a rollback."""
         evidence, record = self._context.rollback, self._context.writer.desired
-        if self.is_verified or not evidence.has_missing_hosts:
+        # A missing host has joined some time before its inventory arrives.
+        is_pending = self._was_unconfirmed and (
+            self.survey.unanswered or not self.survey.is_current
+        )
+        if self.is_verified or not (evidence.has_missing_hosts or is_pending):
             return False
         is_likely = record.latest is not None and record.state not in FINAL_STATES
         is_possible = record.step < record.last_step and (is_likely or evidence.is_strong)
@@ -111,7 +115,8 @@ class Replicas:
         self.repair = Repair(self._context, self.survey, self._count_reserved_bytes)
         self.trimming = Trimming(self._context, self.survey)
         self.unlisted_steps = UnlistedSteps(self._context, self.survey)
-        self.manifests = ManifestPublisher(self._context)
+        self.manifests = ManifestPublisher(self._context, self.survey)
+        self.missing_rows = MissingRows(self._context, self.survey)
         self._retain: Retain | None = None
         self._informed: set[str] = set()
 
@@ -128,8 +133,12 @@ class Replicas:
         has_started = self._context.membership.has_started()
         is_blocked = self._context.rollback.is_awaiting_nodes or self.is_unconfirmed
         if self.survey.is_complete and (has_started or self._is_new) and not is_blocked:
-            self.is_adopting = False
-            self._context.writer.start_versioning()
+            self.missing_rows.advance()
+            if not self.missing_rows.is_reading:
+                self.is_adopting = False
+                self._context.writer.start_versioning()
+        if self.is_verified:
+            self.manifests.fence_further_stores()
         self.send_retain()
         if may_repair and has_started:
             self.repair.advance(busy_nodes=self.trimming.discarding_nodes)
@@ -159,7 +168,9 @@ class Replicas:
         record = self._context.writer.confirmed
         if record is None or not (self.is_verified and self.is_generation_confirmed):
             return
-        self.manifests.publish_record(record, self.survey.fenced)
+        if record.due_version is not None:  # A store must have a step's pins before the step.
+            return
+        self.manifests.publish_record(record)
         if record.latest is None:
             return
         checkpoint = record.latest.checkpoint
@@ -182,6 +193,7 @@ class Replicas:
     def forget_node(self, name: str) -> None:
         """Drop what is known about node `name`, whose session has ended."""
         self.survey.forget_node(name)
+        self.manifests.copies.forget_node(name)
         self.repair.forget_node(name)
         self.trimming.forget_node(name)
         self._informed.discard(name)
@@ -203,8 +215,12 @@ class Replicas:
         if checkpoint is None or not self._is_ahead(checkpoint):
             return
         writer = self._context.writer
-        if checkpoint.key.step > writer.desired.step:  # A rebuilt step has its row already.
+        record, step = writer.desired, checkpoint.key.step
+        if step > record.step:  # A rebuilt step has its row already.
             writer.append_row(checkpoint.row)
+        if step > record.step + 1:
+            first_step = record.missing_rows[0] if record.missing_rows else record.step + 1
+            writer.update(missing_rows=(first_step, step - 1))
         writer.update(latest=locate_checkpoint(writer, checkpoint))
         self.is_adopting = True
         self.revoke_verification()

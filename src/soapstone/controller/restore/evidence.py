@@ -4,6 +4,8 @@ from dataclasses import dataclass, field
 from enum import Enum
 from typing import NamedTuple
 
+from soapstone.protocol.messages import Inventory
+
 
 class RollbackCause(Enum):
     """Why a controller distrusts the metadata, weakest first. Only `ROLLBACK` is proof."""
@@ -34,6 +36,9 @@ class RollbackEvidence:
     If the metadata `may_lack_commit`, a step that was prepared may also have been committed.
     While `is_awaiting_nodes`, no job is verified. While `has_missing_hosts`, enough hosts to hide
     a commit have not reported. `is_resolved` becomes true once every job has been verified.
+    `reported_hosts` has the hosts of the nodes that other nodes or the controller's directory know.
+    `corrupt_nodes` has, by job id, the nodes that have answered without a manifest during the wait,
+    or None once another has answered with one.
     """
 
     cause: RollbackCause | None = None
@@ -41,9 +46,22 @@ class RollbackEvidence:
     is_awaiting_nodes: bool = False
     has_missing_hosts: bool = False
     is_resolved: bool = True
+    reported_hosts: dict[str, str] = field(default_factory=dict)
     reporting_nodes: set[str] = field(default_factory=set)
+    corrupt_nodes: dict[str, set[str] | None] = field(default_factory=dict)
 
     @property
     def is_strong(self) -> bool:
         """Whether the `cause` is one that no ordinary restart produces."""
         return self.cause is not None and self.cause.is_strong
+
+    def check_manifest(self, name: str, inventory: Inventory) -> None:
+        """Update `corrupt_nodes` from the `inventory` of node `name`."""
+        if not self.is_awaiting_nodes:
+            return
+        manifest = inventory.manifest
+        is_partial = manifest is not None and manifest.specification is None
+        if inventory.manifest_version is not None and not is_partial:
+            self.corrupt_nodes[inventory.job_id] = None
+        elif (names := self.corrupt_nodes.setdefault(inventory.job_id, set())) is not None:
+            names.add(name)

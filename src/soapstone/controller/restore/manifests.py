@@ -1,20 +1,16 @@
-"""Keeps the stores' manifests of one job current, and merges one that the record does not know."""
+"""Merges a store's manifest that the job's record does not know."""
 
-from collections import defaultdict
-from collections.abc import Set
 from math import inf
 from typing import Any
 
 from msgspec import convert
 from msgspec.structs import asdict, replace
 
-from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.protocol.api import Specification
 from soapstone.protocol.checkpoint import Checkpoint, Shard, StateKey
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.lineage import contains_version, get_version, merge_lineages
-from soapstone.protocol.messages import StoreManifest
 from soapstone.protocol.record import (
     FINAL_STATES,
     InactiveState,
@@ -31,49 +27,6 @@ MAX_ADOPTED_ROWS = 16
 _SPECIFICATION_FIELDS = ("specification_id", "name", "sizing")
 _OPTIONAL_BLOB_FIELDS = ("plan_id", "participation_id")
 _STATE_FIELDS = ("state", "reason", "is_held", "is_input_error", "wrong_step")
-
-
-class ManifestPublisher:
-    """Sends the confirmed record to the stores that have an earlier version, in one generation."""
-
-    def __init__(self, context: JobContext) -> None:
-        self._context = context
-        self._version: int | None = None
-        self._outdated: set[str] = set()
-        self._specification_ids: dict[str, str | None] = {}
-
-    def add_store(self, name: str, manifest_version: int | None) -> None:
-        """Note the inventory of node `name`, whose manifest has nothing that the record lacks."""
-        record = self._context.writer.confirmed
-        if record is not None and manifest_version == get_version(record.lineage):
-            self._specification_ids[name] = record.specification_id
-            self._version = manifest_version if self._version is None else self._version
-        else:
-            self._specification_ids[name] = None
-            self._outdated.add(name)
-
-    def publish_record(self, record: JobRecord, fenced: Set[str]) -> None:
-        """Send `record` to those of the `fenced` stores that lack it. Call it before `Retain`."""
-        if record.due_version is not None:
-            return
-        if (version := get_version(record.lineage)) != self._version:
-            self._version = version
-            self._outdated = set(self._specification_ids)
-        names_by_specification_id = defaultdict(list)
-        for name in sorted(self._outdated & fenced):
-            names_by_specification_id[self._specification_ids[name]].append(name)
-            self._specification_ids[name] = record.specification_id
-            self._outdated.remove(name)
-        for specification_id, names in names_by_specification_id.items():
-            specification = self._context.writer.blobs[record.specification_id]
-            is_needed = specification and specification_id != record.specification_id
-            message = StoreManifest(
-                job_id=record.job_id,
-                generation=record.generation,
-                record=record,
-                specification=specification if is_needed else None,
-            )
-            self._context.environment.send(names, message)
 
 
 def is_unknown(manifest: Manifest, record: JobRecord) -> bool:

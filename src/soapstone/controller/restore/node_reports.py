@@ -13,13 +13,12 @@ if TYPE_CHECKING:
 class NodeReports:
     """Every acknowledged change is on `COPY_COUNT` hosts, so fewer hosts cannot hide one.
 
-    `reported_hosts` has the hosts of the nodes that other nodes or the controller's directory
-    know. `probe_deadlines` has the unanswered probes, by node name and job id. At most
-    `max_node_count` nodes can join.
+    `reported_hosts` is that of the `RollbackEvidence`. `probe_deadlines` has the unanswered probes,
+    by node name and job id. At most `max_node_count` nodes can join.
     """
 
-    def __init__(self, coordinator: "Coordinator") -> None:
-        self.reported_hosts: dict[str, str] = {}
+    def __init__(self, coordinator: "Coordinator", reported_hosts: dict[str, str]) -> None:
+        self.reported_hosts = reported_hosts
         self.probe_deadlines: dict[tuple[str, str], float] = {}
         self.max_node_count = inf
         self._coordinator = coordinator
@@ -31,11 +30,15 @@ class NodeReports:
         return not self._stored_names
 
     @property
+    def has_intact_member(self) -> bool:
+        """Whether a member has joined with a disk that is not empty."""
+        members = self._coordinator.membership.members.values()
+        return any(member.join.registry or member.join.job_ids for member in members)
+
+    @property
     def knows_earlier_nodes(self) -> bool:
         """Whether any source has named the nodes that had joined before this term."""
-        members = self._coordinator.membership.members.values()
-        has_jobs = any(member.join.job_ids for member in members)
-        return bool(self._stored_names or self.reported_hosts or has_jobs)
+        return bool(self._stored_names or self.reported_hosts) or self.has_intact_member
 
     @property
     def has_all_nodes(self) -> bool:
@@ -80,6 +83,7 @@ class NodeReports:
             return set(members)
         names = {name for name, _ in self.probe_deadlines}
         names.update(coordinator.archive.audit.list_pending_nodes())
+        names |= coordinator.restoration.deletions.find_unread_nodes()
         unasked_ids = set()
         for job_id, machine in coordinator.jobs.items():
             names |= machine.replicas.survey.unanswered

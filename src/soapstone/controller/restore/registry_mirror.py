@@ -8,7 +8,8 @@ from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from soapstone.controller.coordinator import Coordinator
-from soapstone.protocol.messages import Join, StoreRegistry
+from soapstone.controller.restore.stored_copies import StoredCopies
+from soapstone.protocol.messages import Join, RegistryStored, StoreRegistry
 from soapstone.protocol.registry import Registry
 from soapstone.protocol.registry_versions import merge_registries
 
@@ -33,7 +34,25 @@ class RegistryMirror:
         self._adopted_sequence = 0
         self._membership_version: int | None = None
         self._signed = self._sign_copy(self._durable_registry)
+        self._signed_sequence = self._durable_registry.sequence
         self._outdated_names: set[str] = set()
+        self._copies = StoredCopies(
+            coordinator.environment, coordinator.membership, coordinator.timeouts
+        )
+
+    def is_stored(self, sequence: int) -> bool:
+        """Return whether the changes up to `sequence` would survive a restore of the metadata.
+
+        While nodes are awaited only `drain` works, and the next restore would void it anyway.
+        """
+        if self._durable_registry.sequence < sequence:
+            return False
+        is_awaiting = self._coordinator.restoration.is_awaiting_nodes
+        return is_awaiting or self._copies.is_stored(min(sequence, self._signed_sequence))
+
+    def handle_answer(self, name: str, answer: RegistryStored) -> None:
+        """Count the `answer` of node `name`."""
+        self._copies.record_answer(name, answer.sequence, answer.is_durable)
 
     def advance(self) -> None:
         """Tell all nodes of new ones, before these get a job."""
@@ -42,6 +61,7 @@ class RegistryMirror:
             self._membership_version = membership.version
             self._node_hosts = self._coordinator.restoration.get_node_hosts()
             self.publish_registry(self._durable_registry)
+        self._outdated_names.update(self._copies.pop_due_retries())
         self._send_copies()
 
     def publish_registry(self, registry: Registry) -> None:
@@ -50,13 +70,15 @@ class RegistryMirror:
         if registry.sequence < self._adopted_sequence:
             return  # A node has the only durable copy of a change.
         if (signed := self._sign_copy(registry)) != self._signed:
-            self._signed = signed
+            self._signed, self._signed_sequence = signed, registry.sequence
             self._outdated_names.update(self._coordinator.membership.members)
         self._send_copies()
 
     def handle_join(self, join: Join) -> None:
         """Adopt the changes that only the node of `join` knows, or else bring it up to date."""
+        self._copies.forget_node(join.node.name)
         if join.registry == self._signed:
+            self._copies.record_answer(join.node.name, self._signed_sequence, is_durable=True)
             return
         content = (join.registry or b"")[:-_SIGNATURE_BYTES]
         if hmac.compare_digest(self._append_signature(content), join.registry or b""):
@@ -69,7 +91,11 @@ class RegistryMirror:
         coordinator = self._coordinator
         is_durable = self._durable_registry.sequence >= self._adopted_sequence
         if self._outdated_names and is_durable and not coordinator.restoration.is_awaiting_nodes:
-            message = StoreRegistry(registry=self._signed)
+            message = StoreRegistry(
+                registry=self._signed,
+                sequence=self._signed_sequence,
+                deletions=self._durable_registry.deleted_jobs,
+            )
             coordinator.environment.send(sorted(self._outdated_names), message)
             self._outdated_names.clear()
 
@@ -78,7 +104,7 @@ class RegistryMirror:
         sequence = coordinator.queue.registry.sequence
         if changes := merge_registries(coordinator.queue.registry, copy.registry):
             coordinator.queue.update_registry(**changes)
-        coordinator.restoration.add_deletions(copy.registry.deleted_jobs)
+        coordinator.restoration.deletions.adopt_deletions(copy.registry.deleted_jobs)
         if coordinator.queue.registry.sequence > sequence:
             self._adopted_sequence = coordinator.queue.registry.sequence
             coordinator.restoration.evidence.reporting_nodes.add(name)

@@ -1,23 +1,21 @@
 """Waits for the nodes after a rollback of the metadata, and adopts the jobs that it forgot."""
 
-from collections.abc import Iterable, Mapping, Set
+from collections.abc import Mapping, Set
 from math import inf
 from typing import TYPE_CHECKING
 
 from soapstone.controller.job.reconciliation import adopt_inventory, adopt_remaining_changes
 from soapstone.controller.job.writer import RecordWriter
+from soapstone.controller.restore.deletions import Deletions
 from soapstone.controller.restore.evidence import RollbackCause, RollbackEvidence, StoredRollback
 from soapstone.controller.restore.node_reports import NodeReports
 from soapstone.protocol.messages import Fence, Inventory
 from soapstone.protocol.record import JobRecord
-from soapstone.protocol.registry import Deletion
 
 if TYPE_CHECKING:
     from soapstone.controller.coordinator import Coordinator
 
 PROBE_GENERATION = 0
-MAX_DELETION_COUNT = 256
-"""Every `Join` carries this many, in 9 KB."""
 
 
 class Restoration:
@@ -31,14 +29,14 @@ class Restoration:
     def __init__(self, coordinator: "Coordinator") -> None:
         self.unknown_job_ids: set[str] = set()
         self.evidence = RollbackEvidence()
-        self.reports = NodeReports(coordinator)
+        self.reports = NodeReports(coordinator, self.evidence.reported_hosts)
+        self.deletions = Deletions(coordinator)
         self.abandoned_nodes: set[str] = set()
         self._coordinator = coordinator
         self._wait_deadline = inf
         self._new_writers: list[RecordWriter] = []
         self._environment = coordinator.environment
         self._audit_deadline = -inf
-        self._due_deletions: list[Deletion] = []
 
     @property
     def is_awaiting_nodes(self) -> bool:
@@ -48,14 +46,8 @@ class Restoration:
     @property
     def is_complete(self) -> bool:
         """Whether the metadata has every job and account that the nodes are expected to know."""
-        now = self._environment.get_time()
-        is_pending = (
-            any(now < deadline for deadline in self.reports.probe_deadlines.values())
-            or self._due_deletions
-            or self._new_writers
-            or self.evidence.reporting_nodes
-        )
-        return not (self.is_awaiting_nodes or now < self._audit_deadline or is_pending)
+        is_pending = self._new_writers or self.evidence.reporting_nodes
+        return self._has_all_jobs() and self.deletions.is_idle and not is_pending
 
     def await_nodes(self, cause: RollbackCause) -> None:
         """Serve and start nothing until the nodes have reported.
@@ -111,22 +103,28 @@ class Restoration:
         """Return the nodes that have not reported, if they are on enough hosts to hide a change.
 
         A drain from before the rollback exempts no node: it may be unfinished, or have been undone.
-        A node with an empty disk hides as much as an absent one, and is named last.
+        An empty disk hides as much as an absent node, and is named last. So does a lost manifest,
+        but only other nodes are awaited for that.
         """
         if not self.is_awaiting_nodes:
             return []
         reports = self.reports
-        absent_names = reports.find_absent_nodes() - self.abandoned_nodes
+        names = reports.find_absent_nodes() - self.abandoned_nodes
         empty_names = reports.find_empty_nodes() - self.abandoned_nodes
-        if not reports.can_hide_change(absent_names | empty_names):
-            absent_names |= reports.find_silent_nodes() - self.abandoned_nodes
-        if not reports.can_hide_change(absent_names | empty_names):
+        if not reports.can_hide_change(names | empty_names):
+            names |= reports.find_silent_nodes() - self.abandoned_nodes
+        corrupt_sets = filter(None, self.evidence.corrupt_nodes.values()) if names else ()
+        corrupt_names = set[str]().union(*corrupt_sets) - self.abandoned_nodes
+        # Old metadata may name a single host, and the others are in the nodes' registries.
+        is_old = self.evidence.cause is RollbackCause.ROLLBACK
+        is_named = not is_old or reports.has_intact_member or self.abandoned_nodes
+        if is_named and not reports.can_hide_change(names | empty_names | corrupt_names):
             return []
-        return sorted(absent_names or empty_names)
+        return sorted(names or empty_names)
 
     def list_unconfirmed_jobs(self) -> list[str]:
         """Return the jobs that may have a later step, on hosts that have not reported."""
-        if not self.evidence.has_missing_hosts or self.is_awaiting_nodes:
+        if self.evidence.is_resolved or self.is_awaiting_nodes:
             return []
         return [key for key, job in self._coordinator.jobs.items() if job.replicas.is_unconfirmed]
 
@@ -152,9 +150,7 @@ class Restoration:
             self._survey_stores()
             if self._has_enough_nodes(now):
                 self._end_wait(now)
-        self._due_deletions = [
-            item for item in self._due_deletions if not self._try_delete_job(item)
-        ]
+        self.deletions.advance(self._has_all_jobs())
         self._new_writers = [writer for writer in self._new_writers if writer.confirmed is None]
         if coordinator.archive.is_audited:
             self._audit_deadline = -inf
@@ -165,15 +161,16 @@ class Restoration:
             evidence.is_resolved = is_verified and has_started and self.is_complete
             evidence.has_missing_hosts = not evidence.is_resolved and self._has_missing_hosts()
 
-    def add_deletions(self, deletions: Iterable[Deletion]) -> None:
-        """Add durable `deletions` to the registry, and repeat those that it has forgotten."""
-        queue = self._coordinator.queue
-        known = set(queue.registry.deleted_jobs)
-        newest = tuple(sorted(known.union(deletions))[-MAX_DELETION_COUNT:])
-        if added := [item for item in newest if item not in known]:
-            queue.update_registry(deleted_jobs=newest)
-            deleted = self._coordinator.deleted
-            self._due_deletions += (item for item in added if item.job_id not in deleted)
+    def add_job(self, record: JobRecord, blobs: dict[str, bytes]) -> None:
+        """Create a forgotten job or tombstone. No request is served until it is written."""
+        coordinator = self._coordinator
+        coordinator.add_job(record, blobs, is_new=True)
+        if record.is_deleted:
+            writer = coordinator.deleted[record.job_id]
+            writer.flush()
+        else:
+            writer = coordinator.jobs[record.job_id].writer
+        self._new_writers.append(writer)
 
     def probe_job(self, name: str, job_id: str) -> None:
         """Ask node `name` for its manifest if the metadata lacks `job_id` or its specification."""
@@ -190,6 +187,7 @@ class Restoration:
         job_id = inventory.job_id
         manifest = inventory.manifest
         self.reports.probe_deadlines.pop((name, job_id), None)
+        self.evidence.check_manifest(name, inventory)
         if manifest is None or manifest.specification is None:
             if inventory.confirmed is not None:
                 self.unknown_job_ids.add(job_id)
@@ -197,13 +195,12 @@ class Restoration:
             coordinator.jobs[job_id].writer.restore_blob(manifest.specification)
         elif self.is_forgotten(job_id):
             blobs = {manifest.record.specification_id: manifest.specification}
-            coordinator.add_job(_build_submitted_record(manifest.record), blobs, is_new=True)
+            self.add_job(_build_submitted_record(manifest.record), blobs)
             machine = coordinator.jobs[job_id]
             with machine.isolate_errors():
                 machine.apply_restart(adopt_inventory(machine, name, inventory))
-            self._new_writers.append(machine.writer)
             deletions = coordinator.queue.registry.deleted_jobs
-            self._due_deletions += (item for item in deletions if item.job_id == job_id)
+            self.deletions.schedule_deletions(item for item in deletions if item.job_id == job_id)
 
     def is_forgotten(self, job_id: str) -> bool:
         """Return whether the metadata has no record of `job_id`, which has been probed."""
@@ -211,7 +208,12 @@ class Restoration:
         tables = (coordinator.jobs, coordinator.deleted, coordinator.archive.index.entries)
         return all(job_id not in table for table in tables)
 
+    def _has_all_jobs(self) -> bool:
+        deadline = max((self._audit_deadline, *self.reports.probe_deadlines.values()))
+        return not self.is_awaiting_nodes and self._environment.get_time() >= deadline
+
     def _survey_stores(self) -> None:
+        self.deletions.request_logs()
         self._coordinator.archive.advance_audit()
         for machine in self._coordinator.jobs.values():
             machine.replicas.fence_stores()
@@ -254,9 +256,10 @@ class Restoration:
             with machine.isolate_errors():
                 machine.apply_restart(adopt_remaining_changes(machine))
         self.evidence.is_awaiting_nodes = False
+        self.evidence.corrupt_nodes.clear()
         self._audit_deadline = now + coordinator.timeouts.startup_seconds
         coordinator.membership.start_timers()
-        self._due_deletions += coordinator.queue.registry.deleted_jobs
+        self.deletions.schedule_deletions(coordinator.queue.registry.deleted_jobs)
 
     def _load_hidden_jobs(self) -> bool:
         """Restore the archived jobs that no member stores. Return whether any may be left."""
@@ -270,19 +273,6 @@ class Restoration:
         ]
         archive.audit.mismatched_ids |= dict.fromkeys(hidden_ids)
         return bool(hidden_ids) or not archive.index.is_complete
-
-    def _try_delete_job(self, deletion: Deletion) -> bool:
-        """Delete the job if it exists. Return False while it is being looked up in the archive."""
-        coordinator = self._coordinator
-        job_id = deletion.job_id
-        if not coordinator.archive.load_job(job_id):
-            return False
-        machine = coordinator.jobs.get(job_id)
-        if machine is not None and machine.record.submitted_at == deletion.submitted_at:
-            machine.restart("cancelled", None)
-            coordinator.delete_job(job_id)
-            machine.writer.flush()
-        return True
 
 
 def _build_submitted_record(stored: JobRecord) -> JobRecord:

@@ -1,0 +1,125 @@
+"""Repeats the deletions of jobs that restored metadata has forgotten."""
+
+from collections.abc import Iterable
+from typing import TYPE_CHECKING
+
+from soapstone.protocol.messages import DeletionsRead, ReadDeletions
+from soapstone.protocol.record import JobRecord
+from soapstone.protocol.registry import Deletion
+
+if TYPE_CHECKING:
+    from soapstone.controller.coordinator import Coordinator
+
+MAX_DELETION_COUNT = 256
+"""Every `Join` carries this many, in 9 KB. Earlier ones are only in the stores' logs."""
+MAX_CONCURRENT_READS = 4
+
+
+class Deletions:
+    """Keeps the registry's last deletions, and gives each forgotten one its tombstone again."""
+
+    def __init__(self, coordinator: "Coordinator") -> None:
+        self._coordinator = coordinator
+        self._due: dict[tuple[str, float], Deletion] = {}
+        self._asked_at: dict[str, float] = {}
+        self._read_names: set[str] = set()
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether every known deletion has been applied."""
+        return not self._due
+
+    def record_tombstone(self, record: JobRecord) -> None:
+        """Add the deletion of `record`, which is durable, to the registry."""
+        known = self._coordinator.queue.registry.deleted_jobs
+        now = self._coordinator.environment.get_unix_time()
+        deleted_at = max(now, known[-1].deleted_at + 1e-6) if known else now
+        self._extend_registry(
+            [Deletion(deleted_at, record.job_id, record.submitted_at, record.owner)]
+        )
+
+    def adopt_deletions(self, deletions: Iterable[Deletion]) -> None:
+        """Add the `deletions` of a node's registry, and repeat those that were forgotten."""
+        self.schedule_deletions(self._extend_registry(deletions))
+
+    def schedule_deletions(self, deletions: Iterable[Deletion]) -> None:
+        """Apply `deletions` at the next `advance`, unless their jobs have tombstones."""
+        self._due |= {(item.job_id, item.submitted_at): item for item in deletions}
+
+    def find_unread_nodes(self) -> set[str]:
+        """Return the members whose logs may have deletions that no registry has any more."""
+        if len(self._coordinator.queue.registry.deleted_jobs) < MAX_DELETION_COUNT:
+            return set()
+        return self._coordinator.membership.members.keys() - self._read_names
+
+    def request_logs(self) -> None:
+        """Ask the next unread nodes. A log has about 60 bytes for each deletion."""
+        coordinator = self._coordinator
+        now = coordinator.environment.get_time()
+        deadline = now - coordinator.timeouts.silence_seconds
+        asked_at = {name: self._asked_at.get(name, deadline) for name in self.find_unread_nodes()}
+        free_count = MAX_CONCURRENT_READS - sum(at > deadline for at in asked_at.values())
+        due_names = sorted(name for name, at in asked_at.items() if at <= deadline)
+        if names := sorted(due_names, key=self._asked_at.__contains__)[: max(0, free_count)]:
+            self._asked_at |= dict.fromkeys(names, now)
+            coordinator.environment.send(names, ReadDeletions())
+
+    def handle_log(self, name: str, answer: DeletionsRead) -> None:
+        """Take the `answer` of node `name`."""
+        self._read_names.add(name)
+        self.schedule_deletions(answer.deletions)
+
+    def advance(self, has_all_jobs: bool) -> None:
+        """Delete the jobs. Once the metadata `has_all_jobs`, add tombstones for absent ones."""
+        if self._due and self._coordinator.archive.index.is_complete:
+            self._due = {
+                key: item
+                for key, item in self._due.items()
+                if not self._try_delete_job(item, has_all_jobs)
+            }
+
+    def _extend_registry(self, deletions: Iterable[Deletion]) -> list[Deletion]:
+        """Return those of `deletions` that the registry has gained."""
+        queue = self._coordinator.queue
+        known = queue.registry.deleted_jobs
+        known_keys = {(item.job_id, item.submitted_at) for item in known}
+        unknown = [item for item in deletions if (item.job_id, item.submitted_at) not in known_keys]
+        newest = tuple(sorted((*known, *unknown))[-MAX_DELETION_COUNT:])
+        if newest != known:
+            queue.update_registry(deleted_jobs=newest)
+        return sorted(set(unknown).intersection(newest))
+
+    def _try_delete_job(self, deletion: Deletion, has_all_jobs: bool) -> bool:
+        """Return False while the job is being looked up, in the archive or on the nodes."""
+        coordinator = self._coordinator
+        job_id = deletion.job_id
+        entry = coordinator.archive.index.entries.get(job_id)
+        if job_id in coordinator.deleted or (entry is not None and entry.state is None):
+            return True
+        if not coordinator.archive.load_job(job_id):
+            return False
+        if (machine := coordinator.jobs.get(job_id)) is not None:
+            if machine.record.submitted_at == deletion.submitted_at:
+                machine.restart("cancelled", None)
+                coordinator.delete_job(job_id)
+                machine.writer.flush()
+            return True
+        if has_all_jobs and job_id not in coordinator.restoration.unknown_job_ids:
+            coordinator.restoration.add_job(_build_tombstone(deletion), {})
+        return has_all_jobs
+
+
+def _build_tombstone(deletion: Deletion) -> JobRecord:
+    user, _, account_id = deletion.owner.partition("#")
+    return JobRecord(
+        job_id=deletion.job_id,
+        name="",
+        submitted_at=deletion.submitted_at,
+        start_step=0,
+        last_step=0,
+        specification_id="",
+        user=user,
+        account_id=int(account_id) if account_id else None,
+        state="cancelled",
+        is_deleted=True,
+    )

@@ -1,0 +1,112 @@
+"""Returns the history rows that restored metadata lacks, from the stores' logs."""
+
+from soapstone.controller.job.context import JobContext
+from soapstone.controller.replication.survey import Survey
+from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.protocol.messages import ROW_PAGE_STEPS, ReadRows, RowsRead
+
+MAX_ROWS_PER_WRITE = 32
+"""They share one transaction with the record, and with the deletions of its unused blobs."""
+
+
+class MissingRows:
+    """Fills the record's `missing_rows` a page at a time, during one `survey`.
+
+    It asks one store, and all others if that one lacks a row. Rows that none has stay in
+    `missing_rows` for another pass, until every node that is not drained has been asked.
+    """
+
+    def __init__(self, context: JobContext, survey: Survey) -> None:
+        self._context = context
+        self._survey = survey
+        self._next_step: int | None = None
+        self._absent_steps: tuple[int, int] | None = None
+        self._asked_names: set[str] | None = None
+        self._written_sequence = 0
+        self._page: int | None = None
+        self._rows: dict[int, HistoryRow] = {}
+        self._answered_names: set[str] = set()
+        self._asked_at: dict[str, float] = {}
+
+    @property
+    def is_reading(self) -> bool:
+        """Whether a connected store may have rows that the metadata has not confirmed."""
+        writer = self._context.writer
+        is_due = writer.desired.missing_rows is not None and self._asked_names is None
+        return is_due or (
+            self._written_sequence > 0 and not writer.is_confirmed(self._written_sequence)
+        )
+
+    def handle_rows(self, name: str, answer: RowsRead) -> None:
+        """Keep the `answer` of node `name`. The last generation's row of a step applies."""
+        if answer.page == self._page:
+            self._answered_names.add(name)
+            for row in answer.rows:
+                other = self._rows.get(row.metrics.step, row)
+                self._rows[row.metrics.step] = max(other, row, key=lambda item: item.generation)
+
+    def advance(self) -> None:
+        """Ask for the first missing page, or write its next rows."""
+        writer = self._context.writer
+        if writer.desired.missing_rows is None or not writer.is_idle:
+            return
+        if self._asked_names is not None and self._survey.fenced <= self._asked_names:
+            if not self._may_node_return():
+                writer.update(missing_rows=None)
+            return
+        self._asked_names = None
+        first_step, last_step = writer.desired.missing_rows
+        first_step = self._next_step or first_step
+        if (page := first_step // ROW_PAGE_STEPS) != self._page:
+            self._page, self._rows = page, {}
+            self._answered_names, self._asked_at = set(), {}
+        steps = range(first_step, min(last_step + 1, (page + 1) * ROW_PAGE_STEPS))
+        if all(step in self._rows for step in steps) or not self._request_page(page):
+            self._write_rows(steps, last_step)
+
+    def _write_rows(self, steps: range, last_step: int) -> None:
+        writer = self._context.writer
+        found_steps = [step for step in steps if step in self._rows]
+        stop = self._next_step = next(iter(found_steps[MAX_ROWS_PER_WRITE:]), steps.stop)
+        for step in range(steps.start, stop):
+            if step in self._rows:
+                writer.append_row(self._rows[step])
+            else:
+                self._absent_steps = (self._absent_steps[0] if self._absent_steps else step, step)
+        if stop <= last_step:
+            remaining = (self._absent_steps[0] if self._absent_steps else stop, last_step)
+            writer.update(missing_rows=remaining)
+        else:
+            writer.update(missing_rows=self._absent_steps)
+            self._asked_names = set(self._survey.fenced)
+            self._next_step = self._absent_steps = self._page = None
+        self._written_sequence = writer.desired.sequence
+
+    def _may_node_return(self) -> bool:
+        membership = self._context.membership
+        names = self._context.rollback.reported_hosts.keys() | membership.known.keys()
+        absent_names = names - membership.members.keys() - membership.drained
+        return bool(absent_names or self._survey.unanswered)
+
+    def _request_page(self, page: int) -> bool:
+        """Ask the stores that have not answered, and return whether there are any."""
+        context = self._context
+        now = context.environment.get_time()
+        names = [
+            name
+            for name in sorted(self._survey.fenced - self._answered_names)
+            if context.membership.get_problem(name) is None or name not in self._asked_at
+        ]
+        deadline = now - context.timeouts.silence_seconds
+        is_first = not self._answered_names and all(at > deadline for at in self._asked_at.values())
+        due_names = [
+            name
+            for name in (names[:1] if is_first else names)
+            if self._asked_at.get(name, deadline) <= deadline
+        ]
+        if due_names:
+            self._asked_at |= dict.fromkeys(due_names, now)
+            generation = self._survey.generation
+            request = ReadRows(job_id=context.job_id, generation=generation, page=page)
+            context.environment.send(due_names, request)
+        return bool(names)

@@ -1,0 +1,66 @@
+"""Counts the hosts that have acknowledged a value which a restore of the metadata needs."""
+
+from soapstone.controller.environment import Environment
+from soapstone.controller.membership import Member, Membership
+from soapstone.controller.replication.placement import COPY_COUNT
+from soapstone.controller.timeouts import Timeouts
+
+
+class StoredCopies:
+    """The version of one value on each member, and the members whose last write has failed."""
+
+    def __init__(
+        self, environment: Environment, membership: Membership, timeouts: Timeouts
+    ) -> None:
+        self._environment = environment
+        self._membership = membership
+        self._timeouts = timeouts
+        self._versions: dict[str, int] = {}
+        self._retry_times: dict[str, float] = {}
+        self._failed_names: set[str] = set()
+
+    def record_answer(self, name: str, version: int, is_durable: bool) -> None:
+        """Note that node `name` has stored `version`, or has failed to."""
+        if is_durable:
+            self._versions[name] = version
+            self._failed_names.discard(name)
+        else:
+            self._failed_names.add(name)
+            self._retry_times[name] = self._environment.get_time() + self._timeouts.silence_seconds
+
+    def forget_node(self, name: str) -> None:
+        """Drop what is known about node `name`, which may return with another disk."""
+        self._versions.pop(name, None)
+        self._retry_times.pop(name, None)
+        self._failed_names.discard(name)
+
+    def pop_due_retries(self) -> list[str]:
+        """Return the nodes whose failed write should be repeated now."""
+        now = self._environment.get_time()
+        names = [name for name, retry_at in self._retry_times.items() if retry_at <= now]
+        for name in names:
+            del self._retry_times[name]
+        return names
+
+    def list_candidates(self) -> list[Member]:
+        """Return the members that are expected to be able to store the value."""
+        writable = self._membership.list_writable()
+        return [member for member in writable if member.node.name not in self._failed_names]
+
+    def is_stored(self, version: int | None) -> bool:
+        """Return whether two hosts have `version` or a later one, or else all that can store it.
+
+        None is a version that is not assigned yet. A new controller first lets the nodes join.
+        """
+        known = self._membership.known
+        hosts = {
+            known[name].host
+            for name, stored in self._versions.items()
+            if version is not None and stored >= version
+        }
+        if len(hosts) >= COPY_COUNT:
+            return True
+        elapsed_seconds = self._environment.get_time() - self._membership.started_at
+        has_joined = len(self._membership.members) == len(known)
+        is_settled = has_joined or elapsed_seconds > self._timeouts.silence_seconds
+        return is_settled and all(member.node.host in hosts for member in self.list_candidates())

@@ -1,0 +1,130 @@
+"""Commands are acknowledged from the stores, and survive a restore, as do rows and deletions."""
+
+import pytest
+
+from soapstone.controller import commands
+from soapstone.controller.archive import archiver
+from soapstone.controller.queue import accounts
+from soapstone.controller.restore import deletions, missing_rows
+from soapstone.controller.restore.acknowledgement import PendingCommand
+from soapstone.protocol import api, messages
+from soapstone.protocol.identity import hash_token
+from soapstone.protocol.registry import Account
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Resources
+from tests.simulation.test_restore import finish_job, restore_metadata
+from tests.simulation.test_restore_order import cancel_job, restore_with_join_order
+from tests.simulation.test_restore_wait import drop_messages, fail_over
+from tests.simulation.test_scenarios import start_job
+from tests.simulation.training import build_job
+from tests.simulation.world import World
+
+
+@pytest.fixture
+def world():
+    world = World(seed=1, node_count=3, stores_registry=True)
+    world.queue.run_for(5)
+    return world
+
+
+def submit_waiting_job(world, key):
+    return world.submit_job(build_job(resources=Resources(min_nodes=100)), key)
+
+
+def track_command(world, writer):
+    writer.flush()
+    return PendingCommand(world.coordinator, world.controllers[-1].mirror, writer)
+
+
+def test_jobs_that_never_had_a_node_survive_from_their_acknowledgement_on(world):
+    cancelled_id = submit_waiting_job(world, "cancelled")
+    world.queue.run_for(1)
+    backup = dict(world.store.entries)
+    world.run_command(commands.cancel_job, cancelled_id)
+    queued_id = submit_waiting_job(world, "queued")
+    pending = [track_command(world, job.writer) for job in world.coordinator.jobs.values()]
+    while not all(command.is_durable() for command in pending):
+        world.queue.run_for(0.001)
+    restore_with_join_order(world, backup, ["node2", "node0"])
+    assert world.wait_for_status(cancelled_id).state == "cancelled"
+    assert world.wait_for_status(queued_id).step == 0
+
+
+@pytest.mark.parametrize("hung_count", [1, 2])
+def test_a_command_waits_for_two_hosts(world, hung_count):
+    for agent in list(world.agents.values())[:hung_count]:
+        drop_messages(agent, messages.StoreManifest | messages.StoreRegistry)
+    machine = world.coordinator.jobs[submit_waiting_job(world, "job")]
+    command = track_command(world, machine.writer)
+    accounts.add_account(world.coordinator, "ada", Account(hash_token("ada")))
+    sequence = world.coordinator.queue.registry.sequence
+    world.queue.run_for(30)
+    assert command.is_durable() == (hung_count == 1)
+    assert world.controllers[-1].mirror.is_stored(sequence) == (hung_count == 1)
+
+
+def test_a_manifest_that_could_not_be_written_is_sent_again(world):
+    job_id = start_job(world)
+    finish_job(world, job_id)
+    disk = world.agents["node0"].store.disk
+    disk.is_failing = True
+    world.run_command(commands.pin_step, job_id, "best", api.PinRequest())
+    world.queue.run_for(1)
+    disk.is_failing = False
+    world.queue.run_for(10)
+    assert [pin.name for pin in disk.manifests[job_id].record.pins] == ["best"]
+
+
+def test_an_archived_job_without_manifests_gets_them(world, monkeypatch):
+    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
+    job_id = start_job(world)
+    finish_job(world, job_id)
+    world.run_until(lambda: job_id not in world.coordinator.jobs)
+    for agent in world.agents.values():
+        agent.store.disk.manifests.clear()
+    fail_over(world)
+    world.queue.run_for(20)
+    restore_with_join_order(world, {}, list(world.agents))
+    assert world.wait_for_status(job_id).state == "finished"
+
+
+@pytest.mark.parametrize("is_lost", [False, True], ids=["snapshot", "lost"])
+def test_the_history_returns_whole_through_a_failover(world, monkeypatch, is_lost):
+    for module in (messages, missing_rows):
+        monkeypatch.setattr(module, "ROW_PAGE_STEPS", 40)
+    job_id = start_job(world, last_step=100)
+    backup = {} if is_lost else dict(world.store.entries)
+    world.agents["node0"].kill()
+    world.wait_for_status(job_id, min_step=50)
+    world.restart_node("node0")
+    finish_job(world, job_id)
+    restore_metadata(world, backup, is_detected=True)
+
+    def is_halfway():
+        record = world.checker.records.get(job_id)
+        return record and record.missing_rows and record.missing_rows[0] > 20
+
+    while not is_halfway():
+        world.queue.run_for(0.001)
+    fail_over(world)
+    world.wait_for_status(job_id)
+    world.checker.check_history(job_id)
+
+
+@pytest.mark.parametrize("is_lost", [False, True], ids=["snapshot", "lost"])
+def test_all_deletions_are_repeated_and_their_keys_stay_used(world, monkeypatch, is_lost):
+    monkeypatch.setattr(deletions, "MAX_DELETION_COUNT", 2)
+    keys = [f"key{index}" for index in range(5)]
+    job_ids = [submit_waiting_job(world, key) for key in keys]
+    for job_id in job_ids:
+        cancel_job(world, job_id)
+    backup = {} if is_lost else dict(world.store.entries)
+    for job_id in job_ids:
+        command = track_command(world, commands.delete_job(world.coordinator, job_id))
+        world.run_until(command.is_durable)
+    restore_with_join_order(world, backup, ["node1", "node2"])
+    assert world.coordinator.restoration.is_complete
+    assert not world.coordinator.jobs
+    for key in keys:
+        with pytest.raises(InputError, match="was deleted"):
+            submit_waiting_job(world, key)

@@ -1,0 +1,75 @@
+"""What a store keeps for a restore of the metadata is acknowledged only once it is on the disk."""
+
+import queue
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.protocol import messages
+from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, StateKey
+from soapstone.protocol.identity import hash_bytes
+from soapstone.protocol.record import JobRecord
+from soapstone.protocol.registry import Deletion
+from soapstone.spec.metrics import StepMetrics
+from soapstone.storage.service import StoreService
+from soapstone.storage.store import ChunkStore
+
+JOB = {"job_id": "job", "generation": 1}
+
+
+@pytest.fixture
+def service(tmp_path):
+    service = StoreService(ChunkStore(tmp_path, "node", 600, print), "secret", 600)
+    call_service(service, messages.Fence(**JOB))
+    yield service
+    service.close()
+
+
+def call_service(service, request):
+    answers = queue.SimpleQueue()
+    service.submit_request(request, answers.put)
+    return answers.get()
+
+
+def build_checkpoint(step):
+    row = HistoryRow(
+        metrics=StepMetrics(step, 1 / step, 1.0, 0.001, 32),
+        digest=f"{step:032x}",
+        generation=1,
+        node_count=2,
+        committed_at=float(step),
+        step_seconds=0.1,
+    )
+    return Checkpoint(key=StateKey(step, 1), chunk_count=1, job_hash="hash", row=row)
+
+
+def test_a_manifest_is_acknowledged_only_with_its_specification(service):
+    record = JobRecord(
+        job_id="job",
+        name="name",
+        submitted_at=0.0,
+        start_step=0,
+        last_step=1,
+        specification_id=hash_bytes(b"specification"),
+    )
+    request = messages.StoreManifest(**JOB, record=record, specification=None)
+    complete = replace(request, specification=b"specification")
+    requests = [request, replace(complete, generation=2), complete, request]
+    assert [call_service(service, item).is_durable for item in requests] == [0, 0, 1, 1]
+
+
+def test_the_row_of_every_retain_can_be_read(service):
+    checkpoints = [build_checkpoint(step) for step in range(995, 1005)]
+    for checkpoint in checkpoints:
+        service.submit_request(messages.Retain(**JOB, confirmed=checkpoint), print)
+    pages = [call_service(service, messages.ReadRows(**JOB, page=page)).rows for page in range(3)]
+    rows = tuple(checkpoint.row for checkpoint in checkpoints)
+    assert pages == [rows[:5], rows[5:], ()]
+
+
+def test_deletions_outlast_the_registry_that_listed_them(service):
+    deletions = [Deletion(float(index), f"job{index}", 0.0, "ada") for index in range(3)]
+    for index in range(2):
+        request = messages.StoreRegistry(registry=b"", deletions=deletions[index : index + 2])
+        assert call_service(service, request).is_durable
+    assert sorted(call_service(service, messages.ReadDeletions()).deletions) == deletions
