@@ -284,8 +284,14 @@ class ActiveController:
         self._start_job_task(request.job_id, partial(self._rebalance, request))
 
     async def _receive_messages(self, name: str, channel: Channel) -> None:
+        member = self.coordinator.membership.members[name]
+
+        def note_progress() -> None:
+            """The node's heartbeats wait behind a large message, such as a manifest."""
+            member.heard_at = self.get_time()
+
         while True:
-            message = await channel.receive()
+            message = await channel.receive(note_progress)
             if self._channels.get(name) is not channel:
                 return
             with self._guard_coordinator():

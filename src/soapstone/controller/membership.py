@@ -116,6 +116,7 @@ class Membership:
         self._expected_node_count = expected_node_count
         self._is_failover = is_failover
         self._previous_node_count = len(self.known)
+        self._unjoined_names = set(self.known)
         self._exclusions: dict[str, Exclusion] = {}
         self._excluded: set[str] = set()
         self._suspicions: dict[str, tuple[str, float]] = {}
@@ -143,6 +144,7 @@ class Membership:
         )
         self.members[join.node.name].is_drained = join.node.name in self.drained
         self.known[join.node.name] = join.node
+        self._unjoined_names.discard(join.node.name)
         for node in unify_hosts(join, (member.join for member in self.members.values())):
             self.set_profile(node)
         self._names_by_disk_id[join.disk_id] = join.node.name
@@ -297,6 +299,14 @@ class Membership:
         """Return whether the nodes have had time to join this controller since it took over."""
         self._has_started = self._has_started or self._check_start()
         return self._has_started
+
+    def is_awaiting_handover(self) -> bool:
+        """Return whether a predecessor that is cut off from the metadata may still have nodes.
+
+        It releases them after twice `silence_seconds`, and they then have to find this controller.
+        """
+        elapsed_seconds = self._environment.get_time() - self.started_at
+        return bool(self._unjoined_names) and elapsed_seconds < 3 * self._timeouts.silence_seconds
 
     def _check_start(self) -> bool:
         now, timeouts, count = self._environment.get_time(), self._timeouts, len(self.members)

@@ -84,8 +84,14 @@ class Session:
             self._loop.call_soon_threadsafe(self.channel.send, message)
 
     async def _receive_message(self, timeout_seconds: float) -> messages.ToAgent:
-        async with asyncio.timeout(timeout_seconds):
-            message = await self.channel.receive()
+        """The timeout is for silence. A large message may take longer, and delays each `Ping`."""
+        async with asyncio.timeout(timeout_seconds) as timeout:
+
+            def extend_timeout() -> None:
+                if not timeout.expired():
+                    timeout.reschedule(self._loop.time() + timeout_seconds)
+
+            message = await self.channel.receive(extend_timeout)
         if isinstance(message, messages.Refusal):
             if message.is_foreign:
                 self.cluster_file.refusal = message.reason

@@ -3,7 +3,7 @@
 Session. An agent finds the active controller with `client.find_channel_address`, opens an
 authenticated channel and sends `Join`. After `Welcome` it sends a `Heartbeat` every
 `heartbeat_seconds` and the controller answers each with `Ping`. Either side closes the channel
-after `timeout_seconds` without a message. When the channel closes, the agent kills its worker,
+after `timeout_seconds` without a byte. When the channel closes, the agent kills its worker,
 cancels its copies and joins again. No message is carried over to another session.
 
 Recovery, which is also how a job starts::

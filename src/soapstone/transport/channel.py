@@ -19,6 +19,8 @@ from soapstone.transport.address import Address, configure_socket
 
 logger = logging.getLogger(__name__)
 
+PROGRESS_BYTES = 32 * 1024
+
 
 class Channel:
     """One connection. Incoming messages are decoded as `message_type`, usually a tagged union."""
@@ -48,18 +50,26 @@ class Channel:
         if not self._writer.is_closing():
             self._writer.write(frame)
 
-    async def receive(self) -> Any:
-        """Return the next message. After a cancellation or timeout, close the channel."""
+    async def receive(self, on_progress: Callable[[], object] = lambda: None) -> Any:
+        """Return the next message. After a cancellation or timeout, close the channel.
+
+        `on_progress` is called whenever a part of the message has arrived, except for the last.
+        """
         prefix = frames.decode_prefix(await self._read_part("prefix", frames.PREFIX_BYTES))
-        body = await self._read_part("body", prefix.body_bytes)
+        body = await self._read_part("body", prefix.body_bytes, on_progress)
         return frames.decode_body(self._decoder, prefix, body)
 
     def close(self) -> None:
         """Close at once, dropping what the operating system has not accepted yet."""
         self._writer.transport.abort()
 
-    async def _read_part(self, part: str, byte_count: int) -> bytearray:
-        data = bytearray(await self._read_exactly(byte_count))
+    async def _read_part(
+        self, part: str, byte_count: int, on_progress: Callable[[], object] = lambda: None
+    ) -> bytearray:
+        data = bytearray(await self._read_exactly(min(byte_count, PROGRESS_BYTES)))
+        while len(data) < byte_count:
+            on_progress()
+            data += await self._read_exactly(min(byte_count - len(data), PROGRESS_BYTES))
         reach_failpoint("channel.received", arrays=[data], part=part)
         return data
 

@@ -340,6 +340,9 @@ class JobMachine:
             if self.replicas.is_verified:  # Otherwise the stores may know a later specification.
                 self.fail(blocked.reason, blocked.is_input_error)
             return
+        is_pausing = blocked.state == "paused" and self.record.state != "paused"
+        if is_pausing and self.context.membership.is_awaiting_handover():
+            return
         self.show_state(blocked.state, blocked.reason)
         if blocked.is_missing_chunks:
             self.phase = JobPhase.AWAITING_CHUNKS
