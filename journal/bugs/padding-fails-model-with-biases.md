@@ -22,8 +22,8 @@ would stop jobs whose first step has no padding.
 
 ## Cost
 
-For such a model, submission reads the samples of step 1. The estimate counts only the attention path, so a model near
-the limit, or Gemma with biases, can still fail at step 1, with a message that names `pad_token_id`.
+For such a model, submission reads the samples of step 1. The gain is an estimate, so a model just below the
+limit can still fail at step 1, with a message that names `pad_token_id`.
 
 ## Test
 

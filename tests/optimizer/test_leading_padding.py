@@ -38,15 +38,19 @@ def test_a_deep_olmo2_with_a_zero_padding_row_keeps_its_digests(tmp_path, epsilo
     assert run_reference(replace(job, gradient_version=2)) == run_reference(job)
 
 
-def write_deep_job(directory, layer_count, sample_indices):
+def write_deep_job(directory, layer_count, sample_indices, family="qwen2"):
     config = {"pad_token_id": PAD_TOKEN_ID, "num_hidden_layers": layer_count}
-    path = write_job_file(directory, "qwen2", config=config | {"initializer_range": 0.1}, steps=1)
+    config |= {} if family == "qwen2" else {"attention_bias": True}
+    path = write_job_file(directory, family, config=config | {"initializer_range": 0.1}, steps=1)
     write_padded_tokens(directory / "tokens.bin", sample_indices)
     return path
 
 
-def test_a_first_step_that_must_overflow_is_refused_at_submission(tmp_path):
-    path = write_deep_job(tmp_path, 15, range(240))
+@pytest.mark.parametrize(
+    ("family", "layer_count"), [("qwen2", 15), ("olmo2", 19), ("gemma3_text", 8)]
+)
+def test_a_first_step_that_must_overflow_is_refused_at_submission(tmp_path, family, layer_count):
+    path = write_deep_job(tmp_path, layer_count, range(240), family)
     with pytest.raises(InputError, match="a sample of step 1 starts with pad_token_id = 100"):
         resolve_job(path)
     job = resolve_job(path, ["training.skip_steps=[1]"])

@@ -40,8 +40,10 @@ def check_leading_padding(job: Job) -> None:
 
 
 def _estimate_gain_bits(model: LlamaLike) -> float:
-    """Each layer adds the gradient times its output and value matrices, over sqrt(epsilon)."""
+    """Each layer adds the gradient times its output and value matrices, and its norms' gains."""
     width = math.sqrt(model.hidden_size * model.head_count * model.head_size)
     deviation = model.initial_deviation
-    gain = deviation * deviation * width / math.sqrt(model.norm_epsilon)
+    gain = deviation * deviation * width
+    for _ in range(model.block_norm_count):
+        gain /= math.sqrt(model.norm_epsilon)
     return (model.layer_count - 1) * math.log2(math.hypot(1, gain))

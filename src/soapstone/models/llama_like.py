@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Mapping, Sequence
-from typing import Any
+from typing import Any, ClassVar
 
 from soapstone.graph.operators.activation import ActivationFunction, GatedActivation
 from soapstone.graph.operators.rotary import RotarySettings
@@ -35,6 +35,8 @@ class LlamaLike(Architecture):
         },
         final_norm_module="norm",
     )
+    block_norm_count: ClassVar[int] = 1
+    """The norms between a block's input and its output."""
 
     def __init__(self, keys: ConfigKeys) -> None:
         super().__init__(keys)

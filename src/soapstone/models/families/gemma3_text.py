@@ -45,6 +45,7 @@ class Gemma3Text(LlamaLike):
         "rope_theta": 1e6,
         "tie_word_embeddings": True,
     }
+    block_norm_count = 2
     pattern_keys: ClassVar = {"layer_types": ("sliding_window_pattern",)}
 
     def __init__(self, keys: ConfigKeys) -> None:
