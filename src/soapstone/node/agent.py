@@ -113,6 +113,14 @@ class _Agent:
         node = profile_node(options, store, speed, idle_bytes, channel.local_host, host.name)
         store.disk.release_buffers()  # The profile's buffer is a third of an idle node's memory.
         while True:
+            current = self._build_worker_settings(channel.local_host)
+            # A controller on this machine may be reached over loopback, unlike the other nodes.
+            if current != settings and not ipaddress.ip_address(channel.local_host).is_loopback:
+                logger.warning("the address of node %s is now %s", node.name, channel.local_host)
+                port = store_address[1]
+                if current.bind_host != settings.bind_host:
+                    port = self._start_store_server(current.bind_host)
+                settings, store_address = current, (current.advertise_host, port)
             join = messages.Join(
                 versions=VERSIONS,
                 node=node,

@@ -16,7 +16,8 @@ from soapstone.node.backups import (
 )
 from soapstone.protocol.messages import CopyFinished, WriteBackup
 from soapstone.storage.errors import StoreError
-from soapstone.storage.service import Reply, run_transfer, start_daemon
+from soapstone.storage.replies import Reply
+from soapstone.storage.service import run_transfer, start_daemon
 from soapstone.storage.store import ChunkStore
 
 MAX_BACKUPS_PER_DESTINATION = 4

@@ -20,7 +20,6 @@ from soapstone.protocol.messages import (
     DigestRead,
     DiscardChunks,
     Fence,
-    Inventories,
     PrepareCommit,
     ReadBlock,
     ReadDeletions,
@@ -31,15 +30,16 @@ from soapstone.protocol.messages import (
     StoreBlock,
     StoreManifest,
     StoreRegistry,
-    ToController,
     WriteBackup,
 )
 from soapstone.protocol.ranges import build_ranges, iterate_chunks
 from soapstone.spec.errors import SoapstoneError
+from soapstone.storage import replies
 from soapstone.storage.discarding import discard_chunks
 from soapstone.storage.errors import CopySpaceError, DiskError
 from soapstone.storage.manifests import ManifestFiles
 from soapstone.storage.read_monitor import ReadMonitor
+from soapstone.storage.replies import Reply
 from soapstone.storage.server import StoreServer
 from soapstone.storage.store import ChunkStore
 
@@ -62,7 +62,6 @@ OrderedRequest = (
     | ReadDeletions
     | ReadRows
 )
-Reply = Callable[[ToController], None]
 CopyFunction = Callable[[ChunkStore, CopyChunks, str, threading.Event], int]
 """Takes the store, the request, the cluster secret and an event that cancels it. Returns the bytes
 that it added to the store."""
@@ -121,7 +120,9 @@ class StoreService:
             start_daemon(check.__name__, partial(self._repeat_check, check))
 
     def start_server(self, listener: socket.socket) -> None:
-        """Serve reads and writes on `listener`."""
+        """Serve reads and writes on `listener`, and no longer on an earlier one."""
+        if self._server is not None:
+            self._server.close()
         self._server = StoreServer(self.store, listener, self._secret)
 
     def set_controller_time(self, unix_time: float) -> None:
@@ -143,7 +144,10 @@ class StoreService:
             with self._copy_slots:
                 return function(self.store, request, self._secret, is_cancelled)
 
-        start_daemon("copy", lambda: reply(run_transfer(request, run_copy)))
+        def answer_copy() -> None:
+            replies.send_copy_result(self.store, request, run_transfer(request, run_copy), reply)
+
+        start_daemon("copy", answer_copy)
 
     def start_discard(self, request: DiscardChunks, reply: Reply) -> None:
         """Like `start_copy`, for a deletion that may have to rewrite segments."""
@@ -151,7 +155,8 @@ class StoreService:
 
         def run_discard() -> None:
             with self._discard_lock:
-                reply(discard_chunks(self.store, request, is_cancelled))
+                result = discard_chunks(self.store, request, is_cancelled)
+                replies.send_discard_result(self.store, result, reply)
 
         start_daemon("discard", run_discard)
 
@@ -160,8 +165,8 @@ class StoreService:
 
         def read_inventories() -> None:
             inventories = map(self.store.read_inventory, request.job_ids)
-            attached = (self.manifests.attach_manifest(item, None) for item in inventories)
-            reply(Inventories(inventories=tuple(attached)))
+            attached = [self.manifests.attach_manifest(item, None) for item in inventories]
+            replies.send_inventories(self.store, attached, reply)
 
         start_daemon("inventory", read_inventories)
 
@@ -184,7 +189,8 @@ class StoreService:
             try:
                 if isinstance(request, Fence):
                     inventory = self.store.apply_fence(request)
-                    reply(self.manifests.attach_manifest(inventory, request.lineage))
+                    inventory = self.manifests.attach_manifest(inventory, request.lineage)
+                    replies.send_inventory(self.store, inventory, reply)
                 elif isinstance(request, PrepareCommit):
                     reply(self.store.apply_prepare(request))
                 elif isinstance(request, StoreManifest):
@@ -215,7 +221,9 @@ class StoreService:
     def _report_failure(self, request: OrderedRequest, reply: Reply) -> None:
         """Answer as after a failure of the disk, so that the controller does not wait."""
         if isinstance(request, Fence):
-            reply(replace(self.store.read_inventory(request.job_id), generation=request.generation))
+            inventory = self.store.read_inventory(request.job_id)
+            inventory = replace(inventory, generation=request.generation)
+            replies.send_inventory(self.store, inventory, reply)
         elif isinstance(request, PrepareCommit):
             reply(
                 CommitPrepared(
