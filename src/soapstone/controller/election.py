@@ -81,8 +81,7 @@ class Controller:
             is_due = self._detector.is_takeover_due or self.options.etcd is None
             if self._is_vacant(leadership.term) or is_silent or is_due:
                 await asyncio.to_thread(self._detector.prepare_store)
-                # No controller of version 1 kept a revision, so an upgrade is not suspected.
-                if leadership.term and leadership.term.process_token and not self._has_seen_active:
+                if leadership.term and not self._has_seen_active:
                     arguments = (leadership.term, self.options.is_embedded)
                     await asyncio.to_thread(self._detector.prepare_cold_start, *arguments)
                 term = await asyncio.to_thread(self._metadata.begin_term, leadership, self.name)

@@ -1,15 +1,19 @@
 """Each restore is recorded once, by whichever controller is the first to notice it."""
 
+import asyncio
 import contextlib
 import shutil
 
 import pytest
+from msgspec.msgpack import encode
 
+from soapstone.controller.election import Controller
 from soapstone.controller.metadata.high_water_mark import HighWaterMark
-from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.metadata.layout import Metadata, Term
 from soapstone.controller.metadata.rollback import RollbackDetector, read_rollback, write_rollback
 from soapstone.controller.metadata.sqlite_store import SqliteStore
 from soapstone.controller.metadata.store import RolledBackError, Transaction
+from soapstone.controller.options import ControllerOptions
 from soapstone.controller.restore.evidence import RollbackCause, StoredRollback
 from soapstone.controller.restore.host_file import HostFile
 
@@ -87,6 +91,20 @@ def test_a_deposed_controller_changes_no_rollback(directory):
         write_rollback(store, term, expected)
         write_rollback(store, old_term, None)
         assert read_rollback(store) == expected
+
+
+@pytest.mark.parametrize(
+    ("is_upgraded", "expected"),
+    [(False, RollbackCause.NEW_DIRECTORY), (True, RollbackCause.RESTART)],
+)
+def test_metadata_of_version_1_is_trusted_only_in_its_directory(tmp_path, is_upgraded, expected):
+    with open_store(tmp_path, "old") as store:
+        store.apply(Transaction(puts={"term": encode(Term(1, "old"))}))
+    with open_store(tmp_path, "new") as store:
+        store.mark.is_upgraded = is_upgraded
+        options = ControllerOptions(directory=tmp_path, secret="secret", token="token")
+        asyncio.run(Controller("new", options, Metadata(store), None)._win_election())
+        assert read_rollback(store).cause is expected
 
 
 def test_the_host_file_forgets_no_node(tmp_path):

@@ -19,6 +19,7 @@ class HighWaterMark:
     but is not fsynced: a power loss may lower it, which never causes a false report. `suspicion` is
     set if the file itself may have been rolled back. The revision belongs to the metadata's
     `epoch`. While `is_reset`, the file keeps its revision, so that a crash forgets no rollback.
+    If it `is_upgraded`, the directory is that of a controller of version 1, which kept no revision.
     """
 
     def __init__(self, path: Path | None = None, owner: str = "") -> None:
@@ -26,6 +27,7 @@ class HighWaterMark:
         self.epoch = 0
         self.is_rolled_back = False
         self.is_reset = False
+        self.is_upgraded = False
         self.suspicion: RollbackCause | None = RollbackCause.NEW_DIRECTORY
         self._owner = owner
         self._boot_id = str(read_boot_id())

@@ -81,9 +81,11 @@ class RollbackDetector:
 
         If the controller `is_embedded`, a restore of its disk restores the stores too.
         """
-        if self._suspicion is None and is_embedded:
+        is_upgrade = term.process_token is None and self._store.mark.is_upgraded
+        suspicion = None if is_upgrade else self._suspicion
+        if suspicion is None and is_embedded:
             return
-        cause = self._suspicion or RollbackCause.RESTART
+        cause = suspicion or RollbackCause.RESTART
         stored = read_rollback(self._store)
         causes = list(RollbackCause)
         if stored is None or causes.index(cause) > causes.index(stored.cause):
