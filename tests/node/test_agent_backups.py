@@ -159,6 +159,13 @@ def test_a_backup_reports_the_checked_steps_without_one(store, backup_request):
     assert (answer.error, answer.absent_steps) == (None, (1, 2))
 
 
+def test_staging_leaves_the_reserved_disk_space(store, backup_request):
+    request = replace(backup_request, reserved_bytes=2**60)
+    with pytest.raises(StoreError, match="staging it beside the next steps"):
+        run_backup_in_process(store, replace(request, url=f"memory://{request.url}"))
+    run_backup_in_process(store, request)
+
+
 def find_writer():
     children = psutil.Process().children()
     return next(child for child in children if backup_process.__name__ in child.cmdline())

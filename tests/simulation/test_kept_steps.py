@@ -123,6 +123,21 @@ def test_existing_backups_are_not_missing_after_their_url_is_set_again(world):
     assert world.get_status(job_id).missing_backup_count == 0
 
 
+def test_a_backup_reserves_disk_space_only_for_running_jobs():
+    world = World(seed=1, node_count=2)
+    reserved_bytes = {}
+    send = world.controllers[-1].send
+
+    def record_backup(names, message):
+        if isinstance(message, messages.WriteBackup):
+            reserved_bytes[message.source.key.step] = message.reserved_bytes
+        send(names, message)
+
+    world.controllers[-1].send = record_backup
+    finish_job(world, start_job(world, checkpoint=Checkpoint(backup_url="s3://b", backup_every=20)))
+    assert reserved_bytes == {20: 2000, 30: 0}
+
+
 def test_a_failing_backup_is_given_up_when_its_step_fills_a_disk():
     world = World(seed=1, node_count=2)
     job_id = start_job(world, checkpoint=Checkpoint(backup_url="/hung", backup_every=20))

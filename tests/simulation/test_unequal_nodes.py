@@ -233,6 +233,15 @@ def test_a_removed_users_job_is_not_charged_to_a_namesake():
     assert node_counts == {"a": 0, "a (removed)": 4}
 
 
+def test_the_forecast_averages_the_recent_steps():
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, 20, 10_000)
+    world.slow_seconds = 3.0
+    world.run_until(lambda: world.get_status(job_id).latest.step_seconds > 3)
+    (job,) = reports.build_queue_model(world.coordinator).jobs
+    assert job.step_seconds < 1
+
+
 def test_a_huge_time_limit_hides_no_estimate():
     world = World(seed=1, node_count=4)
     fields = {"sizing": Sizing(1, None, 1000, 0.004)}

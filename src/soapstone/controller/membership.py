@@ -2,6 +2,7 @@
 
 import errno
 import os
+from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass, field
 from math import inf
@@ -91,6 +92,7 @@ class Membership:
     """The connected `members`, and the profiles of all nodes that have ever joined (`known`).
 
     `version` rises whenever a member comes, goes, or changes in whether it can be given work.
+    `step_bytes` has, by running job and by holder, the disk space of one step.
     If `is_failover`, the nodes are running already, so one that is late has failed.
     """
 
@@ -108,6 +110,7 @@ class Membership:
         self.quarantines: dict[str, Quarantine] = {}
         self.checks = CheckLedger()
         self.speeds = SpeedTracker()
+        self.step_bytes: dict[str, dict[str, int]] = {}
         self.version = 0
         self.may_start_workers = True
         self.pause_reason: str | None = None  # While it is set, no job of any member commits.
@@ -249,6 +252,14 @@ class Membership:
     def has_working_store(self, name: str) -> bool:
         """Return whether node `name` is connected, and its store answers and reports no error."""
         return name in self.members and self.get_problem(name) is None
+
+    def sum_step_bytes(self) -> Counter[str]:
+        """Return, by `disk_name`, the space that one step of each running job takes."""
+        totals: Counter[str] = Counter()
+        for by_holder in self.step_bytes.values():
+            for name in by_holder.keys() & self.members.keys():
+                totals[self.members[name].disk_name] += by_holder[name]
+        return totals
 
     def list_writable(self) -> list[Member]:
         """Return the members that can store chunks, draining ones included, by name."""

@@ -4,6 +4,7 @@ The child ends at its next progress report once the agent has closed the socket 
 """
 
 import os
+import shutil
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -17,12 +18,15 @@ from soapstone.graph.graph import Chunk
 from soapstone.jobs.backup import Manifest, write_backup
 from soapstone.models.attachments import collect_tokenizer
 from soapstone.models.build import build_graph
+from soapstone.models.export_layout import PART_DIRECTORIES
 from soapstone.node.backup_destination import ProgressCallback, list_absent_steps, publish_backup
 from soapstone.protocol.encoding import decompress_value
 from soapstone.protocol.messages import WriteBackup
 from soapstone.spec.errors import SoapstoneError
 from soapstone.spec.job import Job
+from soapstone.spec.units import format_bytes
 from soapstone.storage.client import StateReader
+from soapstone.storage.errors import StoreError
 from soapstone.transport.child_process import connect_to_parent
 from soapstone.transport.connection import Connection
 
@@ -50,11 +54,14 @@ def _write_directory(task: BackupTask, directory: Path, record_progress: Progres
     request = task.request
     job, step = decompress_value(request.job, Job), request.source.key.step
     graph = build_graph(job)
+    state_bytes = len(PART_DIRECTORIES) * np.float32().nbytes * graph.parameter_count
+    _check_staging_space(task, state_bytes + request.reserved_bytes)
 
     def read_part(chunk: Chunk, name: str) -> NDArray[np.float32]:
         is_new = chunk.number not in reader.digests
         values = reader.read_part(chunk, name)
         record_progress(values.nbytes)
+        _check_staging_space(task, request.reserved_bytes // 2)  # Others may be staging too.
         if is_new and len(reader.digests) == len(graph.chunks):
             reader.check_digest(request.digest)
         return values
@@ -73,6 +80,17 @@ def _write_directory(task: BackupTask, directory: Path, record_progress: Progres
             job, request.blocks.get, may_convert=False, submitted_at=request.submitted_at
         )
         write_backup(manifest, graph, read_part, directory, tokenizer_files=files)
+
+
+def _check_staging_space(task: BackupTask, required_bytes: int) -> None:
+    if task.staging_directory is None:
+        return
+    free_bytes = shutil.disk_usage(Path(task.staging_directory).parent).free
+    if free_bytes < required_bytes:
+        raise StoreError(
+            f"staging it beside the next steps of running jobs needs {format_bytes(required_bytes)}"
+            f" of the node's disk, and {format_bytes(free_bytes)} are free"
+        )
 
 
 def _serve_agent(connection: Connection) -> None:

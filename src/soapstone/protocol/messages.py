@@ -389,7 +389,8 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     after `timeout_seconds` without progress. `gradient_exponent` is that of the next step.
     `blocks` are the compressed blocks of the job's attachments, by id. A tokenizer that the job did
     not store is left out if it has changed since `submitted_at`.
-    The node also looks for the job's backups of `checked_steps`.
+    The node also looks for the job's backups of `checked_steps`. A backup that is staged on the
+    node's disk fails unless that leaves `reserved_bytes` free.
     """
 
     copy_id: int
@@ -401,6 +402,7 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     user: str = OPERATOR
     account_id: int | None = None
     checked_steps: tuple[int, ...] = ()
+    reserved_bytes: int = 0
     timeout_seconds: float = math.inf
     blocks: dict[str, bytes] = {}
     ancestors: tuple[Ancestor, ...] = ()

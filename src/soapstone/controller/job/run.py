@@ -14,7 +14,7 @@ from soapstone.optimizer.state import sum_digests
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import Address, StateKey, StateLocation
 from soapstone.protocol.encoding import compress_value
-from soapstone.protocol.ranges import merge_ranges
+from soapstone.protocol.ranges import count_chunks, merge_ranges
 from soapstone.protocol.record import JobRecord
 from soapstone.spec.metrics import StepMetrics
 
@@ -92,6 +92,10 @@ class Run:
         """Start a worker on every node of the plan."""
         self.step = self.start_step = start.step
         self._start = start
+        self._context.membership.step_bytes[self._context.job_id] = {
+            name: self.outline.state_bytes * count_chunks(chunks) // self.outline.chunk_count
+            for name, chunks in self.holdings.items()
+        }
         for index, name in enumerate(self.outline.nodes):
             message = messages.StartWorker(
                 job_id=self._context.job_id,
@@ -108,6 +112,7 @@ class Run:
 
     def stop(self, is_restarting: bool) -> None:
         """Kill the workers."""
+        self._context.membership.step_bytes.pop(self._context.job_id, None)
         self.record_peak_memory()
         self._broadcast(messages.StopWorker, is_restarting=is_restarting)
 

@@ -10,6 +10,7 @@ from soapstone.controller.queue.allocation import Demand
 from soapstone.controller.queue.forecast import ModelledJob, QueueModel
 from soapstone.controller.replication.draining import find_drain_blocker
 from soapstone.protocol import api
+from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.usage import Usage
 from soapstone.spec.step_sizes import compute_remaining_ratio
 
@@ -58,14 +59,22 @@ def build_queue_model(coordinator: Coordinator) -> QueueModel:
     return QueueModel(deepcopy(queue.scheduler), queue.registry, names, now, filter(None, jobs))
 
 
+def _measure_step_seconds(machine: JobMachine, row: HistoryRow) -> float:
+    """Return the mean of the run's recent steps, with their share of validation, or `row`'s."""
+    job = machine.job
+    interval = job.validate_every if job.validation else None
+    recent = machine.run.throughput.sum_recent_steps(interval or 1) if machine.run else None
+    return recent.seconds / recent.step_count if recent else row.step_seconds
+
+
 def _model_job(demand: Demand, machine: JobMachine, now: float) -> ModelledJob | None:
-    """Scale the last measured step, or else the predicted one, linearly with the node count."""
+    """Scale the measured step time, or else the predicted one, linearly with the node count."""
     record, plan, run = machine.record, machine.plans.current, machine.run
     if machine.policy.pause_reason is not None:
         return None
     row = record.latest.checkpoint.row if record.latest else None
     if row is not None and plan is not None:
-        node_seconds = row.step_seconds * len(plan.outline.nodes)
+        node_seconds = _measure_step_seconds(machine, row) * len(plan.outline.nodes)
     elif plan is not None:
         node_seconds = plan.outline.step_seconds * len(plan.outline.nodes)
     elif record.sizing is not None:

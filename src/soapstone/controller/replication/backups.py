@@ -12,12 +12,15 @@ from soapstone.controller.replication.backup_schedule import (
 from soapstone.controller.replication.repair import Transfer
 from soapstone.controller.replication.retention import list_backup_pins
 from soapstone.controller.replication.survey import Survey
+from soapstone.data.roots import is_url
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.messages import CopyFinished, WriteBackup
 from soapstone.protocol.record import FINAL_STATES, Pin
 from soapstone.spec.job import Job
 
 MAX_RETRY_DOUBLINGS = 6
+# While a backup keeps its step, a job stores its latest step and the next one beside that.
+RESERVED_STEP_COUNT = 2
 
 
 class Backups:
@@ -112,8 +115,18 @@ class Backups:
             return
         if self._failure_count == 0:  # Chunks that were missing have returned.
             self.error = None
+        step_bytes = context.membership.sum_step_bytes()
         members = self._list_writers()
-        target = members[self._failure_count % len(members)].node.name
+        if is_url(url) and record.sizing is not None:
+            state_bytes = record.sizing.state_bytes
+            members.sort(
+                key=lambda member: (
+                    member.heartbeat.free_disk_bytes
+                    < state_bytes + RESERVED_STEP_COUNT * step_bytes[member.disk_name]
+                )
+            )
+        writer = members[self._failure_count % len(members)]
+        target = writer.node.name
         timeout_seconds = context.timeouts.stall_seconds * self._get_backoff_factor()
         self._attempted_settings_version = record.get_settings_version()
         is_checked = record.get_settings_version() == self._checked_settings_version
@@ -131,6 +144,7 @@ class Backups:
             ancestors=extend_ancestors(record, job, pin.stored.step),
             account_id=record.account_id,
             checked_steps=self._checked_steps,
+            reserved_bytes=RESERVED_STEP_COUNT * step_bytes[writer.disk_name],
             timeout_seconds=timeout_seconds,
             submitted_at=record.submitted_at,
         )
