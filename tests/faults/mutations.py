@@ -6,7 +6,7 @@ import os
 from msgspec.structs import replace
 
 from soapstone.controller.active import ActiveController
-from soapstone.controller.job import recovery
+from soapstone.controller.job import partners
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.storage.ledger import Ledger
 from tests.faults.patches import wrap_function
@@ -19,7 +19,7 @@ def remove_fsync():
 
 
 def commit_on_one_copy():
-    recovery.choose_partners = lambda owners, *_: {node.name: node.name for node in owners}
+    partners.choose_partners = lambda owners, *_: {node.name: node.name for node in owners}
 
 
 def drop_fencing():
