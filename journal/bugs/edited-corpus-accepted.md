@@ -1,6 +1,7 @@
 # A stored job accepted an edited corpus
 
-**Found by** an independent model tester, data: `data/edited_corpus_accepted_without_step_log`. The hole in the API was found by reading.
+**Found by** an independent model tester, data: `data/edited_corpus_accepted_without_step_log`. The hole in the API was found by reading, and at the same
+time by another tester (clients): `clients/update_accepts_other_corpus`. `clients/output_keeps_log_of_other_corpus` has the same cause.
 
 **How it showed.** After `steps.jsonl` had lost its rows, `train` resumed after step 6 on a corpus in which 60 MiB had been overwritten, and
 replaced the stored hashes.

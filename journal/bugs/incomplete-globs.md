@@ -2,7 +2,7 @@
 
 **Found by** independent model testers (data, follow-up): `data/s3_glob_omits_prefix_after_error`,
 `data/http_glob_omits_directory_after_reset`, `data/local_glob_omits_unreadable_directory`, `data/http_glob_drops_http_names` and
-`followup/s3_glob_matches_hidden_files`. The refusal of `s3://b/**` with folder markers was an untried lead.
+`followup/s3_glob_matches_hidden_files`. The refusal of `s3://b/**` with folder markers was a lead, which `clients/s3_folder_marker_refused` confirmed.
 
 **How it showed.** One throttled S3 prefix, a TCP reset or a directory of mode 700 removed a third of a corpus from the whole job, with exit
 status 0 and no message. `httpd_docs.bin` never matched over HTTP. On S3, a file's copy in `.ipynb_checkpoints/` trained too.

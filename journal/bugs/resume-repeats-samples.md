@@ -15,6 +15,10 @@ source no longer has with the files that are new to a source. It pairs them by l
 small old file, or two block checksums. One checksum of 32 bits would refuse about two unrelated files when 100,000 replace 100,000. Any pair
 refuses the resume, unless `--new-epoch` ends every source's epoch. The new epoch has its own number and order.
 
+A later tester (clients, `clients/renamed_source_restarts_at_epoch_0`) found that a source that was renamed together with a new `sequence_length`
+returned to epoch 0, because its files were matched by their sample counts too. Renamings now match by content alone
+(`tests/jobs/test_ignored_changes.py`).
+
 Continuing a split source with a filter was rejected: each part would keep the whole old source's positions, so steps would stay partly empty in
 every later epoch.
 

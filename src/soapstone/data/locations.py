@@ -12,7 +12,7 @@ _MALFORMED_URL = re.compile(r"(\w+::)*[A-Za-z][\w+.-]*://")
 
 def locate_file(name: str, base_directory: Path) -> str:
     """Return `name` as a URL or an absolute path."""
-    url = name if is_url(name) else get_absolute_url(join_path(base_directory, name))
+    url = get_absolute_url(name if is_url(name) else join_path(base_directory, name))
     url.encode()  # A job is stored as UTF-8, so other bytes fail here, before any work.
     return url
 

@@ -183,6 +183,16 @@ def _check_output(output: Path, input_urls: Sequence[str]) -> None:
     has_content = output.exists() and (output.stat().st_size > 0 or not output.is_file())
     if has_content and output.suffix != ".bin" and not index_path.exists():
         raise InputError(f"output {output} exists and is not a token file; name a .bin file")
+    # `train` and `train.bin` have one index. A text file may be named `train` too.
+    other_path = output.with_name(f"{output.name}.bin")
+    if output.suffix == ".bin":
+        other_path = output.with_suffix("")
+    owns_index = other_path.suffix == ".bin" or (index_path.exists() and not output.exists())
+    if other_path.is_file() and owns_index and str(other_path) not in input_urls:
+        raise InputError(
+            f"output {output}: its index {index_path} would be the index of {other_path} too; "
+            "name another file"
+        )
 
 
 def _encode_blocks(

@@ -17,6 +17,7 @@ from soapstone.data.fingerprints import Check, freeze_file
 from soapstone.data.roots import is_url, list_backups
 from soapstone.data.tokenizer_files import Files, read_json_text
 from soapstone.graph.graph import Chunk, Graph
+from soapstone.jobs.compare import list_changes
 from soapstone.models.config import list_weight_urls
 from soapstone.models.export import write_small_files, write_tensors
 from soapstone.models.export_layout import (
@@ -92,7 +93,9 @@ def _check_backup_target(job: Job, directory: Path) -> None:
     if is_backup(directory):
         old = read_manifest(str(directory))
         has_other_skips = list_skipped_steps(old.job, old.step) != list_skipped_steps(job, old.step)
-        if has_other_skips or compute_job_fingerprint(old.job) != compute_job_fingerprint(job):
+        has_same_fingerprint = compute_job_fingerprint(old.job) == compute_job_fingerprint(job)
+        # The fingerprint omits the origin's digest and the hashes of large files.
+        if has_other_skips or not has_same_fingerprint or list_changes(old.job, job):
             raise InputError(
                 f"{directory} holds a backup of step {old.step} of another job, {old.job.name!r}; "
                 "choose another directory, or remove the backup first"

@@ -3,10 +3,12 @@
 import math
 from collections.abc import Iterator
 
+from soapstone.data.sources import get_mixture
 from soapstone.optimizer.resolution import MIN_EPSILON_RATIO, estimate_rounding_error
 from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT, get_kept_interval
 from soapstone.spec.errors import warn_user
 from soapstone.spec.job import Job
+from soapstone.spec.job_file import JobFile
 from soapstone.spec.settings import format_setting
 from soapstone.spec.step_sizes import apply_planned_size
 
@@ -19,6 +21,28 @@ def warn_of_ineffective_keys(job: Job) -> None:
     for check in (_check_schedule, _check_epsilon, _check_intervals, _check_data, _check_phases):
         for key, value, effect in check(job):
             warn_user(f"{format_setting(key, value)}: {effect}")
+
+
+def warn_of_overridden_changes(file: JobFile, origin: Job, step: int) -> None:
+    """Warn of keys that differ from those of `origin`, but that a phase up to `step + 1` sets."""
+    first, *later = file.list_phases()
+    current = next((item for item in reversed(later) if item.start_step <= step + 1), first)
+    mixture = get_mixture(origin)
+    old_weights: dict[str, float] = {}
+    if mixture.phases and mixture.phases[0].start_step == 1:
+        old_weights = dict(zip(mixture.list_names(), mixture.phases[0].weights, strict=False))
+    batch_sizes = first.global_batch_size, current.global_batch_size, origin.global_batch_size
+    values: dict[str, tuple[float, float, float | None]] = {
+        "training.global_batch_size": batch_sizes
+    }
+    for name, weight in first.weights.items():
+        values[f"data.sources.{name}.weight"] = weight, current.weights[name], old_weights.get(name)
+    for key, (value, current_value, old_value) in values.items():
+        if value not in (current_value, old_value):
+            warn_user(
+                f"{format_setting(key, value)}: no step uses it, because a phase has set it to "
+                f"{current_value} by step {step + 1}; change that phase, or add one"
+            )
 
 
 def _check_schedule(job: Job) -> Iterator[_Finding]:

@@ -30,7 +30,11 @@ def rename_groups(groups: dict[str, Mixture], old: Dataset, new: Dataset) -> dic
         for name, file in zip(part_names, new.files, strict=True)
         if (name, file.file.url) not in unmoved
     ]
-    matches = match_files([file for _, file in old_items], [file for _, file in new_items])
+    # Without segments, files match whatever samples their layouts divide them into.
+    old_files, new_files = (
+        [replace(file, segments=()) for _, file in items] for items in (old_items, new_items)
+    )
+    matches = match_files(old_files, new_files)
     new_names_by_group = defaultdict(set)
     for old_index, new_index in matches.items():
         new_names_by_group[old_items[old_index][0]].add(new_items[new_index][0])

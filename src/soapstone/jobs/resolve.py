@@ -10,7 +10,7 @@ from soapstone.jobs.compare import format_changes, list_model_changes
 from soapstone.jobs.continuation import continue_order
 from soapstone.jobs.datasets import resolve_datasets
 from soapstone.jobs.file_versions import check_same_files
-from soapstone.jobs.ineffective_keys import warn_of_ineffective_keys
+from soapstone.jobs.ineffective_keys import warn_of_ineffective_keys, warn_of_overridden_changes
 from soapstone.jobs.leading_padding import check_leading_padding
 from soapstone.jobs.length import apply_length
 from soapstone.jobs.model_sources import resolve_model
@@ -117,6 +117,7 @@ def _build_job(
 def _continue_from(job: Job, file: JobFile, origin: Job, step: int, starts_new_epoch: bool) -> Job:
     if changes := list_model_changes(origin, job):
         raise InputError(f"--resume-from cannot change the model: {format_changes(changes)}")
+    warn_of_overridden_changes(file, origin, step)
     return continue_order(job, origin, step, file.list_phases(), starts_new_epoch)
 
 

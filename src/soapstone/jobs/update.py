@@ -1,11 +1,12 @@
 """The settings of a submitted job that can change, because no committed result depends on them."""
 
 from collections.abc import Sequence
+from pathlib import Path
 
 import msgspec
 from msgspec.structs import asdict, replace
 
-from soapstone.data.files import get_absolute_url
+from soapstone.data.locations import locate_file
 from soapstone.spec.checkpoint_steps import MAX_KEPT_COUNT
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Job
@@ -63,7 +64,7 @@ def update_settings(job: Job, overrides: Sequence[str]) -> Job:
         name=settings.name,
         skip_steps=normalize_skip_steps(settings.training.skip_steps),
         checkpoint=replace(
-            settings.checkpoint, backup_url=backup_url and get_absolute_url(backup_url)
+            settings.checkpoint, backup_url=backup_url and locate_file(backup_url, Path())
         ),
         resources=settings.resources.build_resources(),
     )
