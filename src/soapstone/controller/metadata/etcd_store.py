@@ -2,8 +2,9 @@
 
 Each member evaluates a transaction's conditions on its own database. After one corrupt byte it
 therefore skips writes, and goes on to serve old values whose checksums are valid. So a second
-member confirms every read. A member's revision can be corrupt too, so the store reports only
-revisions that an intact member has reached. See journal/metadata-integrity.md.
+member confirms every read and every conditional write. A member's revision can be corrupt too, so
+the store reports only revisions that an intact member has reached.
+See journal/metadata-integrity.md.
 """
 
 import logging
@@ -148,7 +149,7 @@ class EtcdStore(ChecksummedStore):
     def _read_confirmed(
         self, member: EtcdMember, ranges: Sequence[KeyRange]
     ) -> tuple[list[Entry], int]:
-        """Read from `member`. Raise `MemberError` if other members answer and none agrees."""
+        """Read from `member`. Raise `MemberError` unless another agrees, or is the corrupt one."""
         result = member.read_ranges(ranges, uses_log=True)
         disagreeing = {}
         for witness, answer in self._ask_witnesses(member, ranges):
@@ -162,7 +163,29 @@ class EtcdStore(ChecksummedStore):
             self.exclude_member(suspect, evidence)
         if names := [w.endpoint for w in disagreeing if w.endpoint not in self.corrupt_members]:
             raise MemberError(f"its key {ranges[0].start!r} differs from that of {names[0]}")
+        if self._needs_witness():
+            raise MemberError("no other member confirms its answer")
         return result.entries, self._confirm_revision(result.revision)
+
+    def _needs_witness(self) -> bool:
+        """One member may be corrupt. Once that is known, any other is believed alone."""
+        return len(self.members) > 1 and not self.corrupt_members
+
+    def _is_witnessed(self, member: EtcdMember, transaction: Transaction, revision: int) -> bool:
+        """Return whether another member has applied what `member` has applied at `revision`."""
+        puts = transaction.puts
+        if not (puts and transaction.conditions and self._needs_witness()):
+            return True
+        key = next((key for key in transaction.conditions if key in puts), next(iter(puts)))
+        ranges, expected = [select_key(key)], [(key, puts[key])]
+        for witness, answer in self._ask_witnesses(member, ranges):
+            with suppress(MemberError):
+                if answer.result().entries == expected:
+                    return True
+                if witness.read_ranges(ranges, revision).entries == expected:
+                    return True  # A later write has replaced the value.
+            self._failed_at[witness] = time.monotonic()
+        return False
 
     def _confirm_revision(self, revision: int, witness_revision: int = 0) -> int:
         """Return a revision above the mark, or one below it, only if both members have one."""
@@ -193,10 +216,14 @@ class EtcdStore(ChecksummedStore):
         return bool(self.corrupt_members) and elapsed_seconds < WITNESS_RETRY_SECONDS
 
     def _apply_confirmed(self, member: EtcdMember, transaction: Transaction) -> tuple[Outcome, int]:
-        """Apply through `member`, and have a failure or a decreased revision confirmed."""
+        """Apply through `member`, and have the outcome and a decreased revision confirmed."""
         min_revision = self.mark.revision
         is_applied, revision = member.apply_transaction(transaction)
-        if is_applied and revision >= min_revision:
+        if (
+            is_applied
+            and revision >= min_revision
+            and self._is_witnessed(member, transaction, revision)
+        ):
             # Concurrent writes and a corrupt revision look alike, until a read tells them apart.
             confirmed_revision = min(revision, min_revision + bool(transaction.puts))
             if revision > self.mark.revision + MAX_UNCONFIRMED_REVISION_COUNT:
