@@ -1,6 +1,7 @@
 """The checks of a submitted or updated job that need files, metadata or the planner."""
 
 import asyncio
+from collections.abc import Set
 
 import msgspec
 
@@ -10,12 +11,14 @@ from soapstone.controller.environment import PlanFailure, SizingRequest
 from soapstone.controller.http.backup_access import check_backup_owners
 from soapstone.controller.queue import accounts
 from soapstone.controller.shared_calls import compute_for_job
+from soapstone.data.roots import iterate_job_urls
 from soapstone.protocol.api import Specification
 from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import Sizing
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.fingerprint import compute_job_fingerprint
+from soapstone.spec.job import Job
 from soapstone.spec.size_limits import MAX_CONFIG_BYTES, MAX_SPECIFICATION_BYTES, check_size
 
 # The rest of the quota is left to the commits of accepted jobs. See journal/history-blocks.md.
@@ -77,25 +80,26 @@ async def check_metadata_space(active: ActiveController) -> None:
 
 
 async def admit_job(
-    active: ActiveController, specification: Specification, user: str
+    active: ActiveController, specification: Specification, user: str, previous: Job | None = None
 ) -> Sizing | None:
     """Return the job's sizing, or raise InputError if it may not or cannot run.
 
     Without `data_roots`, only operators name files. A job that is submitted before the nodes have
     joined has no sizing yet, and `DeferredAdmission` checks it later. A request that is repeated
-    after InProgressError continues to wait for the same checks.
+    after InProgressError continues to wait for the same checks. An update has a `previous` job.
     """
     check_specification(specification)
     encoded = msgspec.msgpack.encode(specification)
     check_size("the job", len(encoded), MAX_SPECIFICATION_BYTES, "bytes with its lists of files")
-    key = user, await asyncio.to_thread(hash_bytes, encoded)
+    previous_urls = frozenset(url for _, url in (iterate_job_urls(previous) if previous else ()))
+    key = user, previous_urls, await asyncio.to_thread(hash_bytes, encoded)
     return await active.admissions.await_result(
-        key, lambda: _check_job(active, specification, user)
+        key, lambda: _check_job(active, specification, user, previous_urls)
     )
 
 
 async def _check_job(
-    active: ActiveController, specification: Specification, user: str
+    active: ActiveController, specification: Specification, user: str, previous_urls: Set[str]
 ) -> Sizing | None:
     coordinator, roots = active.coordinator, active.options.data_roots
     membership = coordinator.membership
@@ -103,7 +107,7 @@ async def _check_job(
     if roots or not is_operator:
         await active.root_checker.check_job(specification.job, user)
     if not is_operator:
-        await check_backup_owners(active, specification.job, user)
+        await check_backup_owners(active, specification.job, user, previous_urls)
     job = specification.job
     await compute_for_job(job, compute_job_fingerprint, job)  # Fills its cache.
     if membership.known and not is_operator:

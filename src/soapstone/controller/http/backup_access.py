@@ -1,5 +1,7 @@
 """Lets only a backup's owner use it. The cluster's own Unix account can read everyone's."""
 
+from collections.abc import Set
+
 from aiohttp import web
 
 from soapstone.controller.active import ActiveController
@@ -14,14 +16,20 @@ from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
 
 
-async def check_backup_owners(active: ActiveController, job: Job, user: str) -> None:
-    """Refuse `user`, who is no operator, if a file of `job` is in another user's backup."""
-    for backup, key in (await compute_for_job(job, _find_backups, job)).items():
+async def check_backup_owners(
+    active: ActiveController, job: Job, user: str, previous_urls: Set[str]
+) -> None:
+    """Refuse `user`, who is no operator, if a file of `job` is in another user's backup.
+
+    The job had `previous_urls` before an update. Their backups may have been deleted since.
+    """
+    for backup, key in (await compute_for_job(job, _find_backups, job, previous_urls)).items():
         await _check_backup_owner(active, backup, key, user)
 
 
-def _find_backups(job: Job) -> dict[BackupLocation, str]:
-    return {backup: key for key, url in iterate_job_urls(job) for backup in list_backups(url)}
+def _find_backups(job: Job, previous_urls: Set[str]) -> dict[BackupLocation, str]:
+    urls = ((key, url) for key, url in iterate_job_urls(job) if url not in previous_urls)
+    return {backup: key for key, url in urls for backup in list_backups(url)}
 
 
 async def get_backup(active: ActiveController, request: web.Request) -> BackupDescription:

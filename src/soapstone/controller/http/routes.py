@@ -19,6 +19,7 @@ from soapstone.controller.http.admission import (
 )
 from soapstone.controller.http.authorization import authenticate_user, check_owner
 from soapstone.controller.http.listing_routes import find_listed_job
+from soapstone.controller.http.older_clients import restore_omitted_fields
 from soapstone.controller.http.ordering import apply_job_command, check_request
 from soapstone.controller.job.ancestry import extend_ancestors
 from soapstone.controller.job.machine import JobMachine
@@ -137,14 +138,18 @@ async def get_specification(active: ActiveController, request: web.Request) -> w
 
 async def update_job(active: ActiveController, request: web.Request) -> web.Response:
     await _decode_body(request, check_config_sizes)
-    specification = await _decode_body(request, partial(decode_specification, format_name="json"))
+    sent = await _decode_body(request, partial(decode_specification, format_name="json"))
+    body = await request.read()
     machine = await find_served_job(active, request)
+    specification = restore_omitted_fields(body, sent, machine.specification)
     job_id, sizing = machine.record.job_id, None
     if check_request(active, request, machine.record) and specification != machine.specification:
         _check_precondition(request, machine.record)
         stored_bytes = len(machine.writer.blobs[machine.record.specification_id])
         await check_update_space(active, specification, stored_bytes)
-        sizing = await admit_job(active, specification, authenticate_user(active, request))
+        sizing = await admit_job(
+            active, specification, authenticate_user(active, request), machine.job
+        )
         machine = await find_served_job(active, request)
 
     def replace_specification() -> None:

@@ -1,0 +1,27 @@
+"""An update from a client of the previous release keeps the fields that it does not know."""
+
+import json
+
+from msgspec.structs import replace
+
+from soapstone.spec.job import Ancestor, InitialState
+from tests.simulation.training import build_job
+from tests.support.threaded_controller import ThreadedController
+
+
+def test_an_update_keeps_the_fields_that_it_omits(tmp_path):
+    job = build_job(
+        gradient_version=2,
+        data=replace(build_job().data, patterns_hash="hash"),
+        initial_state=InitialState((), (), (), "0", ancestors=(Ancestor("job-1", 1),)),
+    )
+    with ThreadedController(tmp_path) as controller:
+        job_id = controller.client.submit_job(job)
+        path = f"/jobs/{job_id}/specification"
+        sent = json.loads(controller.send_request("GET", path)[1])["job"] | {"name": "new"}
+        del sent["gradient_version"], sent["data"]["patterns_hash"]
+        del sent["initial_state"]["ancestors"]
+        assert controller.send_request("PUT", path, json.dumps({"job": sent}).encode())[0] == 200
+        assert controller.client.get_job(job_id) == replace(job, name="new")
+        body = json.dumps({"job": sent | {"gradient_version": 1}}).encode()
+        assert controller.send_request("PUT", path, body)[0] == 400
