@@ -178,6 +178,11 @@ class Client:
         submission = api.Submission(specification, idempotency_key or uuid.uuid4().hex, origin)
         return self._call("POST", "/jobs", api.JobStatus, submission).job_id
 
+    def find_submission(self, idempotency_key: str) -> api.JobStatus | None:
+        """Return the status of the job that this account has submitted with the key, if any."""
+        path = f"/submission?idempotency_key={quote(idempotency_key, safe='')}"
+        return self._call("GET", path, api.JobStatus | None)  # type: ignore[arg-type]
+
     def list_jobs(self, limit: int | None = api.MAX_ENDED_JOBS) -> list[api.JobStatus]:
         """Return all unfinished jobs and the last `limit` ended ones (None: all), oldest first."""
         statuses: dict[str, api.JobStatus] = {}

@@ -178,5 +178,6 @@ def test_reference_replaces_earlier_results_only_on_success():
     clear_failpoints()
     assert invoke_command(f"{line}2") is None
     after = read_relative_tree(Path("run"))
-    assert after.keys() == before.keys()
-    assert [name for name in after if after[name] == before[name]] == ["model/config.json"]
+    (events_name,) = after.keys() - before.keys()
+    assert [name for name in after if "tfevents" in name and after[name]] == [events_name]
+    assert [name for name in before if after[name] == before[name]] == ["model/config.json"]

@@ -1,17 +1,35 @@
 """Finds the cluster of a job: by address, or from the directory of `train`."""
 
 import contextlib
-import json
 import os
+import time
 from collections.abc import Iterator
 from pathlib import Path
+from typing import NamedTuple
 
+from soapstone.cli.stored_job import find_stored_job
 from soapstone.client import Client
-from soapstone.outputs.directory import OutputDirectory
+from soapstone.outputs.directory import DirectoryLockedError, OutputDirectory
 from soapstone.protocol.identity import JOB_ID_PREFIX
 from soapstone.spec.errors import InputError, warn_user
 
 TOKEN_VARIABLE = "SOAPSTONE_TOKEN"
+# The time for which a directory may be locked without a cluster that answers, as during a start.
+BUSY_TIMEOUT_SECONDS = 60.0
+BUSY_POLL_SECONDS = 0.1
+
+
+class JobConnection(NamedTuple):
+    """A job and its cluster.
+
+    A directory's cluster `is_temporary` unless `train` or `local` runs it, and `is_shared` if
+    another command does.
+    """
+
+    client: Client
+    job_id: str
+    is_temporary: bool = False
+    is_shared: bool = False
 
 
 def create_client(address: str | None, ca_file: Path | None) -> Client:
@@ -38,37 +56,73 @@ def is_train_directory(reference: str) -> bool:
 def open_job(
     reference: str, address: str | None, ca_file: Path | None, is_writing: bool = False
 ) -> Iterator[tuple[Client, str]]:
-    """Yield a client and the job id of `reference`, a job id or the directory of `train`.
+    """Yield the client and the job id of `connect_job`."""
+    with connect_job(reference, address, ca_file, is_writing) as connection:
+        yield connection.client, connection.job_id
 
-    Unless the caller `is_writing`, the directory's disk may be full or read-only.
+
+@contextlib.contextmanager
+def connect_job(
+    reference: str,
+    address: str | None,
+    ca_file: Path | None,
+    is_writing: bool = False,
+    needs_workers: bool = False,
+) -> Iterator[JobConnection]:
+    """Yield the job `reference`, which is a job id or the directory of `train`.
+
+    Unless the caller `is_writing`, the directory's disk may be full or read-only. If it
+    `needs_workers`, it waits for the end of another command's cluster that has none.
     """
     if not is_train_directory(reference):
         if os.sep in reference or not reference.startswith(JOB_ID_PREFIX):
             raise InputError(f"{reference!r} is not a job id or a directory of `soapstone train`")
-        yield create_client(address, ca_file), reference
+        yield JobConnection(create_client(address, ca_file), reference)
         return
     if address and address != os.environ.get("SOAPSTONE_ADDRESS"):
         warn_user(f"--address {address} is not used: {reference} is a directory of `train`")
-    with _open_directory(OutputDirectory(Path(reference)), is_writing) as client:
-        statuses = client.list_jobs()
-        if not statuses:
-            raise InputError(f"{reference}: the directory holds no job")
-        yield client, statuses[0].job_id
+    with contextlib.ExitStack() as stack:
+        directory = OutputDirectory(Path(reference))
+        deadline = time.monotonic() + BUSY_TIMEOUT_SECONDS
+        while True:
+            try:
+                connection = stack.enter_context(
+                    _open_directory(directory, is_writing, needs_workers)
+                )
+                break
+            except DirectoryLockedError:
+                if time.monotonic() > deadline:
+                    raise
+                time.sleep(BUSY_POLL_SECONDS)
+        yield connection
 
 
 @contextlib.contextmanager
-def _open_directory(directory: OutputDirectory, is_writing: bool) -> Iterator[Client]:
+def _open_directory(
+    directory: OutputDirectory, is_writing: bool, needs_workers: bool
+) -> Iterator[JobConnection]:
     """Use the directory's cluster if it runs, and otherwise start its stores without workers."""
     from soapstone.local.launcher import EmbeddedCluster
     from soapstone.local.scratch import open_for_reading
+    from soapstone.local.sharing import share_cluster
 
-    if directory.is_locked() and directory.cluster_path.exists():
-        description = json.loads(directory.cluster_path.read_bytes())
-        yield Client(description["address"], description["token"])
-        return
+    with share_cluster(directory) as shared:
+        if shared is not None and (shared.nodes or not needs_workers):
+            client = Client(shared.address, shared.token)
+            job_id = _get_job_id(client, directory)
+            yield JobConnection(client, job_id, shared.is_temporary, is_shared=True)
+            return
     with (
         directory if is_writing else open_for_reading(directory) as opened,
-        EmbeddedCluster(opened, None) as cluster,
+        EmbeddedCluster(opened, None, is_temporary=True) as cluster,
     ):
         cluster.wait_for_nodes()
-        yield cluster.create_client()
+        client = cluster.create_client()
+        with cluster.serve_readers():
+            yield JobConnection(client, _get_job_id(client, directory), is_temporary=True)
+
+
+def _get_job_id(client: Client, directory: OutputDirectory) -> str:
+    if (status := find_stored_job(client, directory)) is None:
+        raise InputError(f"{directory.path}: the directory holds no job")
+    return status.job_id

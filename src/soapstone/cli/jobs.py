@@ -11,13 +11,12 @@ from msgspec.structs import replace
 
 from soapstone.atomic_files import write_json
 from soapstone.cli import options
-from soapstone.cli.connection import create_client, is_train_directory, open_job
-from soapstone.client import Client
+from soapstone.cli.connection import JobConnection, connect_job, create_client, is_train_directory
 from soapstone.jobs.compare import format_changes, list_changes
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.api import JobStatus, Planning, Specification
 from soapstone.protocol.record import Origin
-from soapstone.spec.errors import InputError, prefix_errors, warn_user
+from soapstone.spec.errors import InputError, SoapstoneError, prefix_errors, warn_user
 from soapstone.spec.job import Job
 
 
@@ -54,9 +53,11 @@ def run_submit(
         )
     planning = options.build_planning(strategy, search_seed, plan_path)
     with contextlib.ExitStack() as stack:
-        with OriginOptions(resume_from, step, address, ca_file, starts_new_epoch).open_origin(
-            is_submission=True
-        ) as source:
+        origin_options = OriginOptions(resume_from, step, address, ca_file, starts_new_epoch)
+        with contextlib.ExitStack() as origin_stack:
+            source = origin_options.find_submitted_origin(
+                idempotency_key
+            ) or origin_stack.enter_context(origin_options.open_origin(is_submission=True))
             start = None if source is None else (source.job, source.step)
             job = resolve_job(
                 job_path, overrides or (), origin=start, starts_new_epoch=starts_new_epoch
@@ -93,7 +94,14 @@ def run_submit(
             if directory is not None:
                 _record_job(directory, stored.job)
         if wait:
-            _mirror_job(client, job_id, job, directory, sys.stderr, follow=True, list_steps=False)
+            _mirror_job(
+                JobConnection(client, job_id),
+                job,
+                directory,
+                sys.stderr,
+                follow=True,
+                list_steps=False,
+            )
 
 
 def run_logs(
@@ -107,12 +115,12 @@ def run_logs(
     ca_file: options.CaFile = None,
 ) -> None:
     """Print a job's committed steps. With --output, write its files, and its model once it ends."""
-    with open_job(reference, address, ca_file) as (client, job_id):
-        job = client.get_job(job_id)
+    with connect_job(reference, address, ca_file) as connection:
+        job = connection.client.get_job(connection.job_id)
         with _open_output(output, job, {}) as directory:
             if directory is not None:
                 _record_job(directory, job)
-            _mirror_job(client, job_id, job, directory, sys.stdout, follow, True, as_json)
+            _mirror_job(connection, job, directory, sys.stdout, follow, True, as_json)
 
 
 def run_pause(
@@ -201,6 +209,8 @@ def _open_output(
     from soapstone.outputs.protection import check_output_directory
 
     directory = OutputDirectory(output)
+    if directory.state_path.exists():
+        raise InputError(f"--output {output} holds the state of a cluster; choose another one")
     check_output_directory(directory, job, arguments)
     with directory:
         previous = directory.read_job()
@@ -221,8 +231,7 @@ def _record_job(directory: OutputDirectory, job: Job) -> None:
 
 
 def _mirror_job(
-    client: Client,
-    job_id: str,
+    connection: JobConnection,
     job: Job,
     directory: OutputDirectory | None,
     stream: TextIO,
@@ -234,9 +243,17 @@ def _mirror_job(
     from soapstone.outputs.follow import JobFollower, check_backup, check_finished
     from soapstone.outputs.progress import JsonDisplay, ProgressDisplay
 
+    def check_training(status: JobStatus | None, _: ProgressDisplay) -> None:
+        """No other controller takes over from that of a directory."""
+        if connection.is_temporary or (connection.is_shared and status is None):
+            raise SoapstoneError(
+                f"job {job_id} has not ended, and `train` is not running in its directory"
+            )
+
+    client, job_id = connection.client, connection.job_id
     display = JsonDisplay(job) if as_json else ProgressDisplay(job, stream, list_steps)
     with JobFollower(client, job_id, job, directory, display) as follower:
-        status = follower.follow() if follow else follower.poll()
+        status = follower.follow(check_training) if follow else follower.poll()
     if follow:
         check_finished(status)
     elif status.is_final and status.reason is not None:

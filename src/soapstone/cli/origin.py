@@ -1,10 +1,13 @@
 """`--resume-from`: the job and step whose full state a new job starts from."""
 
 import contextlib
+import functools
 import os
+import re
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import NamedTuple
 
 from soapstone.atomic_files import write_atomically
 from soapstone.cli.connection import create_client, is_train_directory, open_job
@@ -19,6 +22,15 @@ from soapstone.spec.errors import InputError, SoapstoneError, warn_user
 from soapstone.spec.job import Job
 
 _RECORD_NAME = "origin"
+
+
+class SubmittedOrigin(NamedTuple):
+    """The `step` of the job `job_id` that an earlier submission has started from."""
+
+    job_id: str
+    job: Job
+    step: int
+    digest: str | None
 
 
 @dataclass(frozen=True)
@@ -45,7 +57,7 @@ class OriginOptions:
         """
         if self.reference is None:
             yield None
-        elif self._is_private(self.reference) or self._is_backup(self.reference):
+        elif self._is_backup(self.reference):
             backup = self._read_backup(self.reference, is_submission)
             if self.step not in (None, backup.step):
                 raise InputError(f"--step {self.step}: {self.reference} holds step {backup.step}")
@@ -56,6 +68,21 @@ class OriginOptions:
                 PinnedStep(client, job_id, self.step, Path(self.reference)) as pinned,
             ):
                 yield pinned
+
+    def find_submitted_origin(self, idempotency_key: str | None) -> SubmittedOrigin | None:
+        """Return the origin of the job that has `idempotency_key`, if these options may name it.
+
+        The source may have trained on since that submission, and released the step.
+        """
+        if idempotency_key is None or self.reference is None or not self._is_job_id:
+            return None
+        client = create_client(self.address, self.ca_file)
+        status = client.find_submission(idempotency_key)
+        if status is None or status.start_step == 0 or self.step not in (None, status.start_step):
+            return None
+        digest = client.get_job(status.job_id).origin_digest
+        source = client.get_job(self.reference)
+        return SubmittedOrigin(self.reference, source, status.start_step, digest)
 
     def record_origin(self, directory: OutputDirectory) -> None:
         """Note in the locked `directory` what its new job starts from."""
@@ -77,7 +104,10 @@ class OriginOptions:
         recorded = record_path.read_bytes() if record_path.exists() else None
         # The origin that the same command names may have trained on since, or been deleted.
         may_be_same = recorded in (None, self._encode_reference())
-        if recorded is not None and may_be_same and self._is_job_id(self.reference):
+        if recorded is not None and may_be_same and self._is_job_id:
+            # The record precedes `job.json`, which may still be that of a replaced job.
+            if any(item.job_id != self.reference for item in previous.initial_state.ancestors[-1:]):
+                raise refusal
             return  # A job id is never used again.
         try:
             step = previous.start_step if may_be_same else self.step
@@ -124,12 +154,29 @@ class OriginOptions:
 
     def _encode_reference(self) -> bytes:
         reference = str(self.reference)
-        return os.fsencode(reference if self._is_job_id(reference) else get_absolute_url(reference))
+        return os.fsencode(reference if self._is_job_id else get_absolute_url(reference))
 
-    @staticmethod
-    def _is_backup(reference: str) -> bool:
-        return is_url(reference) or (Path(reference).is_dir() and not is_train_directory(reference))
+    def _is_backup(self, reference: str) -> bool:
+        if self._is_job_id or is_train_directory(reference):
+            return False
+        return self._is_private(reference) or is_url(reference) or Path(reference).is_dir()
 
-    @staticmethod
-    def _is_job_id(reference: str) -> bool:
-        return reference.startswith(JOB_ID_PREFIX) and not Path(reference).exists()
+    @functools.cached_property
+    def _is_job_id(self) -> bool:
+        """An output that is named after a job hides it only if the cluster does not have it."""
+        reference = str(self.reference)
+        if not reference.startswith(JOB_ID_PREFIX) or os.sep in reference:
+            return False
+        if not Path(reference).exists():
+            return True
+        if (
+            not self.address
+            or not re.fullmatch(f"{JOB_ID_PREFIX}[0-9a-f]{{12}}", reference)
+            or is_train_directory(reference)
+        ):
+            return False
+        statuses = create_client(self.address, self.ca_file).list_jobs(limit=None)
+        if all(status.job_id != reference for status in statuses):
+            return False
+        warn_user(f"--resume-from {reference} is the job; ./{reference} would be the directory")
+        return True

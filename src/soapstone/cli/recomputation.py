@@ -8,9 +8,12 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
 from soapstone.cli import options
-from soapstone.cli.connection import create_client, is_train_directory, open_job
+from soapstone.cli.connection import connect_job, create_client, is_train_directory, open_job
+from soapstone.cli.pause_timer import PauseTimer
+from soapstone.cli.stored_job import relocate_initial_state
 from soapstone.client import Client
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.api import JobStatus
@@ -119,9 +122,9 @@ def _open_computing_job(
     That cluster has the nodes of the last `train`. Its job is paused, so that it trains no step.
     """
     directory = OutputDirectory(Path(reference))
-    is_stopped = is_train_directory(reference) and not directory.is_locked()
-    with open_job(reference, address, ca_file, is_writing=True) as (client, job_id):
-        if not is_stopped:
+    with connect_job(reference, address, ca_file, is_writing=True, needs_workers=True) as opened:
+        client, job_id = opened.client, opened.job_id
+        if opened.is_shared or not opened.is_temporary:
             yield client, job_id, None
             return
         recomputation = client.get_status(job_id).recomputation
@@ -131,6 +134,8 @@ def _open_computing_job(
         if recomputation is None or not recomputation.is_active or not recomputation.previous:
             client.pause_job(job_id)
         specification = client.get_specification(job_id)
+        if (job := relocate_initial_state(directory, specification.job)) != specification.job:
+            client.update_job(job_id, replace(specification, job=job))
         plan = client.get_plan(job_id)
         stored_count = len(client.list_nodes())
 
@@ -143,16 +148,19 @@ def _open_computing_job(
     shares = divide_machine(directory.state_path, max(stored_count, required_count))
     if plan is not None and plan.predicted.peak_memory_bytes > shares.memory_bytes:
         shares = divide_machine(directory.state_path, max(len(plan.nodes), required_count))
-    with directory, EmbeddedCluster(directory, shares) as cluster:
+    with directory, EmbeddedCluster(directory, shares, is_temporary=True) as cluster:
         cluster.wait_for_nodes(_report)
-        yield cluster.create_client(), job_id, PAUSE_TIMEOUT_SECONDS * shares.timeout_factor
+        with cluster.serve_readers():
+            yield cluster.create_client(), job_id, PAUSE_TIMEOUT_SECONDS * shares.timeout_factor
 
 
 def _follow_recomputation(
     client: Client, status: JobStatus, pause_timeout: float | None
 ) -> JobStatus:
     """Report progress on standard error, and return the status once the recomputation has ended."""
-    reported_at = unpaused_at = time.monotonic()
+    reported_at = time.monotonic()
+    timer = None
+    step = None
     reason = None
     while (current := status.recomputation) is not None and current.is_active:
         now = time.monotonic()
@@ -162,9 +170,9 @@ def _follow_recomputation(
         if now - reported_at >= REPORT_SECONDS and current.step >= current.first_step:
             reported_at = now
             _report(f"recomputed step {current.step} of {current.last_step}")
-        if status.recomputation_state != "paused":
-            unpaused_at = now
-        elif pause_timeout is not None and now - unpaused_at > pause_timeout:
+        if pause_timeout is None or status.recomputation_state != "paused" or current.step != step:
+            timer, step = None, current.step
+        elif (timer := timer or PauseTimer(now, pause_timeout)).has_expired(now, status):
             raise _PausedError(f"{current.purpose} cannot continue: {status.reason}")
         time.sleep(POLL_SECONDS)
         status = client.get_status(status.job_id)

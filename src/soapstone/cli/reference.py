@@ -21,6 +21,7 @@ from soapstone.spec.job import Job
 
 if TYPE_CHECKING:
     from soapstone.cli.origin import OriginOptions
+    from soapstone.reference import ReferenceTrainer
 
 
 def run_reference(
@@ -85,15 +86,82 @@ def _stage_logs(directory: OutputDirectory) -> Iterator[OutputDirectory]:
     from soapstone.models.export_layout import has_weights
 
     if not has_weights(directory.model_path):
+        for path in _list_earlier_results(directory):
+            if path != directory.job_path and path.parent != directory.events_path:
+                path.unlink()
         yield directory
         return
     with tempfile.TemporaryDirectory(prefix=".reference-", dir=directory.path) as name:
-        staging = OutputDirectory(Path(name))
-        yield staging
-        staging.job_path.replace(directory.job_path)
-        staging.steps_path.replace(directory.steps_path)
+        yield OutputDirectory(Path(name))
+
+
+def _list_earlier_results(directory: OutputDirectory) -> list[Path]:
+    """Return the files that describe the earlier run, with `job.json` last.
+
+    `plan.json` is the user's, unless a cluster has written a summary and no `running_plan.json`.
+    """
+    plan_path = directory.path / "running_plan.json"
+    if not plan_path.exists() and directory.summary_path.exists():
+        plan_path = directory.plan_path
+    paths = (
+        plan_path,
+        directory.timeline_path,
+        directory.predicted_timeline_path,
+        directory.summary_path,
+        *directory.list_event_files(),
+        directory.steps_path,
+        directory.job_path,
+    )
+    return [path for path in paths if path.exists()] if directory.has_results() else []
+
+
+def _publish_results(
+    job: Job, trainer: "ReferenceTrainer", directory: OutputDirectory, logs: OutputDirectory
+) -> None:
+    """Write the model, and move the files of `logs` to `directory`.
+
+    The earlier files leave before the model is replaced, and the new ones arrive after it, so a
+    kill never leaves those of two runs. They return if the model has not been replaced.
+    """
+    from soapstone.atomic_files import create_directory, sync_path
+    from soapstone.models.export import write_small_files, write_tensors
+    from soapstone.models.export_layout import check_model_target
+    from soapstone.models.publishing import stage_directory
+
+    states, replaced_path = trainer.states, directory.replaced_results_path
+    earlier_paths = [] if logs is directory else _list_earlier_results(directory)
+    config_path = directory.model_path / "config.json"
+    earlier_config = config_path.stat() if config_path.exists() else None
+    moved_paths = []
+    directory.check_location()
+    try:
+        with stage_directory(directory.model_path, check_model_target) as staging:
+            write_small_files(job, staging, None)
+            write_tensors(job, trainer.graph, lambda chunk: states[chunk.number].weights, staging)
+            for path in earlier_paths:
+                create_directory(replaced_path)
+                shutil.move(path, replaced_path / path.name)
+                moved_paths.append(path)
+                if path.parent == directory.events_path:
+                    path.touch()  # See `StepLog`.
+            sync_path(directory.path)
+    except BaseException:
+        if (
+            earlier_config
+            and config_path.exists()
+            and os.path.samestat(earlier_config, config_path.stat())
+        ):
+            for path in reversed(moved_paths):
+                shutil.move(replaced_path / path.name, path)
+            with contextlib.suppress(OSError):
+                replaced_path.rmdir()
+        raise
+    if logs is not directory:
         directory.events_path.mkdir(exist_ok=True)
-        shutil.move(staging.event_file_path, directory.event_file_path)
+        for path in (logs.job_path, logs.steps_path, *logs.list_event_files()):
+            shutil.move(path, directory.path / path.relative_to(logs.path))
+        sync_path(directory.path)
+    shutil.rmtree(replaced_path, ignore_errors=True)
 
 
 def _train_and_export(
@@ -117,7 +185,6 @@ def _train_and_export(
         raise InputError(f"--output {output} holds a steps.jsonl of unknown origin; choose another")
     check_output_directory(directory, job, {"JOB": job_path})
 
-    from soapstone.models.export import write_model
     from soapstone.reference import ReferenceTrainer
 
     thread_count = thread_count or len(os.sched_getaffinity(0))
@@ -141,6 +208,5 @@ def _train_and_export(
                 )
                 log.append_rows([row])
                 display.show_rows([row])
-        states = trainer.states
-        write_model(job, trainer.graph, lambda c: states[c.number].weights, directory.model_path)
+        _publish_results(job, trainer, directory, log_directory)
     print(f"exported step {job.last_step} to {directory.model_path}")

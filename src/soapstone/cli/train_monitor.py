@@ -3,6 +3,7 @@
 import time
 from pathlib import Path
 
+from soapstone.cli.pause_timer import PauseTimer
 from soapstone.local.launcher import EmbeddedCluster
 from soapstone.local.scratch import find_write_problem
 from soapstone.outputs.progress import ProgressDisplay
@@ -26,7 +27,7 @@ class TrainMonitor:
         self._state_path = state_path
         self._pause_timeout_seconds = pause_timeout_seconds
         self._step: int | None = None
-        self._paused_at: float | None = None
+        self._timer: PauseTimer | None = None
 
     def check_cluster(self, status: JobStatus | None, display: ProgressDisplay) -> None:
         """Raise SoapstoneError if the cluster has ended, or the job's pause has timed out."""
@@ -35,7 +36,7 @@ class TrainMonitor:
             display.show_message(description)
         if status is not None and (status.step != self._step or status.is_held):
             self._step = status.step
-            self._paused_at = None
+            self._timer = None
             return
         disk_problem = find_write_problem(self._state_path, MIN_METADATA_BYTES)
         reason = disk_problem or (status.reason if status and status.state == "paused" else None)
@@ -52,11 +53,11 @@ class TrainMonitor:
                 "After a repair, or on another machine, run `soapstone unquarantine "
                 f"{' '.join(status.quarantines)} --directory {self._state_path.parent}` and resume"
             )
-        if self._paused_at is None:
-            self._paused_at = time.monotonic()
+        if self._timer is None:
+            self._timer = PauseTimer(time.monotonic(), self._pause_timeout_seconds)
             if disk_problem is not None:
                 display.show_message(f"paused: {disk_problem}")
             display.show_message(f"{advice}. Giving up in {self._pause_timeout_seconds:g} s.")
-        if time.monotonic() - self._paused_at >= self._pause_timeout_seconds:
+        if self._timer.has_expired(time.monotonic(), None if disk_problem else status):
             position = "" if self._step is None else f" after step {self._step}"
             raise SoapstoneError(f"the job is paused{position}: {reason}. {advice}.")

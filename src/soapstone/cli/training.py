@@ -10,6 +10,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from soapstone.atomic_files import write_json
+from soapstone.cli import stored_job
 from soapstone.cli.admission import check_admission
 from soapstone.cli.origin import OriginOptions
 from soapstone.cli.train_monitor import TrainMonitor
@@ -50,6 +51,7 @@ class Training:
     def run(self, overrides: Sequence[str], origin_options: OriginOptions) -> None:
         """Start or resume the job, follow it to its end and export it."""
         with contextlib.ExitStack() as stack:
+            stored_job.check_state_owner(self.directory)
             previous = self._read_previous_job(origin_options)
             if previous is None:
                 job = self._prepare_new_job(stack, overrides, origin_options)
@@ -61,7 +63,8 @@ class Training:
                 self._check_output(job)
                 if self.directory.count_steps() < job.last_step - job.start_step:
                     self._check_fit(job)
-                stack.enter_context(self.directory)
+                self._lock_directory(stack)
+            job = stored_job.relocate_initial_state(self.directory, job)
             # The stored job must not train on before it has this invocation's settings.
             cluster = stack.enter_context(
                 EmbeddedCluster(self.directory, self._get_shares(job), awaits_client=True)
@@ -70,6 +73,9 @@ class Training:
                 self._train_and_export(cluster, Specification(job, self.planning))
             except KeyboardInterrupt:
                 print("stopping; the same command resumes at the last committed step", flush=True)
+                raise
+            except OSError:
+                self.directory.check_location()
                 raise
 
     def _read_previous_job(self, origin_options: OriginOptions) -> Job | None:
@@ -90,17 +96,16 @@ class Training:
         self, stack: contextlib.ExitStack, overrides: Sequence[str], origin_options: OriginOptions
     ) -> Job:
         """Resolve and check the job, lock the directory on `stack` and fetch the origin's state."""
-        with origin_options.open_origin() as origin:
-            start = None if origin is None else (origin.job, origin.step)
-            job = resolve_job(
-                self.job_path,
-                overrides,
-                origin=start,
-                starts_new_epoch=origin_options.starts_new_epoch,
-            )
+        with contextlib.ExitStack() as origin_stack:
+            origin: Backup | PinnedStep | None
+            if (interrupted := self._find_interrupted_job(overrides, origin_options)) is not None:
+                job, origin = interrupted
+            else:
+                origin = origin_stack.enter_context(origin_options.open_origin())
+                job = self._resolve_new_job(overrides, origin_options, origin)
             self._check_output(job)
             self._check_fit(job)
-            stack.enter_context(self.directory)
+            self._lock_directory(stack)
             print(describe_source_usage(job), end="", flush=True)
             if origin is None:
                 return job
@@ -109,10 +114,46 @@ class Training:
             backup = origin if isinstance(origin, Backup) else self._copy_origin(origin)
             return replace(job, initial_state=backup.state)
 
+    def _find_interrupted_job(
+        self, overrides: Sequence[str], origin_options: OriginOptions
+    ) -> tuple[Job, Backup] | None:
+        """Return the job and its copied origin, if the same command ended before its first step.
+
+        The source may have trained on since, or been deleted.
+        """
+        previous = self.directory.read_job() if origin_options.reference else None
+        if previous is None or previous.initial_state is None:
+            return None
+        with contextlib.suppress(InputError):  # A job without steps is replaced.
+            origin = read_backup(
+                self.directory.get_initial_state_path(previous.initial_state.digest)
+            )
+            origin_options.check_same_origin(self.directory, previous)
+            job = self._resolve_new_job(overrides, origin_options, origin)
+            if not list_changes(previous, job):
+                return job, origin
+        return None
+
+    def _resolve_new_job(
+        self,
+        overrides: Sequence[str],
+        origin_options: OriginOptions,
+        origin: Backup | PinnedStep | None,
+    ) -> Job:
+        return resolve_job(
+            self.job_path,
+            overrides,
+            origin=None if origin is None else (origin.job, origin.step),
+            starts_new_epoch=origin_options.starts_new_epoch,
+        )
+
+    def _lock_directory(self, stack: contextlib.ExitStack) -> None:
+        stack.enter_context(self.directory)
+        stored_job.record_state_owner(self.directory)
+
     def _copy_origin(self, origin: PinnedStep) -> Backup:
-        self.directory.create_state_directory()
-        path = self.directory.state_path / f"initial-{origin.digest}"
-        origin.write_backup(path)
+        path = self.directory.get_initial_state_path(origin.digest)
+        origin.copy_state(path)
         return read_backup(path)
 
     def _get_shares(self, job: Job) -> MachineShares:
@@ -142,10 +183,10 @@ class Training:
         )
         cluster.wait_for_controller()
         client = cluster.create_client()
-        if client.get_metadata_health().is_awaiting_nodes:  # Compiling kernels outlasts a request.
-            cluster.wait_for_nodes(functools.partial(print, flush=True))
-        specification = self._keep_gradient_version(client, specification)
-        status = self._submit_or_resume(client, specification)
+        stored = self._find_stored_job(cluster, client)
+        specification = self._keep_gradient_version(client, stored, specification)
+        status = self._submit_or_resume(client, stored, specification)
+        self.directory.check_location()
         write_json(self.directory.job_path, specification.job)
         if status.start_step < status.step < status.last_step:
             print(describe_remaining_steps(specification.job, status.step), flush=True)
@@ -154,27 +195,47 @@ class Training:
         polling_client = cluster.create_client(POLL_TIMEOUT_SECONDS)
         display = ProgressDisplay(specification.job, sys.stdout)
         with JobFollower(
-            polling_client, status.job_id, specification.job, self.directory, display, status.step
+            polling_client,
+            status.job_id,
+            specification.job,
+            self.directory,
+            display,
+            status.step,
+            owns_log=True,
         ) as follower:
             status = follower.follow(monitor.check_cluster)
-        check_finished(status)
-        with PinnedStep(client, status.job_id) as pinned:
-            pinned.write_model(self.directory.model_path)
-        print(f"exported step {pinned.step} to {self.directory.model_path}", flush=True)
-        check_backup(status)
+        with cluster.serve_readers():
+            check_finished(status)
+            with PinnedStep(client, status.job_id) as pinned:
+                pinned.write_model(self.directory.model_path)
+            print(f"exported step {pinned.step} to {self.directory.model_path}", flush=True)
+            check_backup(status)
 
-    def _keep_gradient_version(self, client: Client, specification: Specification) -> Specification:
+    def _find_stored_job(self, cluster: EmbeddedCluster, client: Client) -> JobStatus | None:
+        """The stores may have a job that the metadata has lost. Their start outlasts a request."""
+        is_awaiting_nodes = client.get_metadata_health().is_awaiting_nodes
+        status = None if is_awaiting_nodes else stored_job.find_stored_job(client, self.directory)
+        if status is None and (is_awaiting_nodes or cluster.has_stored_jobs()):
+            cluster.wait_for_nodes(functools.partial(print, flush=True))
+            status = stored_job.find_stored_job(client, self.directory)
+        return status
+
+    def _keep_gradient_version(
+        self, client: Client, status: JobStatus | None, specification: Specification
+    ) -> Specification:
         """Without rows in `steps.jsonl`, a job of an earlier release is resolved as a new one."""
-        for status in client.list_jobs():
-            stored = client.get_job(status.job_id)
-            if not list_changes(stored, specification.job):
-                job = replace(specification.job, gradient_version=stored.gradient_version)
-                return replace(specification, job=job)
-        return specification
+        stored = None if status is None else client.get_job(status.job_id)
+        if stored is None or list_changes(stored, specification.job):
+            return specification
+        job = replace(specification.job, gradient_version=stored.gradient_version)
+        return replace(specification, job=job)
 
-    def _submit_or_resume(self, client: Client, specification: Specification) -> JobStatus:
+    def _submit_or_resume(
+        self, client: Client, status: JobStatus | None, specification: Specification
+    ) -> JobStatus:
         """A stored job without a committed step, such as one that failed at once, is replaced."""
-        for status in client.list_jobs():
+        if status is not None:
+            stored_job.record_job_id(self.directory, status.job_id)
             stored = client.get_specification(status.job_id)
             if status.step > status.start_step:  # `steps.jsonl` may have lost its rows.
                 with prefix_errors(self.job_path):
@@ -187,6 +248,7 @@ class Training:
                     or stored.job.model != specification.job.model
                     or stored.job.data != specification.job.data
                     or stored.job.validation != specification.job.validation
+                    or stored.job.initial_state != specification.job.initial_state
                     or stored.job.checkpoint != specification.job.checkpoint
                 ):
                     client.update_job(status.job_id, specification)
@@ -199,6 +261,7 @@ class Training:
         planning = specification.planning
         job_id = client.submit_job(
             specification.job,
+            idempotency_key=stored_job.record_submission_key(client, self.directory),
             strategy=planning.strategy,
             search_seed=planning.search_seed,
             plan=planning.plan,

@@ -6,7 +6,7 @@ import secrets
 import shutil
 import socket
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 from typing import Self
 
@@ -27,6 +27,7 @@ from soapstone.local.etcd import (
 from soapstone.local.machine import MachineShares
 from soapstone.local.member import ChildMember, Member, NodeGroup, stop_members
 from soapstone.local.roles import ControllerRole, LocalNode, ProgramRole, Role
+from soapstone.local.sharing import remove_cluster_file, wait_for_readers
 from soapstone.node.options import NodeOptions
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.spec.errors import InputError, SoapstoneError
@@ -44,6 +45,7 @@ class EmbeddedCluster:
     Every node counts as its own host. Node directories beyond `shares.node_count` (all of them
     without `shares`) may hold the only copies of a chunk, so their stores are started too. Several
     controllers share an etcd cluster; a single one uses SQLite. No member is restarted.
+    A cluster that `is_temporary` serves a command other than `train` or `local`.
     """
 
     def __init__(
@@ -54,6 +56,7 @@ class EmbeddedCluster:
         port: int = 0,
         data_roots: tuple[str, ...] = (),
         awaits_client: bool = False,
+        is_temporary: bool = False,
     ) -> None:
         self._directory = directory
         self._shares = shares
@@ -63,6 +66,8 @@ class EmbeddedCluster:
         self._first_port = port
         self._data_roots = data_roots
         self._awaits_client = awaits_client
+        self._is_temporary = is_temporary
+        self._is_ready = False
         self._controllers: list[ChildMember] = []
         self._etcd_members: list[ChildMember] = []
         self.exited_members: list[Member] = []
@@ -77,6 +82,16 @@ class EmbeddedCluster:
     def __exit__(self, *_: object) -> None:
         self._cleanup.close()
 
+    @contextlib.contextmanager
+    def serve_readers(self) -> Iterator[None]:
+        """After the block, wait for other commands that use the cluster, unless interrupted."""
+        try:
+            yield
+        except Exception:
+            wait_for_readers(self._directory)
+            raise
+        wait_for_readers(self._directory)
+
     def create_client(self, timeout_seconds: float = 30.0) -> Client:
         """Return a client of the controllers."""
         return Client(self.address, self._token, timeout_seconds)
@@ -87,6 +102,8 @@ class EmbeddedCluster:
 
     def wait_for_nodes(self, report: Callable[[str], object] = lambda message: None) -> None:
         """Return once every node has joined, exited or timed out, and write `cluster.json`."""
+        if self._is_ready:
+            return
         self.wait_for_controller()
         client, nodes = self.create_client(), self._group.members
 
@@ -102,6 +119,11 @@ class EmbeddedCluster:
         join_deadline = time.monotonic() + JOIN_TIMEOUT_SECONDS * self._timeout_factor
         self._wait_until(lambda: has_all_nodes() or time.monotonic() > join_deadline)
         self._write_description()
+        self._is_ready = True
+
+    def has_stored_jobs(self) -> bool:
+        """Return whether the directory of any node has a job."""
+        return any(self._directory.state_path.glob("node*/jobs/*"))
 
     def list_new_exits(self) -> list[str]:
         """Describe the members that exited since the last call, and add to `exited_members`."""
@@ -112,6 +134,7 @@ class EmbeddedCluster:
 
     def check_running(self) -> None:
         """Raise SoapstoneError if all controllers or all nodes have exited."""
+        self._directory.check_location()
         for members in (self._controllers, self._group.members, [self._group]):
             if all(member.has_exited for member in members):
                 exits = "; ".join(member.describe_exit() for member in members)
@@ -144,12 +167,12 @@ class EmbeddedCluster:
         ]
         self.address = ",".join(f"http://{LOOPBACK_HOST}:{port}" for port in ports)
         nodes = [self._build_node(index, secret) for index in self._list_node_indices()]
-        self._group = NodeGroup(self._get_log_path("nodes"), nodes, [directory.lock_descriptor])
+        self._group = NodeGroup(self._get_log_path("nodes"), nodes, directory)
         self._cleanup.callback(self._group.wait_for_descendants)
         self._cleanup.callback(stop_members, [self._group])
         self._cleanup.callback(stop_members, self._etcd_members)
         self._cleanup.callback(stop_members, self._controllers)
-        self._cleanup.callback(directory.cluster_path.unlink, missing_ok=True)
+        self._cleanup.callback(remove_cluster_file, directory)
         etcd = self._create_etcd_options() if self._controller_count > 1 else None
         for index, port in enumerate(ports):
             name = f"controller{index}"
@@ -198,8 +221,7 @@ class EmbeddedCluster:
     def _start_etcd(self, options: EtcdOptions) -> None:
         """Start the members with lost or old data only after the others have a leader."""
         state_path = self._directory.state_path
-        has_jobs = any(state_path.glob("node*/jobs/*"))
-        wiped_names = list_wiped_members(state_path, ETCD_NAMES, has_jobs)
+        wiped_names = list_wiped_members(state_path, ETCD_NAMES, self.has_stored_jobs())
         late_names = wiped_names or list_lagging_members(state_path, ETCD_NAMES)
         for name in ETCD_NAMES:
             if name not in late_names:
@@ -221,7 +243,7 @@ class EmbeddedCluster:
         self._etcd_members.append(self._start_member(name, role))
 
     def _start_member(self, name: str, role: Role) -> ChildMember:
-        return ChildMember(name, self._get_log_path(name), role, [self._directory.lock_descriptor])
+        return ChildMember(name, self._get_log_path(name), role, self._directory)
 
     def _get_log_path(self, name: str) -> Path:
         return self._directory.logs_path / f"{name}.log"
@@ -257,11 +279,14 @@ class EmbeddedCluster:
         description = {
             "address": self.address,
             "token": self._token,
+            "directory_id": self._directory.get_id(),
+            "is_temporary": self._is_temporary,
             "controllers": describe_members(self._controllers),
             "nodes": describe_members(self._group.members[: self._node_count]),
             "stores": describe_members(self._group.members[self._node_count :]),
             "etcd": describe_members(self._etcd_members),
         }
+        self._directory.check_location()
         write_json(self._directory.cluster_path, description, mode=0o600)
 
 

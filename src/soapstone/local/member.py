@@ -13,6 +13,7 @@ import msgspec
 
 from soapstone.local import roles
 from soapstone.node.processes import describe_exit
+from soapstone.outputs.directory import OutputDirectory
 
 STOP_TIMEOUT_SECONDS = 3.0
 
@@ -42,10 +43,15 @@ class Member:
 
 
 class ChildMember(Member):
-    """Starts `role` in a child process, which holds `descriptors`, such as a lock, open."""
+    """Starts `role` in a child process, which holds `descriptors` and `directory`'s lock."""
 
     def __init__(
-        self, name: str, log_path: Path, role: roles.Role, descriptors: Sequence[int]
+        self,
+        name: str,
+        log_path: Path,
+        role: roles.Role,
+        directory: OutputDirectory,
+        descriptors: Sequence[int] = (),
     ) -> None:
         super().__init__(name, log_path)
         with log_path.open("ab") as log:
@@ -55,11 +61,12 @@ class ChildMember(Member):
                 stdout=log,
                 stderr=log,
                 process_group=0,
-                pass_fds=descriptors,
+                pass_fds=[directory.lock_descriptor, *descriptors],
             )
         assert self._process.stdin is not None
         self._pipe = self._process.stdin
-        self._pipe.write(msgspec.json.encode(role, enc_hook=str) + b"\n")
+        options = roles.ChildOptions(role, directory.path, directory.lock_descriptor)
+        self._pipe.write(msgspec.json.encode(options, enc_hook=str) + b"\n")
         self._pipe.flush()
         self.pid = self._process.pid
         self._reaping_lock = threading.Lock()
@@ -89,12 +96,12 @@ class NodeGroup(ChildMember):
     """A child that forks `nodes`. `members` holds their states, in the same order."""
 
     def __init__(
-        self, log_path: Path, nodes: Sequence[roles.LocalNode], descriptors: Sequence[int]
+        self, log_path: Path, nodes: Sequence[roles.LocalNode], directory: OutputDirectory
     ) -> None:
         self.members = [Member(str(node.options.name), node.log_path or log_path) for node in nodes]
         reading_end, writing_end = os.pipe()
         role = roles.NodesRole(tuple(nodes), writing_end)
-        super().__init__("nodes", log_path, role, [*descriptors, writing_end])
+        super().__init__("nodes", log_path, role, directory, [writing_end])
         os.close(writing_end)
         self._reader = threading.Thread(target=self._read_events, args=[reading_end], daemon=True)
         self._reader.start()

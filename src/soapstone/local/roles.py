@@ -10,6 +10,7 @@ import signal
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
@@ -17,7 +18,10 @@ import msgspec
 
 from soapstone.controller.options import ControllerOptions
 from soapstone.node.options import NodeOptions
+from soapstone.outputs.directory import is_directory_moved
 from soapstone.spec.errors import SoapstoneError
+
+LOCATION_POLL_SECONDS = 0.05
 
 
 class LocalNode(msgspec.Struct, frozen=True):
@@ -68,6 +72,14 @@ class ProgramRole(msgspec.Struct, frozen=True, tag=True):
 Role = ControllerRole | NodesRole | ProgramRole
 
 
+class ChildOptions(msgspec.Struct, frozen=True):
+    """A child runs `role` while `directory` is the one that is locked by `lock_descriptor`."""
+
+    role: Role
+    directory: Path
+    lock_descriptor: int
+
+
 def configure_logging() -> None:
     """Send the log of a controller or node to standard error."""
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(name)s: %(message)s")
@@ -106,13 +118,21 @@ def _kill_group_when_parent_ends() -> None:
     os.killpg(0, signal.SIGKILL)
 
 
+def _kill_group_when_directory_moves(options: ChildOptions) -> None:
+    """Members write by path, and would recreate their files in another run's directory."""
+    while not is_directory_moved(options.directory, options.lock_descriptor):
+        time.sleep(LOCATION_POLL_SECONDS)
+    os.killpg(0, signal.SIGKILL)
+
+
 def _run_child() -> None:
     line = sys.stdin.buffer.readline()
-    role = msgspec.json.decode(line, type=Role, dec_hook=lambda _, text: Path(text))
+    options = msgspec.json.decode(line, type=ChildOptions, dec_hook=lambda _, text: Path(text))
     threading.Thread(target=_kill_group_when_parent_ends, daemon=True).start()
+    threading.Thread(target=_kill_group_when_directory_moves, args=[options], daemon=True).start()
     configure_logging()
     try:
-        sys.exit(_run_role(role))
+        sys.exit(_run_role(options.role))
     except SoapstoneError as error:
         sys.exit(str(error))
 

@@ -9,7 +9,7 @@ from typing import Self
 import msgspec
 
 from soapstone.atomic_files import create_directory, try_lock
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import Job
 
 LOCK_TIMEOUT_SECONDS = 3.0
@@ -21,6 +21,20 @@ class _ClusterDescription(msgspec.Struct):
     address: str
     token: str
     controllers: list[object]
+
+
+class DirectoryLockedError(InputError):
+    """Another command holds the lock of the directory."""
+
+
+def is_directory_moved(path: Path, descriptor: int) -> bool:
+    """Return whether `path` no longer names the directory that is open as `descriptor`."""
+    try:
+        return not os.path.samestat(os.fstat(descriptor), path.stat())
+    except (FileNotFoundError, NotADirectoryError):
+        return True
+    except OSError:  # A disk error says nothing about the name.
+        return False
 
 
 def check_replaceable(path: Path, schema: type | None = None) -> None:
@@ -46,14 +60,16 @@ class OutputDirectory:
         self.model_path = self.path / "model"
         self.steps_path = self.path / "steps.jsonl"
         self.events_path = self.path / "tensorboard"
-        self.event_file_path = self.events_path / "events.out.tfevents.0"
         self.plan_path = self.path / "plan.json"
         self.timeline_path = self.path / "timeline.json"
         self.predicted_timeline_path = self.path / "predicted_timeline.json"
         self.summary_path = self.path / "summary.json"
         self.cluster_path = self.path / "cluster.json"
         self.state_path = self.path / "state"
+        self.identity_path = self.state_path / "train.json"
         self.logs_path = self.path / "logs"
+        # It has the earlier `job.json` and logs while `reference` replaces the model.
+        self.replaced_results_path = self.path / ".reference-replaced"
 
     def __enter__(self) -> Self:
         try:
@@ -66,12 +82,44 @@ class OutputDirectory:
         while not try_lock(self.lock_descriptor, self.path):
             if time.monotonic() > deadline:
                 os.close(self.lock_descriptor)
-                raise InputError(f"{self.path}: another soapstone command is using the directory")
+                raise DirectoryLockedError(
+                    f"{self.path}: another soapstone command is using the directory"
+                )
             time.sleep(0.02)
         return self
 
     def __exit__(self, *_: object) -> None:
         os.close(self.lock_descriptor)
+
+    def get_id(self) -> tuple[int, int]:
+        """Return the device and inode of the directory."""
+        status = self.path.stat()
+        return status.st_dev, status.st_ino
+
+    def is_moved(self) -> bool:
+        """Return whether the locked directory has been renamed or deleted."""
+        return is_directory_moved(self.path, self.lock_descriptor)
+
+    def check_location(self) -> None:
+        """Raise SoapstoneError if writes by path would not reach the locked directory."""
+        if self.is_moved():
+            raise SoapstoneError(
+                f"{self.path} was moved or deleted while this command was using it; run the "
+                "command again with the directory's new path"
+            )
+
+    def get_initial_state_path(self, digest: str) -> Path:
+        """Return the location of `train`'s copy of the state `digest` of another job."""
+        return self.state_path / f"initial-{digest}"
+
+    def list_event_files(self) -> list[Path]:
+        """Return the TensorBoard files that this or an earlier release has written."""
+        patterns = ("events.out.tfevents.0", "events.out.tfevents.*.soapstone-*")
+        return [path for pattern in patterns for path in sorted(self.events_path.glob(pattern))]
+
+    def has_results(self) -> bool:
+        """Return whether a command has written results to the directory."""
+        return self.job_path.is_file() or (self.replaced_results_path / "job.json").is_file()
 
     def read_job(self) -> Job | None:
         """Return the job that the directory's files belong to, if any."""

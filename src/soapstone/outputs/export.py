@@ -66,7 +66,7 @@ class _ThreadReader:
 class PinnedStep:
     """A context manager that keeps `step` of a job (None: the latest) stored and readable.
 
-    The pin is renewed while chunks are read, and expires by itself if this process is killed.
+    The pin is renewed until the context ends, and expires by itself if this process is killed.
     `train_path` may be the job's directory of `train`.
     """
 
@@ -81,16 +81,21 @@ class PinnedStep:
         self._chunk_digests: dict[int, str] = {}
         self._lock = threading.Lock()
         self._readers: dict[int, _ThreadReader] = defaultdict(_ThreadReader)
-        self._failure: ChunksUnavailableError | None = None
+        self._failure: SoapstoneError | None = None
+        self._is_closed = threading.Event()
+        self._renewer = threading.Thread(target=self._renew_until_closed, daemon=True)
         self._renew_pin(step)
         self._warning = self._pinned.warning
         if self._warning is not None:
             warn_user(f"step {self.step} of job {job_id} is not known to be right: {self._warning}")
 
     def __enter__(self) -> Self:
+        self._renewer.start()
         return self
 
     def __exit__(self, *_: object) -> None:
+        self._is_closed.set()
+        self._renewer.join()
         for reader in self._readers.values():
             reader.scope.close()
         with contextlib.suppress(ClusterUnavailableError):
@@ -113,6 +118,10 @@ class PinnedStep:
     def write_backup(self, directory: Path) -> None:
         """Write the weights, the optimizer state and the job."""
         self._check_directory(directory, is_full_state=True)
+        self.copy_state(directory)
+
+    def copy_state(self, directory: Path) -> None:
+        """Write a backup to `directory`, which is internal state and not a user's choice."""
         self._failure = None
         manifest = Manifest(
             self.step,
@@ -163,15 +172,22 @@ class PinnedStep:
         self.digest = pinned.checkpoint.row.digest
         self._gradient_exponent = pinned.checkpoint.row.metrics.next_gradient_exponent
         self._chunk_count = pinned.checkpoint.chunk_count
-        self._renewed_at = time.monotonic()
+
+    def _renew_until_closed(self) -> None:
+        while not self._is_closed.wait(RENEWAL_SECONDS):
+            with self._lock, contextlib.suppress(SoapstoneError):  # The next read reports it.
+                self._renew_pin(self.step)
 
     def _read_part(self, chunk: Chunk, part: str = "weights") -> NDArray[np.float32]:
         """Ask for fresh holders after each failure, because a recovery moves chunks."""
         deadline, pinned = time.monotonic() + UNAVAILABLE_TIMEOUT_SECONDS, None
         while self._failure is None:
             with self._lock:
-                if self._pinned is pinned or time.monotonic() - self._renewed_at > RENEWAL_SECONDS:
-                    self._renew_pin(self.step)
+                if self._failure is None and self._pinned is pinned:
+                    try:
+                        self._renew_pin(self.step)
+                    except SoapstoneError as error:
+                        self._failure = error  # Otherwise each thread would wait for a timeout.
                 pinned = self._pinned
                 reader = self._readers[threading.get_ident()].get_reader(pinned)
             try:

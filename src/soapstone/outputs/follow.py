@@ -9,12 +9,12 @@ from soapstone.atomic_files import write_json
 from soapstone.client import Client, ClusterUnavailableError
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.progress import ProgressDisplay
-from soapstone.outputs.step_log import StepLog
+from soapstone.outputs.step_log import StepLog, check_logged_skip_steps
 from soapstone.outputs.summary import RunTotals, build_summary
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.storage_notes import describe_missing_backups, describe_quarantines
-from soapstone.spec.errors import InputError, SoapstoneError
+from soapstone.spec.errors import InputError, SoapstoneError, prefix_errors
 from soapstone.spec.job import Job
 from soapstone.spec.units import format_bytes, format_seconds
 
@@ -29,7 +29,8 @@ class JobFollower:
     """A context manager that mirrors one job to `display` and to the locked `directory`, if any.
 
     Steps up to `shown_step` are written to the files but not shown, and are left out of the
-    summary if later ones follow.
+    summary if later ones follow. If the follower `owns_log`, it removes the lines of `steps.jsonl`
+    that are not in the job's history. Otherwise a line with another digest is an InputError.
     """
 
     def __init__(
@@ -40,12 +41,15 @@ class JobFollower:
         directory: OutputDirectory | None,
         display: ProgressDisplay,
         shown_step: int = 0,
+        owns_log: bool = False,
     ) -> None:
         self._client = client
         self._job_id = job_id
         self._directory = directory
         self._first_step = shown_step + 1
         self._job = job
+        self._written_job = job
+        self._owns_log = owns_log
         self._display = display
         self._last_row: HistoryRow | None = None
         # The shown steps, or until there is one, those of the last generation.
@@ -63,7 +67,8 @@ class JobFollower:
     def __exit__(self, error_type: type[BaseException] | None, *_: object) -> None:
         # A full disk must not hide the error that ends the command.
         with self._cleanup, contextlib.suppress(*([OSError] if error_type else [])):
-            self._write_summary()
+            if error_type is not InputError:  # The directory may have another job's results.
+                self._write_summary()
 
     def follow(self, monitor: Monitor | None = None) -> JobStatus:
         """Poll until the job, its backups and its verification have ended, through any failover."""
@@ -85,11 +90,24 @@ class JobFollower:
     def poll(self) -> JobStatus:
         """Bring the display and the files up to date, and return the job's status."""
         status, previous = self._client.get_status(self._job_id), self._status
+        if self._directory is not None:
+            self._directory.check_location()
+        if previous is None and self._owns_log and self._log is not None:
+            self._log.remove_steps_after(status.step)  # `state/` may be an older copy.
+        known_step = self._last_row.metrics.step if self._last_row else self._job.start_step
+        rows = (
+            self._client.get_history(self._job_id, known_step) if status.step > known_step else []
+        )
+        self._compare_rows(rows)
+        if previous is None or (status.generation, status.is_final) != (
+            previous.generation,
+            previous.is_final,
+        ):
+            self._record_job()
         if status.plan_id is not None and (previous is None or status.plan_id != previous.plan_id):
             self._record_plan()
-        known_step = self._last_row.metrics.step if self._last_row else self._job.start_step
-        if status.step > known_step:
-            self._record_rows(self._client.get_history(self._job_id, known_step))
+        if rows:
+            self._record_rows(rows)
         if status.is_final or time.monotonic() >= self._timeline_due_at:
             self._record_timeline()
         is_changed = previous is None or (status.state, status.reason) != (
@@ -113,6 +131,31 @@ class JobFollower:
         self._display.show_position(status.step, status.step_fraction)
         self._status = status
         return status
+
+    def _compare_rows(self, rows: list[HistoryRow]) -> None:
+        if self._directory is None or self._log is None:
+            return
+        if (step := self._log.find_differing_step(rows)) is None:
+            return
+        if not self._owns_log:
+            raise InputError(
+                f"--output {self._directory.path} holds the steps of another job: step {step} of "
+                f"{self._job_id} has another digest"
+            )
+        self._log.remove_steps_after(step - 1)
+
+    def _record_job(self) -> None:
+        """Write `job.json` if the job has been updated."""
+        if (
+            self._directory is None
+            or (job := self._client.get_job(self._job_id)) == self._written_job
+        ):
+            return
+        if job.skip_steps != self._written_job.skip_steps and not self._owns_log:
+            with prefix_errors(f"--output {self._directory.path} holds the steps of another job"):
+                check_logged_skip_steps(self._directory, job)
+        write_json(self._directory.job_path, job)
+        self._written_job = job
 
     def _record_plan(self) -> None:
         plan = self._client.get_plan(self._job_id)
@@ -151,6 +194,8 @@ class JobFollower:
     def _write_summary(self) -> None:
         status = self._status
         if self._directory is None or status is None or self._last_row is None:
+            return
+        if self._directory.is_moved():
             return
         has_new_steps = self._last_row.metrics.step >= self._first_step
         if not has_new_steps and self._directory.summary_path.exists() and status.is_final:

@@ -140,14 +140,15 @@ def check_output_directory(directory: OutputDirectory, job: Job, arguments: Name
     with prefix_errors(f"--output {directory.path}"):
         complete_interrupted_export(model_path)
         check_model_target(model_path)
-        if directory.read_job() is None and (model_path / CONFIG_NAME).exists():
+        has_results = directory.read_job() is not None or directory.has_results()
+        if not has_results and (model_path / CONFIG_NAME).exists():
             raise InputError(
                 f"{directory.model_path} holds a model that is not an earlier output, and would be "
                 "overwritten; choose another directory"
             )
         check_optional_files(model_path)
         check_replaceable(directory.plan_path, Plan)
-        if directory.job_path.is_file():
+        if has_results:
             check_replaceable(directory.summary_path, Summary)
             check_replaceable(directory.timeline_path, _Trace)
             check_replaceable(directory.predicted_timeline_path, _Trace)
@@ -162,7 +163,7 @@ def _check_unused_directory(directory: OutputDirectory) -> None:
         directory.summary_path,
         directory.timeline_path,
         directory.predicted_timeline_path,
-        directory.event_file_path,
+        *directory.list_event_files(),
     ):
         check_replaceable(path)
 

@@ -1,5 +1,8 @@
 """`steps.jsonl` and the TensorBoard events: one entry per committed step, without repeats."""
 
+import os
+import time
+from array import array
 from collections.abc import Iterator, Sequence
 from typing import IO, Self
 
@@ -8,6 +11,7 @@ import msgspec
 from soapstone.data.schedule import SampleSchedule
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.skip_steps import check_skip_steps
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
@@ -102,28 +106,26 @@ class StepLog:
 
     The controller's history is the durable copy, so the files are never fsynced. On opening,
     `steps.jsonl` is cut at its first damaged line and the events are rebuilt from the rest. The
-    rebuilt events have the same bytes, so a running TensorBoard continues where it was.
+    rebuilt events have the same bytes, so a running TensorBoard continues where it was. It keeps a
+    read position for each file name, so the events of another history get another name.
+    Earlier files are emptied, because its Python reader never advances from a deleted one.
     """
 
     def __init__(self, directory: OutputDirectory, job: Job) -> None:
-        # TensorBoard takes 0.1 s to import, which would delay the start of a cluster.
-        from tensorboard.compat.proto.event_pb2 import Event
-        from tensorboard.summary.writer.record_writer import RecordWriter
-
-        self._job, self._event_type = job, Event
+        self._job, self._directory = job, directory
         self.last_step = job.start_step
+        self._digest_hashes = array("q")
+        self._event_file: IO[bytes] | None = None
         directory.events_path.mkdir(exist_ok=True)
         self._lines = directory.steps_path.open("a+b")
-        self._events = RecordWriter(directory.event_file_path.open("wb"))
-        self._events.write(Event(file_version="brain.Event:2").SerializeToString())
-        self._lines.truncate(self._replay_intact_lines())
+        self._replay_lines(job.last_step)
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self._lines.close()
-        self._events.close()
+        self._close_events()
 
     def append_rows(self, rows: Sequence[HistoryRow]) -> None:
         """Append the consecutive `rows` that follow `last_step`."""
@@ -131,18 +133,40 @@ class StepLog:
             self._lines.write(msgspec.json.encode(line) + b"\n")
             self._lines.flush()
             self._record_line(line)
-        self._events.flush()
+        self._flush_events()
 
-    def _replay_intact_lines(self) -> int:
-        """Record each intact line, and return their total size in bytes."""
+    def find_differing_step(self, rows: Sequence[HistoryRow]) -> int | None:
+        """Return the first step of `rows` that the file has with another digest, if any."""
+        for row in rows:
+            index = row.metrics.step - self._job.start_step - 1
+            if index < len(self._digest_hashes) and self._digest_hashes[index] != hash(row.digest):
+                return row.metrics.step
+        return None
+
+    def remove_steps_after(self, step: int) -> None:
+        """Remove the lines and events of all steps after `step`."""
+        if step < self.last_step:
+            self._close_events()
+            for path in self._directory.list_event_files():
+                os.truncate(path, 0)
+            self._replay_lines(step)
+
+    def _replay_lines(self, last_step: int) -> None:
+        """Record the intact lines up to `last_step`, and cut the file after them."""
+        self.last_step, self._digest_hashes = self._job.start_step, array("q")
         self._lines.seek(0)
         byte_count = 0
         for line in _iterate_intact_lines(self._lines, self._job.start_step):
+            if line.step > last_step:
+                break
             self._record_line(line)
             byte_count = self._lines.tell()
-        return byte_count
+        self._lines.truncate(byte_count)
+        self._flush_events()
 
     def _record_line(self, line: StepLine) -> None:
+        if self._event_file is None:
+            self._open_events(line)
         event = self._event_type(wall_time=line.committed_at, step=line.step)
         for name in SCALAR_NAMES:
             if (value := getattr(line, name)) is not None:
@@ -151,3 +175,33 @@ class StepLog:
             event.summary.value.add(tag=f"validation_losses/{name}", simple_value=loss)
         self._events.write(event.SerializeToString())
         self.last_step = line.step
+        self._digest_hashes.append(hash(line.digest))
+
+    def _open_events(self, first_line: StepLine) -> None:
+        """Rewrite the event file of the run that has `first_line`, and empty those of others."""
+        # TensorBoard takes 0.1 s to import, which would delay the start of a cluster.
+        from tensorboard.compat.proto.event_pb2 import Event, SessionLog
+        from tensorboard.summary.writer.record_writer import RecordWriter
+
+        suffix = f".soapstone-{hash_bytes(msgspec.json.encode(first_line))[:12]}"
+        path = self._directory.events_path / f"events.out.tfevents.{time.time():.6f}{suffix}"
+        for old_path in self._directory.list_event_files():
+            if old_path.suffix == suffix and old_path.stat().st_size:
+                path = old_path
+            else:
+                os.truncate(old_path, 0)
+        self._event_file = path.open("wb")
+        self._events, self._event_type = RecordWriter(self._event_file), Event
+        self._events.write(Event(file_version="brain.Event:2").SerializeToString())
+        # TensorBoard discards an earlier run's events when it reads a start.
+        start = Event(wall_time=first_line.committed_at, session_log=SessionLog(status="START"))
+        self._events.write(start.SerializeToString())
+
+    def _flush_events(self) -> None:
+        if self._event_file is not None:
+            self._event_file.flush()
+
+    def _close_events(self) -> None:
+        if self._event_file is not None:
+            self._event_file.close()
+        self._event_file = None

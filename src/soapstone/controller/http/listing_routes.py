@@ -8,9 +8,11 @@ from aiohttp import web
 
 from soapstone.controller.active import ActiveController
 from soapstone.controller.commands import UnknownJobError
+from soapstone.controller.http.authorization import authenticate_user
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.listing import ListedJob
 from soapstone.protocol import api
+from soapstone.protocol.identity import derive_job_id
 from soapstone.spec.errors import InputError
 
 Jobs = TypeVar("Jobs", bound=Sequence[ListedJob])
@@ -53,6 +55,16 @@ async def list_unfinished_jobs(active: ActiveController) -> list[JobMachine]:
 
 async def get_status(active: ActiveController, request: web.Request) -> api.JobStatus:
     return active.listing.build_status(await find_listed_job(active, request.match_info["job_id"]))
+
+
+async def find_submission(active: ActiveController, request: web.Request) -> api.JobStatus | None:
+    if (key := request.query.get("idempotency_key")) is None:
+        raise InputError("invalid query: idempotency_key is required")
+    owner = active.coordinator.queue.registry.get_owner(authenticate_user(active, request))
+    try:
+        return active.listing.build_status(await find_listed_job(active, derive_job_id(key, owner)))
+    except UnknownJobError:
+        return None
 
 
 async def list_jobs(active: ActiveController, request: web.Request) -> object:
@@ -98,6 +110,7 @@ async def get_summary(active: ActiveController, request: web.Request) -> api.Job
 LISTING_ROUTES = (
     ("GET", "/jobs", list_jobs),
     ("GET", "/jobs/{job_id}", get_status),
+    ("GET", "/submission", find_submission),
     ("GET", "/queue", list_queue),
     ("GET", "/summary", get_summary),
 )
