@@ -104,6 +104,7 @@ def main() -> None:
     """Run a command. Exit with 2 for bad input, 1 for other failures and 130 if interrupted."""
     # No kernel uses BLAS, so its idle thread per CPU in every process would be waste.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+    os.environ.pop("NUMBA_DISABLE_JIT", None)  # The kernels cannot run in the interpreter.
     atexit.register(gc.freeze)  # The collections at exit would traverse every module, for 0.2 s.
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # Names may not fit the locale.

@@ -188,6 +188,9 @@ class Membership:
         member = self.members[name]
         if (heartbeat.store_error is None) != (member.heartbeat.store_error is None):
             self.version += 1
+        if heartbeat.disk_bytes > member.node.disk_bytes:
+            self.set_profile(replace(member.node, disk_bytes=heartbeat.disk_bytes))
+            self.version += 1
         member.heartbeat = heartbeat
         member.heard_at = self._environment.get_time()
 

@@ -3,6 +3,7 @@
 import math
 import os
 import shutil
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -69,6 +70,7 @@ class MachineShares:
             cores=cores,
             memory_bytes=self.memory_bytes,
             disk_bytes=self.disk_bytes,
+            disk_fraction=USABLE_FRACTION / self.node_count,
             worker_niceness=round(math.log(excess, NICENESS_WEIGHT_RATIO)),
             io_timeout_seconds=options.io_timeout_seconds * self.timeout_factor,
         )
@@ -104,6 +106,16 @@ def choose_node_count(cpu_count: int, memory_bytes: int) -> int:
     return 1 << max(0, max_count.bit_length() - 1)
 
 
+def _measure_file_bytes(directory: Path) -> int:
+    """Return the size of the files under `directory`, without those that cannot be examined."""
+    byte_count = 0
+    for parent, _, names in os.walk(directory):
+        for name in names:
+            with suppress(OSError):
+                byte_count += Path(parent, name).stat().st_size
+    return byte_count
+
+
 def divide_machine(
     state_directory: Path | None,
     node_count: int | None,
@@ -123,8 +135,7 @@ def divide_machine(
         node_count = max(default_count, min(required_count, max(2, cpu_count)))
     directory = (state_directory or Path()).absolute()
     existing_parent = next(path for path in (directory, *directory.parents) if path.exists())
-    stored_files = directory.rglob("*") if state_directory else ()
-    stored_bytes = sum(path.stat().st_size for path in stored_files if path.is_file())
+    stored_bytes = _measure_file_bytes(directory) if state_directory else 0
     disk_bytes = shutil.disk_usage(existing_parent).free + stored_bytes
     return MachineShares(
         node_count,

@@ -12,6 +12,7 @@ from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 
 from soapstone.node.backup_service import BackupService
+from soapstone.node.capacity import DiskCapacity
 from soapstone.node.discovery import MAX_RETRY_SECONDS, MIN_RETRY_SECONDS, connect_to_controller
 from soapstone.node.host import Host, identify_host
 from soapstone.node.memory import MemoryMeter, release_large_blocks_on_free
@@ -27,6 +28,7 @@ from soapstone.protocol.versions import VERSIONS
 from soapstone.protocol.worker_messages import WorkerSettings
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.storage.cluster_identity import ClusterFile
+from soapstone.storage.manifests import ManifestFiles
 from soapstone.storage.service import StoreService
 from soapstone.storage.store import ChunkStore
 from soapstone.transport.address import get_listener_address, open_listener
@@ -72,12 +74,17 @@ class _Agent:
     def __init__(self, options: NodeOptions, zygote: Zygote | None) -> None:
         self._options, self._zygote = options, zygote
         self._session: Session | None = None
+        self._host = Host(options.host) if options.host else identify_host()
+        self._cluster_file = ClusterFile(Path(options.directory), options.secret)
         self._store = ChunkStore(
-            Path(options.directory), options.name, options.io_timeout_seconds, self._report_loss
+            Path(options.directory),
+            options.name,
+            options.io_timeout_seconds,
+            self._report_loss,
+            may_be_foreign=self._cluster_file.has_other_secret,
         )
         self._service = StoreService(self._store, options.secret, options.scrub_interval_seconds)
         self._backups = BackupService(self._store, options.secret)
-        self._cluster_file = ClusterFile(Path(options.directory), options.secret)
         self._miscomputations = MiscomputationFile(Path(options.directory))
         self._meter = MemoryMeter([os.getpid(), *([zygote.process_id] if zygote else [])])
 
@@ -109,8 +116,18 @@ class _Agent:
         store_address = settings.advertise_host, self._start_store_server(settings.bind_host)
         self._meter.measure_memory(None, refresh_base=True)
         idle_bytes = self._meter.memory_bytes
-        host = Host(options.host) if options.host else identify_host()
-        node = profile_node(options, store, speed, idle_bytes, channel.local_host, host.name)
+        host = self._host
+        capacity = DiskCapacity(store, options)
+        node = profile_node(
+            options,
+            store,
+            speed,
+            idle_bytes,
+            capacity.measure_bytes(),
+            channel.local_host,
+            host.name,
+        )
+        disk_id = store.identity.disk_id
         store.disk.release_buffers()  # The profile's buffer is a third of an idle node's memory.
         while True:
             current = self._build_worker_settings(channel.local_host)
@@ -121,10 +138,12 @@ class _Agent:
                 if current.bind_host != settings.bind_host:
                     port = self._start_store_server(current.bind_host)
                 settings, store_address = current, (current.advertise_host, port)
+            if disk_id != store.identity.disk_id:
+                disk_id, self._service.manifests = store.identity.disk_id, ManifestFiles(store)
             join = messages.Join(
                 versions=VERSIONS,
                 node=node,
-                disk_id=store.identity.disk_id,
+                disk_id=disk_id,
                 store_address=store_address,
                 job_ids=store.list_job_ids(),
                 registry=self._service.manifests.registry,
@@ -149,6 +168,7 @@ class _Agent:
                 self._backups,
                 self._cluster_file,
                 self._miscomputations,
+                capacity,
             )
             try:
                 with closing(channel):

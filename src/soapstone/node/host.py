@@ -5,8 +5,9 @@ from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from soapstone.protocol.boot_id import read_boot_id
+from soapstone.protocol.boot_id import has_kernel_boot_id, read_boot_id
 from soapstone.protocol.identity import hash_bytes
+from soapstone.spec.errors import InputError
 
 _UTS_NAMESPACE_PATH = Path("/proc/self/ns/uts")
 _INITIAL_UTS_NAMESPACE_INODE = 0xEFFFFFFE  # Linux's PROC_UTS_INIT_INO
@@ -25,8 +26,13 @@ def identify_host() -> Host:
 
     Containers share their machine's boot id, and have host names and machine ids of their own.
     Virtual machines that were restored from one snapshot share a boot id too, so the host name
-    counts wherever it is the machine's.
+    counts wherever it is the machine's. Raises InputError in a container that hides the boot id.
     """
+    if not has_kernel_boot_id():
+        raise InputError(
+            "this container hides its machine's boot id, so both copies of a step could end up on"
+            " one machine. Pass --host with a name that is the same for all nodes of the machine"
+        )
     if (boot_id := read_boot_id()) is None:
         return Host(socket.gethostname())
     is_container = False

@@ -22,6 +22,7 @@ class NodeOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         memory_bytes: Limits all of the node's processes together. Defaults to 90% of the
             machine's memory.
         disk_bytes: The space that plans may use. Defaults to the store's size plus free space.
+        disk_fraction: `disk_bytes` rises to this fraction of that sum when space is freed.
         network_gbit_s: Defaults to what the node measures after it has joined.
         bind_host: Where the store and workers listen. Defaults to the address of the interface
             that reaches the controller.
@@ -43,6 +44,7 @@ class NodeOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     cores: tuple[int, ...] | int | None = None
     memory_bytes: int | None = None
     disk_bytes: int | None = None
+    disk_fraction: float | None = None
     network_gbit_s: float | None = None
     bind_host: str | None = None
     advertise_host: str | None = None

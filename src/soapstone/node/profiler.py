@@ -58,13 +58,13 @@ def profile_node(
     store: ChunkStore,
     speed: ComputeSpeed,
     idle_memory_bytes: int,
+    disk_bytes: int,
     local_host: str,
     host: str,
 ) -> Node:
     """Measure a node on `host`, whose interface to the cluster has the address `local_host`."""
     is_loopback = ipaddress.ip_address(local_host).is_loopback
     link_gbit_s = LOOPBACK_GBIT_S if is_loopback else _read_link_speed(local_host)
-    stored_bytes = sum(chunk.entry.byte_count for chunk in store.list_chunks())
     default_memory_bytes = int(DEFAULT_MEMORY_FRACTION * read_total_bytes())
     return Node(
         name=store.identity.name,
@@ -75,7 +75,7 @@ def profile_node(
         **asdict(speed),
         network_gbit_s=options.network_gbit_s or link_gbit_s,
         disk_write_mb_s=measure_disk_write(store.disk),
-        disk_bytes=options.disk_bytes or store.disk.free_bytes + stored_bytes,
+        disk_bytes=disk_bytes,
         loopback=is_loopback,
         idle_memory_bytes=idle_memory_bytes,
     )

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from soapstone.data.roots import restrict_process
 from soapstone.node.backup_service import BackupService
+from soapstone.node.capacity import DiskCapacity
 from soapstone.node.link_meter import measure_links
 from soapstone.node.memory import MemoryMeter
 from soapstone.node.miscomputation import MiscomputationFile
@@ -42,6 +43,7 @@ class Session:
     backups: BackupService
     cluster_file: ClusterFile
     miscomputations: MiscomputationFile
+    capacity: DiskCapacity
 
     def __post_init__(self) -> None:
         self._loop = asyncio.get_running_loop()
@@ -61,7 +63,7 @@ class Session:
             "node %s joined the controller at %s", self.join.node.name, self.channel.peer_host
         )
         if self.cluster_file.refusal is None and (cluster_id := welcome.cluster_id):
-            start_daemon("cluster-file", lambda: self.cluster_file.record_join(cluster_id))
+            start_daemon("cluster-file", lambda: self._record_join(cluster_id))
         restrict_process(welcome.data_roots)
         self.worker_settings = replace(
             self.worker_settings,
@@ -142,6 +144,10 @@ class Session:
             case messages.StopWorker():
                 self.supervisor.stop_job_worker(message.job_id, message.generation)
 
+    def _record_join(self, cluster_id: str) -> None:
+        self.service.store.directory.store_identity()
+        self.cluster_file.record_join(cluster_id)
+
     def _measure_links(self, request: messages.MeasureLinks) -> None:
         if links := measure_links(request, self.worker_settings.secret):
             self.node = links.update_node(self.node)
@@ -156,13 +162,15 @@ class Session:
         self.channel.send(report)
 
     async def _send_heartbeats(self, interval_seconds: float) -> None:
-        while True:
+        while self.service.store.identity.disk_id == self.join.disk_id:
             self._send_heartbeat()
             await asyncio.sleep(interval_seconds)
+        self.channel.close()  # The directory is new, and gets the controller's files at a join.
 
     def _send_heartbeat(self, refresh_base: bool = False) -> None:
         disk = self.service.store.disk
         self.meter.measure_memory(self.supervisor.worker_id, refresh_base)
+        self.node = replace(self.node, disk_bytes=self.capacity.measure_bytes())
         for found in self.service.store.take_found_chunks():
             self.channel.send(found)
         self.channel.send(
@@ -171,6 +179,8 @@ class Session:
                 memory_bytes=self.meter.memory_bytes,
                 peak_memory_bytes=self.meter.peak_memory_bytes,
                 free_disk_bytes=disk.free_bytes,
+                total_disk_bytes=disk.total_bytes,
+                disk_bytes=self.node.disk_bytes,
                 store_progress_count=disk.transferred_bytes,
                 store_error=self.cluster_file.refusal or disk.get_error(),
             )

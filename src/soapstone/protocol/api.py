@@ -228,6 +228,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     job_id: str | None = None
     memory_bytes: int = 0
     free_disk_bytes: int = 0
+    total_disk_bytes: int = 0
     store_address: Address | None = None
     relative_compute_time: float | None = None
     speed: Speed | None = None

@@ -145,13 +145,16 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     `memory_bytes` is the resident memory of all of the node's processes, and
     `peak_memory_bytes` its maximum since the worker started. `store_progress_count` rises with
     the bytes that the store reads or writes for others. `store_error` is set for as long as the
-    disk is full, failing or stuck; the node is then used for reads only.
+    disk is full, failing or stuck; the node is then used for reads only. `total_disk_bytes` is the
+    size of the file system. `disk_bytes` replaces that of the node's profile if it is higher.
     """
 
     worker: WorkerProgress | None = None
     memory_bytes: int = 0
     peak_memory_bytes: int = 0
     free_disk_bytes: int = 0
+    total_disk_bytes: int = 0
+    disk_bytes: int = 0
     store_progress_count: int = 0
     store_error: str | None = None
 
@@ -192,11 +195,13 @@ class Fence(JobMessage, frozen=True, kw_only=True):
     """Kill the job's worker of any older generation, fsync `generation`, and send `Inventory`.
 
     A store that has a newer generation keeps it, and still answers. `job_hash` is that of the job's
-    checkpoints, if it has any. A store first moves aside a job with this id and another hash.
+    checkpoints, if it has any. A store first moves aside a job with this id and another hash,
+    or whose history contradicts the record's `latest` checkpoint.
     `lineage` is that of the job's record. Generation 0 asks about a job that has no record.
     """
 
     job_hash: str | None = None
+    latest: Checkpoint | None = None
     lineage: Lineage = ()
 
 

@@ -28,12 +28,16 @@ class ChunkReader:
         self._disk = disk
         self._on_loss = on_loss
         self._unreadable_chunks: set[StoredChunk] = set()
-        self._unopened_segments = [
-            (j, s) for j in catalog.jobs.values() for s in j.unopened_segments
-        ]
-        for job_id, job in catalog.jobs.items():
-            for segment_id, number in job.suspect_chunks:
-                self.verify_chunk(StoredChunk(job_id, segment_id, job.entries[segment_id][number]))
+        self._unopened_segments: list[tuple[JobFiles, SegmentId]] = []
+        for job in catalog.jobs.values():
+            self.add_job(job)
+
+    def add_job(self, job: JobFiles) -> None:
+        """Verify the suspect chunks of the newly opened `job`, and retry its unopened segments."""
+        self._unopened_segments.extend((job, segment_id) for segment_id in job.unopened_segments)
+        for segment_id, number in job.suspect_chunks:
+            entry = job.entries[segment_id][number]
+            self.verify_chunk(StoredChunk(job.directory.name, segment_id, entry))
 
     def read_chunk(
         self, chunk: StoredChunk, use_piece: Callable[[memoryview], None], is_for_user: bool = False
@@ -94,9 +98,9 @@ class ChunkReader:
 
     def retry_unreadable(self) -> None:
         """Read the unreadable indexes and chunks again, newest first. Calls must not overlap."""
-        self._unopened_segments = [
-            item for item in self._unopened_segments if not self._try_reopen_segment(*item)
-        ]
+        for item in self._unopened_segments.copy():
+            if self._try_reopen_segment(*item):
+                self._unopened_segments.remove(item)
         with self._catalog.lock:
             self._unreadable_chunks = set(
                 filter(self._catalog.contains_chunk, self._unreadable_chunks)
@@ -138,9 +142,6 @@ class ChunkReader:
                     del job.entries[segment_id][entry.number]
         if lost_keys:
             logger.warning("lost chunk %d of job %s: %s", entry.number, job_id, error)
-        if lost_keys and not isinstance(error, ReadError | ReplayError):
-            with self._disk.track_call():
-                job.record_corruption(segment_id, entry.number)
         for key in lost_keys:
             holding = Holding(key, build_ranges([entry.number]))
             self._on_loss(
@@ -148,6 +149,9 @@ class ChunkReader:
                     job_id=job_id, holding=holding, has_failed_replay=isinstance(error, ReplayError)
                 )
             )
+        if lost_keys and not isinstance(error, ReadError | ReplayError):
+            with self._disk.track_call():  # It may hang, so the loss is reported first.
+                job.record_corruption(segment_id, entry.number)
 
     def _try_reopen_segment(self, job: JobFiles, segment_id: SegmentId) -> bool:
         """List the chunks of a segment whose index was unreadable. Return False to try again."""

@@ -46,7 +46,7 @@ class ClusterFile:
     def record_join(self, cluster_id: str) -> None:
         """Store that `cluster_id` has accepted the node. If the disk fails, a later join does."""
         self.identity = ClusterIdentity(cluster_id, self._secret_hash)
-        if self.identity != self._stored:
-            with suppress(OSError):
+        with suppress(OSError):
+            if self.identity != self._stored or not self._path.exists():
                 write_json(self._path, self.identity, mode=0o600)
                 self._stored = self.identity

@@ -18,6 +18,9 @@ BLOCK_BYTES = 4096
 BUFFER_BYTES = 4 << 20
 SMALL_BUFFER_BYTES = 256 << 10
 MAX_READ_BUFFER_COUNT = 4
+# A segment that did not fit withholds the disk from all jobs, so what it requires is bounded.
+MAX_REQUIRED_FRACTION = 0.5
+REQUIRED_SPACE_SECONDS = 600.0
 
 
 def round_up_to_block(byte_count: int) -> int:
@@ -59,11 +62,11 @@ class Disk:
         self.timeout_seconds = timeout_seconds
         self._temporary_directory = directory / "temporary"
         shutil.rmtree(self._temporary_directory, ignore_errors=True)
-        self.free_bytes = shutil.disk_usage(directory).free
+        self.total_bytes, _, self.free_bytes = shutil.disk_usage(directory)
         self.transferred_bytes = 0
         self.read_error: str | None = None
         self._error: str | None = None
-        self._required_bytes = 0
+        self._required_bytes, self._required_until = 0, 0.0
         self._start_times: dict[object, float] = {}
         self._free_buffers: list[memoryview] = []
         self._node_read_slots = threading.Semaphore(MAX_READ_BUFFER_COUNT)
@@ -71,10 +74,14 @@ class Disk:
 
     def get_error(self) -> str | None:
         """Return why the disk is full, failing or stuck, or None. This never blocks."""
-        now = time.monotonic()
-        if now - min(self._start_times.copy().values(), default=now) > self.timeout_seconds:
+        if self.is_stuck():
             return f"a system call on {self.directory} has taken over {self.timeout_seconds:g} s"
         return self._error or self.read_error
+
+    def is_stuck(self) -> bool:
+        """Return whether a running system call has exceeded `timeout_seconds`."""
+        now = time.monotonic()
+        return now - min(self._start_times.copy().values(), default=now) > self.timeout_seconds
 
     @contextmanager
     def track_call(self) -> Iterator[None]:
@@ -90,18 +97,26 @@ class Disk:
     def track_write(self, required_bytes: int = 0) -> Iterator[None]:
         """Like `track_call`. An OSError becomes a DiskError and marks the disk as failed.
 
-        It stays so until `check_health` can write and finds `required_bytes` free.
+        It stays so until `check_health` can write and finds `required_bytes` free. A missing file
+        is no failure of the disk.
         """
         try:
             with self.track_call():
                 yield
         except OSError as error:
-            self._required_bytes = max(self._required_bytes, required_bytes)
-            self._error = f"writing to {self.directory} failed: {error.strerror or error}"
-            raise DiskError(self._error) from error
+            message = f"writing to {self.directory} failed: {error.strerror or error}"
+            if required_bytes and not isinstance(error, FileNotFoundError):
+                required_bytes = min(required_bytes, int(MAX_REQUIRED_FRACTION * self.total_bytes))
+                self._required_bytes = max(self._required_bytes, required_bytes)
+                self._required_until = time.monotonic() + REQUIRED_SPACE_SECONDS
+            if not isinstance(error, FileNotFoundError):
+                self._error = message
+            raise DiskError(message) from error
 
     def check_health(self) -> None:
         """Update `free_bytes`, and clear the error of a disk that works again."""
+        if time.monotonic() > self._required_until:
+            self._required_bytes = 0
         with suppress(DiskError), self.track_write():
             self.free_bytes = shutil.disk_usage(self.directory).free
             if self._error is not None and self.free_bytes >= self._required_bytes:

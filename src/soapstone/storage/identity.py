@@ -14,6 +14,8 @@ from soapstone.spec.errors import InputError
 
 logger = logging.getLogger(__name__)
 
+_FILE_NAME = "identity.json"
+
 
 class _Format(msgspec.Struct, frozen=True):
     storage_version: int
@@ -46,28 +48,31 @@ def lock_directory(directory: Path) -> BinaryIO:
     return lock_file
 
 
-def load_identity(directory: Path, name: str | None) -> Identity:
-    """Return the identity of the locked `directory`, which is new if it has no valid one.
+def choose_identity(stored: Identity | None, name: str | None) -> Identity:
+    """Return the identity of a directory, which is new if it has no `stored` one.
 
     `name` replaces the stored name. The default for a new directory is the machine's host name.
     """
-    path = directory / "identity.json"
-    stored = _read_identity(path)
-    identity = Identity(
+    return Identity(
         STORAGE_VERSION,
         stored.disk_id if stored else secrets.token_hex(16),
         name or (stored.name if stored else socket.gethostname()),
     )
-    if identity != stored:
-        try:
-            write_atomically(path, msgspec.json.encode(identity))
-        except OSError:
-            if not path.exists():  # Else the disk may hold chunks, which it must serve.
-                raise
-    return identity
 
 
-def _read_identity(path: Path) -> Identity | None:
+def save_identity(directory: Path, identity: Identity) -> None:
+    """Write `identity` to the locked `directory`. Raise OSError only if that leaves it none."""
+    path = directory / _FILE_NAME
+    try:
+        write_atomically(path, msgspec.json.encode(identity))
+    except OSError:
+        if not path.exists():  # Else the disk may hold chunks, which it must serve.
+            raise
+
+
+def read_identity(directory: Path) -> Identity | None:
+    """Return the identity in `directory`, or None if it is absent or corrupt."""
+    path = directory / _FILE_NAME
     if not path.exists():
         return None
     data = path.read_bytes()

@@ -2,13 +2,15 @@
 
 import itertools
 import logging
+import threading
+import time
 from contextlib import suppress
 from pathlib import Path
 
 from soapstone.atomic_files import sync_path
 from soapstone.storage import segment
 from soapstone.storage.errors import CorruptDataError, ReadError
-from soapstone.storage.ledger import Ledger, SegmentId
+from soapstone.storage.ledger import Ledger, SegmentId, StoreRecord
 from soapstone.storage.record_file import RecordFile
 from soapstone.storage.segment import ChunkEntry, SegmentIndex
 
@@ -22,15 +24,28 @@ class JobFiles:
 
     The indexes of `unopened_segments` met a read error, which may be transient.
     `suspect_chunks` were corrupt before a restart, and stay unlisted until a read has passed.
+    Unless it `is_complete`, the directory or its record could not be read, and it is unfenced.
+    `record_lock` is held while the record is written.
     """
 
     def __init__(self, directory: Path) -> None:
         self.directory = directory
         self.record_file = RecordFile(directory / "record")
-        self.ledger = Ledger(self.record_file.read_record())
+        self.record_lock = threading.Lock()
+        self.opened_at = time.monotonic()
+        self.is_listed = self.is_complete = False
+        paths, record = [], StoreRecord()
+        try:
+            paths = list(directory.iterdir())
+            self.is_listed = True
+            record = self.record_file.read_record()
+            self.is_complete = True
+        except OSError as error:
+            logger.warning("job directory %s cannot be read: %s", directory, error)
+        self.ledger = Ledger(record)
         self.entries: dict[SegmentId, dict[int, ChunkEntry]] = {}
         self.unopened_segments: list[SegmentId] = []
-        for path in directory.iterdir():
+        for path in paths:
             if segment_id := segment.parse_file_name(path.name):
                 self._open_segment(segment_id)
             elif path.suffix == ".partial":

@@ -53,9 +53,26 @@ class Ledger:
         return generation == self.record.generation != 0
 
     def is_foreign(self, fence: Fence) -> bool:
-        """Return whether the stored job is another one than that of `fence`, with the same id."""
-        confirmed = self.record.confirmed
-        return confirmed is not None and fence.job_hash not in (None, confirmed.job_hash)
+        """Return whether the stored job is another one than that of `fence`, with the same id.
+
+        The hash excludes the skipped steps, which two histories of one job must agree on.
+        """
+        confirmed, latest = self.record.confirmed, fence.latest
+        if confirmed is not None and fence.job_hash not in (None, confirmed.job_hash):
+            return True
+        if latest is None:
+            return False
+        if any(
+            stored.key == latest.key and stored.row.digest != latest.row.digest
+            for stored in filter(None, (confirmed, self.record.prepared))
+        ):
+            return True
+        last_step = min(latest.key.step, confirmed.key.step if confirmed else 0)
+        stored_steps, expected_steps = (
+            {step for step in iterate_chunks(item.skip_steps) if step <= last_step}
+            for item in (confirmed or latest, latest)
+        )
+        return stored_steps != expected_steps
 
     def decide_fence(self, fence: Fence) -> StoreRecord | None:
         """Return the record to fsync before answering `fence`, or None if `fence` is stale."""
@@ -210,7 +227,16 @@ class Ledger:
                 needed.update(links)
                 chunks &= frozenset().union(*map(self._logged_chunks.__getitem__, links))
         for last in {segment_id.key for segment_id in self._unreadable_segments} & needed_keys:
-            for key, segment_ids in self._segments.items():
-                if key == last or (key.generation <= last.generation and key.step < last.step):
-                    needed.update(segment_ids)
+            needed.update(self._segments[last], self._list_possible_links(last))
         return needed
+
+    def _list_possible_links(self, last: StateKey) -> list[SegmentId]:
+        """Return the segments that an unreadable one of the state `last` may build on."""
+        links: list[SegmentId] = []
+        for step in reversed(range(last.step)):
+            keys = [k for k in self._segments if k.step == step and k.generation <= last.generation]
+            segments = [segment_id for key in keys for segment_id in self._segments[key]]
+            links += segments
+            if not any(self._logged_chunks[s] or s in self._unreadable_segments for s in segments):
+                break
+        return links

@@ -32,16 +32,21 @@ class RecordFile:
         self._sequence = 0
 
     def read_record(self) -> StoreRecord:
-        """Return the latest valid record. Without one, the store is as if never fenced."""
+        """Return the latest valid record. Without one, the store is as if never fenced.
+
+        Raises OSError if the file exists and cannot be read.
+        """
         record = StoreRecord()
-        with suppress(OSError):
+        try:
             data = self.path.read_bytes()
-            for start, stop in pairwise(_SLOT_OFFSETS):
-                with suppress(CorruptDataError):
-                    slot = data[start:stop]
-                    sequence, candidate = unpack_envelope(slot, tuple[int, StoreRecord])
-                    if sequence > self._sequence:
-                        self._sequence, record = sequence, candidate
+        except FileNotFoundError:
+            return record
+        for start, stop in pairwise(_SLOT_OFFSETS):
+            with suppress(CorruptDataError):
+                sequence, candidate = unpack_envelope(data[start:stop], tuple[int, StoreRecord])
+                if sequence > self._sequence:
+                    self._sequence, record = sequence, candidate
+        with suppress(OSError):
             sync_path(self.path)  # The previous process may have ended before its fdatasync.
         return record
 

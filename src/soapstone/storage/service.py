@@ -8,8 +8,6 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
-from msgspec.structs import replace
-
 from soapstone.optimizer.state import sum_digests
 from soapstone.protocol.messages import (
     BlockRead,
@@ -20,6 +18,7 @@ from soapstone.protocol.messages import (
     DigestRead,
     DiscardChunks,
     Fence,
+    Inventory,
     PrepareCommit,
     ReadBlock,
     ReadDeletions,
@@ -47,6 +46,7 @@ logger = logging.getLogger(__name__)
 
 HEALTH_INTERVAL_SECONDS = 1.0
 MAX_CONCURRENT_COPIES = 4
+MAX_DELETION_SECONDS = 1.0  # For one request, because the commits of all jobs wait behind it.
 SCRUB_BYTES_PER_SECOND = 32 << 20
 
 OrderedRequest = (
@@ -110,13 +110,16 @@ class StoreService:
         self._requests: queue.SimpleQueue[tuple[OrderedRequest, Reply] | None]
         self._requests = queue.SimpleQueue()
         self._latest_retains: dict[str, Retain] = {}
+        self._failed_retains: dict[str, Retain] = {}
+        self._stuck_job_ids: set[str] = set()
         self._copy_slots = threading.Semaphore(MAX_CONCURRENT_COPIES)
         self._discard_lock = threading.Lock()
         self._are_copies_cancelled = threading.Event()
         self._is_closed = threading.Event()
         start_daemon("requests", self._apply_requests)
         start_daemon("scrub", self._scrub_chunks)
-        for check in (store.disk.check_health, ReadMonitor(store).check_reads):
+        check_reads = ReadMonitor(store).check_reads
+        for check in (self._check_health, check_reads, store.deletions.delete_pending):
             start_daemon(check.__name__, partial(self._repeat_check, check))
 
     def start_server(self, listener: socket.socket) -> None:
@@ -134,7 +137,10 @@ class StoreService:
         """Queue `request` behind the earlier ones. `reply` is called on another thread."""
         if isinstance(request, Retain):
             self._latest_retains[request.job_id] = request
-        self._requests.put((request, reply))
+        if isinstance(request, Fence) and self.store.disk.is_stuck():
+            self._start_unfenced_answer(request, reply)
+        else:
+            self._requests.put((request, reply))
 
     def start_copy(self, function: CopyFunction, request: CopyChunks, reply: Reply) -> None:
         """Run `function` for `request` on a thread of its own, which replies with the result."""
@@ -184,13 +190,39 @@ class StoreService:
             self._server.close()
         self.store.close()
 
+    def _start_unfenced_answer(self, fence: Fence, reply: Reply) -> None:
+        """Answer as a read-only disk does, since reads may work. The controller repeats `fence`."""
+
+        def answer_fence() -> None:
+            try:
+                self._send_inventory(fence, self.store.build_inventory(fence), reply)
+            finally:
+                self._stuck_job_ids.remove(fence.job_id)
+
+        if fence.job_id not in self._stuck_job_ids:
+            self._stuck_job_ids.add(fence.job_id)
+            start_daemon("inventory", answer_fence)
+
+    def _send_inventory(self, fence: Fence, inventory: Inventory, reply: Reply) -> None:
+        inventory = self.manifests.attach_manifest(inventory, fence.lineage)
+        replies.send_inventory(self.store, inventory, reply)
+
+    def _apply_retain(self, retain: Retain) -> None:
+        is_superseded = retain is not self._latest_retains[retain.job_id]
+        if not (is_superseded or self.store.apply_retain(retain, MAX_DELETION_SECONDS)):
+            self._failed_retains[retain.job_id] = retain
+        self.manifests.store_row(retain)
+
+    def _check_health(self) -> None:
+        self.store.check_health()
+        while self._failed_retains and self.store.disk.get_error() is None:
+            self._requests.put((self._failed_retains.popitem()[1], lambda message: None))
+
     def _apply_requests(self) -> None:
         for request, reply in iter(self._requests.get, None):
             try:
                 if isinstance(request, Fence):
-                    inventory = self.store.apply_fence(request)
-                    inventory = self.manifests.attach_manifest(inventory, request.lineage)
-                    replies.send_inventory(self.store, inventory, reply)
+                    self._send_inventory(request, self.store.apply_fence(request), reply)
                 elif isinstance(request, PrepareCommit):
                     reply(self.store.apply_prepare(request))
                 elif isinstance(request, StoreManifest):
@@ -208,11 +240,9 @@ class StoreService:
                 elif isinstance(request, ReadDigest):
                     self._read_digest(request, reply)
                 elif isinstance(request, DeleteJob):
-                    self.store.delete_job(request.job_id)
+                    self.store.delete_job(request.job_id, MAX_DELETION_SECONDS)
                 else:
-                    if request is self._latest_retains[request.job_id]:  # Else it is superseded.
-                        self.store.apply_retain(request)
-                    self.manifests.store_row(request)
+                    self._apply_retain(request)
             except Exception:
                 logger.exception("the store failed to apply %.1000r", request)
                 with suppress(Exception):
@@ -221,9 +251,7 @@ class StoreService:
     def _report_failure(self, request: OrderedRequest, reply: Reply) -> None:
         """Answer as after a failure of the disk, so that the controller does not wait."""
         if isinstance(request, Fence):
-            inventory = self.store.read_inventory(request.job_id)
-            inventory = replace(inventory, generation=request.generation)
-            replies.send_inventory(self.store, inventory, reply)
+            replies.send_inventory(self.store, self.store.build_inventory(request), reply)
         elif isinstance(request, PrepareCommit):
             reply(
                 CommitPrepared(

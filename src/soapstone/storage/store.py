@@ -1,12 +1,14 @@
 """The chunk store of one node: it fences jobs, and writes and deletes their segments."""
 
 import logging
+import math
+import os
 import re
 import secrets
-import shutil
 import threading
+import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -22,14 +24,17 @@ from soapstone.protocol.messages import (
     PrepareCommit,
     Retain,
 )
+from soapstone.protocol.ranges import subtract_ranges
 from soapstone.storage import segment
 from soapstone.storage.catalog import Catalog, StoredChunk
 from soapstone.storage.chunk_reader import ChunkReader
+from soapstone.storage.deletions import Deletions
 from soapstone.storage.disk import Disk
 from soapstone.storage.errors import DiskError, StoreError
-from soapstone.storage.identity import load_identity, lock_directory
+from soapstone.storage.identity import Identity
 from soapstone.storage.job_files import JobFiles
 from soapstone.storage.ledger import Ledger, SegmentId, StoreRecord
+from soapstone.storage.node_directory import NodeDirectory
 from soapstone.storage.record_file import RecordFile
 from soapstone.storage.segment import SegmentWriter
 
@@ -44,7 +49,8 @@ class ChunkStore(Catalog):
     """Locks and opens `directory`. `on_loss` is called, on any thread, for each lost state.
 
     The `apply_` methods and `delete_job` must not overlap each other. All other methods
-    may be called from any thread. No lock is held during a system call.
+    may be called from any thread. Files that are not deleted within a method's `timeout_seconds`
+    are left to `deletions`.
     """
 
     def __init__(
@@ -53,39 +59,65 @@ class ChunkStore(Catalog):
         name: str | None,
         timeout_seconds: float,
         on_loss: Callable[[ChunksLost], None],
+        may_be_foreign: bool = False,
     ) -> None:
         super().__init__(directory / JOBS_DIRECTORY_NAME)
         with ExitStack() as stack:
-            self._lock_file = stack.enter_context(lock_directory(directory))
             try:
-                self.identity = load_identity(directory, name)
+                self.directory = NodeDirectory(directory, name, may_be_foreign)
+                stack.enter_context(closing(self.directory))
                 self.jobs = self._open_jobs()
                 self.disk = Disk(directory, timeout_seconds)
             except OSError as error:
                 raise DiskError(f"cannot open node directory {directory}: {error}") from error
             stack.pop_all()
+        self._on_loss = on_loss
         self.reader = ChunkReader(self, self.disk, on_loss)
+        self.deletions = Deletions(self.disk)
+
+    @property
+    def identity(self) -> Identity:
+        """The identity of the directory."""
+        return self.directory.identity
 
     def close(self) -> None:
         """Unlock the directory."""
-        self._lock_file.close()
+        self.directory.close()
+
+    def check_health(self) -> None:
+        """Restore a deleted directory, and check the disk. Call this periodically."""
+        with suppress(DiskError):
+            with self.disk.track_write():
+                self.directory.check_lock()
+            self.disk.check_health()
 
     def apply_fence(self, fence: Fence) -> Inventory:
         """Fsync the generation of `fence` unless it is stale or the disk fails, and answer."""
-        job = self.jobs.get(fence.job_id)
         with suppress(DiskError):
+            with self.disk.track_call():
+                self.directory.store_identity()
+            if (job := self.jobs.get(fence.job_id)) and not job.is_complete:
+                job = self._reopen_job(job)
             if job is not None and job.ledger.is_foreign(fence):
                 job = None
-                self._move_job_aside(fence.job_id)
+                with self.disk.track_write():
+                    self._move_job_aside(fence.job_id, "foreign")
             job = job or self._create_job(fence.job_id)
-            if record := job.ledger.decide_fence(fence):
-                self._recover_from_deletion(job)
+            if job.is_complete and (record := job.ledger.decide_fence(fence)):
                 self._write_record(job, record)
-        return self._build_inventory(job, fence)
+        return self.build_inventory(fence)
+
+    def build_inventory(self, fence: Fence) -> Inventory:
+        """Return the answer to `fence` from memory, without a change."""
+        with self.lock:
+            job = self.jobs.get(fence.job_id)
+            if job is None or job.ledger.is_foreign(fence):
+                return Ledger(StoreRecord()).build_inventory(fence)
+            return job.ledger.build_inventory(fence)
 
     def read_inventory(self, job_id: str) -> Inventory:
         """Return what is stored for `job_id`, without a change."""
-        return self._build_inventory(self.jobs.get(job_id), Fence(job_id=job_id, generation=0))
+        return self.build_inventory(Fence(job_id=job_id, generation=0))
 
     def apply_prepare(self, request: PrepareCommit) -> CommitPrepared:
         """Fsync the checkpoint of `request` unless it is stale or the disk fails, and answer."""
@@ -93,8 +125,7 @@ class ChunkStore(Catalog):
         is_durable = False
         if job is not None and (record := job.ledger.decide_prepare(request)):
             with suppress(DiskError):
-                self._write_record(job, record)
-                is_durable = True
+                is_durable = self._write_record(job, record)
         return CommitPrepared(
             job_id=request.job_id,
             generation=request.generation,
@@ -102,28 +133,31 @@ class ChunkStore(Catalog):
             is_durable=is_durable,
         )
 
-    def apply_retain(self, retain: Retain) -> None:
-        """Fsync the confirmed checkpoint of `retain`, then delete the obsolete segments."""
+    def apply_retain(self, retain: Retain, timeout_seconds: float = math.inf) -> bool:
+        """Fsync the confirmed checkpoint of `retain`, then delete the obsolete segments.
+
+        Return False if the disk refused the checkpoint, so that `retain` must be repeated.
+        """
         job = self.jobs.get(retain.job_id)
         if job is None or (record := job.ledger.decide_retain(retain)) is None:
-            return
-        with suppress(DiskError):
+            return True
+        try:
             self._write_record(job, record)
-            with self.lock:
-                obsolete = job.ledger.remove_obsolete(retain)
-                for segment_id in obsolete:
-                    del job.entries[segment_id]
+        except DiskError:
+            return False
+        with self.lock:
+            obsolete = job.ledger.remove_obsolete(retain)
             for segment_id in obsolete:
-                with self.disk.track_write():
-                    job.get_path(segment_id).unlink(missing_ok=True)
+                del job.entries[segment_id]
+        self.deletions.delete_paths(map(job.get_path, obsolete), timeout_seconds)
+        return True
 
-    def delete_job(self, job_id: str) -> None:
+    def delete_job(self, job_id: str, timeout_seconds: float = math.inf) -> None:
         """Remove everything that is stored for `job_id`."""
         with self.lock:
             job = self.jobs.pop(job_id, None)
         if job is not None:
-            with self.disk.track_call():
-                shutil.rmtree(job.directory, ignore_errors=True)
+            self.deletions.delete_paths([job.directory], timeout_seconds)
 
     def plan_discard(self, job_id: str, holding: Holding) -> dict[SegmentId, segment.SegmentIndex]:
         """Return the segments with discardable chunks of `holding`, and what each must keep."""
@@ -148,8 +182,7 @@ class ChunkStore(Catalog):
             if is_cancelled.is_set() or segment_id not in job.entries:
                 return
             job.remove_segment(segment_id)
-        with self.disk.track_write():
-            job.get_path(segment_id).unlink(missing_ok=True)
+        self.deletions.delete_paths([job.get_path(segment_id)], math.inf)
 
     @contextmanager
     def write_segment(self, job_id: str, generation: int, key: StateKey) -> Iterator[SegmentWriter]:
@@ -158,6 +191,10 @@ class ChunkStore(Catalog):
         Raises StoreError unless the store is fenced at `generation` before and after the write.
         """
         job = self._get_fenced_job(job_id, generation)
+        with self.disk.track_write():
+            is_deleted = job.record_file.is_deleted()
+        if is_deleted:
+            self._write_record(job, None)
         segment_id = SegmentId(key, next(job.sequences))
         with self.disk.borrow_buffer() as buffer:
             writer = SegmentWriter(self.disk, job.get_path(segment_id), buffer)
@@ -175,24 +212,45 @@ class ChunkStore(Catalog):
         """Raise StoreError unless the store is fenced at `generation`."""
         self._get_fenced_job(job_id, generation)
 
-    def _build_inventory(self, job: JobFiles | None, fence: Fence) -> Inventory:
-        with self.lock:
-            return (job.ledger if job else Ledger(StoreRecord())).build_inventory(fence)
-
     def _open_jobs(self) -> dict[str, JobFiles]:
         if not self._jobs_directory.exists():
             create_directory(self._jobs_directory)
-        paths = [path for path in self._jobs_directory.iterdir() if _JOB_ID.fullmatch(path.name)]
-        return {path.name: JobFiles(path) for path in paths if path.is_dir()}
+        with os.scandir(self._jobs_directory) as entries:
+            names = [
+                item.name for item in entries if _JOB_ID.fullmatch(item.name) and item.is_dir()
+            ]
+        return {name: JobFiles(self._jobs_directory / name) for name in names}
 
-    def _move_job_aside(self, job_id: str) -> None:
+    def _reopen_job(self, job: JobFiles) -> JobFiles | None:
+        """Read the incomplete `job` again. If only it stays unreadable, replace what is damaged."""
+        job_id = job.directory.name
+        with self.disk.track_call():
+            reopened = JobFiles(job.directory)
+        if not reopened.is_complete:
+            if (
+                self.disk.get_error()
+                or time.monotonic() < job.opened_at + self.disk.timeout_seconds
+            ):
+                return job
+            if not reopened.is_listed:
+                with self.disk.track_call(), suppress(OSError):
+                    self._move_job_aside(job_id, "damaged")
+                return self.jobs.get(job_id)
+            generation = max((item.key.generation for item in reopened.entries), default=0)
+            reopened.ledger.record, reopened.is_complete = StoreRecord(generation), True
+        with self.lock:
+            self.jobs[job_id] = reopened
+        self.reader.add_job(reopened)
+        return reopened
+
+    def _move_job_aside(self, job_id: str, reason: str) -> None:
         """Rename the directory of `job_id` to a name that is no job id, and forget the job."""
-        path = self._jobs_directory / f"{job_id}.foreign-{secrets.token_hex(4)}"
-        with self.disk.track_write():
+        path = self._jobs_directory / f"{job_id}.{reason}-{secrets.token_hex(4)}"
+        with suppress(FileNotFoundError):
             self.jobs[job_id].directory.rename(path)
         with self.lock:
             del self.jobs[job_id]
-        logger.warning("a different job was stored under the id %s; it is now in %s", job_id, path)
+        logger.warning("the directory of job %s is %s; it is now %s", job_id, reason, path)
 
     def _get_fenced_job(self, job_id: str, generation: int) -> JobFiles:
         job = self.jobs.get(job_id)
@@ -207,6 +265,8 @@ class ChunkStore(Catalog):
         if not _JOB_ID.fullmatch(job_id):
             raise ValueError(f"job id {job_id!r} does not match {_JOB_ID.pattern}")
         with self.disk.track_write():
+            self.directory.restore_lock()
+            self.deletions.release_directory(self._jobs_directory / job_id)
             create_directory(self._jobs_directory / job_id)
             job = JobFiles(self._jobs_directory / job_id)
         with self.lock:
@@ -214,20 +274,37 @@ class ChunkStore(Catalog):
         return job
 
     def _recover_from_deletion(self, job: JobFiles) -> None:
-        """If another process has deleted the record, prepare a new one and drop missing chunks."""
+        """Prepare a new record in place of a deleted one, and report the missing chunks."""
+        job_id = job.directory.name
+        with self.lock:
+            if self.jobs.get(job_id) is not job:
+                raise DiskError(f"job {job_id} has been deleted")
+            segment_ids = list(job.entries)
         with self.disk.track_write():
-            if not job.record_file.is_deleted():
-                return
+            self.directory.restore_lock()
             create_directory(job.directory)
             paths = set(job.directory.iterdir())
         with self.lock:
-            for segment_id, numbers in job.ledger.valid_chunks.items():
+            holdings = job.ledger.list_holdings()
+            for segment_id in segment_ids:
                 if job.get_path(segment_id) not in paths:
-                    numbers.clear()
+                    job.ledger.valid_chunks.get(segment_id, set()).clear()
+            remaining = {holding.key: holding.chunks for holding in job.ledger.list_holdings()}
+        for holding in holdings:
+            if lost := subtract_ranges(holding.chunks, remaining.get(holding.key, ())):
+                self._on_loss(ChunksLost(job_id=job_id, holding=Holding(holding.key, lost)))
         job.record_file = RecordFile(job.record_file.path)
 
-    def _write_record(self, job: JobFiles, record: StoreRecord) -> None:
-        with self.disk.track_write():
-            job.record_file.write_record(record)
-        with self.lock:
-            job.ledger.record = record
+    def _write_record(self, job: JobFiles, record: StoreRecord | None) -> bool:
+        """Fsync `record`, or the present one. Return False if the old record had been deleted."""
+        with job.record_lock:
+            record = record or job.ledger.record
+            with self.disk.track_write():
+                is_deleted = job.record_file.is_deleted()
+            if is_deleted:
+                self._recover_from_deletion(job)
+            with self.disk.track_write():
+                job.record_file.write_record(record)
+            with self.lock:
+                job.ledger.record = record
+        return not is_deleted

@@ -212,6 +212,7 @@ class Survey:
             job_id=context.job_id,
             generation=self.generation,
             job_hash=job_hash,
+            latest=latest.checkpoint if latest else None,
             lineage=context.writer.desired.lineage,
         )
         context.environment.send(names, fence)

@@ -1,0 +1,79 @@
+"""A node's directory, which may be deleted or unmounted while the node runs."""
+
+import errno
+import os
+import threading
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+from soapstone.spec.errors import InputError
+from soapstone.storage.identity import choose_identity, lock_directory, read_identity, save_identity
+
+
+class NodeDirectory:
+    """Locks `path`. `identity` gets a new `disk_id` whenever the directory is created again.
+
+    If it `may_be_foreign`, the stored identity stays unchanged until `store_identity`.
+    """
+
+    def __init__(self, path: Path, name: str | None, may_be_foreign: bool = False) -> None:
+        self.path = path
+        self._open_files = ExitStack()
+        self._restore_lock = threading.Lock()
+        self._is_closed = self._was_lock_missing = self._is_identity_deferred = False
+        self._open_directory(name, may_be_foreign)
+
+    def close(self) -> None:
+        """Unlock the directory."""
+        self._is_closed = True
+        self._open_files.close()
+
+    def store_identity(self) -> None:
+        """Write a deferred change of the identity, once the directory's cluster is known."""
+        if self._is_identity_deferred:
+            with self._restore_lock, suppress(OSError):
+                save_identity(self.path, self.identity)
+                self._is_identity_deferred = False
+
+    def check_lock(self) -> None:
+        """Call `restore_lock` if the previous call found no lock either. Else raise OSError.
+
+        A new file would make a recursive deletion that is still running fail.
+        """
+        was_missing, self._was_lock_missing = self._was_lock_missing, not self._has_lock()
+        if self._was_lock_missing and not was_missing:
+            raise FileNotFoundError(errno.ENOENT, "its lock file has been deleted")
+        self.restore_lock()
+
+    def restore_lock(self) -> None:
+        """Create the directory, its lock and its identity if they are gone, or raise OSError."""
+        with self._restore_lock:
+            if self._is_closed or self._has_lock():
+                return
+            try:
+                stored = read_identity(self.path)
+                ancestor = next(path for path in (self.path, *self.path.parents) if path.exists())
+                if stored is None and ancestor.stat().st_dev != self._lock_status.st_dev:
+                    raise InputError("its file system is no longer mounted")
+                if stored is not None and stored.disk_id != self.identity.disk_id:
+                    raise InputError("it has been replaced by another node's directory")
+                self._open_directory(self.identity.name, self._is_identity_deferred)
+            except InputError as error:
+                raise OSError(errno.ENODEV, str(error)) from error
+
+    def _open_directory(self, name: str | None, may_be_foreign: bool) -> None:
+        with ExitStack() as stack:
+            lock_file = stack.enter_context(lock_directory(self.path))
+            stored = read_identity(self.path)
+            identity = choose_identity(stored, name)
+            if identity != stored and not may_be_foreign:
+                save_identity(self.path, identity)
+            self._lock_status = os.fstat(lock_file.fileno())
+            self._open_files.close()
+            self._open_files = stack.pop_all()
+        self.identity, self._is_identity_deferred = identity, may_be_foreign
+
+    def _has_lock(self) -> bool:
+        with suppress(FileNotFoundError):
+            return os.path.samestat(self._lock_status, (self.path / "lock").stat())
+        return False
