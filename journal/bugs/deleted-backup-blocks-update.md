@@ -6,6 +6,7 @@
 
 **Cause.** Each update checked the owner of every backup that the job names. For a job of another cluster that reads the backup's `state.json`.
 
-**Fix.** An update checks only the URLs that the job did not have. It costs nothing.
+**Fix.** An update checks only the URLs that the job did not have. It costs nothing. The script's own submission is now refused, because
+its backup [names no account](backup-owner-by-name.md). The bug remained for a user's own backup of a job that the cluster has forgotten.
 
 **Test.** The last of `tests/controller/test_backup_accounts.py`.

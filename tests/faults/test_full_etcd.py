@@ -1,0 +1,40 @@
+"""A job pauses before etcd is full, commands keep working, and the job continues afterwards."""
+
+import contextlib
+import itertools
+
+from soapstone.controller.metadata.etcd_store import EtcdStore
+from soapstone.controller.metadata.store import Transaction
+from soapstone.local import etcd
+from tests.faults.cluster import Cluster
+from tests.faults.scenario import ENDLESS_STEP_COUNT, RECOVERY_LIMIT_SECONDS
+from tests.support.commands import wait_until
+from tests.support.etcd import call_until_available
+from tests.support.jobs import build_tiny_job
+
+
+def test_a_job_pauses_near_the_quota_and_continues_below_it(launcher, tmp_path, monkeypatch):
+    def fill_until_paused():
+        if call_until_available(store.read_used_fraction) < 0.92:
+            index = next(indices)
+            puts = {f"filler/{index:04}/{part}": bytes(63_000) for part in range(4)}
+            call_until_available(store.apply, Transaction(puts=puts))
+        return "of its quota" in (client.get_status(job_id).reason or "")
+
+    monkeypatch.setattr(etcd, "ETCD_QUOTA_BYTES", 32 << 20)
+    job = build_tiny_job(tmp_path, last_step=ENDLESS_STEP_COUNT)
+    indices = itertools.count()
+    with (
+        Cluster(launcher, tmp_path / "cluster", node_count=2, controller_count=2) as cluster,
+        contextlib.closing(EtcdStore(cluster.etcd_options)) as store,
+    ):
+        client = cluster.client
+        job_id, other_id = (client.submit_job(job) for _ in range(2))
+        client.pause_job(other_id)
+        wait_until(lambda: client.get_status(job_id).step, RECOVERY_LIMIT_SECONDS)
+        wait_until(fill_until_paused, RECOVERY_LIMIT_SECONDS)
+        assert client.cancel_job(other_id).state == "cancelled"
+        client.delete_job(other_id)
+        step = client.get_status(job_id).step
+        call_until_available(store.apply, Transaction(deleted_prefixes=("filler/",)))
+        wait_until(lambda: client.get_status(job_id).step > step, RECOVERY_LIMIT_SECONDS)
