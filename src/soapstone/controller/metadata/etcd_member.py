@@ -2,6 +2,7 @@
 
 import math
 import re
+import time
 from base64 import b64decode, b64encode
 from collections.abc import Sequence
 from typing import Any, NamedTuple
@@ -16,6 +17,7 @@ from soapstone.controller.metadata.store import Transaction, get_prefix_end
 from soapstone.controller.options import EtcdOptions
 from soapstone.spec.errors import InputError
 
+SLOW_REQUEST_SECONDS = 0.2
 _ABSENT_KEY = "absent"
 
 
@@ -45,10 +47,14 @@ class RangeResult(NamedTuple):
 
 
 class EtcdMember:
-    """A client of the member at `endpoint`. Any request may raise `MemberError`."""
+    """A client of the member at `endpoint`. Any request may raise `MemberError`.
+
+    `slow_at` is the monotonic time at which it last took over `SLOW_REQUEST_SECONDS` to answer.
+    """
 
     def __init__(self, endpoint: str, options: EtcdOptions) -> None:
         self.endpoint = endpoint
+        self.slow_at = -math.inf
         self._options = options
         self._client = _build_client(endpoint, options)
 
@@ -115,6 +121,7 @@ class EtcdMember:
 
     def post_request(self, path: str, request: dict[str, Any]) -> dict[str, Any]:
         """Send `request` to `path` of the API, and return the response."""
+        started_at = time.monotonic()
         try:
             return self._post_with_token(path, request)
         except (Etcd3Exception, requests.RequestException) as error:
@@ -123,6 +130,9 @@ class EtcdMember:
                 raise ResponseTooLargeError(message) from error
             is_missing = "required revision" in message
             raise (MissingRevisionError if is_missing else MemberError)(message) from error
+        finally:
+            if (now := time.monotonic()) - started_at > SLOW_REQUEST_SECONDS:
+                self.slow_at = now
 
     def close(self) -> None:
         """Close the connections."""

@@ -54,7 +54,7 @@ MAX_UNCONFIRMED_REVISION_COUNT = 16
 
 
 class EtcdStore(ChecksummedStore):
-    """A `MetadataStore` that uses one member until it fails, and then the next.
+    """A `MetadataStore` that uses one member until it fails or is slow, and then the next.
 
     A call tries each member once. A transaction that times out on one member may thus be
     applied by it while the next reports that the conditions fail, with the values it wrote.
@@ -118,9 +118,11 @@ class EtcdStore(ChecksummedStore):
             member.close()
 
     def _list_members(self) -> list[EtcdMember]:
-        """Return the members to use, the one that failed most recently last."""
+        """Return the members to use, the one that failed or was slow most recently last."""
         intact = [member for member in self.members if member.endpoint not in self.corrupt_members]
-        return sorted(intact or self.members, key=self._failed_at.__getitem__)
+        return sorted(
+            intact or self.members, key=lambda member: max(self._failed_at[member], member.slow_at)
+        )
 
     def _try_members(self, function: Callable[[EtcdMember], T]) -> T:
         failures = dict(self.corrupt_members)
