@@ -18,8 +18,8 @@ tokenizer. `train --output project` overwrote `init_from = "project/model"`.
 | `renameat2(RENAME_EXCHANGE)`, with hard links to other files | Safe with a lock | Safe | Not on NFS, mount points or the working directory; subdirectories cannot be linked |
 | Commit by one rename into the directory, then move the entries | Safe with a lock | Nothing is lost, but a later command must finish the moves | |
 
-We use a plain rename for a new directory, the exchange where it works, and the last option elsewhere, unless that would
-[remove an earlier export](bugs/killed-export-destroys-earlier.md). The first four
+We first used a plain rename for a new directory, the exchange where it worked, and the last option elsewhere. The exchange
+[lost files](bugs/export-deletes-new-files.md), and [symbolic links](bugs/killed-export-destroys-earlier.md) now replace an earlier export. The first four
 were rejected by reasoning, and not built. Simultaneous exports now mixed in 0 of 25 trials. The test releases three
 writers from a barrier just before they publish, and kills a writer at each of its renames and removals in turn. It
 reaches the last option through a subdirectory; no real NFS mount was tried.

@@ -33,6 +33,6 @@ an exchange nor symbolic links, replacing an export is refused. No real NFS moun
 
 ## Test
 
-`tests/models/test_publishing.py::test_a_kill_leaves_a_whole_export_where_no_exchange_is_possible` kills at every
+`tests/models/test_publishing.py::test_a_kill_leaves_a_whole_export_of_any_layout` kills at every
 rename, between single, sharded and full-state exports, and reads the directory before any other command.
 `test_a_file_system_without_links_loses_no_export` covers the refusals.

@@ -43,6 +43,10 @@ Stored jobs must keep their digests, because `verify` and `rebuild` recompute th
 is 1 for them and 2 for new jobs. It counts in the fingerprint, so a repeated submission and `train` take the stored
 job's value. The first version missed `train` in a directory without `steps.jsonl`, which the format fixtures found.
 
+The first rule judged a step at its own exponent. After a spike, an ordinary step at exponent 8 then looked unresolved
+and fell to -8, which changed digests that exponent 0 serves well. An end-to-end test showed it. A step is now judged as
+it would be at exponent 0.
+
 ## Cost
 
 An affected job repeats one step, and sends up to 32 more bits for each gradient element. A step in which a whole chunk

@@ -78,7 +78,7 @@ def hold_lock_file(path: Path) -> Iterator[None]:
     """Wait for the lock on `path`. Raise InputError if its file system has no flock."""
 
     def is_current(lock: IO[bytes]) -> bool:
-        """The last holder removes the lock file, or exchanges the directory that has it."""
+        """The last holder removes the lock file, or replaces the directory that has it."""
         with suppress(FileNotFoundError):
             return os.path.samestat(os.fstat(lock.fileno()), path.stat())
         return False
@@ -87,7 +87,7 @@ def hold_lock_file(path: Path) -> Iterator[None]:
         try:
             lock = open_lock_file(path)
         except FileNotFoundError:
-            if path.parent.is_dir():  # The directory was exchanged during the call.
+            if path.parent.is_dir():  # The directory was replaced during the call.
                 continue
             raise
         with lock:

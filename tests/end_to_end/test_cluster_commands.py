@@ -141,6 +141,7 @@ def test_nodes_profile_and_plan(session, tmp_path):
 
 def test_job_that_cannot_fit_is_refused_at_submission(session, tmp_path):
     config = {"hidden_size": 49152, "intermediate_size": 131072, "num_hidden_layers": 40}
+    config["num_attention_heads"] = 384
     job_path = write_job_file(tmp_path, config=config, training={"feature_block": 512})
     assert "does not fit" in get_refusal("submit", job_path, environment=session.environment)
     arguments = ("submit", write_job_file(tmp_path), "--set", "resources.min_nodes=4")

@@ -1,8 +1,10 @@
 """A config key or an override takes effect, or is refused by name."""
 
 import json
+import math
 import re
 
+import msgspec
 import pytest
 import transformers
 from msgspec.structs import replace
@@ -98,6 +100,15 @@ def test_a_resume_distinguishes_null_from_an_absent_key(tmp_path, family, key):
     with pytest.raises(InputError, match=re.escape(message)):
         resolve_config(tmp_path, absent, origin=(origin, 2))
     assert format_changes(list_changes(origin, resolve_config(tmp_path, absent))) == message
+
+
+@pytest.mark.parametrize("value", [math.inf, math.nan, [-math.inf]])
+def test_a_job_with_non_finite_metadata_resumes(tmp_path, value):
+    config = FAMILY_CONFIGS["llama"] | {"model_max_length": value}
+    job = resolve_config(tmp_path, config)
+    stored = msgspec.json.decode(msgspec.json.encode(job), type=type(job))
+    assert not list_changes(stored, resolve_config(tmp_path, config, previous=stored))
+    resolve_config(tmp_path, config, origin=(stored, 2))
 
 
 def test_a_resume_accepts_null_where_it_is_the_default(tmp_path):

@@ -24,7 +24,6 @@ from tests.support.checkpoints import (
 from tests.support.jobs import build_tiny_job
 
 KILLED_STATUS = 9
-# A subdirectory rules out the exchange of directories, as NFS does.
 OTHER_FILES = pytest.mark.parametrize("other_name", [None, "notes.txt", "results/notes.txt"])
 
 
@@ -72,8 +71,7 @@ def test_a_kill_at_any_point_leaves_one_whole_backup(job, tmp_path, other_name):
         write_constant_backup(job, directory, 1)
         assert list(directory.parent.iterdir()) == [directory]
         is_killed = run_until_killed(lambda: write_constant_backup(job, directory, 2), index)
-        if other_name != "results/notes.txt":
-            assert read_relative_tree(directory) in expected
+        assert read_visible_tree(directory) in expected
         step = read_backup(directory).step
         assert read_relative_tree(directory) == expected[step - 1]
         if not is_killed:
@@ -88,7 +86,7 @@ def read_visible_tree(directory):
 @pytest.mark.process
 @pytest.mark.parametrize("is_working_directory", [False, True])
 @pytest.mark.parametrize("order", [(0, 1), (1, 0), (2, 2), (0, 2)])
-def test_a_kill_leaves_a_whole_export_where_no_exchange_is_possible(
+def test_a_kill_leaves_a_whole_export_of_any_layout(
     job, tmp_path, monkeypatch, order, is_working_directory
 ):
     """No command runs between the kill and the read."""
@@ -133,6 +131,22 @@ def test_a_file_system_without_links_loses_no_export(job, tmp_path, monkeypatch,
     with pytest.raises(InputError, match="needs symbolic links") if is_refused else nullcontext():
         write_constant_model(job, tmp_path / "old", 2)
     assert read_relative_tree(tmp_path / "old") == (old if is_refused else new)
+
+
+def test_other_files_are_not_touched_and_may_appear_at_any_moment(job, tmp_path):
+    directory = add_file(write_constant_model(job, tmp_path / "model"), "tokens.bin")
+    before = (directory / "tokens.bin").stat()
+    names = []
+
+    def add_result(**_):
+        names.append(f"result-{len(names)}.json")
+        add_file(directory, names[-1])
+        assert (directory / "tokens.bin").stat().st_nlink == 1
+
+    set_failpoint("export.publishing", add_result)
+    write_constant_model(job, directory, 2)
+    assert names and all((directory / name).exists() for name in names)
+    assert (directory / "tokens.bin").stat().st_ctime_ns == before.st_ctime_ns
 
 
 @OTHER_FILES

@@ -19,6 +19,7 @@ from tests.support import transformers_peer as peer
 from tests.support.commands import write_job_file
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
 from tests.support.jobs import FAMILY_CONFIGS, build_tiny_job
+from tests.support.large_gradients import SPIKE_CONFIG, build_padded_job
 
 SMALL_CONFIG = {"initializer_range": 3e-4}
 
@@ -50,6 +51,13 @@ def test_each_update_equals_that_of_pytorch(tmp_path, deviation):
 def test_an_ordinary_job_has_the_same_digests_in_both_versions(tmp_path, family):
     job = build_tiny_job(tmp_path, family, last_step=10, global_batch_size=1)
     assert run_reference(replace(job, gradient_version=2)) == run_reference(job)
+
+
+def test_the_steps_after_a_spike_have_the_same_digests_in_both_versions(tmp_path):
+    job, _ = build_padded_job(tmp_path, SPIKE_CONFIG | {"rms_norm_eps": 1e-10}, 2)
+    expected = run_reference(job)
+    assert list_exponents(expected)[2] == 8
+    assert run_reference(replace(job, gradient_version=2)) == expected
 
 
 def test_a_stored_job_keeps_its_version_and_the_digest_of_its_release(tmp_path):

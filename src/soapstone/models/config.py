@@ -1,5 +1,6 @@
 """Resolve the `[model]` table of a job file, and the defaults that depend on the model."""
 
+import json
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
@@ -163,7 +164,8 @@ def hash_files(files: Files) -> dict[str, str]:
 def _read_config(url: str) -> dict[str, Any]:
     config = read_json_object(url)
     parse_architecture(config, url)
-    return config
+    # A job is stored as strict JSON, in which Python's Infinity and NaN become null.
+    return dict(json.loads(json.dumps(config), parse_constant=lambda _: None))
 
 
 def list_weight_urls(source: str, directory: str, key: str) -> list[str]:

@@ -1,4 +1,4 @@
-"""Replace several files of a directory atomically, where the directory cannot be exchanged.
+"""Replace several files of a directory atomically, without touching its other entries.
 
 Each file first becomes a symbolic link to its own content, through the link `current`. One rename
 then points `current` at the new export, and the files replace their links. A reader, or a kill,

@@ -1,12 +1,12 @@
 """Replace the export in a directory as a whole, despite concurrent writers and crashes.
 
-The new files are staged, and published by one rename or by an exchange of two directories. Where
-neither is possible, `link_switch.py` replaces an earlier export. Without one, they are committed to
-a subdirectory and moved in from there, which the next command completes after a crash.
+The new files are staged, and one rename publishes them as a new or empty directory. Any other
+directory stays in place, because other programs may use it. There `link_switch.py` replaces an
+earlier export. Without one, the files are committed to a subdirectory and moved in from there,
+which the next command completes after a crash.
 journal/export-publishing.md compares the options.
 """
 
-import ctypes
 import errno
 import os
 import re
@@ -37,8 +37,6 @@ _ABANDONED_NAME = "model.abandoned"
 _LOCK_NAME = ".export.lock"
 _COMMITTED_NAME = ".export.committed"
 _MOVING_NAME = ".export.moving"
-_AT_FDCWD = -100
-_RENAME_EXCHANGE = 2
 
 
 @contextmanager
@@ -132,7 +130,7 @@ def _is_staging(path: Path) -> bool:
 def _create_staging(directory: Path) -> Path:
     """Stage beside `directory`, or in it if it is a mount point or its parent is read-only."""
     if directory.is_dir():
-        with suppress(FileNotFoundError):  # A concurrent export may exchange the directory.
+        with suppress(FileNotFoundError):  # A concurrent export may replace the directory.
             staging = Path(tempfile.mkdtemp(prefix=_STAGING_PREFIX, dir=directory))
             try:
                 return staging.rename(directory.parent / staging.name)
@@ -172,22 +170,17 @@ def _publish_content(content: Path, directory: Path, check_target: Callable[[Pat
     is_replaceable = content.parents[1] != directory and not _is_working_directory(directory)
     if is_replaceable and directory.exists():
         is_replaceable = _copy_permissions(directory, content)
-    if not (is_replaceable and _rename_if_empty(content, directory)):
-        with _lock_directory(directory):
-            check_target(directory)
-            check_optional_files(directory, content)
-            if not (is_replaceable and _exchange_directories(content, directory)):
-                _publish_in_place(content, directory)
-    if is_replaceable:
+    if is_replaceable and _rename_if_empty(content, directory):
         sync_path(directory.parent)
-
-
-def _publish_in_place(content: Path, directory: Path) -> None:
-    if list_export_entries(directory, content):
-        switch_export(content, directory)
-    else:
-        rename_durably(content, directory / _COMMITTED_NAME)
-        _move_committed_entries(directory)
+        return
+    with _lock_directory(directory):
+        check_target(directory)
+        check_optional_files(directory, content)
+        if list_export_entries(directory, content):
+            switch_export(content, directory)
+        else:
+            rename_durably(content, directory / _COMMITTED_NAME)
+            _move_committed_entries(directory)
 
 
 def _copy_permissions(source: Path, target: Path) -> bool:
@@ -209,26 +202,6 @@ def _rename_if_empty(content: Path, directory: Path) -> bool:
             return False
         raise
     return True
-
-
-def _exchange_directories(content: Path, directory: Path) -> bool:
-    """Link the other files of `directory` into `content`, and exchange the two if possible.
-
-    A subdirectory cannot be linked, and a copy would lose the writes of processes that use it.
-    """
-    replaced = {*list_export_entries(directory, content), directory / _LOCK_NAME}
-    kept = [path for path in directory.iterdir() if path not in replaced]
-    with suppress(OSError, AttributeError):  # Some C libraries lack renameat2.
-        for path in kept:
-            os.link(path, content / path.name, follow_symlinks=False)
-        sync_path(content)
-        reach_failpoint("export.publishing", directory=directory)
-        paths = (_AT_FDCWD, bytes(content), _AT_FDCWD, bytes(directory))
-        if ctypes.CDLL(None).renameat2(*paths, _RENAME_EXCHANGE) == 0:
-            return True
-    for path in kept:
-        (content / path.name).unlink(missing_ok=True)
-    return False
 
 
 def _move_committed_entries(directory: Path) -> None:

@@ -119,11 +119,15 @@ def run_step(job: Job, backend: StepBackend, step: int, exponent: int) -> StepMe
 
 
 def _get_resolution(job: Job, exponent: int, totals: StepTotals) -> float:
-    """Return `compute_resolution` of a step. Gradient version 1 takes any for sufficient."""
+    """Return `compute_resolution` of a step, as it would be at an exponent of at most 0.
+
+    So a step that exponent 0 resolves has the bits of version 1, which takes any for sufficient.
+    """
     if job.gradient_version == 1:
         return 1.0
     magnitude = _find_lowest_bit(totals.magnitude_histogram) // _HISTOGRAM_DIGIT_BITS
-    return compute_resolution(job, magnitude, totals.target_tokens, exponent)
+    resolution = compute_resolution(job, magnitude, totals.target_tokens, exponent)
+    return resolution * 2.0 ** max(exponent, 0)
 
 
 def _choose_exponent(exponent: int, totals: StepTotals, resolution: float) -> int:
