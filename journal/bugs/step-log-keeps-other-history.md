@@ -14,6 +14,9 @@ that the histories would be equal.
 its log, and removes lines from the first difference, or after the committed step. `submit` and `logs` refuse the directory, since the lines
 may be another job's only record; they also refuse one with `state/`. `job.json` is compared with the stored job at each new generation and at the end.
 
+Removing lines had a hazard of its own: with an emptied `state/`, `train` started a new job, which would have erased the whole log. That is
+now refused, as it already was without `state/`.
+
 **Cost.** 8 bytes of memory a step, and one request for the specification at each restart of a job that is followed into a directory.
 
 **Tests.** The tests of `train`, `logs` and the job file in `tests/outputs/test_one_history.py`.

@@ -3,6 +3,7 @@
 import io
 import shutil
 import threading
+from contextlib import nullcontext
 from pathlib import Path
 from types import SimpleNamespace
 from unittest.mock import MagicMock, create_autospec
@@ -14,10 +15,12 @@ from tensorboard.util.tensor_util import make_ndarray
 from typer.testing import CliRunner
 
 from soapstone.atomic_files import write_json
+from soapstone.cli.connection import JobConnection
 from soapstone.cli.main import app
 from soapstone.cli.pause_timer import PauseTimer
+from soapstone.cli.stored_job import record_submission_key
 from soapstone.cli.train_monitor import TrainMonitor
-from soapstone.client import Client
+from soapstone.client import Client, ClusterUnavailableError
 from soapstone.jobs.resolve import resolve_job
 from soapstone.outputs import export
 from soapstone.outputs.directory import OutputDirectory
@@ -105,6 +108,19 @@ def test_train_removes_lines_of_another_history(job, directory, losses):
     with build_follower(build_client(job, losses), job, directory, owns_log=True) as follower:
         follower.poll()
     assert [line["loss"] for line in read_steps(directory.path)] == losses
+
+
+def test_train_submits_no_new_job_over_logged_steps(job, directory):
+    with pytest.raises(InputError, match="has no job to resume"):
+        record_submission_key(build_client(job, []), directory)
+
+
+def test_logs_stops_following_a_directory_whose_controller_is_gone(job, monkeypatch):
+    client = build_client(job, [])
+    client.get_status.side_effect = [build_status(step=0), ClusterUnavailableError("no answer")]
+    connection = JobConnection(client, "job-1", is_shared=True)
+    monkeypatch.setattr("soapstone.cli.jobs.connect_job", lambda *_: nullcontext(connection))
+    assert "has stopped" in str(invoke_command("logs run --follow"))
 
 
 def test_logs_refuses_lines_of_another_history(job, directory):

@@ -245,10 +245,12 @@ def _mirror_job(
 
     def check_training(status: JobStatus | None, _: ProgressDisplay) -> None:
         """No other controller takes over from that of a directory."""
-        if connection.is_temporary or (connection.is_shared and status is None):
+        if connection.is_temporary:
             raise SoapstoneError(
                 f"job {job_id} has not ended, and `train` is not running in its directory"
             )
+        if connection.is_shared and status is None:
+            raise SoapstoneError(f"the `train` of job {job_id} has stopped, or does not answer")
 
     client, job_id = connection.client, connection.job_id
     display = JsonDisplay(job) if as_json else ProgressDisplay(job, stream, list_steps)

@@ -81,6 +81,11 @@ def record_submission_key(client: Client, directory: OutputDirectory) -> str:
     identity = _read_identity(directory)
     if identity.idempotency_key and identity.job_id in client.get_metadata_health().unknown_job_ids:
         return identity.idempotency_key
+    if directory.has_steps():  # A new job would remove them from `steps.jsonl`.
+        raise InputError(
+            f"--output {directory.path} holds results, but {directory.state_path} has no job to "
+            "resume; restore that, or choose another directory"
+        )
     key = uuid.uuid4().hex
     write_json(directory.identity_path, _JobIdentity(derive_job_id(key), key))
     return key
