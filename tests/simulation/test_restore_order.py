@@ -84,6 +84,25 @@ def test_the_release_of_an_origin_pin_undoes_no_command(world, monkeypatch, resi
     assert list_pins(world, job_id) == expected
 
 
+def test_the_release_of_an_origin_pin_undoes_no_verdict(world):
+    world.miscompute = lambda name, step: step == 5
+    job_id = world.submit_job(build_job(1000))
+    world.checker.miscomputed_job_ids.add(job_id)
+    world.wait_for_status(job_id, min_step=7)
+    hold_job(world, job_id)
+    world.miscompute = lambda name, step: 0
+    child_id = submit_paused_child(world, job_id)
+    cancel_job(world, child_id)
+    backup = dict(world.store.entries)
+    world.run_command(verify_job, job_id, api.VerifyRequest())
+    world.wait_for_status(job_id, "failed")
+    commands.delete_job(world.coordinator, child_id).flush()
+    world.queue.run_for(3)
+    restore_with_join_order(world, backup, list(world.agents))
+    status = world.wait_for_status(job_id)
+    assert (status.state, status.wrong_step) == ("failed", 5)
+
+
 def test_a_child_does_not_fail_for_the_origin_that_it_no_longer_needs(world):
     parent_id = start_job(world)
     cancel_job(world, parent_id)
