@@ -209,9 +209,10 @@ def test_a_commit_without_samples_that_no_store_has_heard_of_survives(world):
     world.empty_steps = {30}
     job_id = start_job(world)
     backup = dict(world.store.entries)
-    assert kill_nodes_at_commit(world, job_id, 30).loss is None
-    restore_with_join_order(world, backup, list(world.agents))
-    assert world.wait_for_status(job_id).step == 30
+    expected = kill_nodes_at_commit(world, job_id, 30).latest
+    assert expected.metrics.is_skipped
+    restore_with_join_order(world, backup, list(world.agents), gap_seconds=0)
+    assert world.wait_for_status(job_id).latest == expected
 
 
 def test_a_rebuilt_step_gets_no_second_history_row(world, monkeypatch):
