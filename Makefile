@@ -42,12 +42,12 @@ lint: $(VENV)/test.stamp
 	$(BIN)/lint-imports
 
 system-packages:
-	@{ command -v etcd && command -v etcdctl && command -v chromium && command -v systemd-analyze; } \
-		>/dev/null || { \
+	@{ command -v etcd && command -v etcdctl && command -v chromium && command -v systemd-analyze \
+		&& command -v certutil; } >/dev/null || { \
 		sudo=$$(test "$$(id -u)" = 0 || echo sudo); \
 		$$sudo apt-get update -qq && \
 		$$sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qq \
-			etcd-server etcd-client chromium systemd; }
+			etcd-server etcd-client chromium systemd libnss3-tools; }
 
 kernels: $(VENV)/test.stamp
 	$(BIN)/python -m compileall -q src

@@ -2,6 +2,7 @@
 
 import pytest
 
+from soapstone.local import etcd_log
 from soapstone.local.etcd import list_wiped_members
 from soapstone.spec.errors import InputError
 
@@ -11,6 +12,7 @@ NAMES = ("etcd0", "etcd1", "etcd2")
 def create_logs(directory, names):
     for name in names:
         (directory / name / "member/wal").mkdir(parents=True)
+        (directory / name / "member/wal/0.wal").touch()
 
 
 @pytest.mark.parametrize(
@@ -26,3 +28,16 @@ def test_lost_majority_is_refused(tmp_path):
     create_logs(tmp_path, NAMES[:1])
     with pytest.raises(InputError, match="etcd1 and etcd2 have no data"):
         list_wiped_members(tmp_path, NAMES, has_jobs=True)
+
+
+def test_lost_majority_is_refused_after_an_election_without_jobs(tmp_path, monkeypatch):
+    create_logs(tmp_path, NAMES[:1])
+    monkeypatch.setattr(etcd_log, "read_log_position", lambda directory: (2, 9))
+    with pytest.raises(InputError, match="etcd1 and etcd2 have no data"):
+        list_wiped_members(tmp_path, NAMES, has_jobs=False)
+
+
+def test_an_empty_log_directory_counts_as_wiped(tmp_path):
+    create_logs(tmp_path, NAMES)
+    (tmp_path / "etcd1/member/wal/0.wal").unlink()
+    assert list_wiped_members(tmp_path, NAMES, has_jobs=True) == ["etcd1"]

@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from soapstone.local.etcd_gate import may_start
+from soapstone.local.etcd_gate import USED_MARKER_NAME, may_start
 from tests.operations.test_site import servers  # noqa: F401
 from tests.support.commands import wait_until
 
@@ -17,7 +17,8 @@ POSITIONS = {"old": (2, 10), "stale": (2, 20), "current": (3, 15)}
         ([], [], ["current"]),
         (["current"], [], []),
         ([], ["current"], ["stale"]),
-        (["stale"], ["current"], ["old"]),
+        (["stale"], ["current"], []),
+        (["current"], ["old"], []),
         ([], ["current", "stale"], []),
     ],
 )
@@ -51,3 +52,17 @@ def test_an_old_disk_and_a_stale_member_wait_for_the_current_one(servers, tmp_pa
         wait_until(lambda path=log_path: "waiting for the other etcd members" in path.read_text())
     assert servers.run_etcdctl("get", "key").split() == ["key", "second"]
     assert len(servers.run_etcdctl("endpoint", "status").splitlines()) == 3
+
+
+@pytest.mark.process
+def test_a_member_whose_log_is_gone_does_not_start(servers, tmp_path):  # noqa: F811
+    address = servers.addresses[0]
+    directory = tmp_path / address / "state/etcd"
+    servers.install_files(address)
+    servers.start_service(address, "etcd")
+    wait_until((directory / USED_MARKER_NAME).exists)
+    servers.stop_service(address, "etcd")
+    shutil.rmtree(directory / "member/wal")
+    servers.start_service(address, "etcd")
+    assert servers.processes[address, "etcd"].wait(120) == 2
+    assert "has lost its log" in (tmp_path / address / "etcd.log").read_text()

@@ -74,3 +74,15 @@ def test_a_lost_secret_is_not_replaced_silently(tmp_path):
     (tmp_path / "secret").unlink()
     arguments = ("--output", tmp_path, *CONTROLLERS, "--data-root", "/srv")
     assert "secret not found" in get_refusal("init", *arguments)
+
+
+def test_a_rerun_with_another_name_extends_the_authority(tmp_path):
+    def verify_host(authority_path):
+        host_path = next(tmp_path.glob("site/controller-*/host.crt"))
+        command = ["openssl", "verify", "-CAfile", authority_path, host_path]
+        return subprocess.run(command, capture_output=True).returncode == 0
+
+    run_init(tmp_path / "site")
+    (tmp_path / "old.crt").write_bytes((tmp_path / "site/ca.crt").read_bytes())
+    run_init(tmp_path / "site", "--dns-name", "added.example")
+    assert verify_host(tmp_path / "site/ca.crt") and not verify_host(tmp_path / "old.crt")

@@ -1,6 +1,8 @@
 """The restore of an etcd snapshot as docs/operations.md describes it, on the units of `init`."""
 
+import json
 import os
+import re
 import shutil
 import subprocess
 from pathlib import Path
@@ -20,10 +22,12 @@ from tests.support.jobs import build_tiny_job
 
 pytestmark = pytest.mark.process
 
-RESTORE_SCRIPT = """. $1 && mv $ETCD_DATA_DIR $ETCD_DATA_DIR.old &&
-    etcdctl snapshot restore $2 --name $ETCD_NAME --data-dir $ETCD_DATA_DIR \
-        --initial-cluster $ETCD_INITIAL_CLUSTER \
-        --initial-advertise-peer-urls $ETCD_INITIAL_ADVERTISE_PEER_URLS"""
+GUIDE = (Path(__file__).parents[2] / "docs/operations.md").read_text()
+RESTORE_SCRIPT = ". $1 && mv $ETCD_DATA_DIR $ETCD_DATA_DIR.old && " + (
+    re.search(r"etcdctl snapshot restore .*?_PEER_URLS", GUIDE, re.DOTALL)[0]
+    .replace("snapshot.db", "$2")
+    .replace("'$cluster_token'", "restored-1")
+)
 
 
 def create_client(environment, token=None, timeout_seconds=120):
@@ -96,3 +100,29 @@ def test_a_restored_snapshot_loses_no_job_kept_step_or_revocation(servers, tmp_p
     servers.wait_for_problems(set())
     export = ("export", new_id, "--step", 5, "--output", tmp_path / "model")
     run_command(*export, environment=environment | {"SOAPSTONE_TOKEN": ada_token})
+
+
+def test_a_member_that_missed_the_restore_does_not_rejoin(servers, tmp_path):  # noqa: F811
+    *restored, missed = servers.addresses
+    for address in servers.addresses:
+        servers.install_files(address)
+        servers.start_service(address, "etcd")
+    servers.run_etcdctl("put", "key", "first")
+    endpoints = servers.environment["ETCDCTL_ENDPOINTS"].split(",")
+
+    def read_cluster_id(endpoint):
+        servers.environment["ETCDCTL_ENDPOINTS"] = endpoint
+        status = json.loads(servers.run_etcdctl("endpoint", "status", "-w", "json"))
+        return status[0]["Status"]["header"]["cluster_id"]
+
+    old_id = read_cluster_id(endpoints[0])
+    servers.run_etcdctl("snapshot", "save", tmp_path / "snapshot.db")
+    for address in servers.addresses:
+        servers.stop_service(address, "etcd")
+    for address in restored:
+        arguments = [tmp_path / address / "config/etcd.env", tmp_path / "snapshot.db"]
+        subprocess.run(["sh", "-c", RESTORE_SCRIPT, "sh", *arguments], check=True)
+    for address in (*restored, missed):
+        servers.start_service(address, "etcd")
+    assert read_cluster_id(endpoints[0]) != old_id
+    servers.run_etcdctl("put", "key", "second")

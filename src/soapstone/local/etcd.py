@@ -66,12 +66,16 @@ def list_wiped_members(directory: Path, names: Collection[str], has_jobs: bool) 
     """Return the members of an existing cluster that have no log in `directory`.
 
     Under its old identity, such a member would vote for a leader that lacks committed writes.
-    Without `has_jobs`, a missing majority only means that the first start was interrupted.
+    Without `has_jobs` or a log entry after Raft's first term, which needs an election, a missing
+    majority only means that the first start was interrupted.
     """
-    wiped = [name for name in names if not (directory / name / "member/wal").exists()]
+    from soapstone.local.etcd_log import read_log_position
+
+    wiped = [name for name in names if not any((directory / name / "member/wal").glob("*.wal"))]
     if 2 * len(wiped) < len(names):
         return wiped
-    if has_jobs and len(wiped) < len(names):
+    had_leader = any(read_log_position(directory / name)[0] > 1 for name in names)
+    if (has_jobs or had_leader) and len(wiped) < len(names):
         raise InputError(
             f"{directory}: {' and '.join(wiped)} have no data, so etcd has lost its majority and "
             "the remaining member may lack committed steps; restore one of the directories"

@@ -5,6 +5,7 @@ their log positions on their client ports, and start in that order until a major
 """
 
 import logging
+import os
 import socket
 import ssl
 import threading
@@ -18,15 +19,18 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from soapstone.atomic_files import write_atomically
 from soapstone.client import CONNECTION_ERRORS, send_request
 from soapstone.controller.options import EtcdOptions
 from soapstone.local.etcd import is_available
 from soapstone.local.etcd_log import read_log_position
+from soapstone.spec.errors import InputError
 
 logger = logging.getLogger(__name__)
 
 LogPosition = tuple[int, int]
 
+USED_MARKER_NAME = "has-had-log"
 POLL_SECONDS = 0.2
 MAX_WAIT_SECONDS = 60.0
 """A majority starts without the other members after this time, because those may be dead."""
@@ -35,8 +39,17 @@ MAX_WAIT_SECONDS = 60.0
 def wait_for_start(options: EtcdOptions, own_url: str, peer_port: int, directory: Path) -> None:
     """Return once the member at `own_url`, which has its data in `directory`, may start."""
     position = read_log_position(directory)
+    marker_path = directory / USED_MARKER_NAME
     if position == (0, 0):  # A new member has acknowledged nothing.
+        if marker_path.exists():
+            raise InputError(
+                f"{directory}/member has lost its log, so this etcd member must not vote under its "
+                'old identity; see "Replacing a wiped or corrupt etcd member" in operations.md'
+            )
+        _mark_after_first_entry(directory)
         return
+    if not marker_path.exists():
+        write_atomically(marker_path, b"")
     logger.info("waiting for the other etcd members, at log term %d and index %d", *position)
     other_urls = [url for url in options.endpoints if url != own_url]
     positions = {own_url: position}
@@ -62,11 +75,28 @@ def may_start(
     running_urls: Collection[str],
     member_count: int,
 ) -> bool:
-    """Return whether `own_url` is the next member of the first majority."""
-    if 2 * len(running_urls) > member_count or not (running_urls or len(positions) == member_count):
+    """Return whether `own_url` is the next member of the first majority.
+
+    A running member proves nothing about an absent one: it may have been frozen, and be far behind.
+    """
+    if 2 * len(running_urls) > member_count or len({*positions, *running_urls}) < member_count:
         return False
     waiting_urls = positions.keys() - set(running_urls)
     return own_url == max(waiting_urls, key=lambda url: (positions[url], url))
+
+
+def _mark_after_first_entry(directory: Path) -> None:
+    """Fork a process that writes the marker, unless this one ends before it has a log."""
+    parent_id = os.getpid()
+    if os.fork() != 0:
+        return
+    try:
+        while os.getppid() == parent_id and read_log_position(directory) == (0, 0):
+            time.sleep(POLL_SECONDS)
+        if read_log_position(directory) != (0, 0):
+            write_atomically(directory / USED_MARKER_NAME, b"")
+    finally:
+        os._exit(0)
 
 
 @contextmanager

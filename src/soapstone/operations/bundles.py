@@ -9,7 +9,12 @@ from soapstone.atomic_files import write_atomically
 from soapstone.operations import units
 from soapstone.operations.site import Site
 from soapstone.spec.errors import InputError
-from soapstone.transport.certificates import KeyPair, create_authority, issue_certificate
+from soapstone.transport.certificates import (
+    KeyPair,
+    create_authority,
+    extend_authority,
+    issue_certificate,
+)
 
 SECRET_BYTES = 32
 PUBLIC_SUFFIXES = (".crt", ".service")
@@ -23,12 +28,14 @@ def write_bundles(site: Site, directory: Path) -> None:
     """
     permanent = _load_permanent_files(directory)
     authority = KeyPair(permanent["ca.crt"], permanent["ca.key"])
-    shared = {name: permanent[name] for name in ("ca.crt", "secret")}
-    for address in site.controllers:
-        try:
-            certificate, key = issue_certificate(authority, address, site.dns_names)
-        except (ValueError, TypeError) as error:
-            raise InputError(f"{directory}: cannot use ca.crt and ca.key: {error}") from None
+    try:
+        authority = extend_authority(authority, site.controllers, site.dns_names)
+        hosts = [issue_certificate(authority, item, site.dns_names) for item in site.controllers]
+    except (ValueError, TypeError) as error:
+        raise InputError(f"{directory}: cannot use ca.crt and ca.key: {error}") from None
+    _write_files(directory, {"ca.crt": authority.certificate})
+    shared = {"ca.crt": authority.certificate, "secret": permanent["secret"]}
+    for address, (certificate, key) in zip(site.controllers, hosts, strict=True):
         credentials = {"token": permanent["token"], "host.crt": certificate, "host.key": key}
         bundle = directory / f"controller-{address}"
         _write_files(bundle, shared | credentials)

@@ -12,6 +12,7 @@ from soapstone.operations.etcd_checks import check_etcd, check_metadata
 from soapstone.operations.findings import PROBE_TIMEOUT_SECONDS, Finding, report_items
 from soapstone.protocol.api import JobStatus, JobSummary, NodeStatus
 from soapstone.protocol.checkpoint import Address
+from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.units import format_bytes
 
 MIN_FREE_DISK_FRACTION = 0.1
@@ -28,6 +29,8 @@ def examine_cluster(
     try:
         if not any(probe.status.is_active for probe in probes.values()):
             raise ClusterUnavailableError("no controller is active")
+        if any(p.status.is_active and p.status.versions != VERSIONS for p in probes.values()):
+            raise ClusterUnavailableError("the active controller has another version")
         reporting = [name for name, probe in probes.items() if probe.status.corrupt_member_count]
         health, metadata_findings = check_metadata(client.get_metadata_health, reporting)
         findings += metadata_findings

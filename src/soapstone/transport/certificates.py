@@ -14,6 +14,7 @@ AUTHORITY_LIFETIME = timedelta(days=7300)
 HOST_LIFETIME = timedelta(days=825)
 """The longest that every browser accepts from a private authority."""
 CLOCK_TOLERANCE = timedelta(days=1)
+PRIVATE_NETWORKS = ("10.0.0.0/8", "172.16.0.0/12", "192.168.0.0/16", "127.0.0.0/8")
 
 
 class KeyPair(NamedTuple):
@@ -24,10 +25,23 @@ class KeyPair(NamedTuple):
 
 
 def create_authority() -> KeyPair:
-    """Return a new self-signed authority."""
+    """Return a new authority for the addresses of private networks only.
+
+    Browsers trust it, so its key must not be able to vouch for any other site.
+    """
     key = ec.generate_private_key(ec.SECP256R1())
-    builder = _start_certificate("Soapstone authority", key, is_authority=True)
-    return _sign_certificate(builder.issuer_name(_build_name("Soapstone authority")), key, key)
+    return _sign_authority(key, _list_permitted_names((), ()))
+
+
+def extend_authority(
+    authority: KeyPair, addresses: Sequence[str], dns_names: Sequence[str]
+) -> KeyPair:
+    """Return `authority`, with a new certificate for its key if it lacks a name or any limit."""
+    extensions = x509.load_pem_x509_certificate(authority.certificate).extensions
+    constraints = (e.value for e in extensions if isinstance(e.value, x509.NameConstraints))
+    permitted = [name for item in constraints for name in item.permitted_subtrees or ()]
+    added = [name for name in _list_permitted_names(addresses, dns_names) if name not in permitted]
+    return _sign_authority(_load_key(authority), permitted + added) if added else authority
 
 
 def issue_certificate(authority: KeyPair, address: str, dns_names: Sequence[str]) -> KeyPair:
@@ -36,9 +50,7 @@ def issue_certificate(authority: KeyPair, address: str, dns_names: Sequence[str]
     It covers loopback too, over which etcd's JSON gateway may call its own member.
     """
     key = ec.generate_private_key(ec.SECP256R1())
-    authority_key = serialization.load_pem_private_key(authority.key, None)
-    if not isinstance(authority_key, ec.EllipticCurvePrivateKey):
-        raise ValueError("the authority's key is not an elliptic-curve key")
+    authority_key = _load_key(authority)
     addresses = [x509.IPAddress(ipaddress.ip_address(text)) for text in (address, "127.0.0.1")]
     builder = _start_certificate(f"Soapstone {address}", key, is_authority=False)
     builder = builder.issuer_name(x509.load_pem_x509_certificate(authority.certificate).subject)
@@ -49,6 +61,33 @@ def issue_certificate(authority: KeyPair, address: str, dns_names: Sequence[str]
     ):
         builder = builder.add_extension(extension, critical=False)
     return _sign_certificate(builder, key, authority_key)
+
+
+def _load_key(authority: KeyPair) -> ec.EllipticCurvePrivateKey:
+    key = serialization.load_pem_private_key(authority.key, None)
+    if not isinstance(key, ec.EllipticCurvePrivateKey):
+        raise ValueError("the authority's key is not an elliptic-curve key")
+    return key
+
+
+def _list_permitted_names(
+    addresses: Sequence[str], dns_names: Sequence[str]
+) -> list[x509.GeneralName]:
+    """A constraint without any DNS name would permit all of them, so "invalid" is one."""
+    networks = [ipaddress.ip_network(text) for text in PRIVATE_NETWORKS]
+    networks += [
+        ipaddress.ip_network(text)
+        for text in addresses
+        if not any(ipaddress.ip_address(text) in network for network in networks)
+    ]
+    domains = (name.removeprefix("*.") for name in ("invalid", *dns_names))
+    return [*map(x509.IPAddress, networks), *map(x509.DNSName, domains)]
+
+
+def _sign_authority(key: ec.EllipticCurvePrivateKey, names: list[x509.GeneralName]) -> KeyPair:
+    builder = _start_certificate("Soapstone authority", key, is_authority=True)
+    builder = builder.add_extension(x509.NameConstraints(names, None), critical=True)
+    return _sign_certificate(builder.issuer_name(_build_name("Soapstone authority")), key, key)
 
 
 def _build_name(text: str) -> x509.Name:
