@@ -1,5 +1,6 @@
 """A flipped bit in guarded memory raises CorruptionError, or changes no result."""
 
+import itertools
 import random
 import threading
 
@@ -7,9 +8,12 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from soapstone.data.reader import SampleReader, SegmentCache
 from soapstone.failpoints import set_failpoint
+from soapstone.graph.operators.rotary import list_rotary_tables
 from soapstone.planner.planning import plan_job
 from soapstone.spec.errors import CorruptionError
+from soapstone.spec.plan import Phase
 from tests.runtime.test_random_strategies import draw_case
 from tests.support.bit_flips import flip_random_bit
 from tests.support.engines import build_cluster, run_engines, run_reference
@@ -108,6 +112,76 @@ def test_flip_in_a_gradient_sum_is_detected(tmp_path, name, options, is_packed):
         flip_once(name, **options)
     with pytest.raises(CorruptionError, match="gradient"):
         run_engines(*build_case(tmp_path, gradient_exchange="ring", pack_gradients=is_packed))
+
+
+@pytest.mark.parametrize("bit", [0, EXPONENT_BIT])
+@pytest.mark.parametrize("phase", list(Phase))
+def test_flip_in_an_activation_is_detected(tmp_path, phase, bit):
+    flip_once("pass.starting", bit=bit, phase=phase)
+    with pytest.raises(CorruptionError, match="an activation"):
+        run_engines(*build_case(tmp_path, node_count=1))
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_flip_before_a_random_pass_of_a_random_strategy_is_detected(tmp_path, seed):
+    generator = random.Random(seed)
+    pass_indices = itertools.count(-generator.randrange(60))
+
+    def flip_read(arrays, **_):
+        if arrays and next(pass_indices) == 0:
+            flip_random_bit(arrays, generator)
+
+    set_failpoint("pass.starting", flip_read)
+    with pytest.raises(CorruptionError, match="an activation"):
+        run_engines(*draw_case(tmp_path, seed))
+
+
+@pytest.mark.parametrize("precision", ["fp32", "bf16"])
+@pytest.mark.parametrize("strategy", ["pipeline", "tensor"])
+@pytest.mark.parametrize("name", ["activation.sending", "activation.received"])
+def test_flip_in_a_transferred_activation_is_detected(tmp_path, name, strategy, precision):
+    flip_once(name, bit=0)
+    with pytest.raises(CorruptionError, match="an activation"):
+        run_engines(*build_case(tmp_path, strategy, precision, node_count=2))
+
+
+@pytest.mark.parametrize("field", ["inputs", "targets", "positions"])
+def test_flip_in_a_micro_batch_is_detected(tmp_path, field):
+    def flip_token(batch):
+        getattr(batch, field)[1] ^= 1
+
+    set_failpoint("micro_batch.read", flip_token)
+    with pytest.raises(CorruptionError, match="the tokens of a micro-batch"):
+        run_engines(*build_case(tmp_path))
+
+
+def test_flip_in_a_sample_before_its_micro_batch_is_built_is_detected(tmp_path):
+    flip_once("samples.read", bit=0)
+    with pytest.raises(CorruptionError, match="the tokens of a sample"):
+        run_engines(*build_case(tmp_path, node_count=1))
+
+
+def test_flip_in_a_rotary_table_is_detected(tmp_path):
+    def flip_table(index, engine, step):
+        (table,) = list_rotary_tables(engine.graph.operators)
+        if step == 2:
+            flip_random_bit([table.get_values()], random.Random(0), bit=0)
+
+    with pytest.raises(CorruptionError, match="a rotary table"):
+        run_engines(*build_case(tmp_path, node_count=1), before_step=flip_table)
+
+
+@pytest.mark.parametrize("row", [0, 1])
+def test_flip_in_cached_document_boundaries_is_detected(tmp_path, row):
+    class FlippingCache(SegmentCache):
+        def get_table(self, key, read_table):
+            table = read_table()
+            table[row, 1] ^= 64
+            return table
+
+    reader = SampleReader(build_tiny_job(tmp_path, packing="document").data, FlippingCache())
+    with pytest.raises(CorruptionError, match="document boundaries"):
+        reader.read_tokens(0)
 
 
 def test_overflow_from_changed_weights_does_not_count(tmp_path):

@@ -15,6 +15,7 @@ from soapstone.models.tensor_file import FileTensor
 from soapstone.models.weights import load_initial_state
 from soapstone.planner.planning import plan_job
 from soapstone.runtime.engine import Engine
+from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import InitialState
 from tests.support.engines import build_cluster
 from tests.support.jobs import build_tiny_job
@@ -70,10 +71,16 @@ def test_each_element_is_read_once(tmp_path, monkeypatch, family, config, part_c
     monkeypatch.setattr(weights_module, "BLOCK_BYTES", 2000)
 
     def load_and_check(engine):
-        load_initial_state(job, engine.graph, engine.states, engine.import_exchange)
+        checksum = load_initial_state(job, engine.graph, engine.states, engine.import_exchange)
         for number, state in engine.states.items():
             for actual, (_, expected) in zip(state, parts, strict=False):
                 np.testing.assert_array_equal(actual, expected[number])
+        weights_module.verify_initial_state(engine.states, checksum)
+        for state in engine.states.values():
+            state.weights.view(np.uint32)[-1] ^= 1
+            with pytest.raises(CorruptionError, match="the initial state"):
+                weights_module.verify_initial_state(engine.states, checksum)
+            state.weights.view(np.uint32)[-1] ^= 1
 
     with ThreadPoolExecutor(len(plan.nodes)) as threads, ExitStack() as stack:
         engines = start_engines(stack, job, plan)

@@ -12,13 +12,13 @@ from soapstone.data.block_checksums import CHECKSUM_BYTES, SMALL_BLOCK_BYTES, ch
 from soapstone.data.documents import count_inputs, count_samples
 from soapstone.data.indexes import Offsets
 from soapstone.data.token_source import Tokens, TokenSource
-from soapstone.spec.errors import DataChangedError, InputError
+from soapstone.spec.errors import CorruptionError, DataChangedError, InputError
 from soapstone.spec.job import Dataset, Segment
 
 MAX_CACHE_BYTES = 1 << 24
 """The memory that a reader keeps for the document boundaries of recently used segments."""
 
-_FILE_BYTES, _SEGMENT_BYTES, _CACHED_DOCUMENT_BYTES = 1200, 400, 16
+_FILE_BYTES, _SEGMENT_BYTES, _CACHED_DOCUMENT_BYTES = 1200, 400, 24
 
 
 def estimate_reader_bytes(dataset: Dataset) -> int:
@@ -121,9 +121,12 @@ class SampleReader:
         """Return the file of a sample, and the offsets of its tokens in that file."""
         self._check_covered(index < self._segment_starts[-1])
         number = bisect_right(self._segment_starts, index) - 1
-        boundaries, first_samples = self._get_segment_table(number)
+        boundaries, first_samples, parities = self._get_segment_table(number)
         sample, length = index - self._segment_starts[number], self._dataset.sequence_length
         document = np.searchsorted(first_samples, sample, side="right") - 1
+        for column in (document, (document + 1) % len(parities)):
+            if boundaries[column] ^ first_samples[column] != parities[column]:
+                raise CorruptionError("a table of document boundaries changed in memory")
         start = int(boundaries[document] + (sample - first_samples[document]) * length)
         stop = min(start + length + 1, int(boundaries[document + 1]))
         return self._segments[number][0], start, stop
@@ -139,7 +142,7 @@ class SampleReader:
         return self._cache.get_table((id(self), number), lambda: self._read_segment_table(number))
 
     def _read_segment_table(self, number: int) -> Offsets:
-        """Return two rows: the first token and the first sample of each document of a segment."""
+        """Return three rows: each document's first token, its first sample, and their XOR."""
         source, start, segment = self._segments[number]
         boundaries = source.read_boundaries(start, segment.stop, self._dataset.eos_token_id)
         sample_counts = count_samples(count_inputs(boundaries), self._dataset.sequence_length)
@@ -147,4 +150,5 @@ class SampleReader:
             raise DataChangedError(
                 f"the documents of {source.token_file.file.url} have changed since submission"
             )
-        return np.stack([boundaries, np.append(0, np.cumsum(sample_counts))])
+        first_samples = np.append(0, np.cumsum(sample_counts))
+        return np.stack([boundaries, first_samples, boundaries ^ first_samples])

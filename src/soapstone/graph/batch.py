@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
+import xxhash
 from numpy.typing import NDArray
 
 from soapstone.kernels.constants import OVERFLOW_MASK
@@ -35,6 +36,13 @@ class MicroBatch:
         block_starts = np.flatnonzero(self.positions % token_block == 0)
         self.block_boundaries: Indices = np.append(block_starts, self.row_count)
         self._boundary_list: list[int] = self.block_boundaries.tolist()
+
+    def compute_checksum(self) -> int:
+        """Return a hash of all arrays."""
+        hasher = xxhash.xxh3_64()
+        for values in vars(self).values():
+            hasher.update(np.asarray(values).data)
+        return hasher.intdigest()
 
     def cut_blocks(self, rows: range) -> "MicroBatch":
         """Return the same tokens, with further block boundaries at both ends of `rows`.

@@ -57,7 +57,8 @@ class Pass:
 
     Arrays are 2-D, with unit column stride and the actual rows of their regions. A pass overwrites
     all of each write and adds to its accumulators. It is skipped if its shard has no actual rows.
-    It may modify a read only if that tensor is private to the operator and no other shard reads it.
+    It changes no read, except its first with `modifies_first_read`. That tensor must be private to
+    the operator, and no other shard may read it.
 
     With `allows_in_place`, any write may be given the memory of any read of the same region. With
     `is_identity`, each write is a copy of the only read, so programs share its buffer instead.
@@ -81,6 +82,7 @@ class Pass:
     is_gradient: bool = False
     allows_in_place: bool = False
     is_identity: bool = False
+    modifies_first_read: bool = False
     term_count: int = 1
 
 

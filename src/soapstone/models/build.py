@@ -14,7 +14,7 @@ def build_graph(job: Job) -> Graph:
     options = BuildOptions(
         feature_block=job.feature_block,
         token_block=job.token_block,
-        sequence_length=job.data.sequence_length,
+        sequence_length=min(job.data.sequence_length, job.max_sample_tokens),
         mean_sample_tokens=job.data.mean_sample_tokens,
         bfloat16=job.precision == "bf16",
         z_loss=job.z_loss,

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from soapstone.data.files import BLOCK_BYTES, refuse_unreadable_files
 from soapstone.data.fingerprints import FrozenFile
+from soapstone.failpoints import reach_failpoint
 from soapstone.graph.graph import Chunk, Graph
 from soapstone.graph.tensor import Region
 from soapstone.models.architecture import Architecture
@@ -16,7 +17,7 @@ from soapstone.models.registry import parse_architecture
 from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors
 from soapstone.models.tensor_file import ELEMENT_BYTES, FileTensor, list_file_tensors
 from soapstone.optimizer.state import ChunkState
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import CorruptionError, InputError
 from soapstone.spec.job import InputFile, Job
 
 Floats = NDArray[np.float32]
@@ -31,8 +32,11 @@ class PieceExchange(Protocol):
 
     node: int
     owners: Sequence[int]
+    received_checksum: int
 
-    def send_piece(self, field: str, chunk: int, region: Region, values: Floats) -> None:
+    def send_piece(
+        self, field: str, chunk: int, region: Region, values: Floats, checksum: int
+    ) -> None:
         """Write `values` to `field` of the state of `chunk`, at `region` of its parameter."""
 
     def wait_for_elements(self, element_count: int) -> None:
@@ -41,10 +45,11 @@ class PieceExchange(Protocol):
 
 def load_initial_state(
     job: Job, graph: Graph, states: Mapping[int, ChunkState], exchange: PieceExchange | None = None
-) -> None:
+) -> int:
     """Fill the zeroed `states`, by chunk number, from `job.initial_state` or with new weights.
 
     With `exchange`, every owner must call this, and each stored element is read by only one.
+    Return the checksum that the elements had when they were read, for `verify_initial_state`.
     """
     backup = job.initial_state
     reader = _ChunkReader(parse_architecture(job.model.config), graph, exchange)
@@ -56,6 +61,18 @@ def load_initial_state(
             load_initial_weights(job, graph, targets)
     if exchange is not None:
         exchange.wait_for_elements(reader.missing_count)
+    reach_failpoint("initial_state.loaded", arrays=[state.weights for state in states.values()])
+    return reader.checksum + (exchange.received_checksum if exchange else 0)
+
+
+def verify_initial_state(states: Mapping[int, ChunkState], checksum: int) -> None:
+    """Raise CorruptionError unless `states`, which were read from files, have `checksum`."""
+    if sum(_sum_bits(values) for state in states.values() for values in state) != checksum:
+        raise CorruptionError("the initial state changed in memory while it was loaded")
+
+
+def _sum_bits(values: Floats) -> int:
+    return int(values.view(np.uint32).sum(dtype=np.uint64))
 
 
 def load_initial_weights(job: Job, graph: Graph, targets: Mapping[int, Floats]) -> None:
@@ -71,7 +88,7 @@ class _ChunkReader:
     """Reads chunks from checkpoints, except for `missing_count` elements that other nodes send."""
 
     def __init__(self, model: Architecture, graph: Graph, exchange: PieceExchange | None) -> None:
-        self.missing_count = 0
+        self.missing_count = self.checksum = 0
         self._model = model
         self._chunks = {p.name: chunks for p, chunks in graph.chunks_by_parameter.items()}
         self._exchange = exchange
@@ -90,7 +107,9 @@ class _ChunkReader:
             if not stored.is_transposed:
                 for chunk, matrix in matrices.items():
                     for stack_rows, rows in stored.list_runs(chunk):
-                        matrix[rows] = _read_finite_rows(source, stack_rows.start, stack_rows.stop)
+                        values = _read_finite_rows(source, stack_rows.start, stack_rows.stop)
+                        self.checksum += _sum_bits(values)
+                        matrix[rows] = values
             elif matrices:
                 self._read_transposed(stored, source, field, chunks, matrices)
 
@@ -107,14 +126,16 @@ class _ChunkReader:
         self.missing_count += (source.shape[0] - len(own_rows)) * sum(map(len, matrices.values()))
         for start, stop in _list_row_blocks(source, own_rows):
             columns = _read_finite_rows(source, start, stop).T
-            for chunk in chunks:
-                offset = chunk.region.row_start
-                for stack_rows, rows in stored.list_runs(chunk):
-                    if chunk in matrices:
-                        matrices[chunk][rows, start:stop] = columns[stack_rows]
-                    elif self._exchange is not None:
-                        region = Region(offset + rows.start, offset + rows.stop, start, stop)
-                        self._exchange.send_piece(field, chunk.number, region, columns[stack_rows])
+            runs = [(chunk, *run) for chunk in chunks for run in stored.list_runs(chunk)]
+            checksums = [_sum_bits(columns[stack_rows]) for _, stack_rows, _ in runs]
+            for (chunk, stack_rows, rows), checksum in zip(runs, checksums, strict=True):
+                offset, values = chunk.region.row_start, columns[stack_rows]
+                if chunk in matrices:
+                    matrices[chunk][rows, start:stop] = values
+                    self.checksum += checksum
+                elif self._exchange is not None:
+                    region = Region(offset + rows.start, offset + rows.stop, start, stop)
+                    self._exchange.send_piece(field, chunk.number, region, values, checksum)
 
     def _select_rows(self, chunks: Sequence[Chunk], row_count: int) -> range:
         """Divide `row_count` rows among the owners of `chunks`, by their numbers of chunks."""

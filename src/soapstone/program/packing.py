@@ -6,6 +6,13 @@ from collections.abc import Sequence
 from soapstone.graph.graph import Graph
 from soapstone.spec.job import Job
 
+_PREFETCHED_TOKENS = 32768
+
+
+def get_prefetch_count(token_budget: int) -> int:
+    """Return how many micro-batches of `token_budget` tokens a worker reads ahead, per step."""
+    return max(1, _PREFETCHED_TOKENS // token_budget)
+
 
 def get_attention_tokens(job: Job, graph: Graph) -> float:
     """Return the sample length at which attention has as many FLOPs as all other operators."""

@@ -33,6 +33,11 @@ class Arena:
         """The bytes that have been touched."""
         return len(self._memory) - self._max_task_bytes + self._task_bytes
 
+    @property
+    def address(self) -> int:
+        """The address of the byte at offset 0."""
+        return self._memory.ctypes.data
+
     def commit_task_memory(self, task_bytes: int) -> None:
         """Make the first `task_bytes` resident. Those of earlier calls may be in use meanwhile."""
         if task_bytes > self._max_task_bytes:

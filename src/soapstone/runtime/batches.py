@@ -1,37 +1,79 @@
 """The micro-batches that one node takes part in."""
 
 import threading
+from collections import OrderedDict
 from collections.abc import Callable, Sequence
+from concurrent.futures import Future, ThreadPoolExecutor
 from dataclasses import dataclass
 from typing import NamedTuple
 
+import xxhash
+
 from soapstone.data.job_reader import JobReader
 from soapstone.data.schedule import SampleId
+from soapstone.failpoints import reach_failpoint
 from soapstone.graph.batch import MicroBatch
-from soapstone.program.packing import get_sample_cost, pack_samples
+from soapstone.program.packing import get_prefetch_count, get_sample_cost, pack_samples
 from soapstone.runtime.coverage import Coverage, get_step_coverage
+from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import Job
 
 
 class FilledBatch(NamedTuple):
-    """A micro-batch, and its work relative to a full one of samples of mean length."""
+    """A micro-batch, its work relative to a full one of mean-length samples, and its checksum."""
 
     tokens: MicroBatch
     fill: float
+    checksum: int
+
+    def verify_tokens(self) -> None:
+        """Raise CorruptionError if `tokens` has changed since it was read."""
+        if self.tokens.compute_checksum() != self.checksum:
+            raise CorruptionError("the tokens of a micro-batch changed in memory")
 
 
 @dataclass(frozen=True)
 class Batch:
     """Totals over all nodes, and this node's non-empty micro-batches in each schedule run.
 
-    `filled` are the non-empty micro-batches of all nodes, and `read_micro_batch` reads any of them.
+    Each of `runs` maps a micro-batch's number in the schedule to its number in the batch. `filled`
+    are the non-empty micro-batches of all nodes, and `read_micro_batch` returns any of them.
     """
 
     target_tokens: int
     coverage: Coverage
-    runs: list[dict[int, FilledBatch]]
+    runs: list[dict[int, int]]
     filled: list[int]
     read_micro_batch: Callable[[int], FilledBatch]
+
+
+class _Prefetcher:
+    """Keeps the next `window_size` micro-batches of `numbers` in memory.
+
+    The constructor reads the first ones, and `thread` the others.
+    """
+
+    def __init__(
+        self,
+        read: Callable[[int], FilledBatch],
+        numbers: list[int],
+        window_size: int,
+        thread: ThreadPoolExecutor,
+    ) -> None:
+        self._read, self._thread = read, thread
+        self._unread = OrderedDict.fromkeys(numbers[window_size:])
+        self._futures = {number: Future[FilledBatch]() for number in numbers[:window_size]}
+        for number, future in self._futures.items():
+            future.set_result(read(number))
+
+    def pop_micro_batch(self, number: int) -> FilledBatch:
+        if (future := self._futures.pop(number, None)) is None:
+            self._unread.pop(number, None)
+            return self._read(number)
+        if self._unread:
+            next_number, _ = self._unread.popitem(last=False)
+            self._futures[next_number] = self._thread.submit(self._read, next_number)
+        return future.result()
 
 
 class BatchLoader:
@@ -49,33 +91,47 @@ class BatchLoader:
         self._token_budget = token_budget
         self._attention_tokens = attention_tokens
         self._lock = threading.Lock()
+        self._thread = ThreadPoolExecutor(1, "micro-batch-reader")
         mean = job.data.mean_sample_tokens
         self._full_cost = token_budget / mean * get_sample_cost(mean, attention_tokens)
 
     def load_batch(self, sample_ids: Sequence[SampleId], count: int, local: set[int]) -> Batch:
-        """Return the samples in runs of `count` micro-batches, and read `local`."""
+        """Return the samples in runs of `count` micro-batches, and start to read `local`."""
         with self._lock:
             lengths = self._reader.get_input_counts(sample_ids)
         packed = pack_samples(lengths, self._token_budget, count, self._attention_tokens)
 
         def read_micro_batch(number: int) -> FilledBatch:
-            return FilledBatch(
-                self._read_micro_batch([sample_ids[position] for position in packed[number]]),
-                self._compute_fill([lengths[position] for position in packed[number]]),
-            )
+            positions = packed[number]
+            tokens, checksum = self._read_micro_batch([sample_ids[index] for index in positions])
+            fill = self._compute_fill([lengths[index] for index in positions])
+            reach_failpoint("micro_batch.read", batch=tokens)
+            return FilledBatch(tokens, fill, checksum)
 
         runs = [
-            {n: read_micro_batch(start + n) for n in sorted(local) if packed[start + n]}
+            {n: start + n for n in sorted(local) if packed[start + n]}
             for start in range(0, len(packed), count)
         ]
+        numbers = [number for run in runs for number in run.values()]
+        window_size = get_prefetch_count(self._token_budget)
+        prefetcher = _Prefetcher(read_micro_batch, numbers, window_size, self._thread)
         filled = [number for number, positions in enumerate(packed) if positions]
         coverage = get_step_coverage(sample_ids, lengths, self._token_block)
-        return Batch(sum(lengths), coverage, runs, filled, read_micro_batch)
+        return Batch(sum(lengths), coverage, runs, filled, prefetcher.pop_micro_batch)
 
     def _compute_fill(self, lengths: list[int]) -> float:
         return sum(get_sample_cost(n, self._attention_tokens) for n in lengths) / self._full_cost
 
-    def _read_micro_batch(self, sample_ids: list[SampleId]) -> MicroBatch:
-        with self._lock:  # The executor reads reassigned samples while the next step's are read.
-            samples = self._reader.read_samples(sample_ids)
-        return MicroBatch(samples, self._token_block)
+    def _read_micro_batch(self, sample_ids: list[SampleId]) -> tuple[MicroBatch, int]:
+        """Return the micro-batch and its checksum. Until that exists, each sample has its own."""
+        samples, sample_checksums = [], []
+        for sample_id in sample_ids:
+            with self._lock:  # This step's samples and the next step's have separate threads.
+                samples += self._reader.read_samples([sample_id])
+            sample_checksums.append(xxhash.xxh3_64_intdigest(samples[-1][2].data))
+        reach_failpoint("samples.read", arrays=[tokens for _, _, tokens in samples])
+        batch = MicroBatch(samples, self._token_block)
+        checksum = batch.compute_checksum()
+        if [xxhash.xxh3_64_intdigest(tokens.data) for _, _, tokens in samples] != sample_checksums:
+            raise CorruptionError("the tokens of a sample changed in memory")
+        return batch, checksum

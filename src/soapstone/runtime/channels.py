@@ -2,6 +2,7 @@
 
 from functools import partial
 
+from soapstone.failpoints import reach_failpoint
 from soapstone.graph.operator import Matrix
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.peers import (
@@ -18,17 +19,18 @@ class Channels:
 
     def __init__(self, peers: Peers, monitor: Monitor) -> None:
         self._peers, self._monitor = peers, monitor
-        self._sends: dict[ChannelKey, Matrix] = {}
+        self._sends: dict[ChannelKey, tuple[Matrix, int]] = {}
+        self._received_checksums: dict[ChannelKey, int] = {}
         self._receives: dict[ChannelKey, Matrix] = {}
         self._credits: set[ChannelKey] = set()
         peers.register(ActivationCredit, self._handle_credit)
         peers.register(ActivationData, self._handle_data, self._get_buffers)
 
-    def post_send(self, key: ChannelKey, peer: int, source: Matrix) -> None:
+    def post_send(self, key: ChannelKey, peer: int, source: Matrix, checksum: int) -> None:
         """Start sending `source`, which must not change until `wait_for_send` returns."""
         if source.size:
             with self._monitor.lock:
-                self._sends[key] = source
+                self._sends[key] = source, checksum
                 self._start_transfer(key, peer)
 
     def post_receive(self, key: ChannelKey, peer: int, target: Matrix) -> None:
@@ -52,9 +54,10 @@ class Channels:
         """Block until the source of `key` can be reused."""
         self._monitor.wait_until(lambda: key not in self._sends)
 
-    def wait_for_receive(self, key: ChannelKey) -> None:
-        """Block until the target of `key` is filled."""
+    def wait_for_receive(self, key: ChannelKey) -> int:
+        """Block until the target of `key` is filled, and return its sender's checksum."""
         self._monitor.wait_until(lambda: key not in self._receives)
+        return self._received_checksums.pop(key, 0)
 
     def _handle_credit(self, peer: int, message: ActivationCredit) -> None:
         self._credits.add(message.key)
@@ -64,11 +67,14 @@ class Channels:
         if key not in self._credits or key not in self._sends:
             return
         self._credits.remove(key)
+        source, checksum = self._sends[key]
         if peer == self._peers.node:
-            self._receives.pop(key)[:] = self._sends.pop(key)
+            self._receives.pop(key)[:] = source
+            self._received_checksums[key] = checksum
+            del self._sends[key]
         else:
-            payload = get_byte_views(self._sends[key])
-            self._peers.send(peer, ActivationData(key), payload, partial(self._finish_send, key))
+            message, payload = ActivationData(key, checksum), get_byte_views(source)
+            self._peers.send(peer, message, payload, partial(self._finish_send, key))
 
     def _finish_send(self, key: ChannelKey) -> None:
         del self._sends[key]
@@ -78,5 +84,7 @@ class Channels:
         return get_byte_views(self._receives[message.key])
 
     def _handle_data(self, _: int, message: ActivationData) -> None:
+        reach_failpoint("activation.received", arrays=[self._receives[message.key]])
+        self._received_checksums[message.key] = message.checksum
         del self._receives[message.key]
         self._monitor.notify()

@@ -31,8 +31,10 @@ from soapstone.runtime.channels import Channels
 from soapstone.runtime.claims import Claims
 from soapstone.runtime.executor import Executor, PassSettings
 from soapstone.runtime.import_exchange import ImportExchange
+from soapstone.runtime.integrity.activations import ActivationCheck
 from soapstone.runtime.integrity.owned_chunks import OwnedChunkCheck
 from soapstone.runtime.integrity.recomputation import RecomputationCheck
+from soapstone.runtime.integrity.rotary_tables import RotaryTableCheck
 from soapstone.runtime.integrity.weight_copies import WeightCopyCheck
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.parameters import Parameters
@@ -108,7 +110,14 @@ class Engine:
         self._all_reduce = AllReduce(self._peers, monitor, len(plan.nodes))
         self._create_checks(layout)
         self._executor = Executor(
-            job.seed, arena, self._parameters, channels, monitor, self._all_reduce, self._checks
+            job.seed,
+            arena,
+            self._parameters,
+            channels,
+            monitor,
+            self._all_reduce,
+            self._checks,
+            self._activation_check,
         )
         self._claims = Claims(self._peers, monitor) if plan.may_reassign else None
         attention_tokens = get_attention_tokens(job, self.graph)
@@ -260,10 +269,13 @@ class Engine:
         self.chunk_check = OwnedChunkCheck(
             self.graph, parameters.states, parameters.gradients, parameters.accumulator_check
         )
+        self._activation_check = ActivationCheck(self.graph, templates, self.arena.address)
         self._checks = (
             self.recomputation_check,
             WeightCopyCheck(templates, parameters.list_weight_copies),
             parameters.accumulator_check,
+            self._activation_check,
+            RotaryTableCheck(self.graph.operators if templates else ()),
         )
 
     def _verify_weights(self, totals: StepTotals) -> None:

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from soapstone.failpoints import has_failpoint, reach_failpoint
 from soapstone.graph.batch import PassContext, PassResults
 from soapstone.graph.operator import Matrix
 from soapstone.kernels.checksums import track_accumulators
@@ -38,6 +39,7 @@ from soapstone.runtime.batches import Batch, FilledBatch
 from soapstone.runtime.channels import Channels
 from soapstone.runtime.claims import Claims
 from soapstone.runtime.coverage import BatchCoverage
+from soapstone.runtime.integrity.activations import ActivationCheck, ActivationLayout
 from soapstone.runtime.integrity.check import IntegrityCheck, PassArrays, PassCall
 from soapstone.runtime.monitor import Monitor
 from soapstone.runtime.parameters import Parameters
@@ -75,6 +77,23 @@ class PassSettings(NamedTuple):
     inspector: PassInspector | None
 
 
+class _Launches(NamedTuple):
+    """The `kernels` of an instruction, and the checksums of activations that surround them."""
+
+    before: list[Launch]
+    kernels: list[Launch]
+    after: list[Launch]
+
+
+class _BoundMicroBatch(NamedTuple):
+    """A micro-batch from its first action to its last."""
+
+    source: FilledBatch
+    context: PassContext
+    coverage: BatchCoverage
+    inspector: PassInspector | None
+
+
 class _Binding(NamedTuple):
     """An action in one run of the schedule, with its micro-batch."""
 
@@ -84,6 +103,7 @@ class _Binding(NamedTuple):
     coverage: BatchCoverage
     fill: float
     inspector: PassInspector | None
+    layout: ActivationLayout
 
 
 class Executor:
@@ -102,11 +122,12 @@ class Executor:
         monitor: Monitor,
         all_reduce: AllReduce,
         checks: Sequence[IntegrityCheck],
+        activation_check: ActivationCheck,
     ) -> None:
         self._seed, self._arena, self._parameters = seed, arena, parameters
         self._channels, self._monitor = channels, monitor
         self._all_reduce = all_reduce
-        self._checks = checks
+        self._checks, self._activation_check = checks, activation_check
         self._stream, self._run_count = LaunchStream(), 0
         self._micro_batch_seconds: float | None = None
         self.completed_fraction = self._increment = 0.0
@@ -116,12 +137,16 @@ class Executor:
         self, program: Program, node_program: NodeProgram, batch: Batch, settings: PassSettings
     ) -> PassResults:
         """Run the node's part of `batch`, and return the results of its passes."""
-        training = program.lowering.training
-        bindings, contexts = self._bind_actions(node_program, batch, settings, training)
-        self._begin_batch(program, [binding.action for binding in bindings], 1)
-        for _, run_bindings in itertools.groupby(bindings, lambda binding: binding.run):
-            self._run_schedule(program, list(run_bindings))
-        return _sum_results(contexts)
+        runs = [
+            [action for action in node_program.actions if action.task.micro_batch in numbers]
+            for numbers in batch.runs
+        ]
+        self._begin_batch(program, list(itertools.chain(*runs)), 1)
+        results = PassResults()
+        for actions, numbers in zip(runs, batch.runs, strict=True):
+            self._run_count += 1
+            results.add_results(self._run_schedule(program, actions, batch, numbers, settings))
+        return results
 
     def run_claimed(
         self,
@@ -136,7 +161,7 @@ class Executor:
         All of them use the first one's actions and memory. A claim's answer is needed by the first
         resident flush, which sends the accumulator only in the node's last micro-batch.
         """
-        (scheduled,), contexts = batch.runs, []
+        (scheduled,), results = batch.runs, PassResults()
         number: int | None = min(scheduled)
         actions = [action for action in node_program.actions if action.task.micro_batch == number]
         self._begin_batch(program, actions, len(scheduled))
@@ -144,33 +169,51 @@ class Executor:
         while number is not None:
             claims.send_claim(self._micro_batch_seconds)
             get_next = functools.cache(functools.partial(self._await_claim, claims, flushes))
-            micro_batch = scheduled.get(number) or batch.read_micro_batch(number)
+            micro_batch = batch.read_micro_batch(number)
             bound = self._bind_micro_batch(micro_batch, settings, training=True)
-            contexts.append(bound[0])
             for action in actions:
                 action = action._replace(task=Task(0, number, action.task.phase))
-                self._run_action(program, _Binding(0, action, *bound), get_next)
+                self._run_action(program, self._bind_action(0, action, bound), get_next)
+            _finish_micro_batch(bound, results)
             if not self._all_reduce.has_overflow:
                 timings = self.timings[-len(actions) :]
                 self._micro_batch_seconds = sum(timing.busy_seconds for timing in timings)
             number = get_next()
         self._run_count += 1
-        return _sum_results(contexts)
+        return results
 
-    def _run_schedule(self, program: Program, bindings: list[_Binding]) -> None:
-        actions = [binding.action for binding in bindings]
-        for index in iterate_actions(actions, lambda index: self._is_blocked(bindings[index])):
-            self._run_action(program, bindings[index])
+    def _run_schedule(
+        self,
+        program: Program,
+        actions: list[Action],
+        batch: Batch,
+        numbers: dict[int, int],
+        settings: PassSettings,
+    ) -> PassResults:
+        """Run `actions` on the micro-batches `numbers`, each in memory only during its actions."""
+        results, training = PassResults(), program.lowering.training
+        remaining_counts = Counter(action.task.micro_batch for action in actions)
+        bound: dict[int, _BoundMicroBatch] = {}
+        for index in iterate_actions(actions, lambda index: self._is_blocked(actions[index])):
+            action = actions[index]
+            if (number := action.task.micro_batch) not in bound:
+                micro_batch = batch.read_micro_batch(numbers[number])
+                bound[number] = self._bind_micro_batch(micro_batch, settings, training)
+            self._run_action(program, self._bind_action(self._run_count, action, bound[number]))
+            remaining_counts[number] -= 1
+            if not remaining_counts[number]:
+                _finish_micro_batch(bound.pop(number), results)
+        return results
 
-    def _is_blocked(self, binding: _Binding) -> bool:
-        """Return whether the action would wait for a transfer from or to another stage."""
-        kind, task, template, _ = binding.action
+    def _is_blocked(self, action: Action) -> bool:
+        """Return whether `action` would wait for a transfer from or to another stage."""
+        kind, task, template, _ = action
         if kind == ActionKind.OPEN_INBOX:
             return False
         is_run = kind == ActionKind.RUN
         is_pending = self._channels.is_receiving if is_run else self._channels.is_sending
         transfers = (template.inbox if is_run else template.outbox)[task.phase]
-        return any(is_pending((binding.run, task.micro_batch, t.channel)) for t in transfers)
+        return any(is_pending((self._run_count, task.micro_batch, t.channel)) for t in transfers)
 
     def _await_claim(self, claims: Claims, flushes: Counter[ParameterUse]) -> int | None:
         if (number := claims.wait_for_answer()) is not None:
@@ -211,34 +254,20 @@ class Executor:
 
     def _bind_micro_batch(
         self, micro_batch: FilledBatch, settings: PassSettings, training: bool
-    ) -> tuple[PassContext, BatchCoverage, float, PassInspector | None]:
-        tokens, fill = micro_batch
+    ) -> _BoundMicroBatch:
+        tokens = micro_batch.tokens
         block_limit, gradient_scale, inspector = settings
         context = PassContext(tokens, self._seed, training, block_limit, gradient_scale)
-        return context, BatchCoverage(tokens), fill, inspector
+        return _BoundMicroBatch(micro_batch, context, BatchCoverage(tokens), inspector)
 
-    def _bind_actions(
-        self, node_program: NodeProgram, batch: Batch, settings: PassSettings, training: bool
-    ) -> tuple[list[_Binding], list[PassContext]]:
-        """Repeat the actions for each run of the schedule, without those of empty micro-batches."""
-        bindings: list[_Binding] = []
-        contexts: list[PassContext] = []
-        for micro_batches in batch.runs:
-            self._run_count += 1
-            bound = {
-                n: self._bind_micro_batch(b, settings, training) for n, b in micro_batches.items()
-            }
-            contexts += [context for context, *_ in bound.values()]
-            bindings += [
-                _Binding(self._run_count, action, *bound[action.task.micro_batch])
-                for action in node_program.actions
-                if action.task.micro_batch in bound
-            ]
-        return bindings, contexts
+    def _bind_action(self, run: int, action: Action, bound: _BoundMicroBatch) -> _Binding:
+        source, context, coverage, inspector = bound
+        layout = self._activation_check.build_layout(action.offsets, context.batch)
+        return _Binding(run, action, context, coverage, source.fill, inspector, layout)
 
     def _record_kernels(
         self, binding: _Binding, instructions: Iterable[Instruction]
-    ) -> Iterator[tuple[Instruction, list[Launch]]]:
+    ) -> Iterator[tuple[Instruction, _Launches]]:
         """Yield each instruction with its kernel launches, which are recorded many at a time.
 
         Python is several times slower right after a kernel, which has emptied the caches. With
@@ -247,7 +276,17 @@ class Executor:
         size = _RECORDED_INSTRUCTIONS if get_thread_count() < _MIN_OVERLAP_THREADS else 1
         remaining = iter(instructions)
         while window := list(itertools.islice(remaining, size)):
-            yield from [(item, self._record_launches(binding, item)) for item in window]
+            yield from [(item, self._record_instruction(binding, item)) for item in window]
+
+    def _record_instruction(self, binding: _Binding, instruction: Instruction) -> _Launches:
+        if type(instruction) not in (Compute, Combine):
+            return _Launches([], [], [])
+        with record_launches() as checksums:
+            self._activation_check.launch_before(instruction, binding.layout)
+            before_count = len(checksums)
+            self._activation_check.launch_after(instruction, binding.layout)
+        kernels = self._record_launches(binding, instruction)
+        return _Launches(checksums[:before_count], kernels, checksums[before_count:])
 
     def _record_launches(self, binding: _Binding, instruction: Instruction) -> list[Launch]:
         if self._all_reduce.has_overflow:
@@ -279,7 +318,7 @@ class Executor:
         )
 
     def _execute(
-        self, program: Program, binding: _Binding, instruction: Instruction, launches: list[Launch]
+        self, program: Program, binding: _Binding, instruction: Instruction, launches: _Launches
     ) -> None:
         channels, micro_batch = self._channels, binding.action.task.micro_batch
         if type(instruction) not in (Compute, Combine, Flush):
@@ -288,17 +327,20 @@ class Executor:
             case Compute():
                 self._compute(binding, instruction, launches)
             case Combine():
-                self._start_launches(launches)
-            case Send() | Receive():
-                post = channels.post_send if type(instruction) is Send else channels.post_receive
-                key = (binding.run, micro_batch, instruction.channel)
-                peer = program.get_node(instruction.peer, micro_batch)
-                post(key, peer, self._get_matrix(binding, instruction.view))
-            case Wait(transfer):
-                wait = (
-                    channels.wait_for_send if type(transfer) is Send else channels.wait_for_receive
-                )
-                wait((binding.run, micro_batch, transfer.channel))
+                self._start_launches(itertools.chain(*launches))
+            case Send(channel, view, peer):
+                checksum = self._activation_check.compute_sent_checksum(instruction, binding.layout)
+                node, matrix = program.get_node(peer, micro_batch), self._get_matrix(binding, view)
+                reach_failpoint("activation.sending", arrays=[matrix] if matrix.size else [])
+                channels.post_send((binding.run, micro_batch, channel), node, matrix, checksum)
+            case Receive(channel, view, peer):
+                node, matrix = program.get_node(peer, micro_batch), self._get_matrix(binding, view)
+                channels.post_receive((binding.run, micro_batch, channel), node, matrix)
+            case Wait(Send(channel)):
+                channels.wait_for_send((binding.run, micro_batch, channel))
+            case Wait(Receive(channel)):
+                checksum = channels.wait_for_receive((binding.run, micro_batch, channel))
+                self._activation_check.add_received_checksum(instruction, checksum)
             case Gather(use):
                 self._parameters.gather_weights(use)
             case Clear(use):
@@ -310,7 +352,7 @@ class Executor:
             case WaitFlush(use):
                 self._parameters.wait_for_flush(use)
 
-    def _compute(self, binding: _Binding, compute: Compute, launches: list[Launch]) -> None:
+    def _compute(self, binding: _Binding, compute: Compute, recorded: _Launches) -> None:
         """Start the pass. Before the thread blocks, it runs pending unlocks and flushes."""
         parameters, stream = self._parameters, self._stream
         # Gathered weights must arrive before their memory is reused, even if the pass is skipped.
@@ -320,8 +362,13 @@ class Executor:
             parameters.wait_for_weights(use)
         get_arrays = functools.partial(self._get_pass_arrays, binding, compute)
         call = PassCall(compute, binding.context, get_arrays)
+        launches = recorded.kernels
         for check in self._checks:
             launches = check.extend_launches(call, launches)
+        launches = [*recorded.before, *launches, *recorded.after]
+        if recorded.kernels and has_failpoint("pass.starting"):
+            stream.finish_launches()
+            reach_failpoint("pass.starting", arrays=get_arrays().reads, phase=compute.work.phase)
         rows = binding.context.batch.get_rows(compute.tokens)
         if rows.start == rows.stop:
             self._start_launches(launches)
@@ -348,7 +395,7 @@ class Executor:
         reads, _, writes, _ = self._get_pass_arrays(binding, compute)
         inspector.check_pass(binding.context, compute.work, compute.tokens, reads, writes)
 
-    def _start_launches(self, launches: list[Launch]) -> None:
+    def _start_launches(self, launches: Iterable[Launch]) -> None:
         for launch in launches:
             self._stream.start_launch(launch)
 
@@ -370,8 +417,6 @@ def _count_resident_flushes(actions: list[Action]) -> Counter[ParameterUse]:
     return Counter(i.use for i in instructions if type(i) is Flush and not i.use.buffer)
 
 
-def _sum_results(contexts: list[PassContext]) -> PassResults:
-    results = PassResults()
-    for context in contexts:
-        results.add_results(context)
-    return results
+def _finish_micro_batch(bound: _BoundMicroBatch, results: PassResults) -> None:
+    bound.source.verify_tokens()
+    results.add_results(bound.context)

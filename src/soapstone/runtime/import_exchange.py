@@ -30,10 +30,12 @@ class ImportExchange:
         self._monitor = monitor
         self._chunks = graph.chunks
         self._states = states
-        self._received_count = 0
+        self._received_count = self.received_checksum = 0
         peers.register(ImportedPiece, self._count_piece, self._get_buffers)
 
-    def send_piece(self, field: str, chunk: int, region: Region, values: Matrix) -> None:
+    def send_piece(
+        self, field: str, chunk: int, region: Region, values: Matrix, checksum: int
+    ) -> None:
         """Return once `values` are sent, so that only one piece at a time needs memory."""
         is_sent = threading.Event()
 
@@ -41,7 +43,7 @@ class ImportExchange:
             is_sent.set()
             self._monitor.notify()
 
-        message = ImportedPiece(field, chunk, region)
+        message = ImportedPiece(field, chunk, region, checksum)
         payload = get_byte_views(np.ascontiguousarray(values))
         self._peers.send(self.owners[chunk], message, payload, report_sent)
         self._monitor.wait_until(is_sent.is_set)
@@ -56,5 +58,6 @@ class ImportExchange:
         return get_byte_views(matrix[Region(*piece.region).get_slices(whole)])
 
     def _count_piece(self, _: int, piece: ImportedPiece) -> None:
+        self.received_checksum += piece.checksum
         self._received_count += Region(*piece.region).element_count
         self._monitor.notify()

@@ -26,9 +26,10 @@ class ActivationCredit(_Message):
 
 
 class ActivationData(_Message):
-    """The payload of `key`."""
+    """The payload of `key`, and the `checksum` that it had in the sender's memory."""
 
     key: ChannelKey
+    checksum: int
 
 
 class WeightRequest(_Message):
@@ -65,6 +66,7 @@ class ImportedPiece(_Message):
     field: str
     chunk: int
     region: tuple[int, int, int, int]
+    checksum: int
 
 
 class GradientOffer(_Message):

@@ -12,7 +12,7 @@ from concurrent.futures import CancelledError, Future, ThreadPoolExecutor
 from soapstone.data.files import get_read_count
 from soapstone.data.roots import restrict_process
 from soapstone.kernels.threadpool import pool
-from soapstone.models.weights import load_initial_state
+from soapstone.models.weights import load_initial_state, verify_initial_state
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
@@ -31,6 +31,9 @@ from soapstone.storage.writer import AppliedGradient, StateWriter
 from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.connection import Connection
 from soapstone.transport.mesh import Mesh, MeshHandler
+
+MAX_SET_UP_CPU_SECONDS = 900
+"""Further CPU time of a set-up is no progress, so a loop in it ends as a stall."""
 
 
 @exit_on_disconnection()
@@ -87,6 +90,7 @@ class _Worker:
         self._storer = ThreadPoolExecutor(1, "state-writer")
         self._set_up_clock = time.pthread_getcpuclockid(threading.get_ident())
         self._set_up_seconds = 0
+        self._pools: list[pool.Pool] = []
 
     def train_job(self) -> None:
         start, settings = self._start, self._settings
@@ -96,6 +100,7 @@ class _Worker:
         job = decompress_value(start.job, Job)
         self._plan = decompress_broadcast(start.plan, Plan)
         pool.start_threads(settings.thread_count, settings.cpu_ids)
+        self._pools = pool.list_pools()
         engine = self._engine = Engine(
             job, self._plan, start.node_index, self._create_mesh, self._reservation
         )
@@ -169,7 +174,8 @@ class _Worker:
         if self._writer is None:
             self._set_up_seconds = int(time.clock_gettime(self._set_up_clock))
         return (
-            self._set_up_seconds
+            min(self._set_up_seconds, MAX_SET_UP_CPU_SECONDS)
+            + sum(item.count_progress() for item in self._pools)
             + get_read_count()
             + (self._engine.progress_count if self._engine else 0)
             + (len(self._reader.digests) if self._reader else 0)
@@ -194,11 +200,13 @@ class _Worker:
         """Fill the owned chunks, and return their partial digest."""
         start, settings = self._start, self._settings
         if start.source is None:
-            load_initial_state(job, engine.graph, engine.states, engine.import_exchange)
+            checksum = load_initial_state(job, engine.graph, engine.states, engine.import_exchange)
             digest = _compute_digest(start.step, engine.states)
             if job.initial_state is None and not job.model.weights:
                 # Drawn weights have no known digest, so a second draw must reproduce this one.
                 load_initial_state(job, engine.graph, engine.states)
+            else:
+                verify_initial_state(engine.states, checksum)
             return digest
         self._reader = StateReader(start.source, settings.secret, settings.peer_timeout_seconds)
         with self._reader as reader:

@@ -130,12 +130,17 @@ class LinearCrossEntropy(Operator):
         loss = Pass(forward, run_loss, loss_cost, (maxima, sums))
         if not vocabulary.path:  # Nothing is exchanged, so the logits need only be read once.
             fused = Pass(forward, run_fused, build_cost(40, 8), (logits,), writes=(maxima, sums))
-            return [fused, loss]
+            return [replace(fused, modifies_first_read=True), loss]
         return [
             Pass(forward, run_maxima, build_cost(1, 4), (logits,), writes=(partial_maxima,)),
             Pass(forward, run_sums, build_cost(20, 4), (logits, maxima), writes=(partial_sums,)),
             loss,
             Pass(
-                forward, run_gradient, build_cost(20, 8), (logits, maxima, sums), is_gradient=True
+                forward,
+                run_gradient,
+                build_cost(20, 8),
+                (logits, maxima, sums),
+                is_gradient=True,
+                modifies_first_read=True,
             ),
         ]

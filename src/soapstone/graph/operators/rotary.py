@@ -1,15 +1,18 @@
 """Rotary position embedding, as Transformers defines it."""
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 from functools import lru_cache
-from typing import Literal
+from typing import Literal, NamedTuple
 
 import numpy as np
+import xxhash
 
 from soapstone.graph.batch import PassContext
 from soapstone.graph.operator import Cost, Matrix, Operator, Pass, Shard, build_access
 from soapstone.graph.tensor import Tensor
+from soapstone.spec.errors import CorruptionError
 from soapstone.spec.plan import Phase
 
 
@@ -99,15 +102,47 @@ def compute_magnitude(settings: RotarySettings) -> float:
     return yarn.attention_factor or (yarn.mscale * growth + 1) / (yarn.mscale_all_dim * growth + 1)
 
 
+class RotaryTable(NamedTuple):
+    """The cosines and sines of `feature_count` features at each position. All layers share them."""
+
+    settings: RotarySettings
+    feature_count: int
+
+    @property
+    def size_bytes(self) -> int:
+        """The memory of the values, which is outside a worker's arena."""
+        return 4 * self.settings.max_position_count * self.feature_count
+
+    def get_values(self) -> Matrix:
+        """Return the values, which a process computes at their first use."""
+        return _load_table(self)[0]
+
+    def verify_values(self) -> None:
+        """Raise CorruptionError unless the values match their checksum."""
+        values, checksum = _load_table(self)
+        if xxhash.xxh3_64_intdigest(values.data) != checksum:
+            _load_table.cache_clear()
+            raise CorruptionError("a rotary table changed in memory")
+
+
 @lru_cache(maxsize=4)
-def _get_table(settings: RotarySettings, head_size: int) -> Matrix:
-    """Return the cosines and sines of every position, which all layers share."""
+def _load_table(table: RotaryTable) -> tuple[Matrix, int]:
+    """Return the values, and the checksum of a separate computation of them."""
+    checksum = xxhash.xxh3_64_intdigest(_compute_table(table).data)
+    return _compute_table(table), checksum
+
+
+def _compute_table(table: RotaryTable) -> Matrix:
     from soapstone.kernels.rowwise.rotary import build_rotation_table
 
-    frequencies = compute_frequencies(settings, settings.feature_count or head_size)
-    table = build_rotation_table(frequencies, settings.max_position_count)
-    table *= np.float32(compute_magnitude(settings))
-    return table
+    values = build_rotation_table(compute_frequencies(*table), table.settings.max_position_count)
+    values *= np.float32(compute_magnitude(table.settings))
+    return values
+
+
+def list_rotary_tables(operators: Iterable[Operator]) -> list[RotaryTable]:
+    """Return the distinct tables that `operators` read."""
+    return list(dict.fromkeys(item.table for item in operators if isinstance(item, Rotary)))
 
 
 class Rotary(Operator):
@@ -123,7 +158,8 @@ class Rotary(Operator):
     ) -> None:
         self.name, self.inputs, self.dimensions = name, (source,), (source.features,)
         self.output = Tensor(name, source.features)
-        self._head_size, self._settings = head_size, settings
+        self._head_size = head_size
+        self.table = RotaryTable(settings, settings.feature_count or head_size)
 
     def list_passes(self, shard: Shard) -> list[Pass]:
         """Return the rotation, and the transposed rotation of the gradient."""
@@ -137,7 +173,7 @@ class Rotary(Operator):
                 from soapstone.kernels.rowwise.rotary import rotate_heads
 
                 positions = context.batch.positions[context.batch.get_rows(tokens)]
-                table = _get_table(self._settings, self._head_size)
+                table = self.table.get_values()
                 rotate_heads(
                     rotated, values, positions, table, self._head_size, inverse=is_gradient
                 )

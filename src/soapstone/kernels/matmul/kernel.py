@@ -225,6 +225,7 @@ def _drain_queue(
         mask |= unit_mask
         system.atomic_exchange(product.finished_flags + 8 * index, 1)
         system.atomic_add(queue + 8 * partition.FINISHED_UNIT, 1)
+        dispatch.record_progress(control, scratch)
         index = next_index
         if will_yield:
             if not dispatch.yield_ticket(control, scratch, mask):

@@ -35,6 +35,7 @@ _ADAPTER, _BODY, _ITEM_COUNT, _TICKET_COUNT, _RANGE_COUNT = 0, 8, 16, 24, 32  # 
 _STATUS, _ARGUMENTS = 64, 128
 _THREADS, _THREAD_BYTES = _SLOTS + SLOT_COUNT * _SLOT_BYTES, 256
 _NEXT_ITEM, _STOP_ITEM, _YIELD_TIME, _HAS_TICKET = 0, 8, 128, 136  # Within a thread's entry.
+_PROGRESS_COUNT = 144
 
 _TICKET_LIMIT = 1 << 16
 
@@ -57,6 +58,11 @@ def get_status_offset(job_number: int) -> int:
     return _SLOTS + _SLOT_BYTES * (job_number % SLOT_COUNT) + _STATUS
 
 
+def get_progress_offset(thread_index: int) -> int:
+    """Return the offset in the control block of a thread's count of `record_progress` calls."""
+    return _THREADS + _THREAD_BYTES * thread_index + _PROGRESS_COUNT
+
+
 @inline_function
 def _get_slot(control: int, job_number: int) -> int:
     return control + _SLOTS + _SLOT_BYTES * (job_number % SLOT_COUNT)
@@ -77,6 +83,13 @@ def get_first_range(control: int, scratch: int) -> int:
 @inline_function
 def _get_thread_entry(control: int, scratch: int) -> int:
     return control + _THREADS + _THREAD_BYTES * get_thread_index(control, scratch)
+
+
+@inline_function
+def record_progress(control: int, scratch: int) -> None:
+    """Count a finished item, or a finished part of an item whose duration has no bound."""
+    address = _get_thread_entry(control, scratch) + _PROGRESS_COUNT
+    store(address, load_scalar(np.int64, address) + 1)
 
 
 @inline_function
@@ -143,6 +156,7 @@ def _drain_ranges(control: int, scratch: int) -> bool:
                 item,
                 scratch,
             )
+            record_progress(control, scratch)
             if not system.atomic_load(entry + _HAS_TICKET):
                 return False
             if status:

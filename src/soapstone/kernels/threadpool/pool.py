@@ -130,6 +130,11 @@ class Pool:
             os.sched_setaffinity(0, {self._caller_core})
             os.sched_setaffinity(0, allowed_cores)
 
+    def count_progress(self) -> int:
+        """Return a number that rises while a kernel makes progress. Any thread may call this."""
+        offsets = map(dispatch.get_progress_offset, range(self.thread_count))
+        return sum(self._control_words[offset // 8] for offset in offsets)
+
     def set_range_rotation(self, rotation: int) -> None:
         """Make thread i start on the items of thread i + `rotation`."""
         self._control_words[dispatch.RANGE_ROTATION // 8] = rotation
@@ -214,6 +219,11 @@ def get_thread_count() -> int:
 def get_pool() -> Pool:
     """Return the pool, for a kernel whose items share scratch memory."""
     return _state.get_shared_pool() or _state.get_serial_pool()
+
+
+def list_pools() -> list[Pool]:
+    """Return the pools that run the calling thread's kernels."""
+    return list({get_pool(), _state.get_serial_pool()})
 
 
 @contextlib.contextmanager

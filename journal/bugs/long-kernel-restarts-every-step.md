@@ -1,0 +1,18 @@
+# A kernel longer than the stall timeout restarted every step
+
+**Found by.** An independent model tester, stress: `stress/long_kernel_restarts_every_step`.
+
+**How it showed.** With 131,072 tokens a sample on one core, each step was aborted twice before the doubled timeout let
+it finish.
+
+**Cause.** Progress rose only between instructions.
+
+**Fix.** Each pool thread counts its finished items, and the matmul kernel its finished strips. The worker reports the
+sum.
+
+**Rejected or failed.** Counting the threads' CPU time: a thread that spins while it waits for a frozen one would make
+progress for ever.
+
+**Cost and limits.** One store per item.
+
+**Tests.** `tests/runtime/test_progress.py`.
