@@ -1,6 +1,8 @@
 """Direct I/O, its aligned buffers, and the health of the disk."""
 
+import errno
 import fcntl
+import math
 import mmap
 import os
 import shutil
@@ -54,7 +56,8 @@ def allocate_buffer(byte_count: int) -> memoryview:
 class Disk:
     """The disk of `directory`. Every system call on it runs inside `track_call`.
 
-    `read_error` is set for as long as the disk cannot read back what it writes.
+    `read_error` is set for as long as the disk cannot read back what it writes. A write last
+    failed for lack of space at the monotonic time `filled_at`.
     """
 
     def __init__(self, directory: Path, timeout_seconds: float) -> None:
@@ -64,6 +67,7 @@ class Disk:
         shutil.rmtree(self._temporary_directory, ignore_errors=True)
         self.total_bytes, _, self.free_bytes = shutil.disk_usage(directory)
         self.transferred_bytes = 0
+        self.filled_at = -math.inf
         self.read_error: str | None = None
         self._error: str | None = None
         self._required_bytes, self._required_until = 0, 0.0
@@ -77,6 +81,10 @@ class Disk:
         if self.is_stuck():
             return f"a system call on {self.directory} has taken over {self.timeout_seconds:g} s"
         return self._error or self.read_error
+
+    def lacks_space(self) -> bool:
+        """Return whether a segment that failed would still not fit."""
+        return self.free_bytes < self._required_bytes
 
     def is_stuck(self) -> bool:
         """Return whether a running system call has exceeded `timeout_seconds`."""
@@ -105,6 +113,8 @@ class Disk:
                 yield
         except OSError as error:
             message = f"writing to {self.directory} failed: {error.strerror or error}"
+            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+                self.filled_at = time.monotonic()
             if required_bytes and not isinstance(error, FileNotFoundError):
                 required_bytes = min(required_bytes, int(MAX_REQUIRED_FRACTION * self.total_bytes))
                 self._required_bytes = max(self._required_bytes, required_bytes)
@@ -119,7 +129,7 @@ class Disk:
             self._required_bytes = 0
         with suppress(DiskError), self.track_write():
             self.free_bytes = shutil.disk_usage(self.directory).free
-            if self._error is not None and self.free_bytes >= self._required_bytes:
+            if self._error is not None and not self.lacks_space():
                 write_atomically(self.directory / "probe", bytes(BLOCK_BYTES))
                 self._error, self._required_bytes = None, 0
 

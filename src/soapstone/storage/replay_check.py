@@ -5,7 +5,7 @@ runs in a child process, because it imports Numba.
 """
 
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import AbstractContextManager, suppress
 
 import numpy as np
 
@@ -24,25 +24,35 @@ def check_chains(store: ChunkStore, request: CheckChains, on_checked: Callable[[
 
     `on_checked` is called after each chain. The check continues if it raises OSError.
     """
-    with connect_to_child(__name__) as child:
+    with connect_to_replayer() as child:
         for number in request.numbers:
             if chain := store.find_chain(request.job_id, request.key, number):
-                digests = _replay_in_child(store, child, chain)
-                stored = [(chunk, link.digest) for chunk in chain for link in chunk.entry.links]
-                pairs = zip(stored, digests, strict=True)
-                wrong = [chunk for (chunk, expected), actual in pairs if actual != expected]
-                if wrong and digests == _replay_in_child(store, child, chain):
-                    store.reader.reject_chunk(wrong[0])
+                check_chain(store, child, chain)
             with suppress(OSError):
                 on_checked()
 
 
-def _replay_in_child(
-    store: ChunkStore, child: Connection, chain: Sequence[StoredChunk]
+def connect_to_replayer() -> AbstractContextManager[Connection]:
+    """Start a child process that replays chains."""
+    return connect_to_child(__name__)
+
+
+def check_chain(store: ChunkStore, child: Connection, chain: Sequence[StoredChunk]) -> None:
+    """Drop the first entry of `chain` that twice replays to the same wrong digest, if any."""
+    digests = replay_in_child(store, child, chain)
+    stored = [(chunk, link.digest) for chunk in chain for link in chunk.entry.links]
+    pairs = zip(stored, digests, strict=True)
+    wrong = [chunk for (chunk, expected), actual in pairs if actual != expected]
+    if wrong and digests == replay_in_child(store, child, chain):
+        store.reader.reject_chunk(wrong[0])
+
+
+def replay_in_child(
+    store: ChunkStore, child: Connection, chain: Sequence[StoredChunk], returns_state: bool = False
 ) -> list[str]:
-    """Return the digest of the state after each link of `chain`."""
+    """Return the digest after each link of `chain`. If it `returns_state`, those bytes follow."""
     links = [link for chunk in chain for link in chunk.entry.links]
-    child.send((chain[-1].entry.number, chain[-1].segment_id.key.step, links))
+    child.send((chain[-1].entry.number, chain[-1].segment_id.key.step, links, returns_state))
     for chunk in chain:
         store.reader.read_chunk(chunk, lambda piece: child.send_buffers([piece]))
     digests: list[str] = child.receive(list[str])
@@ -52,12 +62,15 @@ def _replay_in_child(
 def _serve_store(connection: Connection) -> None:
     with suppress(OSError):
         while True:
-            number, last_step, links = connection.receive(tuple[int, int, list[Link]])
+            request = connection.receive(tuple[int, int, list[Link], bool])
+            number, last_step, links, returns_state = request
             values = np.empty(links[0].byte_count, np.uint8).view(np.float32)
             state = ChunkState(*values.reshape(len(ChunkState._fields), -1))
             replayed = replay_links(state, links, connection.receive_into)
             steps = (step for step, _ in enumerate(replayed, last_step - len(links) + 1))
             connection.send([format_digest(hash_chunk(number, step, state)) for step in steps])
+            if returns_state:
+                connection.send_buffers([values.data.cast("B")])
 
 
 if __name__ == "__main__":

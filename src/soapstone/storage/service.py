@@ -4,6 +4,7 @@ import logging
 import queue
 import socket
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
@@ -34,17 +35,20 @@ from soapstone.protocol.messages import (
 from soapstone.protocol.ranges import build_ranges, iterate_chunks
 from soapstone.spec.errors import SoapstoneError
 from soapstone.storage import replies
+from soapstone.storage.compaction import compact_logs
 from soapstone.storage.discarding import discard_chunks
 from soapstone.storage.errors import CopySpaceError, DiskError
 from soapstone.storage.manifests import ManifestFiles
 from soapstone.storage.read_monitor import ReadMonitor
 from soapstone.storage.replies import Reply
+from soapstone.storage.resting_chains import RestingChains
 from soapstone.storage.server import StoreServer
 from soapstone.storage.store import ChunkStore
 
 logger = logging.getLogger(__name__)
 
 HEALTH_INTERVAL_SECONDS = 1.0
+COMPACTION_SECONDS = 10.0  # After a write has found the disk full, and for as long as it stays so.
 MAX_CONCURRENT_COPIES = 4
 MAX_DELETION_SECONDS = 1.0  # For one request, because the commits of all jobs wait behind it.
 SCRUB_BYTES_PER_SECOND = 32 << 20
@@ -119,7 +123,8 @@ class StoreService:
         start_daemon("requests", self._apply_requests)
         start_daemon("scrub", self._scrub_chunks)
         check_reads = ReadMonitor(store).check_reads
-        for check in (self._check_health, check_reads, store.deletions.delete_pending):
+        delete_pending = store.deletions.delete_pending
+        for check in (self._check_health, check_reads, delete_pending, self._compact_logs):
             start_daemon(check.__name__, partial(self._repeat_check, check))
 
     def start_server(self, listener: socket.socket) -> None:
@@ -218,6 +223,13 @@ class StoreService:
         while self._failed_retains and self.store.disk.get_error() is None:
             self._requests.put((self._failed_retains.popitem()[1], lambda message: None))
 
+    def _compact_logs(self) -> None:
+        disk = self.store.disk
+        if time.monotonic() < disk.filled_at + COMPACTION_SECONDS or disk.lacks_space():
+            for retain in list(self._latest_retains.values()):
+                if compact_logs(self.store, retain):
+                    self._requests.put((retain, lambda message: None))
+
     def _apply_requests(self) -> None:
         for request, reply in iter(self._requests.get, None):
             try:
@@ -286,6 +298,7 @@ class StoreService:
 
     def _scrub_chunks(self) -> None:
         """Verify all chunks at a limited rate: at start-up, then after every interval."""
+        resting_chains = RestingChains(self.store)
         while True:
             for job_id in self.store.list_job_ids():
                 with suppress(DiskError):
@@ -295,6 +308,7 @@ class StoreService:
                     if self._is_closed.wait(chunk.entry.byte_count / SCRUB_BYTES_PER_SECOND):
                         return
                     self.store.reader.verify_chunk(chunk)
+            resting_chains.replay_chains(self._is_closed)
             self.store.disk.release_buffers()  # Else the rare peak of concurrent use would stay.
             if self._is_closed.wait(self._scrub_interval_seconds):
                 return
