@@ -31,7 +31,6 @@ store with it was a few seconds late. Such rows now stay in `missing_rows`, and 
 
 - With fewer than two hosts that can store, a command is acknowledged with one copy or none. Refusing it would make `cancel` and `delete`
   impossible on a cluster that has lost its nodes or filled its disks, and `submit` on one that has no node yet.
-- Usage since the snapshot is lost. Putting it into the signed registry would send that to every node at every failover and at an interval.
 - The logs are not copied to new nodes.
 
 ## Cost

@@ -36,15 +36,6 @@ def test_a_job_that_was_acknowledged_without_nodes_survives_a_restore(world):
     assert not is_acknowledged or job_id in world.coordinator.jobs
 
 
-@mark_open("nodes have no copy of the usage")
-def test_usage_survives_a_restore(world):
-    backup = dict(world.store.entries)
-    finish_job(world, start_job(world))
-    world.queue.run_for(600)
-    restore_with_join_order(world, backup, list(world.agents))
-    assert sum(usage.total for usage in world.coordinator.queue.scheduler.usages.values()) > 10
-
-
 @mark_open("a node that joins gets no earlier history rows")
 def test_the_history_survives_a_restore_after_each_disk_was_replaced(world):
     job_id = start_job(world)

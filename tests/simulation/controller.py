@@ -243,6 +243,8 @@ class SimulatedController(Process):
 
     def _write_pulse(self):
         self.schedule(PULSE_SECONDS, self._write_pulse)
+        if self.mirror is not None and self.coordinator.queue.has_unrecorded_usage():
+            self.coordinator.queue.update_registry()
         try:
             self.metadata.write_pulse(self.term)
         except MetadataUnavailableError:

@@ -128,3 +128,49 @@ def test_all_deletions_are_repeated_and_their_keys_stay_used(world, monkeypatch,
     for key in keys:
         with pytest.raises(InputError, match="was deleted"):
             submit_waiting_job(world, key)
+
+
+def get_usage_totals(world):
+    return {user: usage.total for user, usage in world.coordinator.queue.scheduler.usages.items()}
+
+
+@pytest.mark.parametrize("is_lost", [False, True], ids=["snapshot", "lost"])
+def test_usage_survives_a_restore(world, is_lost):
+    job_id = start_job(world)
+    backup = {} if is_lost else dict(world.store.entries)
+    finish_job(world, job_id)
+    world.queue.run_for(5)
+    expected_totals = get_usage_totals(world)
+    assert sum(expected_totals.values()) > 10
+    restore_with_join_order(world, backup, ["node2", "node1"])
+    assert get_usage_totals(world) == expected_totals
+
+
+def test_a_pin_with_a_lifetime_does_not_return_without_its_step(world):
+    job_id = start_job(world, last_step=100)
+    for name, min_step in (("released", 10), ("in-use", 20)):
+        world.wait_for_status(job_id, min_step=min_step)
+        world.run_command(commands.pin_step, job_id, name, api.PinRequest(None, 600))
+    world.queue.run_for(1)
+    backup = dict(world.store.entries)
+    world.run_command(commands.unpin_step, job_id, "released")
+    finish_job(world, job_id)
+    restore_with_join_order(world, backup, list(world.agents))
+    assert world.wait_for_status(job_id).copy_count == 2
+    assert [pin.name for pin in world.coordinator.jobs[job_id].record.pins] == ["in-use"]
+
+
+def test_third_manifests_are_spread_over_new_hosts():
+    world = World(seed=1, node_count=4, stores_registry=True)
+    names = ["node2", "node3"]
+    for name in names:
+        world.agents[name].kill()
+    world.queue.run_for(5)
+    for index in range(4):
+        submit_waiting_job(world, f"job{index}")
+    world.queue.run_for(10)
+    for name in names:
+        world.restart_node(name)
+        world.queue.run_for(0.5)
+    world.queue.run_for(10)
+    assert [len(world.agents[name].store.disk.manifests) for name in names] == [2, 2]

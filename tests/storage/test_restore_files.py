@@ -1,6 +1,7 @@
 """What a store keeps for a restore of the metadata is acknowledged only once it is on the disk."""
 
 import queue
+import threading
 
 import pytest
 from msgspec.structs import replace
@@ -73,3 +74,38 @@ def test_deletions_outlast_the_registry_that_listed_them(service):
         request = messages.StoreRegistry(registry=b"", deletions=deletions[index : index + 2])
         assert call_service(service, request).is_durable
     assert sorted(call_service(service, messages.ReadDeletions()).deletions) == deletions
+
+
+def build_manifest_request(version):
+    record = JobRecord(
+        job_id="job",
+        name="name",
+        submitted_at=0.0,
+        start_step=0,
+        last_step=1,
+        specification_id=hash_bytes(b"specification"),
+        lineage=((0, version),),
+    )
+    return messages.StoreManifest(**JOB, record=record, specification=b"specification")
+
+
+def test_the_manifests_of_queued_fences_are_read_concurrently(service, monkeypatch):
+    barrier, answers = threading.Barrier(8, timeout=30), queue.SimpleQueue()
+
+    def wait_for_other_reads(path):
+        barrier.wait()
+
+    monkeypatch.setattr(service.manifests, "_read_file", wait_for_other_reads)
+    for index in range(barrier.parties):
+        service.submit_request(messages.Fence(job_id=f"job{index}", generation=1), answers.put)
+    assert len({answers.get().job_id for _ in range(barrier.parties)}) == barrier.parties
+    assert not barrier.broken
+
+
+def test_a_write_invalidates_a_prefetched_manifest(service):
+    call_service(service, build_manifest_request(1))
+    inventory = call_service(service, messages.Fence(**JOB))
+    service.manifests.prefetch_manifest("job")
+    service.manifests._prefetched["job"].result()
+    call_service(service, build_manifest_request(2))
+    assert service.manifests.attach_manifest(inventory, None).manifest_version == 2

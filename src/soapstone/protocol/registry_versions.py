@@ -5,6 +5,7 @@ from typing import Any
 from soapstone.protocol.lineage import choose_version
 from soapstone.protocol.registry import Registry
 from soapstone.protocol.request_order import merge_request_logs
+from soapstone.protocol.usage import Usage, charge_usage
 
 MAX_REMOVAL_COUNT = 2000
 
@@ -40,6 +41,30 @@ def merge_registries(own: Registry, copy: Registry) -> dict[str, Any]:
         changes["reservations"] = _select_settings(settings, "reservation/")
         changes["setting_versions"] = own.setting_versions | newer
     return changes
+
+
+def merge_usages(
+    current: Registry, own: Registry, copy: Registry
+) -> tuple[dict[str, Usage], float] | None:
+    """Return each user's usage with the higher total and its time, or None if `own` has all.
+
+    The usage of an account that `current` has removed or created again is omitted.
+    """
+    sources: dict[str, Registry] = {}
+    for source in (own, copy):
+        for user, usage in source.usages.items():
+            is_same_account = source.get_owner(user) == current.get_owner(user)
+            is_same_account &= (user in source.accounts) == (user in current.accounts)
+            if is_same_account and (user not in sources or usage.total > own.usages[user].total):
+                sources[user] = source
+    if sources.keys() == own.usages.keys() and all(item is own for item in sources.values()):
+        return None
+    charged_at = max(own.charged_at or 0.0, copy.charged_at or 0.0)
+    usages: dict[str, Usage] = {}
+    for user, source in sources.items():
+        elapsed_seconds = charged_at - (source.charged_at or charged_at)
+        usages |= charge_usage({user: source.usages[user]}, {}, {}, elapsed_seconds)
+    return usages, charged_at
 
 
 def _flatten_settings(registry: Registry) -> dict[str, Any]:

@@ -14,7 +14,9 @@ Other nodes have the same files, so one that cannot be written or read is no err
 
 import logging
 import os
+import threading
 from collections.abc import Sequence
+from concurrent.futures import Future
 from contextlib import suppress
 from pathlib import Path
 
@@ -48,11 +50,13 @@ from soapstone.storage.store import JOBS_DIRECTORY_NAME, ChunkStore
 
 logger = logging.getLogger(__name__)
 
+MAX_PREFETCH_COUNT = 64
+
 
 class ManifestFiles:
     """The files in the directory of `store`. Calls must not overlap each other or `apply_fence`.
 
-    Any thread may read `registry` and `block_ids`.
+    Any thread may read `registry` and `block_ids`, and call `prefetch_manifest`.
     """
 
     def __init__(self, store: ChunkStore) -> None:
@@ -61,6 +65,8 @@ class ManifestFiles:
         self.registry = self._read_file(self._directory / "registry")
         self._logged_deletions: set[Deletion] = set()
         self._logged_keys: dict[str, StateKey] = {}
+        self._prefetched: dict[str, Future[bytes | None]] = {}
+        self._prefetch_slots = threading.Semaphore(MAX_PREFETCH_COUNT)
         self._blocks_directory = self._directory / "blocks"
         self.block_ids: frozenset[str] = frozenset()
         with suppress(OSError):
@@ -133,6 +139,25 @@ class ManifestFiles:
             rows=tuple(rows),
         )
 
+    def prefetch_manifest(self, job_id: str) -> None:
+        """Start the read for the next `attach_manifest`, so that many jobs' reads overlap."""
+        future: Future[bytes | None] = Future()
+
+        def read_manifest() -> None:
+            content = None
+            try:
+                content = self._read_file(self._get_manifest_path(job_id))
+            finally:
+                future.set_result(content)
+                self._prefetch_slots.release()
+
+        if self._prefetch_slots.acquire(blocking=False):
+            self._prefetched[job_id] = future
+            try:
+                threading.Thread(target=read_manifest, name="manifest", daemon=True).start()
+            except RuntimeError:  # The process has reached its thread limit.
+                read_manifest()
+
     def attach_manifest(self, inventory: Inventory, lineage: Lineage | None) -> Inventory:
         """Add the manifest's version, and the manifest unless `lineage` has that or is None."""
         if (record := self._read_record(inventory.job_id)) is None:
@@ -151,8 +176,10 @@ class ManifestFiles:
         return replace(inventory, manifest_version=version, manifest=manifest)
 
     def _read_record(self, job_id: str) -> JobRecord | None:
-        path = self._directory / JOBS_DIRECTORY_NAME / job_id / "manifest"
-        if (content := self._read_file(path)) is None:
+        path = self._get_manifest_path(job_id)
+        future = self._prefetched.pop(job_id, None)
+        content = future.result() if future else self._read_file(path)
+        if content is None or not os.access(path, os.F_OK):  # A deletion may follow a prefetch.
             return None
         try:
             record = unpack_envelope(content, JobRecord)
@@ -160,6 +187,9 @@ class ManifestFiles:
             logger.warning("%s is corrupt: %s", path, error)
             return None
         return record if record.job_id == job_id else None
+
+    def _get_manifest_path(self, job_id: str) -> Path:
+        return self._directory / JOBS_DIRECTORY_NAME / job_id / "manifest"
 
     def _get_specification_path(self, record: JobRecord) -> Path:
         name = f"{record.specification_id}.specification"
@@ -183,6 +213,7 @@ class ManifestFiles:
         elif not os.access(path, os.R_OK):
             return False
         is_written = self._write_file(path.with_name("manifest"), pack_envelope(record))
+        self._prefetched.pop(record.job_id, None)
         if is_written and specification is not None:
             with suppress(OSError):
                 for obsolete_path in set(path.parent.glob("*.specification")) - {path}:

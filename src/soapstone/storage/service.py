@@ -145,6 +145,8 @@ class StoreService:
         if isinstance(request, Fence) and self.store.disk.is_stuck():
             self._start_unfenced_answer(request, reply)
         else:
+            if isinstance(request, Fence):
+                self.manifests.prefetch_manifest(request.job_id)
             self._requests.put((request, reply))
 
     def start_copy(self, function: CopyFunction, request: CopyChunks, reply: Reply) -> None:

@@ -135,6 +135,7 @@ class Replicas:
         if self.survey.is_complete and (has_started or self._is_new) and not is_blocked:
             self.missing_rows.advance()
             if not self.missing_rows.is_reading:
+                self._remove_released_pins()
                 self.is_adopting = False
                 self._context.writer.start_versioning()
         if self.is_verified:
@@ -143,6 +144,18 @@ class Replicas:
         if may_repair and has_started:
             self.repair.advance(busy_nodes=self.trimming.discarding_nodes)
             self.trimming.advance()
+
+    def _remove_released_pins(self) -> None:
+        """Manifests omit pins with a lifetime, so only a missing step shows their release."""
+        context = self._context
+        is_restored = self.is_adopting or self.has_adopted_manifest or context.rollback.is_strong
+        if is_restored and not self.is_verified:
+            pins = tuple(
+                pin
+                for pin in context.writer.desired.pins
+                if pin.lifetime_seconds is None or self.survey.is_available(pin.stored.checkpoint)
+            )
+            context.writer.update(pins=pins)
 
     def handle_report(
         self, name: str, report: CopyFinished | ChunksDiscarded | ChunksFound

@@ -50,10 +50,14 @@ class ManifestPublisher:
         context = self._context
         if self._membership_version == context.membership.version:
             return
-        self._membership_version = context.membership.version
         candidates = self.copies.list_candidates()
         holders = [m for m in candidates if context.job_id in m.job_ids and not m.is_draining]
-        if len({member.node.host for member in holders}) >= MANIFEST_COPY_COUNT:
+        host_count = len({member.node.host for member in holders})
+        is_joining = not context.membership.have_joins_settled()
+        if COPY_COUNT <= host_count < MANIFEST_COPY_COUNT and is_joining:
+            return  # Otherwise the first new host gets a copy of every job.
+        self._membership_version = context.membership.version
+        if host_count >= MANIFEST_COPY_COUNT:
             return
         names_by_host: dict[str, str] = {}
         for member in sorted(candidates, key=self._rank_member):
@@ -89,7 +93,7 @@ class ManifestPublisher:
         self._specification_ids[name] = None
         self._outdated.add(name)
 
-    def _rank_member(self, member: Member) -> tuple[bool, bool, int]:
+    def _rank_member(self, member: Member) -> tuple[bool, bool, int, int]:
         job_id = self._context.job_id
         order = zlib.crc32((member.node.name + job_id).encode())
-        return member.is_draining, job_id not in member.job_ids, order
+        return member.is_draining, job_id not in member.job_ids, len(member.job_ids), order

@@ -11,20 +11,24 @@ from soapstone.controller.coordinator import Coordinator
 from soapstone.controller.restore.stored_copies import StoredCopies
 from soapstone.protocol.messages import Join, RegistryStored, StoreRegistry
 from soapstone.protocol.registry import Registry
-from soapstone.protocol.registry_versions import merge_registries
+from soapstone.protocol.registry_versions import merge_registries, merge_usages
 
 _SIGNATURE_BYTES = hashlib.sha256().digest_size
+USAGE_COPY_COUNT = 3
 
 
 class RegistryCopy(msgspec.Struct, frozen=True):
-    """The `registry` without its usage figures, and the host of every node that has joined."""
+    """The `registry`, and the host of every node that has joined."""
 
     registry: Registry
     node_hosts: dict[str, str]
 
 
 class RegistryMirror:
-    """The copy is signed with the `operator_token`, which nodes lack, so no node can add a user."""
+    """The copy is signed with the `operator_token`, which nodes lack, so no node can add a user.
+
+    A change of the usage figures alone is sent to `USAGE_COPY_COUNT` hosts, and is not awaited.
+    """
 
     def __init__(self, coordinator: Coordinator, operator_token: str) -> None:
         self._coordinator = coordinator
@@ -33,7 +37,7 @@ class RegistryMirror:
         self._node_hosts = coordinator.restoration.get_node_hosts()
         self._adopted_sequence = 0
         self._membership_version: int | None = None
-        self._signed = self._sign_copy(self._durable_registry)
+        self._settings = _remove_usage(RegistryCopy(self._durable_registry, self._node_hosts))
         self._signed_sequence = self._durable_registry.sequence
         self._outdated_names: set[str] = set()
         self._copies = StoredCopies(
@@ -66,23 +70,29 @@ class RegistryMirror:
 
     def publish_registry(self, registry: Registry) -> None:
         """Send `registry`, which is durable, to all nodes if their copy has changed."""
+        if registry.usages != self._durable_registry.usages:
+            self._outdated_names.update(self._select_usage_holders())
         self._durable_registry = registry
         if registry.sequence < self._adopted_sequence:
             return  # A node has the only durable copy of a change.
-        if (signed := self._sign_copy(registry)) != self._signed:
-            self._signed, self._signed_sequence = signed, registry.sequence
+        if (settings := _remove_usage(RegistryCopy(registry, self._node_hosts))) != self._settings:
+            self._settings, self._signed_sequence = settings, registry.sequence
             self._outdated_names.update(self._coordinator.membership.members)
         self._send_copies()
 
     def handle_join(self, join: Join) -> None:
         """Adopt the changes that only the node of `join` knows, or else bring it up to date."""
         self._copies.forget_node(join.node.name)
-        if join.registry == self._signed:
-            self._copies.record_answer(join.node.name, self._signed_sequence, is_durable=True)
-            return
         content = (join.registry or b"")[:-_SIGNATURE_BYTES]
         if hmac.compare_digest(self._append_signature(content), join.registry or b""):
-            self._merge_copy(join.node.name, decode(content, type=RegistryCopy))
+            copy = decode(content, type=RegistryCopy)
+            previous = self._coordinator.queue.registry
+            if not (is_current := _remove_usage(copy) == self._settings):
+                self._merge_copy(join.node.name, copy)
+            self._merge_usage(previous, copy.registry)
+            if is_current:
+                self._copies.record_answer(join.node.name, self._signed_sequence, is_durable=True)
+                return
         self._outdated_names.add(join.node.name)
         self._send_copies()
 
@@ -92,7 +102,7 @@ class RegistryMirror:
         is_durable = self._durable_registry.sequence >= self._adopted_sequence
         if self._outdated_names and is_durable and not coordinator.restoration.is_awaiting_nodes:
             message = StoreRegistry(
-                registry=self._signed,
+                registry=self._sign_copy(),
                 sequence=self._signed_sequence,
                 deletions=self._durable_registry.deleted_jobs,
             )
@@ -113,10 +123,32 @@ class RegistryMirror:
             self._node_hosts = copy.node_hosts | self._node_hosts
             self.publish_registry(self._durable_registry)
 
-    def _sign_copy(self, registry: Registry) -> bytes:
-        settings = replace(registry, sequence=0, usages={}, charged_at=None)
-        copy = RegistryCopy(settings, self._node_hosts)
+    def _merge_usage(self, previous: Registry, copy: Registry) -> None:
+        """`previous` is the registry from before the accounts of `copy` were merged."""
+        queue = self._coordinator.queue
+        scheduler = queue.scheduler
+        own = replace(previous, usages=scheduler.usages, charged_at=scheduler.charged_at)
+        if (merged := merge_usages(queue.registry, own, copy)) is not None:
+            scheduler.usages, scheduler.charged_at = merged
+            queue.update_registry()
+            self._adopted_sequence = queue.registry.sequence
+
+    def _select_usage_holders(self) -> list[str]:
+        candidates = sorted(
+            self._copies.list_candidates(), key=lambda item: (item.is_draining, item.node.name)
+        )
+        names_by_host: dict[str, str] = {}
+        for member in candidates:
+            names_by_host.setdefault(member.node.host, member.node.name)
+        return list(names_by_host.values())[:USAGE_COPY_COUNT]
+
+    def _sign_copy(self) -> bytes:
+        copy = RegistryCopy(replace(self._durable_registry, sequence=0), self._settings.node_hosts)
         return self._append_signature(encode(copy, order="deterministic"))
 
     def _append_signature(self, content: bytes) -> bytes:
         return content + hmac.digest(self._key, b"registry " + content, "sha256")
+
+
+def _remove_usage(copy: RegistryCopy) -> RegistryCopy:
+    return replace(copy, registry=replace(copy.registry, sequence=0, usages={}, charged_at=None))
