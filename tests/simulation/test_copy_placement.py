@@ -1,5 +1,9 @@
 """Copies return to two hosts and two racks, and a drain releases no last copy."""
 
+import errno
+import functools
+import os
+
 import pytest
 from msgspec.structs import replace
 
@@ -206,13 +210,61 @@ def limit_disk(world, name, job_id, capacity_bytes):
 
 
 def test_a_paused_job_reserves_no_space_for_its_next_step():
-    world = World(seed=1, node_count=3)
+    world = World(seed=1, node_count=0)
+    for index in range(3):
+        world.add_node(replace(build_node(f"node{index}"), disk_bytes=int(1.6 * STATE_BYTES)))
     job_id = start_job(world, last_step=1000, resources=Resources(min_nodes=3))
     for name in world.agents:
         limit_disk(world, name, job_id, int(1.6 * STATE_BYTES))
     world.agents.pop("node2").kill()
     world.wait_for_status(job_id, "paused")
     world.run_until(lambda: world.get_status(job_id).copy_count == 2)
+
+
+def test_the_only_node_of_a_rack_gets_no_more_partners_than_its_free_space_holds():
+    world = World(seed=1, node_count=4)
+    job_id = start_job(world, 5, 1000, resources=Resources(max_nodes=4))
+    world.add_node(build_node("b0", rack="b"))
+    limit_disk(world, "b0", job_id, STATE_BYTES // 4)
+    world.queue.run_for(30)
+    assert "b0" not in world.coordinator.jobs[job_id].run.partners.values()
+
+
+def record_reserved_bytes(world):
+    """Return a list that gets the `reserved_bytes` of every copy to a new holder."""
+    values = []
+
+    def receive_message(name, receive, session, message):
+        shards = message.source.shards if isinstance(message, messages.CopyChunks) else ()
+        if any(name not in shard.holders for shard in shards):
+            values.append(message.reserved_bytes)
+        receive(session, message)
+
+    for name, agent in world.agents.items():
+        agent.receive = functools.partial(receive_message, name, agent.receive)
+    return values
+
+
+def test_copies_of_a_finished_job_do_not_fill_a_disk():
+    world = World(seed=1, node_count=3)
+    job_id = start_job(world, last_step=8)
+    finish_job(world, job_id)
+    reserved_bytes = record_reserved_bytes(world)
+    world.agents.pop("node2").kill()
+    world.queue.run_for(60)
+    assert min(reserved_bytes) > 0
+
+
+def test_a_paused_job_keeps_the_space_of_its_next_step_while_any_disk_has_more():
+    world = World(seed=1, node_count=4)
+    job_id = start_job(world, last_step=1000, resources=Resources(min_nodes=4))
+    limit_disk(world, "node0", job_id, STATE_BYTES)
+    reserved_bytes = record_reserved_bytes(world)
+    world.agents.pop("node3").kill()
+    world.wait_for_status(job_id, "paused")
+    world.queue.run_for(60)
+    assert world.get_status(job_id).copy_count == 2
+    assert min(reserved_bytes) >= 2 * STATE_BYTES // 4
 
 
 @pytest.mark.parametrize("is_wiped", [False, True])
@@ -237,3 +289,21 @@ def test_copies_that_took_the_space_of_the_next_step_move_before_it(is_wiped):
     for name, disk in zip(("node0", "node1"), disks, strict=True):
         assert len(disk.list_valid_chunks(job_id, key)) == count_chunks(machine.run.holdings[name])
     world.wait_for_status(job_id, "running", key.step + 3)
+
+
+def test_a_paused_job_deletes_its_surplus_copies_from_a_full_disk():
+    world = World(seed=1, node_count=3)
+    job_id = start_job(world, last_step=1000, resources=Resources(min_nodes=3))
+    agent = world.agents["node0"]
+    send = agent.send
+
+    def send_message(message):
+        has_chunks = agent.store.disk.list_valid_chunks(job_id, get_latest_key(world, job_id))
+        if isinstance(message, messages.Heartbeat) and has_chunks:
+            message = replace(message, store_error=os.strerror(errno.ENOSPC))
+        agent.send = send_message if has_chunks else send
+        send(message)
+
+    agent.send = send_message
+    step = world.wait_for_status(job_id, "paused").step
+    world.wait_for_status(job_id, "running", step + 3)

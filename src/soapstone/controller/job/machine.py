@@ -410,11 +410,8 @@ class JobMachine:
         self.writer.update(state="starting", reason=f"recovering: {reason}", recovery_count=count)
 
     def _count_reserved_bytes(self, target: Member) -> int:
-        """Copies are deleted only after a commit, so they must leave disk space for the step.
-
-        A job that is not about to run needs its second copies more, and moves them before it does.
-        """
-        if self.record.state not in ("starting", "running") or self.plans.current is None:
+        """Copies are deleted only after a commit, so they must leave disk space for the step."""
+        if self.record.state == "finished" or self.plans.current is None:
             return 0
         members = self.context.membership.members.values()
         nodes = [member.node for member in members if member.disk_name == target.disk_name]

@@ -20,6 +20,8 @@ COPY_COUNT = 2
 SPARE_DISK_FRACTION = 0.1
 # Below this free fraction, a disk takes them only from one that is about as full.
 AMPLE_DISK_FRACTION = 0.5
+MARGIN_DISK_FRACTION = 0.02
+MAX_MARGIN_BYTES = 64 * 2**20
 
 
 def build_placement(holdings: Mapping[str, ChunkRanges], chunk_count: int) -> Placement:
@@ -98,8 +100,10 @@ def choose_partners(
     Unless there are new owners, `previous` pairs stay, so that their stores can extend their
     chains. Only as many are dissolved as it takes for every owner to hold one other's chunks.
 
-    One owner's chunks take `share_bytes`. A disk that is too small for them is chosen last.
+    One owner's chunks take `share_bytes`. A disk that is too small for them is chosen last, and
+    before it one without free space for the shares that it did not hold under `previous`.
     """
+    previous_loads = Counter([*previous, *previous.values()])
     racks = {member.node.rack for member in candidates if not member.is_draining}
 
     def are_separate(first: Node, second: Node) -> bool:
@@ -118,7 +122,7 @@ def choose_partners(
     while True:
         kept = {name: previous[name] for pair in pairs[dissolved_count:] for name in pair}
         unpaired = [node for node in owners if node.name not in kept]
-        partners = _pair_owners(unpaired, candidates, are_separate, share_bytes)
+        partners = _pair_owners(unpaired, candidates, are_separate, share_bytes, previous_loads)
         if not kept or (partners is not None and partners.keys() == set(partners.values())):
             return None if partners is None else kept | partners
         dissolved_count = 2 * dissolved_count or 1
@@ -129,6 +133,7 @@ def _pair_owners(
     candidates: Sequence[Member],
     are_separate: Callable[[Node, Node], bool],
     share_bytes: int,
+    previous_loads: Mapping[str, int],
 ) -> dict[str, str] | None:
     ordered = sorted(owners, key=lambda node: (node.rack or "", node.host, node.name))
     pairs = list(zip(ordered, ordered[(len(ordered) + 1) // 2 :], strict=False))
@@ -143,11 +148,12 @@ def _pair_owners(
             pairs.remove(pair)
             partners[pair[1].name], partners[owner.name] = owner.name, pair[0].name
             loads[owner.name] += 1
-        elif (target := _choose_target([owner], candidates, loads, share_bytes)) is not None:
-            partners[owner.name] = target.node.name
-            loads[target.node.name] += 1
-        else:
+            continue
+        target = _choose_target([owner], candidates, loads, share_bytes, previous_loads)
+        if target is None:
             return None
+        partners[owner.name] = target.node.name
+        loads[target.node.name] += 1
     return partners
 
 
@@ -205,6 +211,14 @@ def count_spare_bytes(node: Node) -> int:
     return int(SPARE_DISK_FRACTION * node.disk_bytes)
 
 
+def count_margin_bytes(node: Node) -> int:
+    """Return the disk space of `node` that no copy takes.
+
+    A node with a full disk is not a reliable holder, so its chunks would fill the next disk.
+    """
+    return max(1, min(int(MARGIN_DISK_FRACTION * node.disk_bytes), MAX_MARGIN_BYTES))
+
+
 def choose_keepers(holders: Sequence[Member]) -> tuple[str, ...]:
     """Return the reliable `holders` on separate hosts whose copies suffice, or none.
 
@@ -242,15 +256,26 @@ def _count_loads(placement: Placement) -> Counter[str]:
 
 
 def _choose_target(
-    holders: Sequence[Node], candidates: Sequence[Member], loads: Counter[str], load_bytes: int = 0
+    holders: Sequence[Node],
+    candidates: Sequence[Member],
+    loads: Counter[str],
+    load_bytes: int = 0,
+    stored_loads: Mapping[str, int] = {},
 ) -> Member | None:
-    """One unit of `loads` takes `load_bytes` of disk space."""
+    """One unit of `loads` takes `load_bytes` of disk space. `stored_loads` have taken theirs."""
+
+    def lacks_free_space(member: Member) -> bool:
+        new_load = loads[member.node.name] + 1 - stored_loads.get(member.node.name, 0)
+        required_bytes = new_load * load_bytes + count_margin_bytes(member.node)
+        return member.heartbeat.free_disk_bytes < required_bytes
+
     hosts, racks = {node.host for node in holders}, {node.rack for node in holders}
     return min(
         (member for member in candidates if member.node.host not in hosts),
         key=lambda member: (
             (loads[member.node.name] + 1) * load_bytes > member.node.disk_bytes,
             member.is_draining,
+            lacks_free_space(member),
             member.node.rack in racks,
             loads[member.node.name],
         ),

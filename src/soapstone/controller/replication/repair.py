@@ -10,6 +10,7 @@ from soapstone.controller.membership import Member
 from soapstone.controller.replication.placement import (
     COPY_COUNT,
     add_recorded_holders,
+    count_margin_bytes,
     count_spare_bytes,
     plan_copies,
     plan_rack_copies,
@@ -47,6 +48,7 @@ class Copy(NamedTuple):
     copy_id: int
     transfer: Transfer
     holding: Holding
+    reserved_bytes: int
 
 
 def start_copy(
@@ -69,7 +71,7 @@ def start_copy(
     context.environment.send([target], message)
     chunks = merge_ranges(span for shard in shards for span in shard.chunks)
     transfer = Transfer(context, target, context.timeouts.stall_seconds)
-    return Copy(message.copy_id, transfer, Holding(key, chunks))
+    return Copy(message.copy_id, transfer, Holding(key, chunks), reserved_bytes)
 
 
 class Repair:
@@ -77,6 +79,7 @@ class Repair:
 
     A target keeps `count_reserved_bytes` of its disk free. What does not fit goes to other targets,
     and the full one gets no copy for the stall timeout. A target that has failed is tried last.
+    What fits nowhere else takes the reserved space, unless the job is about to need it.
     """
 
     def __init__(
@@ -86,6 +89,7 @@ class Repair:
         self._survey = survey
         self._count_reserved_bytes = count_reserved_bytes
         self._full_targets: set[str] = set()
+        self._exhausted_targets: set[str] = set()
         self._failed_targets: set[str] = set()
         self._full_until = 0.0
         self._copies: dict[int, Copy] = {}
@@ -119,7 +123,7 @@ class Repair:
         self._checked_versions = versions
         checkpoints = self._context.writer.desired.list_checkpoints()
         for stored in checkpoints:
-            self._start_copies(stored, busy_nodes | self._full_targets)
+            self._start_copies(stored, busy_nodes)
             has_new_holders = stored.checkpoint.key in self._copied_keys
             if has_new_holders or self._survey.count_copies(stored.checkpoint) >= COPY_COUNT:
                 self._record_placement(stored)
@@ -141,6 +145,8 @@ class Repair:
             del self._copies[message.copy_id]
             now = self._context.environment.get_time()
             self._full_targets.add(name)
+            if copy.reserved_bytes <= count_margin_bytes(self._context.membership.known[name]):
+                self._exhausted_targets.add(name)
             self._full_until = now + self._context.timeouts.repair_seconds
             self._checked_versions = None
             if message.stored_chunks:
@@ -154,23 +160,35 @@ class Repair:
             key: copy for key, copy in self._copies.items() if copy.transfer.target != name
         }
 
-    def _start_copies(self, stored: StoredCheckpoint, excluded: set[str]) -> None:
-        context = self._context
-        members = context.membership.members
+    def _start_copies(self, stored: StoredCheckpoint, busy_nodes: set[str]) -> None:
+        members = self._context.membership.list_writable()
+        writable = [member for member in members if member.node.name not in busy_nodes]
+        preferred = [member for member in writable if member.node.name not in self._failed_targets]
+        if self._copy_to_targets(stored, preferred) or not self._failed_targets:
+            return
+        if self._copy_to_targets(stored, writable):
+            self._failed_targets = set()
+
+    def _copy_to_targets(self, stored: StoredCheckpoint, targets: Sequence[Member]) -> bool:
+        """Return whether any of `targets` is to get a missing copy of `stored`."""
+        members = self._context.membership.members
         placement = self._survey.get_placement(stored.checkpoint)
-        writable = context.membership.list_writable()
-        candidates = [member for member in writable if member.node.name not in excluded]
-        preferred = [m for m in candidates if m.node.name not in self._failed_targets]
-        copies = plan_copies(placement, members, preferred)
-        if self._failed_targets and not copies:
+        candidates = [m for m in targets if m.node.name not in self._full_targets]
+        if copies := plan_copies(placement, members, candidates):
+            self._send_copies(stored, copies, self._count_reserved_bytes)
+        elif self._full_targets and not self._is_job_running():
+            candidates = [m for m in targets if m.node.name not in self._exhausted_targets]
             copies = plan_copies(placement, members, candidates)
-            self._failed_targets = set() if copies else self._failed_targets
-        self._send_copies(stored, copies, self._count_reserved_bytes)
+            self._send_copies(stored, copies, lambda target: 0)
+        return bool(copies)
+
+    def _is_job_running(self) -> bool:
+        return self._context.writer.desired.state in ("starting", "running")
 
     def _start_rack_copies(self, stored: StoredCheckpoint, excluded: set[str]) -> None:
         """The latest step of a running job is soon replaced, so only its partners can improve."""
         membership, record = self._context.membership, self._context.writer.desired
-        if record.state in ("starting", "running") and stored.step == record.step:
+        if self._is_job_running() and stored.step == record.step:
             return
         candidates = [m for m in membership.list_writable() if m.node.name not in excluded]
         placement = self._survey.get_placement(stored.checkpoint)
@@ -192,7 +210,8 @@ class Repair:
             return
         context, key = self._context, stored.checkpoint.key
         for target, shards in copies.items():
-            reserved_bytes = count_reserved_bytes(context.membership.members[target])
+            member = context.membership.members[target]
+            reserved_bytes = max(count_reserved_bytes(member), count_margin_bytes(member.node))
             copy = start_copy(context, self._survey, target, key, shards, reserved_bytes)
             self._copies[copy.copy_id] = copy
 
@@ -205,6 +224,7 @@ class Repair:
         """All expire together, so that each other target has been tried in between."""
         if self._full_targets and self._context.environment.get_time() > self._full_until:
             self._full_targets, self._checked_versions = set(), None
+            self._exhausted_targets = set()
 
     def _abandon_copy(self, copy_id: int) -> None:
         self._failed_targets.add(self._copies.pop(copy_id).transfer.target)

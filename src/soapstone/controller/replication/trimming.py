@@ -115,7 +115,9 @@ class Trimming:
         chunk_counts: Counter[str] = Counter()
         for shard in target:
             chunk_counts.update(dict.fromkeys(shard.holders, count_chunks(shard.chunks)))
-        if self._is_moving or (self._moved_keys and self.discarding_nodes & chunk_counts.keys()):
+        step = self._context.writer.desired.step
+        discarding = {name for name, key in self._discards if self._moved_keys or key.step == step}
+        if self._is_moving or discarding & chunk_counts.keys():
             return False
         chunk_bytes = COPY_COUNT * state_bytes / chunk_counts.total()
         step_bytes = {name: int(count * chunk_bytes) for name, count in chunk_counts.items()}
@@ -179,7 +181,18 @@ class Trimming:
         trims = {
             c.key: plan_trim(survey.get_placement(c), members) for c in self._list_checkpoints()
         }
+        if record.latest is not None and record.latest.checkpoint.key not in trims:
+            trims[record.latest.checkpoint.key] = self._plan_full_disks(record.latest.checkpoint)
         return {key: trim for key, trim in trims.items() if trim.surplus}
+
+    def _plan_full_disks(self, latest: Checkpoint) -> Trim:
+        """No worker extends a chain on a full disk, and a paused job may need that node."""
+        members = self._context.membership.members
+        if self._context.writer.desired.state != "paused":
+            return Trim({}, {})
+        trim = plan_trim(self._survey.get_placement(latest), members)
+        surplus = {n: chunks for n, chunks in trim.surplus.items() if members[n].is_disk_full}
+        return Trim(trim.kept, {} if self._context.writer.desired.is_recomputing else surplus)
 
     def _start_round(self) -> None:
         self._due_at = None

@@ -1,0 +1,21 @@
+# Second copies filled a small disk
+
+**Found by.** An independent model tester, who tried to break the fixes for the placement of copies. No script.
+
+**How it showed.** The only node of a small rack received second copies until its disk was full. On disks little larger
+than a plan's peak, the copies of a paused job filled one node, and the job then waited for that node for ever.
+
+**Cause.** Targets were chosen by rack and disk size, without the free space. The copies of a job that was not running
+reserved no space at all. A full node is no reliable holder, so its chunks were copied to the next disk too. Trimming
+skipped the latest step of a paused job, so the full disk stayed full.
+
+**Fix.** A target without free space comes after those in the holder's own rack, for partners and for repairs. Every
+repair leaves 2% of the disk free, at most 64 MiB. A stopped job takes the space of its next step only where no other
+disk has room. A paused job deletes its surplus copies from a full disk.
+
+**Rejected or failed.** The margin alone: a run can start before a heartbeat has reported the space that a copy took.
+
+**Cost and limits.** Both copies are in one rack while the other racks have no free space.
+
+**Tests.** `tests/simulation/test_copy_placement.py`: `test_the_only_node_of_a_rack_...`,
+`test_copies_of_a_finished_job_...`, `test_a_paused_job_keeps_the_space_...` and `test_a_paused_job_deletes_...`.
