@@ -3,6 +3,7 @@
 import asyncio
 import subprocess
 import sys
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -147,3 +148,22 @@ def test_a_planner_whose_controller_has_ended_exits_without_a_traceback(job, sen
         process.stdin.write(encode_frame(build_request(job, "ab", Planning("data")))[:sent_bytes])
         process.stdin.close()
         assert process.stderr.read() == b""
+
+
+def test_slow_first_plans_leave_a_planner_to_a_repair(monkeypatch):
+    async def answer_only_repairs(pool, request):
+        async with pool._slots:
+            if request.previous is None:
+                await asyncio.Event().wait()
+            return request.previous
+
+    async def request_repair():
+        planners = Planners()
+        first = SimpleNamespace(is_background=False, previous=None)
+        tasks = [asyncio.create_task(planners.plan(first)) for _ in range(10)]
+        await asyncio.wait(tasks, timeout=0.01)
+        repair = SimpleNamespace(is_background=False, previous=b"plan")
+        return await asyncio.wait_for(planners.plan(repair), 5)
+
+    monkeypatch.setattr(PlannerPool, "plan", answer_only_repairs)
+    assert asyncio.run(request_repair()) == b"plan"

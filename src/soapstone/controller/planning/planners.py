@@ -4,7 +4,7 @@ import asyncio
 import sys
 import time
 from asyncio.subprocess import PIPE, Process
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from typing import Any
 
 import msgspec
@@ -24,8 +24,9 @@ from soapstone.protocol.record import Sizing
 from soapstone.transport.frames import PREFIX_BYTES, decode_body, decode_prefix, encode_frame
 
 COMMAND = (sys.executable, "-P", "-m", "soapstone.controller.planning.planner_process")
-MAX_FOREGROUND_PROCESSES = 4
-# Submissions leave the other foreground processes to recoveries.
+MAX_FOREGROUND_PROCESSES = 5
+# Sizings and first plans leave the other foreground processes to recoveries.
+MAX_SEARCH_PROCESSES = 4
 MAX_SIZING_PROCESSES = 2
 MAX_REBALANCING_PROCESSES = 2
 BACKGROUND_COMMAND = ("nice", *COMMAND)
@@ -113,6 +114,7 @@ class Planners:
         self._foreground = PlannerPool(COMMAND, MAX_FOREGROUND_PROCESSES)
         self._background = PlannerPool(BACKGROUND_COMMAND, 1)
         self._rebalancing = PlannerPool(COMMAND, MAX_REBALANCING_PROCESSES)
+        self._search_slots = asyncio.Semaphore(MAX_SEARCH_PROCESSES)
         self._sizing_slots = asyncio.Semaphore(MAX_SIZING_PROCESSES)
 
     async def start(self) -> None:
@@ -121,7 +123,10 @@ class Planners:
 
     async def plan(self, request: PlanRequest) -> PlanOutline | PlanFailure:
         """Return the answer to `request`."""
-        return await (self._background if request.is_background else self._foreground).plan(request)
+        if request.is_background:
+            return await self._background.plan(request)
+        async with self._search_slots if request.previous is None else nullcontext():
+            return await self._foreground.plan(request)
 
     async def rebalance(self, request: RebalanceRequest) -> Rebalance | PlanFailure:
         """Return the answer to `request`."""
@@ -129,7 +134,7 @@ class Planners:
 
     async def size_job(self, request: SizingRequest) -> Sizing | PlanFailure:
         """Return the answer to `request`. A planner that fails is replaced, as for a plan."""
-        async with self._sizing_slots:
+        async with self._sizing_slots, self._search_slots:
             for _ in range(MAX_PLANNER_FAILURES):
                 result: Sizing | PlanFailure = await self._foreground.plan(request)
                 if isinstance(result, Sizing) or result.is_input_error:
