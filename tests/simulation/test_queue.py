@@ -3,6 +3,7 @@
 import pytest
 
 from soapstone.controller import commands
+from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.queue import accounts, reports, reservations
 from soapstone.controller.queue.deferred_admission import DeferredAdmission
 from soapstone.protocol import api
@@ -194,3 +195,22 @@ def test_a_jump_of_the_controllers_clock_is_not_charged_as_usage(jump_seconds):
         world.wait_for_status(job_id, "running", world.get_status(job_id).step + 1, seconds=120)
     usages = world.coordinator.queue.scheduler.usages.values()
     assert sum(usage.total for usage in usages) <= 4 * world.queue.now
+
+
+def test_a_failover_keeps_the_time_for_which_a_wide_job_was_passed():
+    world = World(seed=1)
+    for index in range(4):
+        key, resources = f"early{index}", Resources(max_nodes=1)
+        early = submit_job(world, "a", key, last_step=100_000, resources=resources)
+        world.wait_for_status(early, "running")
+    wide = submit_job(world, "b", resources=Resources(min_nodes=4))
+    queue = world.coordinator.queue
+    world.run_until(lambda: queue.scheduler.aging.select_longest_waits().get(wide, 0) > 5, 300)
+    queue.update_registry()
+    Metadata(world.store).write_registry(world.controllers[-1].term, queue.registry)
+    expected_seconds = queue.scheduler.aging.select_longest_waits()[wide]
+    world.controllers[-1].kill()
+    world.take_over()
+    world.run_until(lambda: wide in world.coordinator.queue.grants)
+    waits = world.coordinator.queue.scheduler.aging.select_longest_waits()
+    assert waits.get(wide, 0.0) >= expected_seconds > 5

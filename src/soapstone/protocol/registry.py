@@ -122,6 +122,7 @@ class Deletion(msgspec.Struct, frozen=True, order=True, array_like=True):
 class Registry(msgspec.Struct, frozen=True, kw_only=True):
     """`sequence` rises with every write. `usages` are as of `charged_at`, in Unix seconds.
 
+    `blocked_seconds` has, by job id, the time for which other jobs have passed a waiting job.
     `cluster_id` is that of the first node that joined, and is stored in every node's directory.
     `account_versions` has the version of the last change of each name, also of removed accounts.
     `account_ids` has the version that created each account, unless metadata version 1 stored it.
@@ -139,6 +140,7 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     quarantines: dict[str, Quarantine] = {}
     usages: dict[str, Usage] = {}
     charged_at: float | None = None
+    blocked_seconds: dict[str, float] = {}
     cluster_id: str | None = None
     account_ids: dict[str, int] = {}
     account_versions: dict[str, int] = {}

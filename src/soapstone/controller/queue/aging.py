@@ -1,6 +1,7 @@
 """Bounds the wait of a job that fair share would start, but that smaller jobs keep passing."""
 
 from collections.abc import Mapping, Sequence
+from heapq import nlargest
 
 from msgspec.structs import replace
 
@@ -10,14 +11,20 @@ from soapstone.controller.queue.division import Claim, Division, Rules, group_cl
 OVERDUE_QUANTA = 2
 # After this many quanta, it also preempts light users' jobs, and is not preempted by them.
 STARVED_QUANTA = 3
+MAX_STORED_WAIT_COUNT = 100
 
 
 class Aging:
     """Sums the time for which each job was blocked since it last completed a quantum."""
 
-    def __init__(self) -> None:
-        self._blocked_seconds: dict[str, float] = {}
+    def __init__(self, blocked_seconds: Mapping[str, float]) -> None:
+        self._blocked_seconds = dict(blocked_seconds)
         self._blocked_ids: list[str] = []
+
+    def select_longest_waits(self) -> dict[str, float]:
+        """Return the `MAX_STORED_WAIT_COUNT` largest sums, by job id."""
+        items = self._blocked_seconds.items()
+        return dict(nlargest(MAX_STORED_WAIT_COUNT, items, key=lambda item: item[1]))
 
     def add_time(self, seconds: float) -> None:
         """Age the jobs that the last decision left blocked."""

@@ -62,6 +62,7 @@ class JobQueue:
         """Change fields of the registry, and bring its usage figures up to date."""
         scheduler, sequence = self.scheduler, self.registry.sequence + 1
         changes = {"usages": scheduler.usages, "charged_at": scheduler.charged_at} | changes
+        changes["blocked_seconds"] = scheduler.aging.select_longest_waits()
         registry = replace(self.registry, sequence=sequence, **changes)
         if "setting_versions" not in changes:
             unix_time = self._environment.get_unix_time()

@@ -48,7 +48,7 @@ class Scheduler:
         self.fair_shares: dict[str, float] = {}
         self._excess_counts: dict[str, float] = {}
         self._counts: dict[str, int] = {}
-        self._aging = Aging()
+        self.aging = Aging(registry.blocked_seconds)
 
     def schedule_jobs(
         self, demands: Sequence[Demand], names: Sequence[str], registry: Registry, unix_time: float
@@ -57,16 +57,16 @@ class Scheduler:
         if self.charged_at is not None:
             seconds = max(0.0, unix_time - self.charged_at)
             self.usages = charge_usage(self.usages, self.held_counts, self._excess_counts, seconds)
-            self._aging.add_time(seconds)
+            self.aging.add_time(seconds)
         self.charged_at = unix_time
         candidates = _select_candidates(demands, len(names))
         quanta = [d.quantum_seconds for d in candidates if d.is_running] or [MIN_QUANTUM_SECONDS]
         claims = build_claims(candidates, len(names), self._counts)
         rules = self._build_rules(candidates, len(names), registry, fmean(quanta))
-        rules = self._aging.promote_jobs(claims, rules, max(quanta))
+        rules = self.aging.promote_jobs(claims, rules, max(quanta))
         division, selected, limited_ids = _divide_nodes(candidates, claims, names, rules)
         self._counts = division.counts
-        self._aging.record_decision(claims, len(names), rules, division.counts)
+        self.aging.record_decision(claims, len(names), rules, division.counts)
         self._measure_shares(claims, division.reserved_counts, rules)
         grants = self._build_grants(demands, selected, rules, division.reserved_counts)
         waiting_ids = (job_id for job_id in limited_ids if not selected[job_id])
