@@ -15,7 +15,8 @@ disk has room. A paused job deletes its surplus copies from a full disk.
 
 **Rejected or failed.** The margin alone: a run can start before a heartbeat has reported the space that a copy took.
 
-**Cost and limits.** Both copies are in one rack while the other racks have no free space.
+**Cost and limits.** Both copies are in one rack while the other racks have no free space. On disks 4% above
+the peak, a write of the first step after the pause can still be refused; the job then recovers by itself.
 
 **Tests.** `tests/simulation/test_copy_placement.py`: `test_the_only_node_of_a_rack_...`,
 `test_copies_of_a_finished_job_...`, `test_a_paused_job_keeps_the_space_...` and `test_a_paused_job_deletes_...`.

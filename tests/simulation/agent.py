@@ -61,6 +61,12 @@ class Agent(Process):
                 if is_same_job and worker.generation < message.generation:
                     self.kill_worker()
                 self.send(self.store.fence(message))
+            case messages.ProbeStores(job_id=job_id, generation=generation):
+                for peer in message.addresses:
+                    if self.world.find_store(self.name, peer):
+                        self.send(
+                            messages.StoreReached(job_id=job_id, generation=generation, peer=peer)
+                        )
             case messages.PrepareCommit():
                 self.send(self.store.prepare_commit(message))
             case messages.StoreRegistry():

@@ -209,3 +209,27 @@ def test_only_later_checks_clear_a_step():
     assert ledger.list_suspect_steps("node") == [SuspectSteps("a", 2, 3), SuspectSteps("b", 7, 8)]
     ledger.add_step("node", "b", 9, 1)
     assert ledger.list_suspect_steps("node") == [SuspectSteps("b", 7, 9)]
+
+
+@pytest.mark.parametrize("defective_count", [5, 9])
+def test_nodes_that_exceed_their_memory_fail_no_job_while_one_is_untried(defective_count):
+    world = World(seed=1, node_count=defective_count + 1)
+    world.node_errors = {f"node{index}": "memory" for index in range(defective_count)}
+    job_id = submit_job(world, "a", last_step=3, resources=Resources(max_nodes=1))
+    world.wait_for_status(job_id, "finished", seconds=400)
+
+
+def test_a_job_returns_to_an_isolated_node_only_once_its_links_work():
+    world = World(seed=1, node_count=3)
+    job_id = start_job(world, last_step=100_000)
+    links = {("node2", "node0"), ("node2", "node1")}
+    world.network.blocked |= links
+    step = world.wait_for_status(job_id, "starting").step
+    world.wait_for_status(job_id, "running", step + 2, seconds=300)
+    world.run_until(lambda: len(world.get_status(job_id).nodes) > 1)
+    running = world.wait_for_status(job_id, "running")
+    assert running.nodes == ("node0", "node1")
+    world.queue.run_for(100)
+    assert world.get_status(job_id).generation == running.generation
+    world.network.blocked -= links
+    world.run_until(lambda: len(world.get_status(job_id).nodes) == 3)

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from soapstone.data.roots import restrict_process
 from soapstone.node.backup_service import BackupService
 from soapstone.node.capacity import DiskCapacity
-from soapstone.node.link_meter import measure_links
+from soapstone.node.link_meter import measure_links, probe_store
 from soapstone.node.memory import MemoryMeter
 from soapstone.node.miscomputation import MiscomputationFile
 from soapstone.node.supervisor import Supervisor
@@ -109,6 +109,8 @@ class Session:
                 pass  # Nothing may read or change another cluster's directory.
             case _ if isinstance(message, messages.ToWorker):
                 self.supervisor.forward_message(message)
+            case messages.ProbeStores():
+                start_daemon("probe", lambda: self._probe_stores(message))
             case messages.Ping():
                 self.service.set_controller_time(message.unix_time)
             case (
@@ -152,6 +154,15 @@ class Session:
         if links := measure_links(request, self.worker_settings.secret):
             self.node = links.update_node(self.node)
             self.send_from_thread(links)
+
+    def _probe_stores(self, request: messages.ProbeStores) -> None:
+        for name, address in request.addresses.items():
+            if probe_store(address, self.worker_settings.secret):
+                self.send_from_thread(
+                    messages.StoreReached(
+                        job_id=request.job_id, generation=request.generation, peer=name
+                    )
+                )
 
     def _send_report(self, report: messages.FromWorker) -> None:
         if isinstance(report, messages.StepStored) and not self._has_stored_step:

@@ -191,6 +191,18 @@ class LinksMeasured(Message, frozen=True, kw_only=True):
         return msgspec.structs.replace(node, **msgspec.structs.asdict(self))
 
 
+class ProbeStores(JobMessage, frozen=True, kw_only=True):
+    """Connect to the stores at `addresses`, by node name, and send `StoreReached` for each."""
+
+    addresses: dict[str, Address]
+
+
+class StoreReached(JobMessage, frozen=True, kw_only=True):
+    """The store of node `peer` has answered the sender."""
+
+    peer: str
+
+
 class Fence(JobMessage, frozen=True, kw_only=True):
     """Kill the job's worker of any older generation, fsync `generation`, and send `Inventory`.
 
@@ -615,6 +627,7 @@ ToAgent = (
     | Refusal
     | Ping
     | MeasureLinks
+    | ProbeStores
     | Fence
     | PrepareCommit
     | StoreBlock
@@ -638,6 +651,7 @@ ToController = (
     Join
     | Heartbeat
     | LinksMeasured
+    | StoreReached
     | Inventory
     | Inventories
     | CommitPrepared

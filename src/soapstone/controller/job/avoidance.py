@@ -1,24 +1,29 @@
 """The nodes that one job avoids, because its faults have pointed to them."""
 
 from collections import Counter, deque
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.fault_kinds import Fault, FaultCause
+from soapstone.controller.job.link_probes import LinkProbes
 from soapstone.controller.membership import MAX_EXCLUSION_DOUBLINGS
 
 # A defective memory module or link corrupts only some steps, so its faults outlast commits.
 CORRUPTION_WINDOW_SECONDS = 600.0
+# The kinds of fault that a node causes if it is cut off from its peers.
+NETWORK_FAULT_KINDS = ("peer", "load", "store", "stall")
 
 
 class Avoidance:
     """A fault that follows the job to other nodes is the job's, and one that stays is the node's.
 
     A node is avoided for `exclusion_seconds` after the last fault of the step. That time doubles
-    with each further step in which the node fails.
+    with each further step in which the node fails. After one of the `NETWORK_FAULT_KINDS`, the
+    node must also pass a probe.
     """
 
     def __init__(self, context: JobContext) -> None:
+        self.probes = LinkProbes(context)
         self._context = context
         self._suspicions: Counter[str] = Counter()
         self._corruptions: deque[tuple[float, str]] = deque()
@@ -30,7 +35,20 @@ class Avoidance:
     def list_avoided(self) -> list[str]:
         """Return the avoided nodes, the most recently blamed one first."""
         now = self._context.environment.get_time()
-        return [name for name, ends_at in reversed(self._ends_at.items()) if now < ends_at]
+        suspects = self.probes.list_suspects()
+        periods = reversed(self._ends_at.items())
+        return [name for name, ends_at in periods if now < ends_at or name in suspects]
+
+    def probe_links(self, workers: Sequence[str]) -> None:
+        """Probe the suspects whose time is over, against `workers` or else the trusted nodes."""
+        now = self._context.environment.get_time()
+        names = [name for name in self.probes.list_suspects() if now >= self._ends_at[name]]
+        if names and not workers:
+            avoided = set(self.list_avoided())
+            usable = self._context.membership.list_usable()
+            workers = [node.name for node in usable if node.name not in avoided]
+        for name in names:
+            self.probes.start_round(name, workers)
 
     def add_fault(self, fault: Fault, delay_seconds: float) -> None:
         """Avoid the nodes that `fault` points to. The next attempt is in `delay_seconds`."""
@@ -39,6 +57,8 @@ class Avoidance:
             self._step_counts[name] += name not in self._blamed_in_step
             self._blamed_in_step.add(name)
             self._ends_at[name] = self._ends_at.pop(name, 0.0)
+            if fault.kind in NETWORK_FAULT_KINDS:
+                self.probes.add_suspect(name, filter(None, (fault.peer, *fault.suspects)))
             if fault.kind == "system":
                 self._system_errors[name] = fault.reason
             if fault.rule.cause is not FaultCause.JOB:
@@ -66,6 +86,7 @@ class Avoidance:
         self.end_step()
         self._step_counts.clear()
         self._ends_at.clear()
+        self.probes.clear()
 
     def _select_blamed(self, fault: Fault) -> list[str]:
         """Of the two ends of a link, only the one with more faults is blamed."""

@@ -3,8 +3,6 @@
 from soapstone.controller.job.fault_kinds import Fault, FaultCause
 from soapstone.controller.membership import Membership
 
-# A fault that has moved between nodes this many times follows the job.
-MAX_MOVE_COUNTS = {FaultCause.JOB: 5, FaultCause.NODE: 20}
 # From this many attempts, the job no longer waits to try the disconnected nodes too.
 MAX_ATTEMPTS_ON_CONNECTED_NODES = 20
 
@@ -40,6 +38,6 @@ class FaultHistory:
         untried = set(membership.list_compute_names()) - self._suspects
         if self._attempt_count >= MAX_ATTEMPTS_ON_CONNECTED_NODES:
             untried &= membership.members.keys()
-        if not untried or self._move_count >= MAX_MOVE_COUNTS[rule.cause]:
+        if not untried or self._move_count >= rule.max_move_count:
             return True
         return rule.cause is FaultCause.JOB and not self._has_new_suspect

@@ -23,18 +23,20 @@ class FaultRule(NamedTuple):
     """How faults of one kind are treated.
 
     The job avoids a node from its `suspicion_count`th fault. It may fail from `max_attempts`
-    faults in one step, once they have shown that no node is to blame.
+    faults in one step, once they have shown that no node is to blame. A fault that has moved
+    between nodes `max_move_count` times follows the job.
     """
 
     cause: FaultCause
     suspicion_count: int = 1
     max_attempts: int | None = None
+    max_move_count: int = 20
 
 
 FAULT_RULES: dict[FaultKind, FaultRule] = {
     "input": FaultRule(FaultCause.JOB, max_attempts=1),
     "data_changed": FaultRule(FaultCause.JOB, max_attempts=1),
-    "overflow": FaultRule(FaultCause.JOB, max_attempts=2),
+    "overflow": FaultRule(FaultCause.JOB, max_attempts=2, max_move_count=5),
     "memory": FaultRule(FaultCause.JOB, max_attempts=3),
     "data_unavailable": FaultRule(FaultCause.JOB, suspicion_count=2),
     "stall": FaultRule(FaultCause.JOB),

@@ -119,6 +119,8 @@ class JobMachine:
         """Apply timeouts, and start whatever can start."""
         if self.run is not None:
             self._step_phase()
+        if self.is_active:
+            self.policy.avoidance.probe_links(self.run.outline.nodes if self.run else ())
         self._maintain_stored_steps()
         if self.replicas.is_verified:
             if self.record.is_recomputing:
@@ -139,6 +141,8 @@ class JobMachine:
                 self._handle_stored_step()
             case messages.ManifestStored():
                 self.replicas.manifests.handle_answer(name, message)
+            case messages.StoreReached():
+                self.policy.avoidance.probes.handle_answer(name, message.peer)
             case messages.RowsRead():
                 self.replicas.missing_rows.handle_rows(name, message)
             case messages.DigestRead():
