@@ -63,16 +63,14 @@ def test_an_interval_that_the_job_sets_must_fit_the_disks():
         check_fit(replace(job, checkpoint=Checkpoint(snapshot_every=8)), cluster)
 
 
-def test_a_plan_keeps_its_interval_unless_the_job_sets_one_or_it_does_not_fit():
+def test_a_plan_keeps_its_interval_unless_the_job_sets_one():
     job, cluster = describe_job(), describe_cluster(2)
     plan = replace(plan_job(job, cluster, "data"), snapshot_interval=6)
     assert adapt_plan(job, cluster, plan).snapshot_interval == 6
     forced_job = replace(job, checkpoint=Checkpoint(snapshot_every=1))
     assert adapt_plan(forced_job, cluster, plan).snapshot_interval == 1
-    assert (
-        adapt_plan(job, describe_cluster(2, disk_bytes=TINY_DISK_BYTES), plan).snapshot_interval
-        == 1
-    )
+    with pytest.raises(InputError, match=r"the given plan does not fit.* of disk"):
+        adapt_plan(job, describe_cluster(2, disk_bytes=TINY_DISK_BYTES), plan)
 
 
 def test_the_redo_log_shortens_a_step_that_the_disk_bounds():

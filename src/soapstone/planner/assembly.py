@@ -2,16 +2,18 @@
 
 from collections.abc import Mapping
 from dataclasses import dataclass
+from math import ceil
 
 import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.planner.cost.stage_profile import PhaseProfile
 from soapstone.planner.cost.task_times import list_stage_timings
+from soapstone.planner.memory.batches import estimate_token_bytes
 from soapstone.planner.memory.budget import MemoryBudget
 from soapstone.planner.memory.fit import find_excess
 from soapstone.planner.problem import Problem
-from soapstone.planner.workload import get_fill, get_micro_batch_count
+from soapstone.planner.workload import get_fill, get_micro_batch_count, get_step_tokens
 from soapstone.program.lowering import lower_strategy
 from soapstone.program.node_program import NodeProgram, Program
 from soapstone.program.schedule import assign_routes, order_tasks
@@ -79,11 +81,17 @@ class Assembler:
     def _expand_nodes(
         self, schedule: Schedule
     ) -> tuple[Program, list[NodeProgram], NDArray[np.int64]]:
-        """Return the training programs, and each node's task memory for training or validation."""
+        """Return the training programs, and each node's memory for its tasks and their tokens."""
         programs = [Program(lowering, schedule) for lowering in self._lowerings]
         nodes = range(len(self._problem.hardware))
         expanded = [[program.expand_node(node) for node in nodes] for program in programs]
         task_bytes = np.max([[item.task_bytes for item in items] for items in expanded], axis=0)
+        job, budget_tokens = self._problem.job, self._strategy.micro_batch_tokens
+        run_count = ceil(round(self._problem.largest_step.token_count / get_step_tokens(job), 6))
+        task_bytes += [
+            estimate_token_bytes(job, budget_tokens, item.actions, run_count)
+            for item in expanded[0]
+        ]
         return programs[0], expanded[0], task_bytes
 
     def _measure(

@@ -106,7 +106,7 @@ def find_plan(
 
 @pause_collector()
 def check_fit(job: Job, cluster: Cluster, strategy_name: StrategyName = "search") -> None:
-    """Raise the InputError that `plan_job` would raise, in less time than a search takes."""
+    """Raise the InputError that `plan_job` would raise. Search only if no simple plan fits."""
     problem = Problem(job, cluster)
     check_totals(problem)
     if strategy_name == "random":
@@ -116,7 +116,13 @@ def check_fit(job: Job, cluster: Cluster, strategy_name: StrategyName = "search"
         candidates = enumerator.list_baseline(strategy_name)
     elif (candidates := enumerator.list_baseline("fsdp"))[0].estimate.memory_ratio > 0.7:
         candidates = enumerator.list_regular()
-    select_finalist(problem, candidates, 0.0, {})
+    try:
+        select_finalist(problem, candidates, 0.0, {})
+    except InputError:
+        if strategy_name == "search":
+            search_strategy(problem, Random(0))
+        else:
+            select_baseline(problem, candidates)
 
 
 @pause_collector()
@@ -135,12 +141,15 @@ def adapt_plan(job: Job, cluster: Cluster, plan: Plan) -> Plan:
     """Validate a user's `plan` and return it for `cluster`, with predictions for those nodes.
 
     Nodes that the cluster has keep their roles by name; the other roles go to its other nodes in
-    order. The schedule and the owners are kept if they fit, and are chosen anew otherwise.
+    order. Raise InputError unless it fits as written.
     """
     try:
         return simulate_plan(job, cluster, plan).plan
-    except DoesNotFitError:
-        return build_plan(job, _select_plan_nodes(cluster, plan), plan.strategy)
+    except DoesNotFitError as error:
+        raise InputError(
+            f"the given plan does not fit: {error}. Change its owners, schedule or "
+            "snapshot_interval, or use larger nodes"
+        ) from None
 
 
 @pause_collector()

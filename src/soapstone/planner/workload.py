@@ -36,14 +36,18 @@ def get_fill(job: Job, budget_tokens: int) -> float:
     return get_step_tokens(job) / (budget_tokens * get_micro_batch_count(job, budget_tokens))
 
 
+def check_sample_length(job: Job) -> None:
+    """Raise InputError if a sample of `job` fits no micro-batch."""
+    if job.max_sample_tokens > MAX_MICRO_BATCH_TOKENS:
+        raise InputError(
+            f"data.sequence_length = {job.data.sequence_length}: a sample has "
+            f"{job.max_sample_tokens} tokens; the limit is {MAX_MICRO_BATCH_TOKENS}"
+        )
+
+
 def list_token_budgets(job: Job) -> list[int]:
     """Return the token budgets worth trying, in ascending order."""
     longest, sample_count = job.data.max_sample_tokens, job.global_batch_size
-    if longest > MAX_MICRO_BATCH_TOKENS:
-        raise InputError(
-            f"data.sequence_length = {job.data.sequence_length}: a sample has {longest} tokens; "
-            f"the limit is {MAX_MICRO_BATCH_TOKENS}"
-        )
     multiples = range(1, min(sample_count, max(1, _MAX_BUDGET_TOKENS // longest)) + 1)
     if job.data.packing == "concatenate":
         return [count * longest for count in multiples if sample_count % count == 0]

@@ -20,7 +20,22 @@ def count_listed_steps(job: Job) -> int:
 
 def count_required_checkpoints(job: Job) -> int:
     """Return how many earlier steps the job keeps even while disk is short."""
+    if job.checkpoint.keep_latest is None and job.checkpoint.keep_every is not None:
+        return min(1, _count_periodic_steps(job)) + count_listed_steps(job)
     return (job.checkpoint.keep_latest or 0) + count_listed_steps(job)
+
+
+def count_possible_checkpoints(job: Job) -> int:
+    """Return how many earlier steps the job keeps at most, if disk is ample."""
+    limit = job.checkpoint.keep_latest
+    if limit is None:
+        limit = MAX_KEPT_COUNT if job.checkpoint.keep_every else DEFAULT_KEPT_COUNT
+    return min(limit, _count_periodic_steps(job)) + count_listed_steps(job)
+
+
+def _count_periodic_steps(job: Job) -> int:
+    interval = get_kept_interval(job)
+    return max(0, (job.last_step - 1) // interval - job.start_step // interval)
 
 
 def get_backup_interval(job: Job) -> int:

@@ -53,6 +53,14 @@ def apply_planned_size(job: Job) -> Job:
     return replace(job, data=data, global_batch_size=planned.sample_count)
 
 
+def find_largest_size(job: Job) -> StepSize:
+    """Return a size with the most samples and the most tokens of any step of `job`."""
+    sizes = [size for size, _ in _iterate_step_sizes(job, job.start_step, job.last_step)]
+    sizes = sizes or [StepSize(job.global_batch_size, job.data.mean_sample_tokens)]
+    sample_count = max(size.sample_count for size in sizes)
+    return StepSize(sample_count, max(size.token_count for size in sizes) / sample_count)
+
+
 def _find_planned_size(job: Job) -> StepSize:
     step_counts: Counter[StepSize] = Counter()
     for size, step_count in _iterate_step_sizes(job, job.start_step, job.last_step):

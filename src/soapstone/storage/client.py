@@ -1,5 +1,6 @@
 """Reads verified chunks of one stored state from their holders."""
 
+import threading
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -27,6 +28,8 @@ It returns the digest of a chain, the checksum of a part, or None for invalid by
 again for a chunk whose copy was invalid."""
 
 _PARALLEL_HOLDER_COUNT = 4
+MAX_IDLE_CONNECTIONS = 8
+"""A reader closes the least recently used of any further connections."""
 
 
 class StateReader:
@@ -56,6 +59,7 @@ class StateReader:
         self._ticket = None if isinstance(secret, str) else secret.ticket
         self._holders = {n: s.holders for s in location.shards for n in iterate_chunks(s.chunks)}
         self._connections: dict[str, Connection] = {}
+        self._connections_lock = threading.Lock()
         self._unreachable_holders: set[str] = set()
 
     def __enter__(self) -> Self:
@@ -172,7 +176,8 @@ class StateReader:
     ) -> Iterator[tuple[int, str | None]]:
         """Yield each of `numbers` with the reason why `holder` did not serve it, or None."""
         location, done_count = self._location, 0
-        connection = self._connections.pop(holder, None)
+        with self._connections_lock:
+            connection = self._connections.pop(holder, None)
         try:
             connection = connection or open_connection(
                 location.stores[holder],
@@ -194,13 +199,20 @@ class StateReader:
                 done_count += 1
             if suspects:
                 self._check_chains(connection, suspects)
-            self._connections[holder], connection = connection, None
+            self._keep_connection(holder, connection)
+            connection = None
         except OSError as error:
             self._unreachable_holders.add(holder)
             yield from ((number, str(error)) for number in numbers[done_count:])
         finally:
             if connection is not None:
                 connection.close()
+
+    def _keep_connection(self, holder: str, connection: Connection) -> None:
+        with self._connections_lock:
+            self._connections[holder] = connection
+            if len(self._connections) > MAX_IDLE_CONNECTIONS:
+                self._connections.pop(next(iter(self._connections))).close()
 
     def _check_chains(self, connection: Connection, numbers: list[int]) -> None:
         location = self._location

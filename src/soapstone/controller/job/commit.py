@@ -81,7 +81,13 @@ def _find_move(machine: "JobMachine", run: Run, step_count: int) -> Restart | No
 
 def _has_disk(context: JobContext, run: Run) -> bool:
     holders = [context.membership.members[name] for name in run.holdings]
-    return retention.has_disk_for_checkpoint(holders, run.outline.state_bytes)
+    now = context.environment.get_unix_time()
+    recent_steps = {
+        pin.stored.step
+        for pin in context.writer.desired.pins
+        if abs(now - pin.stored.checkpoint.row.committed_at) < context.timeouts.silence_seconds
+    }
+    return retention.has_disk_for_checkpoint(holders, run.outline.state_bytes, len(recent_steps))
 
 
 def build_checkpoint(

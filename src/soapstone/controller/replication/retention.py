@@ -31,10 +31,17 @@ REQUIRED_FREE_STEPS = 3
 MAX_SHARE_RATIO = 1.5
 
 
-def has_disk_for_checkpoint(holders: Sequence[Member], state_bytes: int) -> bool:
-    """Return whether `holders` can keep one more state of `state_bytes` and still train."""
+def has_disk_for_checkpoint(
+    holders: Sequence[Member], state_bytes: int, unreported_count: int
+) -> bool:
+    """Return whether `holders` can keep one more state of `state_bytes` and still train.
+
+    Their heartbeats may not yet count the `unreported_count` most recently kept states.
+    """
     disk_count = len({member.disk_name for member in holders})
-    required_bytes = REQUIRED_FREE_STEPS * COPY_COUNT * state_bytes / disk_count
+    required_bytes = (
+        (REQUIRED_FREE_STEPS + unreported_count) * COPY_COUNT * state_bytes / disk_count
+    )
     return all(member.heartbeat.free_disk_bytes >= required_bytes for member in holders)
 
 

@@ -45,7 +45,8 @@ def get_makespan(speeds: Sequence[float], task_count: int) -> float:
 class NodeGroups:
     """Builds and caches a NodeGroup for each set of replicas."""
 
-    def __init__(self, hardware: Hardware, reference_gflops: float) -> None:
+    def __init__(self, hardware: Hardware, reference_gflops: float, job_bytes: int) -> None:
+        self.job_bytes = job_bytes
         self.hardware, self.reference_gflops = hardware, reference_gflops
         self.nodes_per_host = Counter(node.host for node in hardware.nodes)
         self.nodes_per_rack = Counter(node.rack for node in hardware.nodes)
@@ -82,7 +83,7 @@ class NodeGroup:
         self.nodes = nodes = [node for replica in replicas for node in replica]
         self.speeds = [min(map(hardware.get_gflops, r)) / groups.reference_gflops for r in replicas]
         self.mean_speed = sum(self.speeds) / len(replicas)
-        self.arena_bytes = min(map(hardware.get_arena_limit, nodes))
+        self.arena_bytes = min(map(hardware.get_arena_limit, nodes)) - groups.job_bytes
         specs = [hardware.nodes[node] for node in nodes]
         self.core_share = sum(1 / node.cores for node in specs) / len(nodes)
         self.thread_scale = fmean(hardware.scale_seconds(node, 1.0) for node in nodes)

@@ -63,7 +63,9 @@ class StageLoads:
     def __init__(self, problem: Problem) -> None:
         self._problem, self._costs, graph = problem, problem.costs, problem.graph
         reference = self._costs.reference
-        self.groups = NodeGroups(problem.hardware, reference.cores * reference.gflops_per_core)
+        self.groups = NodeGroups(
+            problem.hardware, reference.cores * reference.gflops_per_core, problem.worker_job_bytes
+        )
         self.mean_chunk_elements = graph.parameter_count / len(graph.chunks)
         sent_bytes = sum(graph.get_sent_bytes(p) * p.region.element_count for p in graph.parameters)
         self._weight_bytes = sent_bytes / graph.parameter_count

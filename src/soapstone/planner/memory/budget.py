@@ -6,7 +6,6 @@ from collections.abc import Mapping, Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from soapstone.data.reader import estimate_reader_bytes
 from soapstone.graph.graph import Chunk
 from soapstone.planner.memory.in_flight import (
     PROTECTED_FRACTIONS,
@@ -22,6 +21,7 @@ from soapstone.program.instructions import Compute, Pool, Template
 from soapstone.program.lowering import Lowering
 from soapstone.program.ownership import OwnerLimits, assign_owners, list_chunk_users
 from soapstone.program.schedule import Routes, StageTiming
+from soapstone.spec.checkpoint_steps import count_possible_checkpoints
 from soapstone.spec.plan import Phase
 
 _INSTRUCTION_BYTES, _PASS_BYTES, _TASK_BYTES = 300, 2000, 300
@@ -30,6 +30,10 @@ _SCHEDULE_COUNT = 3
 
 _PEER_BYTES = 32 << 10
 """A bound on the objects of a peer's four connections (journal/scaling.md)."""
+
+_OWNED_CHUNK_BYTES = 4096
+_CATALOG_ENTRY_BYTES = 600
+"""What a store holds in memory for each chunk of each stored step."""
 
 _FRAME_POOLS = (Pool.FRAME, Pool.FORWARD_INBOX, Pool.GRADIENT_INBOX)
 
@@ -50,8 +54,7 @@ class MemoryBudget:
                 for node, template in zip(replica, lowerings[0].templates[index], strict=True):
                     self._templates[node][index] = template
         program_bytes = _estimate_program_bytes(problem, lowerings) + len(nodes) * _PEER_BYTES
-        datasets = (problem.job.data, problem.job.validation)
-        program_bytes += sum(estimate_reader_bytes(dataset) for dataset in datasets if dataset)
+        program_bytes += problem.worker_job_bytes
         self._fixed_bytes = [hardware.get_fixed_bytes(node) + program_bytes for node in nodes]
         keys = [tuple(templates.values()) for templates in self._templates]
         sizes = {key: ArenaLayout(problem.graph, key, 0, []).size_bytes for key in set(keys)}
@@ -62,6 +65,8 @@ class MemoryBudget:
             for templates in lowerings[0].templates
         ]
         self._free_bytes = self._total_bytes - self._fixed_bytes - [sizes[key] for key in keys]
+        mean_chunk_count = len(problem.chunk_sizes) // len(nodes)
+        self._free_bytes -= self._estimate_chunk_bytes(mean_chunk_count, mean_chunk_count)
 
     def list_limits(
         self, timings: Sequence[StageTiming], routes: Routes, previous_owners: Mapping[int, int]
@@ -103,11 +108,20 @@ class MemoryBudget:
         graph, owned = self._problem.graph, defaultdict[int, list[Chunk]](list)
         for chunk, owner in zip(graph.chunks, owners, strict=True):
             owned[owner].append(chunk)
+        max_chunk_count = max(map(len, owned.values()))
         return [
             ArenaLayout(graph, templates.values(), int(task_bytes[node]), owned[node]).size_bytes
             + self._fixed_bytes[node]
+            + self._estimate_chunk_bytes(len(owned[node]), max_chunk_count)
             for node, templates in enumerate(self._templates)
         ]
+
+    def _estimate_chunk_bytes(self, owned_count: int, partner_count: int) -> int:
+        """Return the worker's objects for owned chunks, and the store's for a partner's too."""
+        problem = self._problem
+        stored_count = min(owned_count + partner_count, len(problem.chunk_sizes))
+        step_count = 1 + problem.snapshot_interval + count_possible_checkpoints(problem.job)
+        return owned_count * _OWNED_CHUNK_BYTES + stored_count * step_count * _CATALOG_ENTRY_BYTES
 
     def _estimate_least_task_bytes(self) -> NDArray[np.int64]:
         """Return about how much task memory each node needs for one micro-batch in each stage."""

@@ -60,6 +60,11 @@ def get_penalty(strategy: Strategy, hardware: Hardware, task_count: int) -> floa
     return 1 + penalty + 0.002 * log(task_count) + 0.005 * task_count / MAX_TASK_COUNT
 
 
+def get_memory_penalty(estimate: Estimate) -> float:
+    """Return the factor of the cost of a strategy that may not fit."""
+    return 1 + 200 * max(0.0, estimate.memory_ratio - _MAX_MEMORY_RATIO)
+
+
 def sort_candidates(candidates: Iterable[Candidate]) -> list[Candidate]:
     """Return the distinct candidates, best first."""
     distinct = {candidate.strategy: candidate for candidate in candidates}
@@ -102,9 +107,7 @@ class Enumerator:
         """
         cost = 0.97 * estimate.step_seconds + 0.03 * estimate.mean_seconds
         cost *= get_penalty(strategy, self._problem.hardware, estimate.task_count)
-        if estimate.memory_ratio > _MAX_MEMORY_RATIO:
-            cost *= 1 + 200 * (estimate.memory_ratio - _MAX_MEMORY_RATIO)
-        return Candidate(cost, strategy, estimate)
+        return Candidate(cost * get_memory_penalty(estimate), strategy, estimate)
 
     def list_baseline(self, name: BaselineName, node_count: int | None = None) -> list[Candidate]:
         """Return the variants of a baseline, best first: token budgets and recomputation.

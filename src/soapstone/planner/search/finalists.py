@@ -8,7 +8,12 @@ from soapstone.planner.assembly import Assembler, Assembly
 from soapstone.planner.cost.estimator import blend_bound
 from soapstone.planner.memory.fit import DoesNotFitError, build_fit_error
 from soapstone.planner.problem import Problem
-from soapstone.planner.search.enumeration import Candidate, get_penalty, select_distinct_shapes
+from soapstone.planner.search.enumeration import (
+    Candidate,
+    get_memory_penalty,
+    get_penalty,
+    select_distinct_shapes,
+)
 from soapstone.planner.simulator.step import Simulation, simulate_step
 from soapstone.spec.plan import Strategy
 
@@ -18,6 +23,8 @@ _CLOSE_RATIO = 1.25
 _MIN_EFFORT, _MAX_EFFORT = 0.2, 8.0
 _MAX_FINALIST_COUNT = 15
 _MAX_FAILURE_COUNT = 4
+_MAX_OVERESTIMATE_RATIO = 1.5
+"""A required candidate whose estimated memory ratio exceeds this is not assembled."""
 
 
 class Finalist(NamedTuple):
@@ -78,23 +85,26 @@ def select_finalist(
     effort_budget: float,
     previous_owners: Mapping[int, int],
     required: Sequence[Candidate] = (),
+    baselines: Sequence[Sequence[Candidate]] = (),
 ) -> Finalist:
     """Simulate `candidates` in order while `effort_budget` lasts, and return the fastest.
 
     The budget does not apply until one fits, nor to those of `required` whose estimate is close to
-    the best one's. If nothing fits, raise InputError.
+    the best one's, nor to the first variant that fits of each of `baselines`. If nothing fits,
+    raise InputError.
     """
     finalists = _FinalistSet(problem, previous_owners)
     for candidate in iterate_fit_attempts(candidates, finalists.errors):
         finalists.add_candidate(candidate)
         if finalists.best is not None:
             break
+    for candidate in required:
+        if finalists.may_improve(candidate):
+            finalists.add_candidate(candidate)
+    for variants in baselines:
+        finalists.add_first_fitting(variants)
     if finalists.best is None:
         raise build_fit_error(problem, finalists.errors)
-    for candidate in required:
-        is_cheap = get_effort(problem, candidate) <= _MAX_EFFORT / 8
-        if candidate.cost < finalists.best.cost * (_CLOSE_RATIO if is_cheap else 1.0):
-            finalists.add_candidate(candidate)
     for candidate in candidates[:_MAX_FINALIST_COUNT]:
         is_affordable = finalists.effort + get_effort(problem, candidate) <= effort_budget
         if is_affordable and candidate.cost < finalists.best.cost * _CLOSE_RATIO:
@@ -119,9 +129,28 @@ class _FinalistSet:
     def __init__(self, problem: Problem, previous_owners: Mapping[int, int]) -> None:
         self._problem, self._previous_owners = problem, previous_owners
         self._tried: set[Strategy] = set()
+        self._unfit: set[Strategy] = set()
         self.best: _Result | None = None
         self.errors: list[DoesNotFitError] = []
         self.effort = 0.0
+
+    def may_improve(self, candidate: Candidate) -> bool:
+        """Judge `candidate` without the penalty for its estimated memory, which may be too high."""
+        if candidate.estimate.memory_ratio > _MAX_OVERESTIMATE_RATIO:
+            return False
+        is_cheap = get_effort(self._problem, candidate) <= _MAX_EFFORT / 8
+        cost = candidate.cost / get_memory_penalty(candidate.estimate)
+        return self.best is None or cost < self.best.cost * (_CLOSE_RATIO if is_cheap else 1.0)
+
+    def add_first_fitting(self, variants: Sequence[Candidate]) -> None:
+        """Try the `variants` of a baseline in the order in which `select_baseline` does."""
+        failures: list[Candidate] = []
+        for candidate in iterate_fit_attempts(variants, failures):
+            if self.may_improve(candidate):
+                self.add_candidate(candidate)
+            if candidate.strategy not in self._unfit:
+                return
+            failures.append(candidate)
 
     def add_candidate(self, candidate: Candidate) -> None:
         if candidate.strategy in self._tried:
@@ -131,6 +160,7 @@ class _FinalistSet:
         try:
             finalist = simulate_strategy(self._problem, candidate.strategy, self._previous_owners)
         except DoesNotFitError as error:
+            self._unfit.add(candidate.strategy)
             self.errors.append(error.with_traceback(None))
             return
         cost = blend_bound(finalist.simulation.executor_seconds, finalist.simulation.step_seconds)

@@ -1,6 +1,7 @@
 """The tiered search: enumeration, descent, MCMC refinement and simulation of the finalists."""
 
 import math
+from contextlib import suppress
 from itertools import chain, zip_longest
 from random import Random
 
@@ -19,11 +20,13 @@ from soapstone.planner.search.finalists import (
     Finalist,
     get_effort_budget,
     list_baseline_finalists,
+    select_baseline,
     select_finalist,
 )
 from soapstone.planner.search.mcmc import search_mcmc
 from soapstone.planner.search.proposer import Proposer
 from soapstone.planner.search.unequal_shards import list_unequal_variants
+from soapstone.spec.errors import InputError
 from soapstone.spec.plan import Strategy
 
 _CHAIN_COUNT = 3
@@ -38,10 +41,9 @@ def search_strategy(problem: Problem, random: Random) -> Finalist:
     enumerator = Enumerator(problem)
     is_small = len(problem.hardware) <= MAX_TENSOR_WIDTH
     names = [name for name in BASELINE_NAMES if is_small or name in ("data", "fsdp", "3d")]
+    variants = [enumerator.list_baseline(name) for name in names]
     baselines = sort_candidates(
-        candidate
-        for name in names
-        for candidate in list_baseline_finalists(problem, enumerator.list_baseline(name))
+        candidate for items in variants for candidate in list_baseline_finalists(problem, items)
     )
     regular = sort_candidates([*enumerator.list_regular(), *baselines])
     effort = get_effort_budget(regular[0], enumerator.get_ideal_seconds())
@@ -61,7 +63,13 @@ def search_strategy(problem: Problem, random: Random) -> Finalist:
         baselines += list_unequal_variants(
             problem, enumerator, enumerator.list_baseline("tensor")[0]
         )
-    return select_finalist(problem, list(finalists.values()), effort, {}, required=baselines)
+    try:
+        return select_finalist(problem, list(finalists.values()), effort, {}, baselines, variants)
+    except InputError:
+        for name in BASELINE_NAMES:
+            with suppress(InputError):
+                return select_baseline(problem, enumerator.list_baseline(name))
+        raise
 
 
 def _refine_candidates(

@@ -1,0 +1,16 @@
+# The search lost to a baseline, or refused a job that one fits
+
+**Found by.** An independent model tester, researcher: `researcher/search_loses_to_baseline`, with two leads.
+
+**How it showed.** With tight memory the search planned 0.497 s against `tensor`'s 0.299 s, or nothing. Admission
+refused jobs that the search can plan, and `sequence_length = 2^31` exhausted the planner.
+
+**Cause.** The penalty for an estimated memory near the limit kept baselines from being simulated, and the search gave
+up before it tried them. Admission tried only regular plans. The sample length was checked after the graph was analyzed.
+
+**Fix.** Baselines are compared without the penalty, and all are tried before a refusal. Admission searches before it
+refuses. `Problem` checks the length first.
+
+**Cost and limits.** A refusal takes as long as a search.
+
+**Tests.** `tests/planner/test_job_memory.py`.

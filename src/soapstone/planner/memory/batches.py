@@ -1,0 +1,48 @@
+"""The memory outside the arena that grows with a job's samples and tokens."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+from soapstone.planner.workload import get_micro_batch_count
+from soapstone.program.node_program import Action
+from soapstone.program.packing import get_prefetch_count
+from soapstone.spec.job import Job
+from soapstone.spec.step_sizes import StepSize
+
+_SAMPLE_BYTES = 500
+"""The ids, lengths and packing of a sample, for two steps. Each worker has those of all nodes."""
+
+_BLOCK_BYTES = 80
+_TOKEN_BYTES = 48
+"""A token of a `MicroBatch`."""
+
+_COVERAGE_BYTES = 100
+_TIMING_BYTES = 300
+
+
+def estimate_step_bytes(job: Job, size: StepSize) -> int:
+    """Return the memory in which each worker describes the samples of steps of `size`."""
+    block_count = size.sample_count + size.token_count / job.token_block
+    return int(size.sample_count * _SAMPLE_BYTES + block_count * _BLOCK_BYTES)
+
+
+def estimate_token_bytes(
+    job: Job, budget_tokens: int, actions: Sequence[Action], run_count: int
+) -> int:
+    """Return the memory for the micro-batches of a node that runs `actions` `run_count` times."""
+    remaining_counts = Counter(action.task.micro_batch for action in actions)
+    started: set[int] = set()
+    in_flight_count = 0
+    for action in actions:
+        started.add(number := action.task.micro_batch)
+        in_flight_count = max(in_flight_count, len(started))
+        remaining_counts[number] -= 1
+        if not remaining_counts[number]:
+            started.remove(number)
+    # A node can take over the micro-batches of its stages' other replicas.
+    batch_count = get_micro_batch_count(job, budget_tokens)
+    task_count = batch_count * len({(item.task.stage, item.task.phase) for item in actions})
+    prefetch_count = min(get_prefetch_count(budget_tokens), run_count * batch_count) * bool(actions)
+    token_count = (in_flight_count + 2 * prefetch_count) * budget_tokens
+    token_bytes = _TOKEN_BYTES + _COVERAGE_BYTES // job.token_block
+    return token_count * token_bytes + (run_count - 1) * task_count * _TIMING_BYTES

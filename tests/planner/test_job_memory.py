@@ -1,0 +1,69 @@
+"""A plan counts what grows with the job, and the search plans whatever a baseline does."""
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.planner.cost.durability import get_disk_bytes_per_element
+from soapstone.planner.planning import adapt_plan, check_fit, plan_job
+from soapstone.planner.problem import Problem
+from soapstone.spec.errors import InputError
+from soapstone.spec.job import Checkpoint
+from tests.support.planning import describe_cluster, describe_job
+
+
+def predict_memory(job):
+    return plan_job(job, describe_cluster(1), "data").predicted.peak_memory_bytes
+
+
+def test_the_rotary_table_is_planned():
+    job = describe_job(64, 1, sequence_length=131072, batch_size=1)
+    assert Problem(job, describe_cluster(1)).worker_job_bytes > 131072 * 64 * 4
+
+
+def test_the_catalog_of_kept_steps_is_planned():
+    job = replace(describe_job(64, 8), last_step=66)
+    kept_job = replace(job, checkpoint=Checkpoint(keep_every=1))
+    chunk_count = len(Problem(job, describe_cluster(1)).chunk_sizes)
+    assert predict_memory(kept_job) - predict_memory(job) >= 64 * chunk_count * 480
+
+
+def test_the_step_that_keep_every_always_keeps_is_planned():
+    job = replace(describe_job(), last_step=10, checkpoint=Checkpoint(keep_every=2))
+    limited_job = replace(job, checkpoint=Checkpoint(keep_every=2, keep_latest=1))
+    assert get_disk_bytes_per_element(job, 1) == get_disk_bytes_per_element(limited_job, 1)
+
+
+def test_a_given_plan_whose_owners_do_not_fit_is_refused():
+    job = describe_job()
+    plan = plan_job(job, describe_cluster(2), "pipeline")
+    cluster = describe_cluster(2, memory_bytes=plan.predicted.peak_memory_bytes + (20 << 20))
+    with pytest.raises(InputError, match="the given plan does not fit: node0 needs"):
+        adapt_plan(job, cluster, replace(plan, owners=((len(plan.list_owners()), 0),)))
+
+
+def test_a_huge_sequence_length_is_refused_before_the_graph_is_analyzed():
+    with pytest.raises(InputError, match="the limit is 16777216"):
+        Problem(describe_job(64, 1, sequence_length=1 << 30), describe_cluster(2))
+
+
+@pytest.mark.parametrize(
+    ("shape", "sequence_length", "batch_size", "node_count"),
+    [((256, 1), 64, 17, 4), ((256, 4), 2048, 2, 3)],
+)
+def test_the_search_matches_a_baseline_at_its_least_memory(
+    shape, sequence_length, batch_size, node_count
+):
+    job = describe_job(
+        *shape, vocabulary_size=8000, sequence_length=sequence_length, batch_size=batch_size
+    )
+    refused_bytes, fitting_bytes = 0, 1 << 30
+    while fitting_bytes - refused_bytes > 1 << 20:
+        memory_bytes = (refused_bytes + fitting_bytes) // 2
+        try:
+            plan = plan_job(job, describe_cluster(node_count, memory_bytes=memory_bytes), "tensor")
+            fitting_bytes = memory_bytes
+        except InputError:
+            refused_bytes = memory_bytes
+    cluster = describe_cluster(node_count, memory_bytes=fitting_bytes)
+    check_fit(job, cluster)
+    assert plan_job(job, cluster).predicted.step_seconds <= 1.1 * plan.predicted.step_seconds

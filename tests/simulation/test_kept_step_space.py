@@ -1,0 +1,27 @@
+"""Optional kept steps stay within the disk, although its free space is reported late."""
+
+from msgspec.structs import replace
+
+from soapstone.protocol import messages
+from soapstone.spec.job import Checkpoint
+from tests.simulation.test_copy_placement import STATE_BYTES
+from tests.simulation.test_scenarios import start_job
+from tests.simulation.world import World
+
+
+def test_kept_steps_count_against_the_free_space_of_an_older_measurement():
+    world = World(seed=1, node_count=2)
+    reported_names = set()
+    for agent in world.agents.values():
+
+        def send_message(message, send=agent.send, name=agent.node.name):
+            if isinstance(message, messages.Heartbeat):
+                message = replace(message, free_disk_bytes=3 * STATE_BYTES)
+                reported_names.add(name)
+            send(message)
+
+        agent.send = send_message
+    world.run_until(lambda: len(reported_names) == 2)
+    job_id = start_job(world, last_step=8, checkpoint=Checkpoint(keep_every=1))
+    world.wait_for_status(job_id, "finished")
+    assert len(world.checker.records[job_id].pins) == 1
