@@ -17,4 +17,4 @@ expiry of the required space: a job on a full disk would leave `paused` again an
 **Limit.** Nodes that share a disk (`node --count`) count only their own chunks when their capacity rises, so it can stay
 below what a restart would give.
 
-**Tests.** `tests/node/test_disk_changes.py`, and `test_a_segment_that_does_not_fit_...` in `tests/storage/test_recovery.py`.
+**Tests.** `tests/node/test_disk_changes.py`, `tests/node/test_disk_warning.py`, and `test_a_segment_that_does_not_fit_...` in `tests/storage/test_recovery.py`.

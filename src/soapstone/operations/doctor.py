@@ -90,7 +90,8 @@ def judge_disks(nodes: Sequence[NodeStatus]) -> list[Finding]:
     full = [
         f"{node.node.name} ({format_bytes(node.free_disk_bytes)} free)"
         for node in connected
-        if node.free_disk_bytes < MIN_FREE_DISK_FRACTION * node.node.disk_bytes
+        if node.free_disk_bytes
+        < MIN_FREE_DISK_FRACTION * (node.total_disk_bytes or node.node.disk_bytes)
     ]
     if findings := report_items("disks", "warning", "nearly full", full):
         return findings
