@@ -7,10 +7,13 @@ from contextlib import ExitStack, suppress
 from soapstone.protocol.messages import CopyChunks
 from soapstone.storage.chain import PieceStream, verify_links
 from soapstone.storage.client import Fill, StateReader
+from soapstone.storage.disk import BLOCK_BYTES
 from soapstone.storage.errors import CopySpaceError, StoreError
 from soapstone.storage.messages import ChunkStart
 from soapstone.storage.segment import ChunkEntry
 from soapstone.storage.store import ChunkStore
+
+_MAX_INDEX_BYTES_PER_LINK = 256
 
 
 class _ReservedSpaceError(Exception):
@@ -85,7 +88,10 @@ class _ChainWriter:
             raise StoreError(f"copy {request.copy_id} was cancelled")
         with disk.track_write():
             free_bytes = shutil.disk_usage(disk.directory).free - self._writer.buffered_bytes
-        if request.reserved_bytes > max(0, free_bytes - start.byte_count):
+        # A write that fills the disk would make all its copies unreliable, and cause more copies.
+        link_count = (len(self._entries) + 1) * len(start.links)
+        index_bytes = 2 * BLOCK_BYTES + link_count * _MAX_INDEX_BYTES_PER_LINK
+        if max(request.reserved_bytes, index_bytes) > free_bytes - start.byte_count:
             raise _ReservedSpaceError
         if self._entries and len(next(iter(self._entries.values())).links) != len(start.links):
             self._finish_segment()

@@ -29,6 +29,8 @@ from soapstone.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS
 
 logger = logging.getLogger(__name__)
 
+MAX_HANDSHAKE_COUNT = 2048
+
 _ACCEPT_RETRY_SECONDS = 0.1
 # Longer than a client's timeout, so that a client which waits for another store blames that one.
 _TIMEOUT_FACTOR = 3
@@ -42,6 +44,8 @@ class StoreServer:
         self._store, self._listener, self._secret = store, listener, secret
         self._timeout_seconds = _TIMEOUT_FACTOR * store.disk.timeout_seconds
         self._connections: set[Connection] = set()
+        self._unauthenticated: dict[Connection, None] = {}  # Oldest first.
+        self._handshake_lock = threading.Lock()
         self._replay_locks: dict[tuple[str, bool], threading.Lock] = {}
         self._is_closed = False
         self._clock_offset_seconds = math.inf  # No credential is valid before the first `Ping`.
@@ -78,13 +82,27 @@ class StoreServer:
         with closing(connection), suppress(OSError):
             connection.socket.settimeout(HANDSHAKE_TIMEOUT_SECONDS)
             connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-            identity = connection.authenticate_as_server(self._get_secret, messages.STORE_LABEL)
+            identity = self._authenticate_client(connection)
             try:
                 while not self._is_closed:
                     self._serve_request(connection, identity)
             except StoreError as error:
                 connection.send(messages.Failure(str(error)))
         self._connections.discard(connection)
+
+    def _authenticate_client(self, connection: Connection) -> int:
+        """Above `MAX_HANDSHAKE_COUNT`, end the oldest, so that silent peers block no client."""
+        with self._handshake_lock:
+            self._unauthenticated[connection] = None
+            if len(self._unauthenticated) > MAX_HANDSHAKE_COUNT:
+                oldest = next(iter(self._unauthenticated))
+                del self._unauthenticated[oldest]
+                oldest.interrupt()
+        try:
+            return connection.authenticate_as_server(self._get_secret, messages.STORE_LABEL)
+        finally:
+            with self._handshake_lock:
+                self._unauthenticated.pop(connection, None)
 
     def _get_secret(self, identity: int) -> str:
         """Nodes have no identity. A user's is the expiry of a `ReadCredential`."""

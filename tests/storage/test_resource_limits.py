@@ -1,0 +1,48 @@
+"""Neither silent peers nor copies exhaust a store's threads or disk."""
+
+import shutil
+import socket
+import threading
+from contextlib import ExitStack, closing
+
+import pytest
+
+from soapstone.protocol.checkpoint import StateKey
+from soapstone.protocol.messages import CopyChunks
+from soapstone.storage import server
+from soapstone.storage.copying import copy_chunks
+from soapstone.storage.errors import CopySpaceError
+from soapstone.storage.messages import STORE_LABEL
+from soapstone.transport.handshake import CHALLENGE_BYTES, ClientHandshake
+from tests.support.stores import SECRET, build_location, write_states
+
+
+def test_a_handshake_above_the_limit_ends_only_the_oldest(open_store, monkeypatch):
+    monkeypatch.setattr(server, "MAX_HANDSHAKE_COUNT", 2, raising=False)
+    listener, peers = socket.create_server(("127.0.0.1", 0)), []
+    with ExitStack() as stack:
+        stack.enter_context(closing(server.StoreServer(open_store("a").store, listener, SECRET)))
+        for _ in range(3):
+            peer = stack.enter_context(socket.create_connection(listener.getsockname(), 10))
+            peer.sendall(ClientHandshake(SECRET, STORE_LABEL).hello)
+            assert len(peer.recv(CHALLENGE_BYTES)) == CHALLENGE_BYTES
+            peers.append(peer)
+        assert peers[0].recv(1) == b""
+        for peer in peers[1:]:
+            peer.setblocking(False)
+            with pytest.raises(BlockingIOError):
+                peer.recv(1)
+
+
+def test_a_copy_leaves_space_for_its_index(open_store, states, monkeypatch):
+    source, target, key = open_store("a", 1), open_store("b", 1), StateKey(1, 1)
+    states = {1: states[1]}
+    write_states([source], key, states)
+    (chunk,) = source.store.list_chunks()
+    usage = shutil.disk_usage(target.store.disk.directory)._replace(free=chunk.entry.byte_count)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: usage)
+    location = build_location([source], key, states)
+    request = CopyChunks(job_id=chunk.job_id, generation=1, copy_id=1, source=location)
+    with pytest.raises(CopySpaceError):
+        copy_chunks(target.store, request, SECRET, threading.Event())
+    assert target.store.disk.get_error() is None
