@@ -15,8 +15,8 @@ from soapstone.transport.connection import open_connection
 from soapstone.transport.frames import ChecksumError, FrameError, Prefix, add_prefix, encode_prefix
 from soapstone.transport.handshake import AuthenticationError
 from soapstone.transport.mesh import Mesh
+from soapstone.transport.message_tags import TAG_BYTES, TagError
 from soapstone.transport.streams import MAX_HEADER_BYTES
-from tests.support.bit_flips import list_bit_flips
 from tests.support.mesh import create_mesh_factories
 
 TIMEOUT = 60
@@ -136,6 +136,21 @@ def test_other_secret_or_label_is_rejected(start_mesh, secret, label):
     assert target_handler.messages.empty() and target_handler.errors.empty()
 
 
+def encode_tagged_frame(connection, header, payload):
+    parts = add_prefix(header, [payload]), payload
+    return b"".join(part + connection.authenticators.outgoing.compute_tag(part) for part in parts)
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_inserted_frame_with_valid_checksums_is_not_delivered(start_mesh, is_repeated):
+    address, handler = start_single_mesh(start_mesh)
+    with closing(open_connection(address, "s", "job to 1", TIMEOUT)) as connection:
+        frame = encode_tagged_frame(connection, b"ok", b"abc")
+        connection.socket.sendall(frame + (frame if is_repeated else 2 * add_prefix(b"other")))
+        assert isinstance(handler.errors.get(timeout=TIMEOUT)[1], TagError)
+    assert handler.messages.get_nowait() == (0, b"ok", b"abc") and handler.messages.empty()
+
+
 def test_oversized_header_is_refused_from_its_prefix(start_mesh):
     address, handler = start_single_mesh(start_mesh)
     with closing(open_connection(address, "s", "job to 1", TIMEOUT)) as connection:
@@ -150,18 +165,20 @@ def test_unauthenticated_bytes_reach_no_handler(start_mesh):
         with socket.create_connection(address, TIMEOUT) as stream:
             stream.sendall(prefix + generator.randbytes(generator.randrange(200)))
     with closing(open_connection(address, "s", "job to 1", TIMEOUT)) as connection:
-        for byte in add_prefix(b"ok", [b"abc"]) + b"abc":
-            connection.send_buffers([bytes([byte])])
+        for byte in encode_tagged_frame(connection, b"ok", b"abc"):
+            connection.socket.sendall(bytes([byte]))
         assert handler.messages.get(timeout=TIMEOUT) == (0, b"ok", b"abc")
         assert handler.errors.empty()
 
 
 def test_no_frame_with_a_flipped_bit_is_delivered_or_waited_for(start_mesh):
     address, handler = start_single_mesh(start_mesh)
-    frame = add_prefix(b"ok", [b"abc"]) + b"abc"
-    for peer, corrupt_frame in enumerate(list_bit_flips(frame)):
+    frame_bytes = len(add_prefix(b"ok", [b"abc"]) + b"abc") + 2 * TAG_BYTES
+    for peer in range(8 * frame_bytes):
         with closing(open_connection(address, "s", "job to 1", TIMEOUT, 2 * peer)) as connection:
-            connection.send_buffers([corrupt_frame])
+            frame = bytearray(encode_tagged_frame(connection, b"ok", b"abc"))
+            frame[peer // 8] ^= 1 << peer % 8
+            connection.socket.sendall(frame)
             failed_peer, error = handler.errors.get(timeout=TIMEOUT)
         assert failed_peer == peer and isinstance(error, ChecksumError)
     assert handler.messages.empty()
@@ -169,11 +186,10 @@ def test_no_frame_with_a_flipped_bit_is_delivered_or_waited_for(start_mesh):
 
 def test_flipped_bit_in_a_payload_of_many_reads_is_detected(start_mesh):
     address, handler = start_single_mesh(start_mesh)
-    payload = bytearray(3_000_000)
-    prefix_and_header = add_prefix(b"large", [payload])
-    payload[2_000_000] ^= 1
     with closing(open_connection(address, "s", "job to 1", TIMEOUT)) as connection:
-        connection.send_buffers([prefix_and_header, payload])
+        frame = bytearray(encode_tagged_frame(connection, b"large", bytes(3_000_000)))
+        frame[2_000_000] ^= 1
+        connection.socket.sendall(frame)
         assert isinstance(handler.errors.get(timeout=TIMEOUT)[1], ChecksumError)
     assert handler.messages.empty()
 

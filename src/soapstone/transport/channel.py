@@ -16,10 +16,13 @@ import msgspec
 from soapstone.failpoints import reach_failpoint
 from soapstone.transport import frames, handshake
 from soapstone.transport.address import Address, configure_socket
+from soapstone.transport.message_tags import TAG_BYTES
 
 logger = logging.getLogger(__name__)
 
 PROGRESS_BYTES = 32 * 1024
+# A longer frame is not copied to send its tag in the same system call.
+_MAX_COPIED_BYTES = 64 * 1024
 
 
 class Channel:
@@ -30,6 +33,7 @@ class Channel:
     ) -> None:
         self._reader, self._writer = reader, writer
         self._decoder = msgspec.msgpack.Decoder(message_type)
+        self._authenticators: handshake.Authenticators | None = None  # None on a socket pair.
 
     @property
     def local_host(self) -> str:
@@ -47,17 +51,25 @@ class Channel:
 
     def send_frame(self, frame: bytes) -> None:
         """Queue the result of `encode_frame`, so that a broadcast is encoded only once."""
-        if not self._writer.is_closing():
-            self._writer.write(frame)
+        if self._writer.is_closing():
+            return
+        tag = self._authenticators.outgoing.compute_tag(frame) if self._authenticators else b""
+        for part in (frame, tag) if len(frame) > _MAX_COPIED_BYTES else (frame + tag,):
+            self._writer.write(part)
 
     async def receive(self, on_progress: Callable[[], object] = lambda: None) -> Any:
         """Return the next message. After a cancellation or timeout, close the channel.
 
         `on_progress` is called whenever a part of the message has arrived, except for the last.
         """
-        prefix = frames.decode_prefix(await self._read_part("prefix", frames.PREFIX_BYTES))
+        encoded_prefix = await self._read_part("prefix", frames.PREFIX_BYTES)
+        prefix = frames.decode_prefix(encoded_prefix)
         body = await self._read_part("body", prefix.body_bytes, on_progress)
-        return frames.decode_body(self._decoder, prefix, body)
+        frames.verify_checksum("body", [body], prefix.body_checksum)
+        if self._authenticators:
+            tag = await self._read_exactly(TAG_BYTES)
+            self._authenticators.incoming.verify_tag(tag, encoded_prefix + body)
+        return frames.decode_message(self._decoder, body)
 
     def close(self) -> None:
         """Close at once, dropping what the operating system has not accepted yet."""
@@ -95,6 +107,7 @@ class Channel:
             self._writer.write(client.hello)
             challenge = await self._read_exactly(handshake.CHALLENGE_BYTES)
             self._writer.write(client.answer_challenge(challenge))
+            self._authenticators = client.authenticators
 
     async def authenticate_as_server(self, secret: str, label: str) -> None:
         """Run the server's side of the handshake, and close the channel if it fails."""
@@ -103,6 +116,7 @@ class Channel:
             server = handshake.ServerHandshake(secret, label, hello)
             self._writer.write(server.challenge)
             server.verify_proof(await self._read_exactly(handshake.PROOF_BYTES))
+            self._authenticators = server.authenticators
 
 
 async def open_channel(address: Address, secret: str, label: str, message_type: Any) -> Channel:

@@ -12,6 +12,7 @@ import msgspec
 from soapstone.failpoints import reach_failpoint
 from soapstone.transport import frames, handshake
 from soapstone.transport.address import Address, configure_socket
+from soapstone.transport.message_tags import TAG_BYTES
 
 
 class Connection:
@@ -19,26 +20,44 @@ class Connection:
 
     def __init__(self, stream: socket.socket) -> None:
         self.socket = stream
+        self.authenticators: handshake.Authenticators | None = None  # None on a socket pair.
 
     def send(self, message: object) -> None:
         """Send one message."""
-        self.send_buffers([frames.encode_frame(message)])
+        buffers = [frames.encode_frame(message)]
+        if self.authenticators:
+            buffers.append(self.authenticators.outgoing.compute_tag(buffers[0]))
+        self._send_views(frames.cast_to_bytes(buffers))
 
     def send_buffers(self, buffers: Iterable[Any]) -> None:
-        """Send the bytes of the contiguous `buffers`, without framing."""
+        """Send the contiguous `buffers` without framing. The next message's tag covers them."""
         views = frames.cast_to_bytes(buffers)
+        if self.authenticators:
+            for view in views:
+                self.authenticators.outgoing.add_bytes(view)
+        self._send_views(views)
+
+    def _send_views(self, views: list[memoryview]) -> None:
         while views:
             frames.advance_buffers(views, self.socket.sendmsg(views[: frames.MAX_IO_VECTORS]))
 
     def receive(self, message_type: Any) -> Any:
         """Return the next message, decoded as `message_type`."""
-        prefix = frames.decode_prefix(self._read_part("prefix", frames.PREFIX_BYTES))
+        encoded_prefix = self._read_part("prefix", frames.PREFIX_BYTES)
+        prefix = frames.decode_prefix(encoded_prefix)
         body = self._read_part("body", prefix.body_bytes)
-        return frames.decode_body(_get_decoder(message_type), prefix, body)
+        frames.verify_checksum("body", [body], prefix.body_checksum)
+        if self.authenticators:
+            tag = self._read_exactly(TAG_BYTES)
+            self.authenticators.incoming.verify_tag(tag, encoded_prefix + body)
+        return frames.decode_message(_get_decoder(message_type), body)
 
     def receive_into(self, buffer: Any) -> None:
-        """Fill the contiguous `buffer` with the next bytes, which the caller must verify."""
-        self._fill_buffer(buffer)
+        """Fill the contiguous `buffer` with bytes that the next `receive` authenticates."""
+        for view in frames.cast_to_bytes([buffer]):
+            self._fill_buffer(view)
+            if self.authenticators:
+                self.authenticators.incoming.add_bytes(view)
         reach_failpoint("connection.received", arrays=[buffer], part="payload")
 
     def interrupt(self) -> None:
@@ -57,6 +76,7 @@ class Connection:
         self.socket.sendall(client.hello)
         challenge = bytes(self._read_exactly(handshake.CHALLENGE_BYTES))
         self.socket.sendall(client.answer_challenge(challenge))
+        self.authenticators = client.authenticators
 
     def authenticate_as_server(self, get_secret: Callable[[int], str], label: str) -> int:
         """Run the server's side with the secret of the client's identity, and return that.
@@ -69,7 +89,9 @@ class Connection:
         hello = self._read_before(deadline, handshake.HELLO_BYTES)
         server = handshake.ServerHandshake(get_secret(handshake.read_identity(hello)), label, hello)
         self.socket.sendall(server.challenge)
-        return server.verify_proof(self._read_before(deadline, handshake.PROOF_BYTES))
+        identity = server.verify_proof(self._read_before(deadline, handshake.PROOF_BYTES))
+        self.authenticators = server.authenticators
+        return identity
 
     def _read_before(self, deadline: float, byte_count: int) -> bytes:
         data = b""

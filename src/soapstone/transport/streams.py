@@ -1,7 +1,8 @@
 """The two ends of one mesh connection, over non-blocking sockets.
 
 A connection carries the messages of one lane in one direction. After the handshake each message
-is a frame whose body is the header. The handler sees no part before its checksum is verified.
+is a frame whose body is the header. The handler sees no part before its checksum and its tag are
+verified.
 """
 
 import socket
@@ -15,6 +16,7 @@ from soapstone.failpoints import reach_failpoint
 from soapstone.transport import frames, handshake
 from soapstone.transport.address import configure_socket
 from soapstone.transport.frames import MAX_IO_VECTORS, FrameError, advance_buffers, cast_to_bytes
+from soapstone.transport.message_tags import TAG_BYTES, MessageAuthenticator
 
 LANE_COUNT = 2
 MAX_HEADER_BYTES = 1 << 20
@@ -50,6 +52,7 @@ class OutboundStream:
         self._is_hello_sent = False
         self._challenge = b""
         self._buffers: list[memoryview] = []
+        self._untagged_parts: list[tuple[list[memoryview], memoryview]] = []
         self._queued_bytes = self._sent_bytes = 0
         self._callbacks: deque[tuple[int, Callable[[], None]]] = deque()
 
@@ -68,11 +71,26 @@ class OutboundStream:
     ) -> None:
         """Append one message to the queue."""
         views = cast_to_bytes(payload) if payload else []
-        views.insert(0, memoryview(frames.add_prefix(header, views)))
-        self._buffers += views
-        self._queued_bytes += sum(map(len, views))
+        frame = memoryview(bytearray(frames.add_prefix(header, views) + bytes(TAG_BYTES)))
+        self._untagged_parts.append(([frame[:-TAG_BYTES]], frame[-TAG_BYTES:]))
+        buffers = [frame]
+        if views:
+            payload_tag = memoryview(bytearray(TAG_BYTES))
+            self._untagged_parts.append((views, payload_tag))
+            buffers += [*views, payload_tag]
+        if self.is_authenticated:
+            self._fill_tags()
+        self._buffers += buffers
+        self._queued_bytes += sum(map(len, buffers))
         if on_sent is not None:
             self._callbacks.append((self._queued_bytes, on_sent))
+
+    def _fill_tags(self) -> None:
+        """Write the tags of the queued messages, which have no key before the handshake."""
+        authenticator = self._client.authenticators.outgoing
+        for views, tag in self._untagged_parts:
+            tag[:] = authenticator.compute_tag(*views)
+        self._untagged_parts.clear()
 
     def write(self) -> None:
         """Make one system call that sends the hello or queued bytes."""
@@ -95,6 +113,7 @@ class OutboundStream:
         if len(self._challenge) == handshake.CHALLENGE_BYTES:
             configure_socket(self.socket)
             self.socket.send(self._client.answer_challenge(self._challenge))
+            self._fill_tags()
             self.is_authenticated = True
 
     def pop_callbacks(self) -> list[Callable[[], None]]:
@@ -107,6 +126,8 @@ class OutboundStream:
 
 class InboundStream:
     """An accepted connection. `peer` is None until it has authenticated."""
+
+    _authenticator: MessageAuthenticator  # Set together with `peer`.
 
     def __init__(
         self, stream: socket.socket, secret: str, label: str, handler: MeshHandler
@@ -121,7 +142,8 @@ class InboundStream:
         self._header = b""
         self._payload: list[memoryview] = []
         self._payload_checksum = 0
-        self._buffers: list[memoryview] = []  # The part of `_payload` that has not arrived.
+        self._payload_tag = memoryview(bytearray(TAG_BYTES))
+        self._buffers: list[memoryview] = []  # What has not arrived of `_payload` and its tag.
 
     def is_handshake_expired(self, now: float) -> bool:
         """Return whether the peer has failed to authenticate by the monotonic time `now`."""
@@ -156,6 +178,7 @@ class InboundStream:
             self.socket.send(self._server.challenge)  # Fits in the empty socket buffer.
         else:
             self.peer, self.lane = divmod(self._server.verify_proof(data), LANE_COUNT)
+            self._authenticator = self._server.authenticators.incoming
 
     def _parse_messages(self, peer: int) -> None:
         data = memoryview(self._unparsed)
@@ -168,10 +191,12 @@ class InboundStream:
                     f" the limits of {MAX_HEADER_BYTES} and {MAX_PAYLOAD_BYTES}"
                 )
             stop = frames.PREFIX_BYTES + header_bytes
-            if stop > len(data):
+            if stop + TAG_BYTES > len(data):
                 break
             self._header = bytes(_copy_part("body", data[frames.PREFIX_BYTES : stop]))
             frames.verify_checksum("body", [self._header], header_checksum)
+            self._authenticator.verify_tag(data[stop : stop + TAG_BYTES], data[:stop])
+            stop += TAG_BYTES
             if payload_bytes:
                 stop += self._start_payload(peer, payload_bytes, data[stop:])
             if not self._buffers:
@@ -183,6 +208,7 @@ class InboundStream:
         if self._payload:
             reach_failpoint("mesh.received", arrays=self._payload, part="payload")
             frames.verify_checksum("payload", self._payload, self._payload_checksum)
+            self._authenticator.verify_tag(self._payload_tag, *self._payload)
             self._payload = []
         self._handler.handle_message(peer, self._header)
 
@@ -193,6 +219,7 @@ class InboundStream:
         if capacity != payload_bytes:
             raise FrameError(f"a payload of {payload_bytes} bytes has buffers of {capacity}")
         self._payload = buffers.copy()
+        buffers.append(self._payload_tag)
         offset = 0
         for buffer in buffers:
             part = read_ahead[offset : offset + len(buffer)]
