@@ -20,6 +20,7 @@ from soapstone.controller.http.listing_routes import LISTING_ROUTES
 from soapstone.controller.http.metadata_routes import METADATA_ROUTES, wait_for_restoration
 from soapstone.controller.http.queue_routes import QUEUE_ROUTES
 from soapstone.controller.http.recomputation_routes import RECOMPUTATION_ROUTES
+from soapstone.controller.http.redaction import redact_response
 from soapstone.controller.http.routes import ROUTES, Handler, StepUnavailableError, confirm_job
 from soapstone.controller.metadata.layout import DeposedError
 from soapstone.controller.metadata.store import MetadataUnavailableError
@@ -101,7 +102,8 @@ def _bind(controller: Controller, path: str, handler: Handler) -> RequestHandler
                 await active.verify_term()  # No other controller has answered from a later state.
             await wait_for_restoration(active, request, path)
             await authorize_request(active, request)
-            return _respond(await handler(active, request))
+            response = _respond(await handler(active, request))
+        return await redact_response(active, request, path, response)
 
     return handle_request
 
