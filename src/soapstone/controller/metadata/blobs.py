@@ -10,7 +10,6 @@
 
 import logging
 import zlib
-from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from functools import lru_cache
 
@@ -24,7 +23,8 @@ from soapstone.protocol.record import JobRecord
 logger = logging.getLogger(__name__)
 
 SHARED_PART = "shared"
-JOBS_PER_READ = 100
+VALUES_PER_READ = 32
+"""At most 16 MiB, so that the timeout of a request does not limit the total size of the blobs."""
 
 
 class SharedSpecification(msgspec.Struct, frozen=True):
@@ -43,7 +43,7 @@ def get_blob_prefix(job_id: str, blob_id: str) -> str:
 def split_blob(prefix: str, data: bytes) -> Iterator[dict[str, bytes]]:
     """Yield the puts of the transactions that store `data` under `prefix`."""
     for part, start in enumerate(range(0, len(data), MAX_VALUE_BYTES)):
-        yield {f"{prefix}{part:06}": data[start : start + MAX_VALUE_BYTES]}
+        yield {_get_part_key(prefix, part): data[start : start + MAX_VALUE_BYTES]}
 
 
 def read_file_list(store: MetadataStore, file_list_id: str) -> bytes:
@@ -58,12 +58,20 @@ def read_blobs(store: MetadataStore, records: Sequence[JobRecord]) -> list[dict[
 
     A missing or corrupt blob is empty, so that decoding it fails only its own job.
     """
-    parts: dict[str, dict[str, bytes]] = defaultdict(dict)
-    prefixes = [f"blobs/{record.job_id}/" for record in records if not record.is_deleted]
-    for start in range(0, len(prefixes), JOBS_PER_READ):
-        for key, value in store.read_prefixes(prefixes[start : start + JOBS_PER_READ]):
-            directory, _, part = key.rpartition("/")
-            parts[f"{directory}/"][part] = value
+    blob_ids = {
+        get_blob_prefix(record.job_id, blob_id): blob_id
+        for record in records
+        if not record.is_deleted
+        for blob_id in record.get_blob_ids()
+    }
+    blobs = {
+        prefix: data
+        for prefix, data in _read_split_blobs(store, list(blob_ids))
+        if hash_bytes(data) == blob_ids[prefix]
+    }
+    # These are read last, because a compaction may replace the parts meanwhile.
+    shared_keys = [prefix + SHARED_PART for prefix in blob_ids if prefix not in blobs]
+    shared_values = dict(_read_values(store, shared_keys))
 
     @lru_cache(maxsize=1)
     def decompress_file_list(file_list_id: str) -> bytes:
@@ -71,15 +79,37 @@ def read_blobs(store: MetadataStore, records: Sequence[JobRecord]) -> list[dict[
         return data and zlib.decompress(data)
 
     def assemble_blob(job_id: str, blob_id: str) -> bytes:
-        values = parts[get_blob_prefix(job_id, blob_id)]
-        data = b"".join(value for part, value in values.items() if part != SHARED_PART)
-        if hash_bytes(data) == blob_id:  # Beside a shared one, it was restored from a node.
-            return data
-        if SHARED_PART in values:
-            shared = decompress_value(values[SHARED_PART], SharedSpecification)
+        prefix = get_blob_prefix(job_id, blob_id)
+        if prefix in blobs:  # Beside a shared one, it was restored from a node.
+            return blobs[prefix]
+        if value := shared_values.get(prefix + SHARED_PART):
+            shared = decompress_value(value, SharedSpecification)
             if file_list := decompress_file_list(shared.file_list_id):
                 return compress_value(msgspec.Raw(shared.head + file_list + shared.tail))
         logger.warning("blob %s of job %s was replaced or is corrupt", blob_id, job_id)
         return b""
 
     return [{key: assemble_blob(r.job_id, key) for key in r.get_blob_ids()} for r in records]
+
+
+def _read_split_blobs(store: MetadataStore, prefixes: list[str]) -> Iterator[tuple[str, bytes]]:
+    """Yield each of `prefixes` with its parts, up to the first that is short or missing."""
+    parts: dict[str, list[bytes]] = {prefix: [] for prefix in prefixes}
+    while prefixes:
+        keys = {_get_part_key(prefix, len(parts[prefix])): prefix for prefix in prefixes}
+        prefixes = []
+        for key, value in _read_values(store, list(keys)):
+            parts[keys[key]].append(value)
+            if len(value) == MAX_VALUE_BYTES:
+                prefixes.append(keys[key])
+    for prefix in list(parts):
+        yield prefix, b"".join(parts.pop(prefix))
+
+
+def _read_values(store: MetadataStore, keys: Sequence[str]) -> Iterator[tuple[str, bytes]]:
+    for start in range(0, len(keys), VALUES_PER_READ):
+        yield from store.read_prefixes(keys[start : start + VALUES_PER_READ])
+
+
+def _get_part_key(prefix: str, part_index: int) -> str:
+    return f"{prefix}{part_index:06}"
