@@ -11,6 +11,7 @@ from urllib.parse import unquote
 from soapstone.spec.errors import InputError
 from soapstone.spec.input_files import iterate_input_files
 from soapstone.spec.job import Job
+from soapstone.spec.size_limits import check_size
 
 # fsspec chains file systems at "::", and servers differ in how they read the others.
 _AMBIGUOUS_PATH = re.compile(r"(^|/)\.\.([/;]|$)|\\|%2[ef5]|%5c|[\x00-\x1f]", re.IGNORECASE)
@@ -19,6 +20,8 @@ _PROTOCOL = re.compile(r"[a-z][a-z0-9+]*://")
 
 # A job's backup, or the staging directory of one.
 _BACKUP_DIRECTORY = re.compile(r"/(job-[0-9a-f]{12})(?:/\.?)*/(?:step-\d+|\.export-[^/]*)(?=/|$)")
+# Each backup in a path has a copy of that path, and its own checks.
+MAX_NESTED_BACKUPS = 8
 
 _process_roots: tuple[str, ...] = ()
 # The paths that were given to `open_directory`, by those that it has yielded.
@@ -35,7 +38,9 @@ class BackupLocation(NamedTuple):
 def list_backups(url: str) -> list[BackupLocation]:
     """Return the backups that `url` is or lies in, by its spelling alone."""
     text = unquote(url) if is_url(url) else url
-    return [BackupLocation(text[: m.end()], m[1]) for m in _BACKUP_DIRECTORY.finditer(text)]
+    matches = list(_BACKUP_DIRECTORY.finditer(text))
+    check_size(f"the path {url[:100]}...", len(matches), MAX_NESTED_BACKUPS, "backup directories")
+    return [BackupLocation(text[: match.end()], match[1]) for match in matches]
 
 
 def is_url(name: str) -> bool:
@@ -66,8 +71,12 @@ def is_under_roots(url: str, roots: Sequence[str], descriptor: int | None = None
     if not url.startswith("/") or "\0" in url:
         return False
     path = os.path.realpath(url if descriptor is None else f"/proc/self/fd/{descriptor}")
-    for backup in list_backups(path):
-        if backup not in [(os.path.realpath(item.url), item.job_id) for item in list_backups(url)]:
+    try:
+        resolved_backups, named_backups = list_backups(path), list_backups(url)
+    except InputError:
+        return False
+    for backup in resolved_backups:
+        if backup not in [(os.path.realpath(item.url), item.job_id) for item in named_backups]:
             return False
     # Likely roots come first, so that another root's hung file system is not touched.
     directories = sorted(

@@ -5,14 +5,16 @@ A list of 10,000 files takes 5 MB of memory, and 30 ms to decode.
 
 from contextlib import suppress
 from functools import lru_cache
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 from msgspec.structs import replace
 
 from soapstone.protocol.api import Specification, Submission
+from soapstone.protocol.unknown_keys import check_known_keys
 from soapstone.spec.job import TokenFile
 
+T = TypeVar("T")
 Format = Literal["json", "msgpack"]
 
 _CODECS = {"json": msgspec.json, "msgpack": msgspec.msgpack}
@@ -41,13 +43,15 @@ def find_file_list(specification: bytes) -> bytes:
 
 
 def decode_specification(data: bytes, format_name: Format) -> Specification:
-    """Return what the codec's own `decode` would."""
+    """Return what the codec's own `decode` would, but refuse unknown keys in JSON."""
     codec = _CODECS[format_name]
     with suppress(msgspec.ValidationError):  # The error below has the value's whole path.
         file_list = bytes(codec.decode(data, type=_Specification).job.data.files)
         if rest := _remove_file_list(data, file_list, format_name):
-            return _add_files(codec.decode(rest, type=Specification), file_list, format_name)
-    return codec.decode(data, type=Specification)
+            return _add_files(
+                _decode_value(rest, Specification, format_name), file_list, format_name
+            )
+    return _decode_value(data, Specification, format_name)
 
 
 def decode_submission(data: bytes) -> Submission:
@@ -55,10 +59,18 @@ def decode_submission(data: bytes) -> Submission:
     with suppress(msgspec.ValidationError):
         file_list = bytes(msgspec.json.decode(data, type=_Submission).specification.job.data.files)
         if rest := _remove_file_list(data, file_list, "json"):
-            submission = msgspec.json.decode(rest, type=Submission)
+            submission = _decode_value(rest, Submission, "json")
             specification = _add_files(submission.specification, file_list, "json")
             return replace(submission, specification=specification)
-    return msgspec.json.decode(data, type=Submission)
+    return _decode_value(data, Submission, "json")
+
+
+def _decode_value(data: bytes, value_type: type[T], format_name: Format) -> T:
+    """JSON comes from a request, and MessagePack from the metadata."""
+    value: T = _CODECS[format_name].decode(data, type=value_type)
+    if format_name == "json":
+        check_known_keys(data, value_type)
+    return value
 
 
 def _remove_file_list(data: bytes, file_list: bytes, format_name: Format) -> bytes | None:
@@ -82,7 +94,7 @@ def _add_files(
 
 @lru_cache(maxsize=16)
 def _decode_files(file_list: bytes, format_name: Format) -> tuple[TokenFile, ...]:
-    return _intern_files(_CODECS[format_name].decode(file_list, type=tuple[TokenFile, ...]))
+    return _intern_files(_decode_value(file_list, tuple[TokenFile, ...], format_name))
 
 
 @lru_cache(maxsize=64)

@@ -45,8 +45,10 @@ def check_attachments(job: Job) -> None:
 
 def decompress_block(block_id: str, compressed: bytes | None) -> bytes | None:
     """Return the content of a block from `zlib.compress`, or None unless it has `block_id`."""
+    decompressor = zlib.decompressobj()
     try:
-        content = zlib.decompressobj().decompress(compressed or b"", BLOCK_BYTES)
+        content = decompressor.decompress(compressed or b"", BLOCK_BYTES)
     except zlib.error:
         return None
-    return content if content and hash_block(content) == block_id else None
+    is_whole = decompressor.eof and not decompressor.unused_data
+    return content if is_whole and content and hash_block(content) == block_id else None

@@ -99,6 +99,11 @@ def _check_layout(prefix: str, dataset: Dataset) -> None:
     ):
         if not 1 <= (value := getattr(dataset, name)) <= maximum:
             raise InputError(f"{prefix}{name} = {value}: expected a value from 1 to {maximum}")
+    if dataset.packing == "concatenate" and dataset.max_sample_tokens != dataset.sequence_length:
+        raise InputError(
+            f"{prefix}max_sample_tokens = {dataset.max_sample_tokens}: expected sequence_length "
+            f'({dataset.sequence_length}) with packing = "concatenate"'
+        )
 
 
 def _check_mixture(mixture: Mixture, data: Dataset) -> None:
