@@ -5,6 +5,8 @@ from collections.abc import Callable
 from soapstone.controller.archive.archiver import MAX_JOBS_PER_REQUEST, find_surplus_jobs
 from soapstone.controller.archive.requests import ArchiveJobs
 from soapstone.controller.coordinator import Coordinator
+from soapstone.controller.job.phases import JobPhase, get_initial_phase
+from soapstone.controller.job.specification import MAX_PRELOADED_COUNT, preload_specifications
 from soapstone.protocol.archive import ArchiveTotals
 from soapstone.protocol.record import JobRecord
 
@@ -25,7 +27,13 @@ def add_stored_jobs(
     coordinator.archive.set_stored_totals(totals)
     surplus_ids = find_surplus_jobs(record for record, _ in jobs)
     archived = []
-    for record, blobs in jobs:
+    for index, (record, blobs) in enumerate(jobs):
+        if index % MAX_PRELOADED_COUNT == 0:
+            preload_specifications(
+                next_blobs.get(next_record.specification_id, b"")
+                for next_record, next_blobs in jobs[index : index + MAX_PRELOADED_COUNT]
+                if get_initial_phase(next_record) not in (JobPhase.HELD, JobPhase.ENDED)
+            )
         coordinator.add_job(record, blobs, is_new=False)
         if len(surplus_ids) <= MAX_SURPLUS_JOBS or record.job_id not in surplus_ids:
             continue

@@ -1,6 +1,9 @@
 """A job's specification, decoded on first use."""
 
 import zlib
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
+from functools import lru_cache
 
 from msgspec.structs import replace
 
@@ -10,6 +13,25 @@ from soapstone.protocol.file_lists import decode_specification
 from soapstone.protocol.record import StoredCheckpoint
 from soapstone.protocol.skip_steps import restore_skip_steps
 from soapstone.spec.fingerprint import compute_job_fingerprint
+
+MAX_PRELOADED_COUNT = 4
+_MIN_PRELOADED_BYTES = 256 << 10
+
+
+def preload_specifications(blobs: Iterable[bytes]) -> None:
+    """Decode the large ones of at most `MAX_PRELOADED_COUNT` `blobs` in parallel, into a cache.
+
+    The error of an invalid blob is raised when its own job reads it.
+    """
+    with ThreadPoolExecutor(MAX_PRELOADED_COUNT) as executor:
+        for blob in blobs:
+            if len(blob) >= _MIN_PRELOADED_BYTES:
+                executor.submit(_decode_blob, blob)
+
+
+@lru_cache(maxsize=MAX_PRELOADED_COUNT)
+def _decode_blob(blob: bytes) -> Specification:
+    return decode_specification(zlib.decompress(blob), "msgpack")
 
 
 class SpecificationCache:
@@ -25,8 +47,7 @@ class SpecificationCache:
         """Return the specification that the record refers to."""
         blob_id = self._writer.desired.specification_id
         if self._decoded is None or self._decoded[0] != blob_id:
-            encoded = zlib.decompress(self._writer.blobs[blob_id])
-            self._decoded = (blob_id, decode_specification(encoded, "msgpack"))
+            self._decoded = (blob_id, _decode_blob(self._writer.blobs[blob_id]))
         specification = self._decoded[1]
         latest = self._writer.desired.latest
         if self._skips_checked_for != (blob_id, latest) and latest is not None:

@@ -11,6 +11,7 @@
 import logging
 import zlib
 from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache
 
 import msgspec
@@ -25,6 +26,8 @@ logger = logging.getLogger(__name__)
 SHARED_PART = "shared"
 VALUES_PER_READ = 32
 """At most 16 MiB, so that the timeout of a request does not limit the total size of the blobs."""
+CONCURRENT_READ_COUNT = 2
+"""etcd encodes one response while the controller decodes another."""
 
 
 class SharedSpecification(msgspec.Struct, frozen=True):
@@ -107,8 +110,10 @@ def _read_split_blobs(store: MetadataStore, prefixes: list[str]) -> Iterator[tup
 
 
 def _read_values(store: MetadataStore, keys: Sequence[str]) -> Iterator[tuple[str, bytes]]:
-    for start in range(0, len(keys), VALUES_PER_READ):
-        yield from store.read_prefixes(keys[start : start + VALUES_PER_READ])
+    batches = [keys[i : i + VALUES_PER_READ] for i in range(0, len(keys), VALUES_PER_READ)]
+    with ThreadPoolExecutor(CONCURRENT_READ_COUNT) as executor:
+        for entries in (executor.map if len(batches) > 1 else map)(store.read_prefixes, batches):
+            yield from entries
 
 
 def _get_part_key(prefix: str, part_index: int) -> str:
