@@ -2,8 +2,8 @@
 
 The client sends a hello, the server a challenge that includes its proof, and the client its proof.
 Proofs are HMACs over both nonces, the client's identity and a session label that is never sent, so
-peers with different labels reject each other. The same inputs give the keys of `message_tags`, which
-authenticate all later traffic. That traffic is not encrypted.
+peers with different labels reject each other. The same inputs give the keys of `message_tags`,
+which authenticate all later traffic. That traffic is not encrypted.
 """
 
 import hmac
