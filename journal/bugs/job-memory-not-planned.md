@@ -19,3 +19,5 @@ phase, the tables, and objects per owned and stored chunk.
 The catalog entries of users' pins and of other jobs are not planned.
 
 **Tests.** `tests/planner/test_job_memory.py`, `tests/runtime/test_batches.py`.
+
+**K42.** A pipeline of 2,048 layers on four nodes now peaks at 457 MB, against a predicted 493 MB (one run).

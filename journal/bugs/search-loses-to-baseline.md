@@ -10,6 +10,8 @@ up before it tried them. Admission tried only regular plans. The sample length w
 
 **Fix.** Baselines are compared without the penalty, and all are tried before a refusal. Admission searches before it
 refuses. `Problem` checks the length first.
+A plan with `micro_batch_tokens = 2^24` was not refused within 60 s; a strategy of which one activation exceeds its nodes is now
+refused before it is lowered.
 
 **Cost and limits.** A refusal takes as long as a search.
 

@@ -41,6 +41,15 @@ def test_a_given_plan_whose_owners_do_not_fit_is_refused():
         adapt_plan(job, cluster, replace(plan, owners=((len(plan.list_owners()), 0),)))
 
 
+def test_a_huge_micro_batch_is_refused_without_lowering(monkeypatch):
+    job, cluster = describe_job(), describe_cluster(2)
+    plan = plan_job(job, cluster, "tensor")
+    plan = replace(plan, strategy=replace(plan.strategy, micro_batch_tokens=1 << 24))
+    monkeypatch.delattr("soapstone.planner.assembly.lower_strategy")
+    with pytest.raises(InputError, match="of memory for the output of"):
+        adapt_plan(job, cluster, plan)
+
+
 def test_a_huge_sequence_length_is_refused_before_the_graph_is_analyzed():
     with pytest.raises(InputError, match="the limit is 16777216"):
         Problem(describe_job(64, 1, sequence_length=1 << 30), describe_cluster(2))

@@ -11,7 +11,7 @@ from soapstone.planner.cost.stage_profile import PhaseProfile
 from soapstone.planner.cost.task_times import list_stage_timings
 from soapstone.planner.memory.batches import estimate_token_bytes
 from soapstone.planner.memory.budget import MemoryBudget
-from soapstone.planner.memory.fit import find_excess
+from soapstone.planner.memory.fit import check_activations, find_excess
 from soapstone.planner.problem import Problem
 from soapstone.planner.workload import get_fill, get_micro_batch_count, get_step_tokens
 from soapstone.program.lowering import lower_strategy
@@ -43,6 +43,7 @@ class Assembler:
 
     def __init__(self, problem: Problem, strategy: Strategy) -> None:
         self._problem, self._strategy, job = problem, strategy, problem.job
+        check_activations(problem, strategy)
         self._lowerings = [
             lower_strategy(job, problem.graph, strategy, training)
             for training in ([True, False] if job.validation else [True])

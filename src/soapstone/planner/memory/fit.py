@@ -1,5 +1,6 @@
 """The hard limits on memory and disk, and the errors that report them."""
 
+import math
 from collections.abc import Iterable, Sequence
 
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from soapstone.program.ownership import OWNER_BYTES_PER_ELEMENT
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Job
+from soapstone.spec.plan import Strategy
 from soapstone.spec.units import format_bytes
 
 _ADVICE = "Use more nodes or larger ones"
@@ -51,6 +53,26 @@ def check_totals(problem: Problem) -> None:
                 f"{_describe_job(problem)} does not fit: it needs at least {format_bytes(needed)} "
                 f"of {kind}, and {len(nodes)} nodes have {format_bytes(available)}. {_ADVICE}"
             )
+
+
+def check_activations(problem: Problem, strategy: Strategy) -> None:
+    """Raise DoesNotFitError if one activation alone exceeds its stage's nodes.
+
+    This needs no lowering, which takes minutes for millions of tokens.
+    """
+    limit_bytes = max(node.memory_bytes for node in problem.hardware.nodes)
+    widths = (stage.width for stage in strategy.stages for _ in stage.splits)
+    needed_bytes, name = max(
+        (4 * strategy.micro_batch_tokens * operator.output.features.size // width, operator.name)
+        for operator, width in zip(problem.graph.operators, widths, strict=True)
+        if operator.output is not None
+    )
+    if needed_bytes > limit_bytes:
+        raise DoesNotFitError(
+            f"a node needs {format_bytes(needed_bytes)} of memory for the output of {name} alone, "
+            f"and the largest has {format_bytes(limit_bytes)}",
+            math.inf,
+        )
 
 
 def find_excess(
