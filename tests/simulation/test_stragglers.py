@@ -2,10 +2,16 @@
 
 from collections import Counter
 
+import pytest
+from msgspec.structs import replace
+
 from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.stragglers import adaptation
 from soapstone.protocol import messages
+from soapstone.spec.job import Resources
 from tests.simulation.schedules import Schedule
+from tests.simulation.test_scenarios import start_job
+from tests.simulation.world import World
 
 
 def test_schedules_with_stragglers_keep_the_promises(monkeypatch):
@@ -38,3 +44,28 @@ def test_schedules_with_stragglers_keep_the_promises(monkeypatch):
             error.add_note(f"with seed {seed}")
             raise
     assert min(counts["evictions"], counts["rebalances"]) >= 30, counts
+
+
+def report_store_waits(agent, slow_names):
+    """Make the workers of `agent` report a wait of 1 s for the stores of `slow_names`."""
+    send = agent.send
+
+    def send_message(message):
+        if isinstance(message, messages.StepStored):
+            waits = {name: 1.0 if name in slow_names else 0.001 for name in message.holders}
+            message = replace(message, stored_bytes=250, store_seconds=waits)
+        send(message)
+
+    agent.send = send_message
+
+
+@pytest.mark.parametrize("min_nodes", [1, 4])
+def test_a_job_avoids_a_slow_disk_that_it_does_not_need_and_tries_it_again(min_nodes):
+    world, slow_names = World(seed=1), {"node2"}
+    for agent in world.agents.values():
+        report_store_waits(agent, slow_names)
+    job_id = start_job(world, last_step=100_000, resources=Resources(min_nodes=min_nodes))
+    world.queue.run_for(60)
+    assert ("node2" in world.coordinator.jobs[job_id].run.nodes) == (min_nodes == 4)
+    slow_names.clear()
+    world.run_until(lambda: len(world.get_status(job_id).nodes) == 4, 120)

@@ -23,6 +23,7 @@ MAX_EXCLUSION_DOUBLINGS = 6
 SUSPICION_SECONDS = 600.0
 MAX_SETTLE_PERIODS = 5
 MAX_NAMED_NODES = 20
+MIN_LINK_CORRECTION_FACTOR = 2
 
 
 def abbreviate_list(items: list[str]) -> str:
@@ -30,6 +31,19 @@ def abbreviate_list(items: list[str]) -> str:
     text = ", ".join(items[:MAX_NAMED_NODES])
     surplus_count = len(items) - MAX_NAMED_NODES
     return f"{text} and {surplus_count} more" if surplus_count > 0 else text
+
+
+def _correct_links(node: Node, links: LinksMeasured) -> Node:
+    """A repeated measurement competes with running jobs, so it only replaces a far lower rate."""
+    if links.network_gbit_s < MIN_LINK_CORRECTION_FACTOR * node.network_gbit_s:
+        return node
+    cpu_seconds = min(links.network_cpu_seconds_per_gb, node.network_cpu_seconds_per_gb)
+    return replace(
+        node,
+        network_gbit_s=links.network_gbit_s,
+        network_cpu_seconds_per_gb=cpu_seconds,
+        round_trip_ms=links.round_trip_ms,
+    )
 
 
 @dataclass
@@ -42,6 +56,8 @@ class Member:
     job_ids: set[str]
     heartbeat: Heartbeat = field(default_factory=Heartbeat)
     links_due_at: float | None = None
+    remeasurement_count: int = 0
+    remeasured_at: float | None = None
     is_drained: bool = False
     has_pooled_links: bool = False
     block_ids: set[str] = field(default_factory=set)
@@ -92,6 +108,7 @@ class Membership:
     """The connected `members`, and the profiles of all nodes that have ever joined (`known`).
 
     `version` rises whenever a member comes, goes, or changes in whether it can be given work.
+    `link_version` rises whenever a repeated measurement changes a profile.
     `step_bytes` has, by running job and by holder, the disk space of one step.
     If `is_failover`, the nodes are running already, so one that is late has failed.
     """
@@ -111,7 +128,7 @@ class Membership:
         self.checks = CheckLedger()
         self.speeds = SpeedTracker()
         self.step_bytes: dict[str, dict[str, int]] = {}
-        self.version = 0
+        self.version = self.link_version = 0
         self.may_start_workers = True
         self.pause_reason: str | None = None  # While it is set, no job of any member commits.
         self._environment = environment
@@ -342,7 +359,11 @@ class Membership:
     def record_links(self, name: str, links: LinksMeasured) -> None:
         """Replace the nominal network figures of node `name` by measured ones."""
         member = self.members[name]
-        self.set_profile(links.update_node(member.node))
+        node = links.update_node(member.node)
+        if member.remeasurement_count:
+            node = _correct_links(member.node, links)
+            self.link_version += node != member.node
+        self.set_profile(node)
         member.links_due_at = self._environment.get_time()
 
     def set_profile(self, node: Node) -> None:

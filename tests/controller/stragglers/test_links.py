@@ -124,3 +124,20 @@ def test_a_disturbed_probe_gets_a_bounded_deviation_and_each_node_keeps_its_cost
     request_link_measurements(environment, membership)
     figures = [(n.speed_deviation, n.network_cpu_seconds_per_gb) for n in membership.list_usable()]
     assert figures == [(0.12, 4.0), (0.12, 5.0), (0.12, 7.0)]
+
+
+def test_a_rate_from_a_past_congestion_is_measured_again():
+    environment, membership = join_nodes(build_cluster(3).nodes)
+    for name, rate in (("n0", 0.01), ("n1", 0.8), ("n2", 0.8)):
+        membership.record_links(name, replace(LINKS, network_gbit_s=rate))
+    request_times = []
+    for environment.now in range(1, 1000, 10):
+        environment.requests.clear()
+        request_link_measurements(environment, membership)
+        for name, _ in environment.requests:
+            request_times.append((name, environment.now))
+            assert membership.known[name].network_gbit_s == 0.01
+            rate = 0.005 if len(request_times) == 1 else 0.8
+            membership.record_links(name, replace(LINKS, network_gbit_s=rate))
+    assert request_times == [("n0", 121), ("n0", 361)]
+    assert (membership.known["n0"].network_gbit_s, membership.link_version) == (0.8, 1)

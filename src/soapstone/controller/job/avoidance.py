@@ -7,6 +7,8 @@ from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.fault_kinds import Fault, FaultCause
 from soapstone.controller.job.link_probes import LinkProbes
 from soapstone.controller.membership import MAX_EXCLUSION_DOUBLINGS
+from soapstone.controller.stragglers.slow_disks import SlowDiskDetector, keeps_redundancy
+from soapstone.controller.stragglers.speeds import MIN_RETRY_SECONDS
 
 # A defective memory module or link corrupts only some steps, so its faults outlast commits.
 CORRUPTION_WINDOW_SECONDS = 600.0
@@ -24,6 +26,7 @@ class Avoidance:
 
     def __init__(self, context: JobContext) -> None:
         self.probes = LinkProbes(context)
+        self.slow_disks = SlowDiskDetector()
         self._context = context
         self._suspicions: Counter[str] = Counter()
         self._corruptions: deque[tuple[float, str]] = deque()
@@ -69,6 +72,17 @@ class Avoidance:
         for name in self._blamed_in_step:
             doubling_count = min(self._step_counts[name] - 1, MAX_EXCLUSION_DOUBLINGS)
             self._ends_at[name] = starts_at + context.timeouts.exclusion_seconds * 2**doubling_count
+
+    def add_slow_disks(self, names: Sequence[str]) -> None:
+        """Avoid the nodes `names`, unless the copies would then lose a host or a rack."""
+        usable = self._context.membership.list_usable()
+        if not keeps_redundancy(usable, [*names, *self.list_avoided()]):
+            return
+        now = self._context.environment.get_time()
+        for name in names:
+            doubling_count = min(self._step_counts[name], MAX_EXCLUSION_DOUBLINGS)
+            self._step_counts[name] += 1
+            self._ends_at[name] = now + MIN_RETRY_SECONDS * 2**doubling_count
 
     def exclude_defective_nodes(self, workers: Collection[str]) -> None:
         """Withhold from all jobs the nodes that lacked resources for a step that `workers` did."""

@@ -28,6 +28,7 @@ def handle_stored_step(
     machine.policy.reset()
     if not step.metrics.is_skipped:
         machine.plans.observe_step(run, step, machine.queue_view.cluster, planning)
+        _avoid_slow_disks(machine, run, step)
     if machine.record.is_recomputing:
         step_count = machine.recomputer.current.last_step - step.metrics.step
         return machine.recomputer.handle_step(run, step) or _find_move(machine, run, step_count)
@@ -42,6 +43,16 @@ def handle_stored_step(
     machine.show_state("running", None)
     run.record_peak_memory()
     return _find_end(machine) or _find_move(machine, run, machine.job.last_step - key.step)
+
+
+def _avoid_slow_disks(machine: "JobMachine", run: Run, step: StoredStep) -> None:
+    names = machine.policy.avoidance.slow_disks.add_step(step.reports, step.seconds)
+    if not names or machine.specification.planning.plan is not None:
+        return
+    sizing = machine.record.sizing
+    min_nodes = max(machine.job.resources.min_nodes or 1, sizing.min_nodes if sizing else 1)
+    if len({*run.outline.nodes, *machine.queue_view.grant.available} - {*names}) >= min_nodes:
+        machine.policy.avoidance.add_slow_disks(names)
 
 
 def _record_workers(machine: "JobMachine", run: Run, step: StoredStep, row: HistoryRow) -> None:

@@ -85,6 +85,7 @@ class PlanSelector:
         self._given_plan_ids: dict[str, str] = {}
         self.has_declined_growth = False
         self._searched_offer: Offer | None = None
+        self._link_version = context.membership.link_version
         self._search_trigger = SearchTrigger(context.environment.get_time())
         self._sampler, self._has_long_steps = SpeedSampler(), False
         self._step_seconds: deque[float] = deque(maxlen=RECENT_STEP_COUNT)
@@ -144,6 +145,9 @@ class PlanSelector:
     def search_in_background(self, cluster: Cluster, is_searching: bool) -> None:
         """Plan for new nodes, and if the strategy `is_searching`, also improve on a repair."""
         offer, current = build_offer(cluster), self.current
+        link_version = self._context.membership.link_version
+        if is_searching and link_version != self._link_version and True not in self._awaited:
+            self._request_plan(cluster, None, True)
         if current is None or offer == self._searched_offer:
             return
         if not offer <= current.offer or (current.is_repair and is_searching):
@@ -360,6 +364,7 @@ class PlanSelector:
             running=self.current.outline.plan if is_background and self.current else None,
         )
         self._awaited[is_background] = request
+        self._link_version = self._context.membership.link_version
         if not is_background:
             self._requested_at = self._context.environment.get_time()
         self._context.environment.request_plan(request)

@@ -3,13 +3,14 @@
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import cycle, islice
-from statistics import median
+from statistics import median, median_high
 
 from msgspec.structs import replace
 
 from soapstone.controller.environment import Environment
 from soapstone.controller.membership import Member, Membership
 from soapstone.controller.stragglers.calibration import MAX_JOIN_DEVIATION, shrink_join_speed
+from soapstone.controller.stragglers.speeds import MAX_RETRY_DOUBLINGS, MIN_RETRY_SECONDS
 from soapstone.protocol.messages import MeasureLinks
 
 PEER_COUNT = 3
@@ -21,6 +22,7 @@ def request_link_measurements(environment: Environment, membership: Membership) 
     """Send `MeasureLinks` to each member that asked for it and has a peer on another host."""
     members = list(membership.members.values())
     _pool_measurements(membership)
+    _repeat_measurements(environment, members)
     waiting = [member for member in members if member.needs_link_measurement]
     if not waiting or not membership.has_started() or not membership.have_joins_settled():
         return
@@ -40,6 +42,27 @@ def request_link_measurements(environment: Environment, membership: Membership) 
             )
             environment.send([member.node.name], request)
             membership.await_links(member.node.name, MEASUREMENT_SECONDS * (1 + bool(remote)))
+
+
+def _repeat_measurements(environment: Environment, members: list[Member]) -> None:
+    """Measure idle members with unusually low rates again, because a congestion may have ended."""
+    now = environment.get_time()
+    measured = [member for member in members if member.node.round_trip_ms is not None]
+    min_gbit_s = median_high([m.node.network_gbit_s for m in measured] or [0]) / MAX_NOISE_FACTOR
+    for member in measured:
+        if member.node.network_gbit_s > min_gbit_s or member.heartbeat.worker is not None:
+            continue
+        seconds = MIN_RETRY_SECONDS * 2 ** min(member.remeasurement_count, MAX_RETRY_DOUBLINGS)
+        if now < (member.remeasured_at or member.joined_at) + seconds:
+            continue
+        member.remeasured_at = now
+        member.remeasurement_count += 1
+        candidates = [peer for peer in measured if peer.node.network_gbit_s > min_gbit_s]
+        offset = measured.index(member) % len(candidates)
+        if peers := _choose_peers(member, candidates[offset:] + candidates[:offset]):
+            addresses = tuple(peer.join.store_address for peer in peers)
+            request = MeasureLinks(addresses=addresses, seconds=MEASUREMENT_SECONDS)
+            environment.send([member.node.name], request)
 
 
 def _pool_measurements(membership: Membership) -> None:
