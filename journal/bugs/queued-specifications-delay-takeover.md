@@ -20,7 +20,8 @@ decodings run at a time.
 
 ## Failed attempts
 
-Bounded requests alone gave no failed takeover, but took 18 s on two cores.
+Bounded requests alone gave no failed takeover, but took 18 s on two cores. With the concurrency, it took just over the
+script's limit of 15 s on four busy cores, so the script still fails.
 
 ## Cost
 
