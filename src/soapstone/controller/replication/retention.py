@@ -32,7 +32,7 @@ MAX_SHARE_RATIO = 1.5
 
 
 def has_disk_for_checkpoint(
-    holders: Sequence[Member], state_bytes: int, unreported_count: int
+    holders: Sequence[Member], state_bytes: int, unreported_count: int = 0
 ) -> bool:
     """Return whether `holders` can keep one more state of `state_bytes` and still train.
 
