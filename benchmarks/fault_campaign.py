@@ -4,6 +4,7 @@ Run from the repository root: python -m benchmarks.fault_campaign --directory DI
 Each seed is one cluster of 3 etcd members, 3 controllers and 3 to 6 nodes, with one job at a time.
 With --shared it has 8 to 12 nodes on 3 to 6 hosts, and two or three jobs at a time. With
 --corruption it also gets flipped bits and read errors, and --faults-per-cluster counts only those.
+Without --corruption, each seed ends with the loss of two hosts' disks at once.
 The files of a seed that fails stay in DIR. The last line of standard output is one JSON object.
 """
 
@@ -62,12 +63,21 @@ def run_seed(options: argparse.Namespace, seed: int) -> dict:
     try:
         with Launcher() as launcher:
             if options.shared:
-                run_shared_campaign(launcher, directory, seed, options.faults_per_cluster)
+                run_shared_campaign(
+                    launcher, directory, seed, options.faults_per_cluster, is_extended=True
+                )
             elif options.corruption:
                 run_corruption_campaign(launcher, directory, seed, options.faults_per_cluster)
             else:
                 interval = random.Random(f"interval {seed}").choice(options.snapshot_every)
-                run_campaign(launcher, directory, seed, options.faults_per_cluster, interval)
+                run_campaign(
+                    launcher,
+                    directory,
+                    seed,
+                    options.faults_per_cluster,
+                    interval,
+                    is_extended=True,
+                )
     except Exception:
         error = traceback.format_exc()
     records = [checker.Record(read_events(path)) for path in directory.rglob("record.jsonl")]

@@ -7,6 +7,7 @@ import time
 
 from soapstone.spec.job import Checkpoint
 from tests.faults import disks
+from tests.faults.host_loss import check_host_loss
 from tests.faults.scenario import start_scenario
 from tests.support.jobs import TINY_CONFIGS, build_tiny_job
 
@@ -20,10 +21,11 @@ DATA_LOSS_PROBABILITY, PAUSE_PROBABILITY, LONG_FAULT_PROBABILITY = 0.3, 0.1, 0.0
 LONG_FAULT_SECONDS = 23.0  # Beyond the timeout of disks and connections.
 
 
-def run_campaign(launcher, directory, seed, fault_count, snapshot_interval):
+def run_campaign(launcher, directory, seed, fault_count, snapshot_interval, is_extended=False):
     """Inject at least `fault_count` faults, and raise AssertionError if a promise is broken.
 
     The seed fixes the job, the cluster and the random draws. Timing differs from run to run.
+    If it `is_extended`, the campaign ends with `check_availability` and `check_host_loss`.
     """
     generator = random.Random(seed)
     job = build_tiny_job(
@@ -49,6 +51,9 @@ def run_campaign(launcher, directory, seed, fault_count, snapshot_interval):
         while campaign.fault_count < fault_count:
             campaign.run_episode()
         scenario.check_promises()
+        if is_extended:
+            scenario.check_availability()
+            check_host_loss(scenario, generator)
 
 
 class Campaign:

@@ -2,6 +2,7 @@
 
 import bisect
 import itertools
+import math
 from collections import Counter, defaultdict
 from pathlib import Path
 from typing import NamedTuple
@@ -15,6 +16,8 @@ from tests.support.sample_order import list_sample_ids
 
 RECOVERY_LIMIT_SECONDS = 600.0
 UNAVAILABILITY_ERRORS = ("ClusterUnavailableError", "ChunksUnavailableError")
+UNAVAILABILITY_LIMIT_SECONDS = 20.0
+"""A loaded machine may exceed the recorder's request timeout of 2 s, but not ten times in a row."""
 USER_PAUSE_REASON = "paused by a user"
 
 
@@ -157,6 +160,31 @@ def check_record(record, reference, recovery_limit_seconds=RECOVERY_LIMIT_SECOND
     ]
 
 
+def check_availability(record):
+    """Yield a violation for unavailability without a fault. `record` must have every fault.
+
+    A fault lasts until the second new step after its end, because the first may be an earlier one.
+    A standby refuses requests, so an operation counts as available if any client's succeeds.
+    """
+    advances = [item.request for item in record.list_advances()]
+    intervals = []
+    for fault in record.faults:
+        times = [request.received_at for request in advances if request.sent_at > fault.ended_at]
+        intervals.append((fault.started_at, times[1] if len(times) > 1 else math.inf))
+    failing_since = {}
+    for request in record.requests:
+        reply = request.reply
+        if not isinstance(reply, history.Failure) or any(
+            request.sent_at <= end and start <= request.received_at for start, end in intervals
+        ):
+            failing_since.pop(request.operation, None)
+            continue
+        seconds = request.received_at - failing_since.setdefault(request.operation, request.sent_at)
+        if reply.error_type == "ChunksUnavailableError" or seconds > UNAVAILABILITY_LIMIT_SECONDS:
+            message = f"raised {reply.error_type} while no fault was active: {reply.message}"
+            yield Violation("unavailable", f"{_describe_request(request)} {message}")
+
+
 def summarize_record(record) -> dict:
     """Return counts that show how much the check has covered."""
     failures = record.list_replies(history.Failure)
@@ -263,7 +291,16 @@ def _check_histories(record):
 
 
 def _check_samples(record, reference):
-    """Equal digests show that the cluster used the reference's samples, so those are checked."""
+    """The cluster reports the reference's samples, and equal digests show that it used them."""
+    reports = {reply.job_id: reply for _, reply in record.list_replies(history.Samples)}
+    for job_id, last_step in {item.job_id: item.step for item in record.list_advances()}.items():
+        reported = reports[job_id].step_samples if job_id in reports else {}
+        for step in range(record.job.start_step + 1, last_step + 1):
+            expected = list(map(tuple, reference[step].samples)) if step in reference else []
+            if (actual := reported.get(step)) != expected:
+                message = f"step {step} of {job_id} has samples {actual}, expected {expected}"
+                yield Violation("P3", message)
+                break
     job, steps = record.job, sorted(step for step in reference if step <= record.highest_step)
     samples = [tuple(sample) for step in steps for sample in reference[step].samples]
     sample_count = job.data.sample_count

@@ -70,6 +70,13 @@ class Rows(msgspec.Struct, tag=True):
     rows: list[HistoryRow]
 
 
+class Samples(msgspec.Struct, tag=True):
+    """The samples of each step, as `steps.jsonl` lists them from the cluster's job and history."""
+
+    job_id: str
+    step_samples: dict[int, list[tuple[int, int]]]
+
+
 class Exported(msgspec.Struct, tag=True):
     """A full-state export of the latest step, or with `is_kept` of an earlier one.
 
@@ -98,7 +105,7 @@ class Failure(msgspec.Struct, tag=True):
     message: str
 
 
-Reply = Submitted | Statuses | Rows | Exported | Planned | Failure
+Reply = Submitted | Statuses | Rows | Samples | Exported | Planned | Failure
 
 
 class Request(msgspec.Struct, tag=True):

@@ -17,6 +17,7 @@ from soapstone.models.build import build_graph
 from soapstone.models.weights import load_initial_state
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.outputs.export import PinnedStep
+from soapstone.outputs.step_log import build_step_lines
 from tests.faults import history
 from tests.faults.checker import list_kept_steps
 
@@ -137,6 +138,8 @@ class Recorder:
             cancel_job = functools.partial(self._cancel_job, client, job_id)
             self._record_request("final", "cancel", cancel_job)
             self._read_history("final", client, job_id, 0)
+            list_samples = functools.partial(_list_samples, client, job_id)
+            self._record_request("final", "samples", list_samples)
             self._export_job("final", client, job_id)
             for step in list_kept_steps(self.job, self._steps[job_id]):
                 export_step = functools.partial(_export_state, client, job_id, step)
@@ -241,6 +244,11 @@ class Recorder:
 
 def _get_status(client, job_id):
     return history.Statuses([client.get_status(job_id)])
+
+
+def _list_samples(client, job_id):
+    lines = build_step_lines(client.get_job(job_id), client.get_history(job_id))
+    return history.Samples(job_id, {line.step: line.samples for line in lines})
 
 
 def _describe_plan(client, job_id):

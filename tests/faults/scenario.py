@@ -147,6 +147,13 @@ class Scenario:
             assert member.is_running, f"{member.name} has ended: {log[-2000:]}"
             assert "Traceback" not in log, f"{member.name}: {log[log.index('Traceback') :][:4000]}"
 
+    def check_availability(self):
+        """Check that requests were refused only during faults, all of which must be recorded."""
+        for recorder in self.recorders:
+            record = checker.Record(read_events(recorder.path))
+            violations = list(checker.check_availability(record))
+            assert not violations, violations[:10]
+
     @contextlib.contextmanager
     def record_fault(self, kind, target, is_outage=False):
         """Record, in every record, that a fault lasts while the `with` block runs."""

@@ -14,6 +14,7 @@ from soapstone.spec.job import Checkpoint, Resources
 from tests.faults import checker
 from tests.faults.campaign import STRATEGIES, Campaign
 from tests.faults.cluster import TOKEN, Cluster
+from tests.faults.host_loss import check_host_loss
 from tests.faults.recorder import Recorder, compute_backup_digest
 from tests.faults.scenario import Scenario
 from tests.support.jobs import TINY_CONFIGS, build_tiny_job
@@ -24,7 +25,7 @@ JOB_STEP_COUNT, KEPT_INTERVAL, BACKUP_INTERVAL = 90, 20, 35
 TOPOLOGIES = ((8, 2), (9, 3), (10, 2), (12, 2), (12, 3))
 
 
-def run_shared_campaign(launcher, directory, seed, fault_count):
+def run_shared_campaign(launcher, directory, seed, fault_count, is_extended=False):
     """Inject at least `fault_count` faults, and raise AssertionError if a promise is broken.
 
     The jobs include both precisions and both durable formats. The first one has a given plan with
@@ -44,6 +45,9 @@ def run_shared_campaign(launcher, directory, seed, fault_count):
             campaign.run_episode()
         scenario.check_promises()
         check_backups(scenario, recorders[1], directory / "backups")
+        if is_extended:
+            scenario.check_availability()
+            check_host_loss(scenario, generator)
 
 
 def build_relay_plan(job, node_count, exchange, nodes_per_host=2):

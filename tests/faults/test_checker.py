@@ -17,6 +17,7 @@ from tests.faults.history import (
     RecordWriter,
     Request,
     Rows,
+    Samples,
     Start,
     Statuses,
     Submitted,
@@ -86,6 +87,9 @@ def events(tmp_path):
         "outage": Fault("kill", "node1", 5, 50, is_outage=True),
         "finish": build_request(55, build_status(4, "finished")),
         "history": build_request(56, Rows("a", 0, [build_row(step) for step in range(1, 5)])),
+        "samples": build_request(
+            56, Samples("a", {step: item.samples for step, item in build_reference().items()})
+        ),
         "export": build_request(57, Exported("a", 4, "digest4")),
         "end": End(58),
     }
@@ -184,8 +188,33 @@ def test_difference_from_the_reference_is_rejected(events, fields, promise):
 def test_epoch_that_is_not_a_permutation_is_rejected(events, samples):
     reference = build_reference()
     reference[2] = reference[2]._replace(samples=samples)
+    events["samples"].reply.step_samples[2] = samples
     assert list_broken_promises(events.values(), reference) == {"P3"}
 
 
 def test_record_without_steps_is_rejected(events):
     assert list_broken_promises([events["start"], events["submit"], End(1)]) == {"record"}
+
+
+def test_other_samples_than_those_of_the_reference_are_rejected(events):
+    events["samples"].reply.step_samples[2].reverse()
+    assert list_broken_promises(events.values()) == {"P3"}
+    del events["samples"]
+    assert list_broken_promises(events.values()) == {"P3"}
+
+
+@pytest.mark.parametrize(
+    ("error_type", "sent_times", "is_violation"),
+    [
+        ("ChunksUnavailableError", [4], True),
+        ("ChunksUnavailableError", [20, 53], False),
+        ("ChunksUnavailableError", [60], True),
+        ("ClusterUnavailableError", range(10, 50), False),
+        ("ClusterUnavailableError", range(60, 65), False),
+        ("ClusterUnavailableError", range(60, 85), True),
+    ],
+)
+def test_unavailability_without_a_fault_is_rejected(events, error_type, sent_times, is_violation):
+    failures = [build_request(time, Failure(error_type, "")) for time in sent_times]
+    record = checker.Record([*events.values(), build_request(52, build_status(3)), *failures])
+    assert any(checker.check_availability(record)) == is_violation
