@@ -117,6 +117,8 @@ class EmulatedAgent:
                 self._reply(
                     message, messages.Inventory, store_generation=generation, holdings=holdings
                 )
+            case messages.StoreRows():
+                self._reply(message, messages.RowsStored, last_step=message.last_step)
             case messages.StoreManifest():
                 version = get_version(message.record.lineage)
                 self._reply(message, messages.ManifestStored, version=version, is_durable=True)

@@ -18,8 +18,6 @@ right after an acknowledgement. Nodes join in any order: one may be stale, empty
 the middle. It compares as soon as a request would be answered, and again when all have joined. At the end it checks kept steps, copies, and every digest of
 every history. The older schedule checks resumed jobs' digests too.
 
-Only one node of a schedule ever loses its disk, because history rows are not copied to a new one (`tests/known_issues/test_restore.py`).
-
 ## With the fixes taken out
 
 `test_the_schedules_catch_a_mutant` has these and two more, for the acknowledgement and the history rows. Of seeds 0 to 39, these many failed:

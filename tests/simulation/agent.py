@@ -74,6 +74,8 @@ class Agent(Process):
             case messages.ReadDeletions():
                 deletions = tuple(sorted(self.store.disk.deletions))
                 self.send(messages.DeletionsRead(deletions=deletions))
+            case messages.StoreRows():
+                self.send(self.store.store_rows(message))
             case messages.ReadRows():
                 self.send(self.store.read_rows(message))
             case messages.ReadDigest(job_id=job_id, holding=holding):

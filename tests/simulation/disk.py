@@ -109,6 +109,16 @@ class Store:
         is_durable = not self.disk.is_failing
         return messages.RegistryStored(sequence=request.sequence, is_durable=is_durable)
 
+    def store_rows(self, request):
+        job_id, step = request.job_id, None
+        record = self.disk.records.get(job_id)
+        if record and record.generation == request.generation and not self.disk.is_failing:
+            self.disk.rows[job_id] |= {row.metrics.step: row for row in request.rows}
+            step = request.last_step
+            while step + 1 in self.disk.rows[job_id]:
+                step += 1
+        return messages.RowsStored(job_id=job_id, generation=request.generation, last_step=step)
+
     def read_rows(self, request):
         rows = self.disk.rows[request.job_id].items()
         return messages.RowsRead(

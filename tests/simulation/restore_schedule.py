@@ -231,7 +231,7 @@ class RestoreSchedule:
         may_lose_node = all(agent.is_alive for agent in world.agents.values())
         fault = generator.choice([None, "disk", "manifests"]) if may_lose_node else None
         # No store gets earlier history rows again, so all others keep their disks throughout.
-        victim = "node0" if fault == "disk" else self._choose_agent().name
+        victim = self._choose_agent().name
         if fault == "disk" and not world.checker.is_disk_redundant(victim):
             fault = None
         if fault == "manifests":  # A third store that lags would be another fault.

@@ -5,7 +5,7 @@ import pytest
 from soapstone.controller import commands
 from soapstone.controller.archive import archiver
 from soapstone.controller.queue import accounts
-from soapstone.controller.restore import deletions, missing_rows
+from soapstone.controller.restore import deletions, missing_rows, row_publisher
 from soapstone.controller.restore.acknowledgement import PendingCommand
 from soapstone.protocol import api, messages
 from soapstone.protocol.identity import hash_token
@@ -174,3 +174,35 @@ def test_third_manifests_are_spread_over_new_hosts():
         world.queue.run_for(0.5)
     world.queue.run_for(10)
     assert [len(world.agents[name].store.disk.manifests) for name in names] == [2, 2]
+
+
+@pytest.mark.parametrize("resident_count", [0, 1])
+def test_the_history_survives_a_restore_after_each_disk_was_replaced(
+    world, monkeypatch, resident_count
+):
+    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", resident_count)
+    for module in (messages, missing_rows, row_publisher):
+        monkeypatch.setattr(module, "ROW_PAGE_STEPS", 40)
+    job_id = start_job(world, last_step=100)
+    backup = dict(world.store.entries)
+    finish_job(world, job_id)
+    for name in list(world.agents):
+        world.restart_node(name, is_wiped=True)
+        world.queue.run_for(30)
+    restore_with_join_order(world, backup, list(world.agents))
+    world.wait_for_status(job_id)
+    world.checker.check_history(job_id)
+
+
+@pytest.mark.parametrize("names", [["node1"], ["node0", "node1"]])
+def test_a_pause_reason_names_no_node_that_has_returned(names):
+    world = World(seed=1, node_count=2, stores_registry=True)
+    job_id = start_job(world)
+    for name in names:
+        world.agents[name].kill()
+    world.wait_for_status(job_id, "paused")
+    for name in names:
+        world.restart_node(name)
+        drop_messages(world.agents[name], messages.Fence)
+    world.queue.run_for(2.5)
+    assert world.get_status(job_id).reason.startswith("waiting for the stores of node")

@@ -109,3 +109,19 @@ def test_a_write_invalidates_a_prefetched_manifest(service):
     service.manifests._prefetched["job"].result()
     call_service(service, build_manifest_request(2))
     assert service.manifests.attach_manifest(inventory, None).manifest_version == 2
+
+
+def test_copied_rows_fill_the_gap_before_the_logged_ones(service):
+    def store_rows(last_step, steps=(), generation=1):
+        rows = tuple(build_checkpoint(step).row for step in steps)
+        request = messages.StoreRows(**JOB, last_step=last_step, rows=rows)
+        return call_service(service, replace(request, generation=generation)).last_step
+
+    for step in (1002, 1003):
+        service.manifests.store_row(messages.Retain(**JOB, confirmed=build_checkpoint(step)))
+    assert store_rows(990) == 990
+    assert store_rows(999, range(991, 1000), generation=2) is None
+    assert store_rows(999, range(991, 1000)) == store_rows(990) == 999
+    assert store_rows(1002, range(1000, 1003)) == store_rows(990) == 1003
+    pages = [call_service(service, messages.ReadRows(**JOB, page=page)).rows for page in (0, 1)]
+    assert sorted(row.metrics.step for rows in pages for row in rows) == list(range(991, 1004))

@@ -254,6 +254,7 @@ class Coordinator:
         """Pass history `rows` to the job that asked for them."""
         if (job := self.jobs.get(request.job_id)) is not None:
             job.recomputer.digests.handle_history(request, rows)
+            job.replicas.rows.handle_history(request, rows)
 
     def handle_rebalance(self, request: RebalanceRequest, result: Rebalance | PlanFailure) -> None:
         """Pass the planner's `result` to the job that asked for it, if it is still running."""

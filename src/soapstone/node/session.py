@@ -120,6 +120,7 @@ class Session:
                 | messages.StoreRegistry()
                 | messages.ReadDeletions()
                 | messages.ReadRows()
+                | messages.StoreRows()
             ):
                 self.service.submit_request(message, self.send_from_thread)
             case messages.StoreBlock() | messages.ReadBlock() | messages.ReadDigest():

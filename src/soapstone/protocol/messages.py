@@ -312,6 +312,19 @@ class RowsRead(JobMessage, frozen=True, kw_only=True):
     rows: tuple[HistoryRow, ...]
 
 
+class StoreRows(JobMessage, frozen=True, kw_only=True):
+    """Log `rows`, which complete the store's history up to `last_step`, and answer."""
+
+    last_step: int
+    rows: tuple[HistoryRow, ...] = ()
+
+
+class RowsStored(JobMessage, frozen=True, kw_only=True):
+    """The store has every history row up to `last_step`, which is None if a write has failed."""
+
+    last_step: int | None
+
+
 class StoreBlock(Message, frozen=True, kw_only=True):
     """Keep a block of an attachment, or delete it if `compressed` is None. There is no answer."""
 
@@ -639,6 +652,7 @@ ToAgent = (
     | StoreRegistry
     | ReadDeletions
     | ReadRows
+    | StoreRows
     | CopyChunks
     | WriteBackup
     | DiscardChunks
@@ -661,6 +675,7 @@ ToController = (
     | RegistryStored
     | DeletionsRead
     | RowsRead
+    | RowsStored
     | CopyFinished
     | ChunksLost
     | ChunksFound

@@ -6,7 +6,8 @@
 `blocks/BLOCK_ID`                a compressed block of an attachment
 `jobs/ID/manifest`               the job's record, as of its last `StoreManifest`
 `jobs/ID/BLOB_ID.specification`  the specification that this record refers to
-`jobs/ID/rows-PAGE`              the history row of every `Retain`
+`jobs/ID/rows-PAGE`              the history row of every `Retain`, and `StoreRows`
+`jobs/ID/rows-complete`          steps up to which those logs have no gap
 ===============================  ==================================================
 
 Other nodes have the same files, so one that cannot be written or read is no error of the disk.
@@ -37,9 +38,11 @@ from soapstone.protocol.messages import (
     RegistryStored,
     Retain,
     RowsRead,
+    RowsStored,
     StoreBlock,
     StoreManifest,
     StoreRegistry,
+    StoreRows,
 )
 from soapstone.protocol.record import JobRecord, Manifest
 from soapstone.protocol.registry import Deletion
@@ -127,6 +130,23 @@ class ManifestFiles:
             if (key.step + 1) % ROW_PAGE_STEPS == 0:
                 with self._store.disk.track_call(), suppress(OSError):
                     compress_log(path)
+                self._find_complete_step(job_id, 0)
+
+    def store_rows(self, request: StoreRows) -> RowsStored:
+        """Log the rows of `request`, which are of one page, unless the store has them."""
+        job_id, last_step = request.job_id, request.last_step
+        is_logged = self._is_fenced(job_id, request.generation)
+        if is_logged and request.rows:
+            path = self._get_rows_path(job_id, last_step // ROW_PAGE_STEPS)
+            with self._store.disk.track_call():
+                keys = {(row.metrics.step, row.generation) for row in read_values(path, HistoryRow)}
+            rows = [row for row in request.rows if (row.metrics.step, row.generation) not in keys]
+            is_logged = not rows or self._append_values(path, rows)
+            if rows and (last_step + 1) % ROW_PAGE_STEPS == 0:
+                with self._store.disk.track_call(), suppress(OSError):
+                    compress_log(path)
+        complete_step = self._find_complete_step(job_id, last_step) if is_logged else None
+        return RowsStored(job_id=job_id, generation=request.generation, last_step=complete_step)
 
     def read_rows(self, request: ReadRows) -> RowsRead:
         """Return the answer to `request`."""
@@ -174,6 +194,21 @@ class ManifestFiles:
             specification = None
         manifest = Manifest(record, specification)
         return replace(inventory, manifest_version=version, manifest=manifest)
+
+    def _find_complete_step(self, job_id: str, min_step: int) -> int:
+        """Return and record the step before the first gap after `min_step`. Read one page only."""
+        path = self._directory / JOBS_DIRECTORY_NAME / job_id / "rows-complete"
+        with self._store.disk.track_call():
+            recorded_step = max(read_values(path, int), default=0)
+            step = max(recorded_step, min_step)
+            page = (step + 1) // ROW_PAGE_STEPS
+            rows = read_values(self._get_rows_path(job_id, page), HistoryRow)
+        logged_steps = {row.metrics.step for row in rows}
+        while step + 1 in logged_steps:
+            step += 1
+        if min_step > recorded_step or (step + 1) // ROW_PAGE_STEPS > page:
+            self._append_values(path, [step])
+        return step
 
     def _read_record(self, job_id: str) -> JobRecord | None:
         path = self._get_manifest_path(job_id)

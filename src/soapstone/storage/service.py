@@ -30,6 +30,7 @@ from soapstone.protocol.messages import (
     StoreBlock,
     StoreManifest,
     StoreRegistry,
+    StoreRows,
     WriteBackup,
 )
 from soapstone.protocol.ranges import build_ranges, iterate_chunks
@@ -65,6 +66,7 @@ OrderedRequest = (
     | ReadDigest
     | ReadDeletions
     | ReadRows
+    | StoreRows
 )
 CopyFunction = Callable[[ChunkStore, CopyChunks, str, threading.Event], int]
 """Takes the store, the request, the cluster secret and an event that cancels it. Returns the bytes
@@ -245,6 +247,8 @@ class StoreService:
                     reply(self.manifests.store_registry(request))
                 elif isinstance(request, ReadDeletions):
                     reply(self.manifests.read_deletions())
+                elif isinstance(request, StoreRows):
+                    reply(self.manifests.store_rows(request))
                 elif isinstance(request, ReadRows):
                     reply(self.manifests.read_rows(request))
                 elif isinstance(request, StoreBlock):

@@ -274,4 +274,5 @@ def _is_idle(machine: JobMachine) -> bool:
     replicas = machine.replicas
     if not (machine.writer.is_idle and replicas.is_verified and replicas.is_idle):
         return False
-    return replicas.manifests.copies.is_stored(get_version(machine.record.lineage))
+    version = get_version(machine.record.lineage)
+    return replicas.rows.is_idle and replicas.manifests.copies.is_stored(version)

@@ -143,6 +143,8 @@ class JobMachine:
                 self.replicas.manifests.handle_answer(name, message)
             case messages.StoreReached():
                 self.policy.avoidance.probes.handle_answer(name, message.peer)
+            case messages.RowsStored():
+                self.replicas.rows.handle_answer(name, message)
             case messages.RowsRead():
                 self.replicas.missing_rows.handle_rows(name, message)
             case messages.DigestRead():
@@ -319,6 +321,8 @@ class JobMachine:
             self.phase = JobPhase.PREPARING  # The queue grants nodes before the next step.
         elif source.survey.is_complete:
             self.show_state("paused", source.survey.describe_missing(source.stored))
+        elif (reason := source.describe_returned_holders()) is not None:
+            self.show_state("paused", reason)
 
     def _maintain_stored_steps(self) -> None:
         now = self.context.environment.get_time()

@@ -10,6 +10,7 @@ from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.partners import PartnerSelector
 from soapstone.controller.job.plans import PlanSelector
 from soapstone.controller.job.run import Run, Start
+from soapstone.controller.membership import abbreviate_list
 from soapstone.controller.replication.placement import COPY_COUNT, count_hosts, split_placement
 from soapstone.controller.replication.replicas import Replicas
 from soapstone.controller.replication.survey import Survey
@@ -39,6 +40,11 @@ class Source:
         """Whether the survey is complete and has found every chunk."""
         return self.survey.is_complete and self.survey.is_available(self.stored.checkpoint)
 
+    def describe_returned_holders(self) -> str | None:
+        """Return a pause reason if a holder of the missing chunks has yet to send its inventory."""
+        names = self.survey.unanswered.intersection(self.survey.list_missing_holders(self.stored))
+        return _describe_unanswered(names) if names else None
+
 
 @dataclass(frozen=True)
 class Recovery:
@@ -67,8 +73,8 @@ class Recovery:
         if source is not None and source.survey.is_complete and not is_loadable:
             reason = source.survey.describe_missing(source.stored)
             return BlockedReason("paused", reason, is_missing_chunks=True)
-        if not is_loadable and self.context.writer.desired.state == "paused":
-            return None
+        if source is not None and not is_loadable and self.context.writer.desired.state == "paused":
+            return self._explain_survey(source)
         outline = self._check_nodes() or self.find_plan()
         if outline is None:
             return BlockedReason("starting", f"planning for {len(self.cluster.nodes)} nodes")
@@ -79,6 +85,16 @@ class Recovery:
         if not (is_loadable and self.replicas.is_generation_confirmed):
             return None
         return self._prepare_run(outline)
+
+    def _explain_survey(self, source: Source) -> BlockedReason | None:
+        """Replace the reason of a paused job whose nodes have returned, until they answer."""
+        names = source.survey.unanswered
+        if names and source.survey.is_available(source.stored.checkpoint):
+            if (blocked := self._check_nodes()) is not None and blocked.state == "paused":
+                return blocked
+            return BlockedReason("paused", _describe_unanswered(names))
+        reason = source.describe_returned_holders()
+        return BlockedReason("paused", reason) if reason else None
 
     def _check_nodes(self) -> BlockedReason | None:
         membership = self.context.membership
@@ -131,6 +147,8 @@ class Recovery:
             return self._wait_for_nodes("no other host can store a second copy")
         is_fenced = survey.fence(sorted({*outline.nodes, *partners.values()}))
         if not (is_fenced and self.replicas.is_verified):
+            if survey.unanswered and self.context.writer.desired.state == "paused":
+                return BlockedReason("paused", _describe_unanswered(survey.unanswered))
             return None
         run = Run(self.context, survey.generation, outline, partners)
         if not self.replicas.trimming.free_disk_space(run.placement, outline.state_bytes):
@@ -150,3 +168,7 @@ class Recovery:
         ]
         row = checkpoint.row
         return Start(checkpoint.key.step, row.digest, sources, row.metrics.next_gradient_exponent)
+
+
+def _describe_unanswered(names: set[str]) -> str:
+    return f"waiting for the stores of {abbreviate_list(sorted(names))} to answer"

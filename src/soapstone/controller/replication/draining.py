@@ -51,6 +51,8 @@ def _iterate_job_blockers(machine: JobMachine, name: str) -> Iterator[DrainBlock
         yield DrainBlocker(f"job {record.job_id} leaves it at its next commit")
     if not survey.is_complete:
         yield DrainBlocker(f"the controller is counting the copies of job {record.job_id}")
+    if not machine.replicas.rows.is_idle:
+        yield DrainBlocker(f"the history of job {record.job_id} is being copied")
     for stored in record.list_checkpoints():
         subject = f"step {stored.step} of job {record.job_id}"
         for shard in survey.get_placement(stored.checkpoint):

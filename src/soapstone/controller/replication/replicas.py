@@ -13,6 +13,7 @@ from soapstone.controller.restore.manifests import (
     merge_manifest,
 )
 from soapstone.controller.restore.missing_rows import MissingRows
+from soapstone.controller.restore.row_publisher import RowPublisher
 from soapstone.controller.restore.unlisted_steps import UnlistedSteps
 from soapstone.protocol.checkpoint import Checkpoint
 from soapstone.protocol.messages import (
@@ -117,6 +118,7 @@ class Replicas:
         self.unlisted_steps = UnlistedSteps(self._context, self.survey)
         self.manifests = ManifestPublisher(self._context, self.survey)
         self.missing_rows = MissingRows(self._context, self.survey)
+        self.rows = RowPublisher(self._context, self.survey)
         self._retain: Retain | None = None
         self._informed: set[str] = set()
 
@@ -141,6 +143,8 @@ class Replicas:
         if self.is_verified:
             self.manifests.fence_further_stores()
         self.send_retain()
+        if self.is_verified:
+            self.rows.advance()
         if may_repair and has_started:
             self.repair.advance(busy_nodes=self.trimming.discarding_nodes)
             self.trimming.advance()
@@ -207,6 +211,7 @@ class Replicas:
         """Drop what is known about node `name`, whose session has ended."""
         self.survey.forget_node(name)
         self.manifests.copies.forget_node(name)
+        self.rows.forget_node(name)
         self.repair.forget_node(name)
         self.trimming.forget_node(name)
         self._informed.discard(name)
