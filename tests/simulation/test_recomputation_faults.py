@@ -80,6 +80,20 @@ def test_progress_is_used_again_when_its_holders_return(world, purpose):
     assert world.checker.records[job_id].recomputation.matched_step == 120
 
 
+def test_a_verification_claims_no_step_that_it_skipped(world):
+    job_id = start_job(world, last_step=150, checkpoint=Checkpoint(keep_every=100))
+    finish_job(world, job_id)
+    world.run_command(verify_job, job_id, VerifyRequest(from_step=101))
+    wait_for_recomputed_step(world, job_id, 110)
+    for index in range(2):
+        world.agents[f"node{index}"].kill()
+        world.add_node(build_node(f"new{index}"))
+    world.run_until(lambda: world.checker.records[job_id].recomputation.step == 3)
+    world.restart_node("node0")
+    recomputation = wait_for_result(world, job_id).recomputation
+    assert (recomputation.first_step, recomputation.matched_step) == (101, 150)
+
+
 def test_a_waiting_recomputation_pins_its_origin_again(world):
     parent_id = start_job(world, min_step=12, checkpoint=Checkpoint(keep_every=10, keep_latest=1))
     world.run_command(commands.pause_job, parent_id)

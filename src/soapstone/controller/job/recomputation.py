@@ -144,12 +144,6 @@ class Recomputer:
         machine = self._machine
         stored = build_checkpoint(machine.context, machine.job, machine.job_hash, run, step)
         is_shared = any(number in machine.participation.get_steps(n) for n in run.outline.nodes)
-        self._update(
-            first_step=min(self.current.first_step, number),
-            step=number,
-            matched_step=number if expected else min(self.current.matched_step, number - 1),
-            has_shared_nodes=self.current.has_shared_nodes or is_shared,
-        )
         later_pins = [
             pin
             for pin in machine.record.pins
@@ -157,6 +151,16 @@ class Recomputer:
             and pin.lifetime_seconds is None
             and number < pin.stored.step < self.current.last_step
         ][-1:]
+        # Every step from `first_step` to `step` has been recomputed, also after skipping ahead.
+        first_step = self.current.first_step
+        if number > self.current.step + 1 or (number < first_step and not later_pins):
+            first_step = number
+        self._update(
+            first_step=first_step,
+            step=number,
+            matched_step=number if expected else min(self.current.matched_step, number - 1),
+            has_shared_nodes=self.current.has_shared_nodes or is_shared,
+        )
         self._replace_progress_pin(Pin(PROGRESS_PIN, stored), *later_pins)
         self._restore_lost_checkpoints(stored)
         machine.replicas.survey.add_step(stored.checkpoint.key, run.holdings, run.placement)
