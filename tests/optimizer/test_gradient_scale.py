@@ -12,6 +12,7 @@ from msgspec.structs import replace
 
 from soapstone.failpoints import set_failpoint
 from soapstone.jobs.resolve import resolve_job
+from soapstone.kernels.rowwise import embedding
 from soapstone.kernels.threadpool.pool import submit_launch
 from soapstone.optimizer.scale import StepScale
 from soapstone.planner.planning import plan_job
@@ -60,6 +61,26 @@ def corrupt_values(failpoint, value, count=1):
             submit_launch(lambda: values[:1, :1].fill(value) or 0)
 
     set_failpoint(failpoint, handle_pass)
+
+
+def misread_embedding_gradient(monkeypatch, value):
+    """Let the first unscaled pass read `value` for one element, which stays intact in memory."""
+    remaining, copies = threading.Semaphore(), []
+    accumulate_rows = embedding.accumulate_rows
+
+    def handle_pass(context, values):
+        if context.gradient_scale == 1 and remaining.acquire(blocking=False):
+            copy = np.empty_like(values)
+            submit_launch(lambda: np.copyto(copy, values) or copy[:1, :1].fill(value) or 0)
+            copies.append([values, copy])
+
+    def accumulate_copy(sums, gradient, *arguments):
+        if copies and copies[0][0] is gradient:
+            copies[0][0], gradient = None, copies[0][1]
+        return accumulate_rows(sums, gradient, *arguments)
+
+    set_failpoint("embedding.gradient", handle_pass)
+    monkeypatch.setattr(embedding, "accumulate_rows", accumulate_copy)
 
 
 def check_first_gradient(job, directory, dtype=torch.float32):
@@ -187,10 +208,15 @@ def test_an_overflow_ends_the_computation_when_it_happens(tmp_path, node_count):
         ("embedding.output", math.nan),
     ],
 )
-def test_a_false_overflow_changes_no_digest(tmp_path, caplog, strategy, failpoint, value):
+def test_a_false_overflow_changes_no_digest(
+    tmp_path, caplog, monkeypatch, strategy, failpoint, value
+):
     job = build_tiny_job(tmp_path, last_step=2)
     expected = run_reference(job)
-    corrupt_values(failpoint, value)
+    if failpoint == "embedding.gradient":  # A change in memory would fail its checksum first.
+        misread_embedding_gradient(monkeypatch, value)
+    else:
+        corrupt_values(failpoint, value)
     if strategy:
         assert run_engines(job, plan_job(job, build_cluster(3), strategy)) == expected
     else:
