@@ -93,3 +93,12 @@ choice. Entries describe the code when they were written; [docs/](../docs) descr
 | [archive](archive.md) | Ended jobs without state machines; polling with a long queue; large submissions |
 | [status-latency](status-latency.md) | What blocked the controller's event loop at 1,000 nodes |
 | [separate-machines](separate-machines.md) | Runs on clusters of separate machines |
+
+## Bugs
+
+[bugs/](bugs/README.md) has one entry for each bug that was fixed or attempted after the second release, 61a24c2.
+
+Feature and speed work on top of that release was never released. Commit ec15384 records its tree, and 1102009 restores the tree
+of 61a24c2. Its own commits are lost. It had found two bugs that the release has too:
+[a late repair replaced the running plan](bugs/late-repair-replaces-plan.md), and bfloat16 gives Pythia-70M a poor gradient, which
+is [a limit of that precision](../docs/models.md).
