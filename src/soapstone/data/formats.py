@@ -19,6 +19,7 @@ TOKEN_DTYPES = ("uint8", "int8", "uint16", "int16", "uint32", "int32", "uint64",
 
 _LLMC_HEADER_BYTES = 1024
 _LLMC_DTYPES = {20240520: "uint16", 20240801: "uint32"}
+_LLMC_VERSIONS = {20240520: 1, 20240801: 7}
 _MAX_HEADER_BYTES = 4096
 _MIN_WIDE_TOKEN_COUNT = 8
 
@@ -50,6 +51,22 @@ def freeze_token_file(
             f"{token_file.token_count} {token_file.dtype} tokens, or {expected_bytes} bytes"
         )
     return token_file
+
+
+def build_default_header(file: TokenFile) -> bytes:
+    """Return the header that llm.c, or NumPy for a vector, writes before the tokens of `file`."""
+    if not file.header_bytes:
+        return b""
+    for magic, dtype in _LLMC_DTYPES.items():
+        if (file.header_bytes, file.dtype) == (_LLMC_HEADER_BYTES, dtype):
+            fields = struct.pack("<IIQ", magic, _LLMC_VERSIONS[magic], file.token_count)
+            return fields.ljust(_LLMC_HEADER_BYTES, b"\0")
+    stream = io.BytesIO()
+    np.lib.format.write_array_header_1_0(
+        stream,
+        {"descr": np.dtype(file.dtype).str, "fortran_order": False, "shape": (file.token_count,)},
+    )
+    return stream.getvalue()
 
 
 def _describe_datatrove(file: InputFile, index_file: FrozenFile, dtype: str | None) -> TokenFile:

@@ -1,32 +1,21 @@
 """Find the token files of an earlier job among those of a new one, whatever their names."""
 
 import functools
-from bisect import bisect_right
 from collections import defaultdict, deque
 from collections.abc import Hashable, Sequence
-from itertools import pairwise
-
-import xxhash
 
 from soapstone.data.block_checksums import (
-    CHECKSUM_BYTES,
-    compute_checksums,
     has_mostly_equal_blocks,
 )
 from soapstone.data.files import (
-    BLOCK_BYTES,
     normalize_url,
-    read_range,
     refuse_unreadable_files,
     remove_query,
 )
 from soapstone.data.fingerprints import compute_fingerprint, get_content_hash, has_full_fingerprint
-from soapstone.data.parallel import map_files
 from soapstone.data.roots import is_url
+from soapstone.jobs.file_prefixes import match_prefixes
 from soapstone.spec.job import InputFile, TokenFile
-
-_MIN_PREFIX_TOKENS = 16
-"""Unrelated files may start with fewer equal tokens."""
 
 
 def match_files(old_files: Sequence[TokenFile], new_files: Sequence[TokenFile]) -> dict[int, int]:
@@ -84,7 +73,7 @@ def match_predecessors(
     old_indices = {
         key: index for index, old in enumerate(old_files) for key in _list_identities(old.file)
     }
-    matches = _match_prefixes(old_files, new_files)
+    matches = match_prefixes(old_files, new_files)
     matches |= {index: old_index for old_index, index in match_files(old_files, new_files).items()}
     for index, new in enumerate(new_files):
         for key in filter(old_indices.__contains__, _list_identities(new.file)):
@@ -96,41 +85,6 @@ def _list_identities(file: InputFile) -> list[str]:
     """Return the hash and the location, without a query, which may be a renewed signature."""
     location = normalize_url(remove_query(file.url)) if is_url(file.url) else file.url
     return [get_content_hash(file) or location, location]
-
-
-def _match_prefixes(
-    old_files: Sequence[TokenFile], new_files: Sequence[TokenFile]
-) -> dict[int, int]:
-    """Match files that start with all bytes of a small old file, or with two blocks of another."""
-    by_size: dict[int, dict[str, int]] = defaultdict(dict)
-    by_block_size: dict[int, dict[bytes, int]] = defaultdict(dict)
-    for index, old in enumerate(old_files):
-        size, blocks = old.file.size_bytes, old.file.blocks
-        content_hash = get_content_hash(old.file)
-        if blocks and size >= 2 * blocks.block_bytes:
-            by_block_size[blocks.block_bytes][blocks.checksums[: 2 * CHECKSUM_BYTES]] = index
-        elif content_hash and old.token_count >= _MIN_PREFIX_TOKENS and size <= BLOCK_BYTES:
-            by_size[size][content_hash] = index
-    sizes = sorted(by_size)
-    prefix_bytes = max([*sizes, 2 * max(by_block_size, default=0)])
-
-    def find_prefix(file: InputFile) -> int | None:
-        content = read_range(file.url, 0, min(prefix_bytes, file.size_bytes))
-        for block_bytes, indices in by_block_size.items():
-            checksums = b"".join(compute_checksums(content[: 2 * block_bytes], block_bytes))
-            if checksums in indices:
-                return indices[checksums]
-        digest = xxhash.xxh3_64()
-        for start, stop in pairwise([0, *sizes[: bisect_right(sizes, len(content))]]):
-            digest.update(content[start:stop])
-            if digest.hexdigest() in by_size[stop]:
-                return by_size[stop][digest.hexdigest()]
-        return None
-
-    files = [new.file for new in new_files]
-    with refuse_unreadable_files():
-        indices = map_files(find_prefix, files, [f.url for f in files], len(files) * prefix_bytes)
-    return {index: old_index for index, old_index in enumerate(indices) if old_index is not None}
 
 
 def _is_small_edit(old: TokenFile, new: TokenFile) -> bool:
