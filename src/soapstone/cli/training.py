@@ -70,7 +70,12 @@ class Training:
                 EmbeddedCluster(self.directory, self._get_shares(job), awaits_client=True)
             )
             try:
-                self._train_and_export(cluster, Specification(job, self.planning))
+                client = self._connect_client(cluster, job)
+                stored = self._find_stored_job(cluster, client)
+                if previous is None and stored is not None and stored.step > stored.start_step:
+                    started = client.get_job(stored.job_id)
+                    job = self._resolve_unlogged_job(job, started, overrides, origin_options)
+                self._train_and_export(cluster, client, stored, Specification(job, self.planning))
             except KeyboardInterrupt:
                 print("stopping; the same command resumes at the last committed step", flush=True)
                 raise
@@ -147,6 +152,18 @@ class Training:
             starts_new_epoch=origin_options.starts_new_epoch,
         )
 
+    def _resolve_unlogged_job(
+        self, job: Job, started: Job, overrides: Sequence[str], origin_options: OriginOptions
+    ) -> Job:
+        """Resolve `job` as a resume of `started`, whose committed steps `steps.jsonl` has lost."""
+        if not list_changes(started, job):
+            return job
+        origin_options.check_same_origin(self.directory, started)
+        job = resolve_job(
+            self.job_path, overrides, started, accepts_timestamps=self.accepts_timestamps
+        )
+        return stored_job.relocate_initial_state(self.directory, job)
+
     def _lock_directory(self, stack: contextlib.ExitStack) -> None:
         stack.enter_context(self.directory)
         stored_job.record_state_owner(self.directory)
@@ -175,15 +192,22 @@ class Training:
                 f"--resume-from {self.directory.path} to continue from its state."
             )
 
-    def _train_and_export(self, cluster: EmbeddedCluster, specification: Specification) -> None:
+    def _connect_client(self, cluster: EmbeddedCluster, job: Job) -> Client:
         print(
-            f"{specification.job.name}: starting {self._get_shares(specification.job).describe()}. "
+            f"{job.name}: starting {self._get_shares(job).describe()}. "
             "Both copies of each step are on this machine's disk.",
             flush=True,
         )
         cluster.wait_for_controller()
-        client = cluster.create_client()
-        stored = self._find_stored_job(cluster, client)
+        return cluster.create_client()
+
+    def _train_and_export(
+        self,
+        cluster: EmbeddedCluster,
+        client: Client,
+        stored: JobStatus | None,
+        specification: Specification,
+    ) -> None:
         specification = self._keep_gradient_version(client, stored, specification)
         status = self._submit_or_resume(client, stored, specification)
         self.directory.check_location()

@@ -1,0 +1,39 @@
+"""The cluster, and not `steps.jsonl`, decides whether the job of `train` has started."""
+
+import shutil
+from unittest.mock import MagicMock
+
+import pytest
+from typer.testing import CliRunner
+
+from soapstone.cli import stored_job, training
+from soapstone.cli.main import app
+from soapstone.jobs.resolve import resolve_job
+from tests.support.commands import write_job_file
+
+
+def run_until_submission(monkeypatch, job_path, job, committed_step):
+    """Return the job that `train` runs if its cluster has `job`, and its log has no step."""
+    cluster = MagicMock()
+    cluster.__enter__.return_value.create_client.return_value.get_job.return_value = job
+    status = MagicMock(step=committed_step, start_step=0)
+    submit = MagicMock(side_effect=RuntimeError("submitted"))
+    monkeypatch.setattr(training, "EmbeddedCluster", lambda *_, **__: cluster)
+    monkeypatch.setattr(stored_job, "find_stored_job", lambda *_: status)
+    monkeypatch.setattr(training.Training, "_submit_or_resume", submit)
+    arguments = ["train", str(job_path), "--output", str(job_path.parent / "run")]
+    error = CliRunner().invoke(app, arguments).exception
+    assert submit.called, error
+    return submit.call_args.args[-1].job
+
+
+@pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
+@pytest.mark.parametrize(("committed_step", "expected_file_count"), [(0, 2), (1, 1)])
+def test_only_a_started_job_keeps_its_files(
+    tmp_path, monkeypatch, committed_step, expected_file_count
+):
+    job_path = write_job_file(tmp_path, data={"paths": ["*.bin"]})
+    job = resolve_job(job_path)
+    shutil.copy(tmp_path / "tokens.bin", tmp_path / "further.bin")
+    resumed = run_until_submission(monkeypatch, job_path, job, committed_step)
+    assert len(resumed.data.files) == expected_file_count
