@@ -271,7 +271,12 @@ def list_matches(pattern: str) -> list[str]:
         return map_urls(lambda url: _list_directory(url, may_be_absent=url == root), urls)
 
     with refuse_unreadable_files():
-        return sorted(map(get_absolute_url, match_segments(root, segments, list_directories)))
+        matches = match_segments(root, segments, list_directories, _resolve_links)
+        return sorted(map(get_absolute_url, matches))
+
+
+def _resolve_links(url: str) -> str:
+    return url if is_url(url) else os.path.realpath(url)
 
 
 def _list_directory(url: str, may_be_absent: bool) -> list[DirectoryEntry]:
@@ -298,7 +303,7 @@ def _list_local_directory(path: str) -> list[DirectoryEntry]:
             try:
                 mode = member.stat().st_mode if member.is_symlink() else None
             except OSError as error:
-                if error.errno != errno.ELOOP:  # This ends `**` below a link to its own directory.
+                if error.errno != errno.ELOOP:  # A link to itself hides no directory.
                     entries.append(DirectoryEntry(member.name, member.path, "dangling link"))
                 continue
             is_directory = member.is_dir() if mode is None else stat.S_ISDIR(mode)

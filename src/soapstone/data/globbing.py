@@ -33,9 +33,15 @@ def split_pattern(pattern: str) -> tuple[str, list[str]]:
 
 
 def match_segments(
-    root: str, segments: Sequence[str], list_directories: ListDirectories
+    root: str,
+    segments: Sequence[str],
+    list_directories: ListDirectories,
+    resolve_links: Callable[[str], str],
 ) -> list[str]:
-    """Return the files below `root` that match `segments`. A wildcard matches no leading dot."""
+    """Return the files below `root` that match `segments`. A wildcard matches no leading dot.
+
+    `resolve_links` returns a directory's canonical path, with which `**` detects a cycle.
+    """
     if not segments:
         return []
     if segments[-1] == "**":
@@ -43,11 +49,17 @@ def match_segments(
     matches: list[str] = []
     # The indices of the segments that the entries of each directory are compared with.
     pending: dict[str, set[int]] = {root: {0}}
+    visited_prefixes: dict[tuple[str, int], list[str]] = defaultdict(list)
     while pending:
         directories, pending = pending, defaultdict(set)
         listings = list_directories(list(directories))
         for (directory, indices), entries in zip(directories.items(), listings, strict=True):
+            canonical_path = resolve_links(directory)
             for index in _skip_recursive_segments(segments, indices):
+                prefixes = visited_prefixes[canonical_path, index]
+                if directory.startswith(tuple(prefixes)):
+                    continue
+                prefixes.append(directory.rstrip("/") + "/")
                 if index == len(segments) - 1:
                     selected = _select_entries(entries, segments[index])
                     matches += [entry.url for entry in selected if entry.kind != "directory"]
