@@ -68,6 +68,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [One huge time limit removed every estimated start](huge-time-limit-hides-estimates.md)
 - [A disk whose writes hung served no reads](hung-disk-not-served.md)
 - [A glob silently omitted files, or matched others than on a local disk](incomplete-globs.md)
+- [An `index.html` hid a directory from an HTTP glob](index-page-hides-directory.md)
 - [`Infinity` in a config's metadata blocked every resume](infinite-config-value.md)
 - [`init_from` trained on a corrupt safetensors file](invalid-safetensors-accepted.md)
 - [Tokens, rotary tables and kept steps exceeded the planned memory](job-memory-not-planned.md)
@@ -79,12 +80,15 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A late repair replaced the plan of running workers](late-repair-replaces-plan.md)
 - [A saved layer list hid overrides](layer-list-hides-override.md)
 - [Five nodes with a memory leak failed a healthy job](leaking-nodes-fail-job.md)
+- [Two symbolic links to an ancestor made `**` hang](link-cycles-hang-glob.md)
 - [Listings lost jobs during a verification](listing-during-verify.md)
 - [Listings kept an archived job's old copy count](listing-keeps-old-copy-count.md)
 - [A kernel longer than the stall timeout restarted every step](long-kernel-restarts-every-step.md)
 - [`status` and `checkpoints` did not name a lost last step](lost-last-step-not-named.md)
+- [An empty `steps.jsonl` and a further shard blocked `train`](lost-step-log-blocks-resume.md)
 - [The first new host got a manifest of every job](manifests-on-first-new-host.md)
 - [An etcd member that had missed a restore stopped the cluster](member-that-missed-a-restore.md)
+- [A resume on merged or converted files repeated samples](merged-numpy-repeats-samples.md)
 - [Messages after the handshake were not authenticated](messages-not-authenticated.md)
 - [A finished job kept the old location of its corpus](moved-corpus-not-stored.md)
 - [A moved directory could not be verified or rebuilt](moved-directory-loses-origin.md)
@@ -120,6 +124,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A recomputation lost all its progress when two nodes restarted](recomputation-progress-discarded.md)
 - [Nodes followed redirects out of the data roots](redirect-leaves-data-root.md)
 - [A long redo log left no room for the recovery](redo-log-blocks-recovery.md)
+- [Exporting the same weights again blocked a job that had them as `init_from`](reexport-blocks-child-resume.md)
 - [`reference` left files of two runs](reference-mixes-outputs.md)
 - [A job paused after a loss although a plan fitted the survivors](repair-misses-fitting-plan.md)
 - [A `train` whose directory was moved wrote into the next run's directory](replaced-directory-gets-old-job.md)
@@ -129,6 +134,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A paused job kept one copy, to reserve space for a step that could not run](reserved-space-blocks-second-copy.md)
 - [A restore stepped back over a step without samples](restore-drops-empty-step.md)
 - [A second restore went unnoticed, and a late controller reported a finished one again](restore-epochs.md)
+- [Three ways around the fixes for restores (open)](restore-gaps-open.md)
 - [A restore lost queued jobs, commands, history rows and deletions](restore-loses-acknowledged-data.md)
 - [A restore lost the usage since the snapshot](restore-loses-usage.md)
 - [The simulation's restores missed the bugs of restores](restore-simulation.md)
