@@ -213,6 +213,9 @@ def test_a_false_overflow_changes_no_digest(
 ):
     job = build_tiny_job(tmp_path, last_step=2)
     expected = run_reference(job)
+    # Sampling depends on time, and would sometimes detect the fault before the overflow check.
+    sampling = "soapstone.runtime.integrity.recomputation._Recomputation.verify_results"
+    monkeypatch.setattr(sampling, lambda _: None)
     if failpoint == "embedding.gradient":  # A change in memory would fail its checksum first.
         misread_embedding_gradient(monkeypatch, value)
     else:
