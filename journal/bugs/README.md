@@ -124,7 +124,6 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A recomputation lost all its progress when two nodes restarted](recomputation-progress-discarded.md)
 - [Nodes followed redirects out of the data roots](redirect-leaves-data-root.md)
 - [A long redo log left no room for the recovery](redo-log-blocks-recovery.md)
-- [Exporting the same weights again blocked a job that had them as `init_from`](reexport-blocks-child-resume.md)
 - [`reference` left files of two runs](reference-mixes-outputs.md)
 - [A job paused after a loss although a plan fitted the survivors](repair-misses-fitting-plan.md)
 - [A `train` whose directory was moved wrote into the next run's directory](replaced-directory-gets-old-job.md)

@@ -30,7 +30,6 @@ from soapstone.data.tokenizer_files import (
 from soapstone.models.architecture import Architecture
 from soapstone.models.attachments import prepare_model_tokenizer, read_generation_config
 from soapstone.models.export_layout import GENERATION_CONFIG_NAME, WEIGHTS_INDEX_NAME, WEIGHTS_NAME
-from soapstone.models.export_record import FILE_RECORD_KEY
 from soapstone.models.overrides import override_model
 from soapstone.models.registry import parse_architecture
 from soapstone.models.weights import check_checkpoint
@@ -164,7 +163,6 @@ def hash_files(files: Files) -> dict[str, str]:
 
 def _read_config(url: str) -> dict[str, Any]:
     config = read_json_object(url)
-    config.pop(FILE_RECORD_KEY, None)
     parse_architecture(config, url)
     # A job is stored as strict JSON, in which Python's Infinity and NaN become null.
     return dict(json.loads(json.dumps(config), parse_constant=lambda _: None))

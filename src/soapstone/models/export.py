@@ -77,8 +77,7 @@ def write_tensors(
     thread_count: int = 1,
 ) -> None:
     """Write the config and the safetensors files into `directory`, after its small files."""
-    config = _build_config(job.model.config, dtype) | build_file_record(directory)
-    _write_json(directory / CONFIG_NAME, config)
+    _write_json(directory / CONFIG_NAME, _build_config(job.model.config, dtype))
     writer = TensorWriter(graph, read_weights, _DTYPE_CODES[dtype], thread_count)
     _write_weights(job, graph, writer, directory, max_shard_bytes)
 
@@ -104,7 +103,7 @@ def _write_weights(
     shards = _group_shards(tensors, max_shard_bytes // dtype.itemsize)
     names = [f"model-{n:05}-of-{len(shards):05}.safetensors" for n in range(1, len(shards) + 1)]
     for name, shard in zip(names if len(shards) > 1 else [WEIGHTS_NAME], shards, strict=True):
-        writer.write_file(directory / name, shard)
+        writer.write_file(directory / name, shard, build_file_record(directory))
     if len(shards) > 1:
         weight_map = {t.name: n for n, shard in zip(names, shards, strict=True) for t in shard}
         metadata = {"total_size": graph.parameter_count * dtype.itemsize}

@@ -5,6 +5,8 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
+from safetensors import SafetensorError, safe_open
+
 from soapstone.data.tokenizer_files import (
     CONFIG_NAME,
     LEGACY_TOKEN_FILES,
@@ -14,12 +16,10 @@ from soapstone.data.tokenizer_files import (
     TEMPLATE_DIRECTORY,
     TOKENIZER_FILES,
 )
-from soapstone.models.export_layout import GENERATION_CONFIG_NAME
+from soapstone.models.export_layout import GENERATION_CONFIG_NAME, list_weight_paths
 from soapstone.spec.errors import InputError
 
-FILE_RECORD_KEY = "_soapstone_files"
-"""The key of an exported config that lists the optional files. It is no part of the model."""
-
+_METADATA_KEY = "soapstone.files"
 _ATTRIBUTE_NAME = "user.soapstone.files"
 """The extended attribute of the config in which the previous release stored the record."""
 
@@ -27,12 +27,12 @@ _OPTIONAL_PATTERNS = (GENERATION_CONFIG_NAME, *TOKENIZER_FILES, f"{TEMPLATE_DIRE
 _VOCABULARY_MODEL_TYPES = {"vocab.txt": "WordPiece", "vocab.json": "BPE", "merges.txt": "BPE"}
 
 
-def build_file_record(directory: Path) -> dict[str, list[str]]:
-    """Return the config entry that lists the optional files of a staged export.
+def build_file_record(directory: Path) -> dict[str, str]:
+    """Return the metadata that lists the optional files of a staged export in its weight files.
 
-    The weight files must not depend on the list, because jobs identify them by their hashes.
+    Any copy of the weights keeps it, and any other program that saves them drops it.
     """
-    return {FILE_RECORD_KEY: sorted(_list_optional_files(directory))}
+    return {_METADATA_KEY: json.dumps(sorted(_list_optional_files(directory)))}
 
 
 def check_optional_files(directory: Path, replacement: Path | None = None) -> None:
@@ -62,8 +62,9 @@ def check_optional_files(directory: Path, replacement: Path | None = None) -> No
 
 
 def _read_file_record(directory: Path) -> set[str] | None:
-    with suppress(OSError, KeyError, TypeError, ValueError):
-        return set(json.loads((directory / CONFIG_NAME).read_bytes())[FILE_RECORD_KEY])
+    for path in list_weight_paths(directory)[:1]:
+        with suppress(OSError, SafetensorError, KeyError, TypeError, ValueError):
+            return set(json.loads(safe_open(path, "np").metadata()[_METADATA_KEY]))
     with suppress(OSError, ValueError):
         return set(json.loads(os.getxattr(directory / CONFIG_NAME, _ATTRIBUTE_NAME)))
     return None
