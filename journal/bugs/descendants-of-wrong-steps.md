@@ -29,3 +29,4 @@ from the same key, so an ancestor also has its submission time.
 decodes every archived status once, 500 in an advance. The registry keeps 2,000 verdicts. A model directory that `init_from` reads has no ancestors.
 
 **Test.** `tests/simulation/test_descendants.py`.
+`tests/known_issues/test_stated_limits.py` shows the limit of 2,000 verdicts. The registry is one metadata value that every node mirrors, so it must be bounded.

@@ -18,3 +18,5 @@ tokenizers of GPT-2, SmolLM2, T5 and a multilingual MiniLM.
 regular expression that looks over 128 characters past the end of a word could still differ.
 
 **Test.** `tests/data/test_distant_text.py`.
+`tests/known_issues/test_stated_limits.py` shows the remainder with an expression that takes a whole quotation as one word. No window of
+fixed size excludes that, and never cutting would put a text file of any size into one process's memory.
