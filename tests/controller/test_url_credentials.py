@@ -8,6 +8,8 @@ from msgspec.structs import replace
 from soapstone.client import Client
 from soapstone.controller import status
 from soapstone.controller.http.redaction import redact_urls
+from soapstone.data import roots
+from soapstone.spec.errors import InputError
 from soapstone.spec.job import InputFile
 from tests.simulation.training import build_job
 from tests.support.threaded_controller import ThreadedController
@@ -48,3 +50,21 @@ def test_another_user_reads_no_credential_in_a_specification_or_reason(tmp_path,
         assert URL in operator.get_status(job_id).reason
         for answer in (other.get_job(job_id), other.get_status(job_id), other.list_jobs()):
             assert "secret" not in repr(answer) and "safetensors?REDACTED" in repr(answer)
+        assert "secret" not in repr(owner.pause_job(job_id))
+
+
+def test_a_refusal_shows_credentials_only_to_operators(tmp_path):
+    job = build_job(model=replace(build_job().model, weights=(InputFile(URL, 1, "0"),)))
+    with ThreadedController(tmp_path, data_roots=("https://ada:password@host/",)) as controller:
+        with pytest.raises(InputError, match="signature=secret"):
+            controller.client.submit_job(job)
+        with pytest.raises(InputError, match="https://REDACTED@host/") as refusal:
+            Client(controller.address, controller.client.add_user("bob")).submit_job(job)
+        assert "secret" not in str(refusal.value)
+
+
+def test_a_node_lists_the_data_roots_without_passwords(monkeypatch):
+    monkeypatch.setattr(roots, "_process_roots", ("https://ada:pass word@host/a@b", "/data"))
+    for check in (roots.check_access, lambda url: roots.check_redirect(ROOT, url)):
+        with pytest.raises(InputError, match=r"\(https://REDACTED@host/a@b, /data\)"):
+            check(URL)

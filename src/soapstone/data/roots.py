@@ -17,6 +17,7 @@ from soapstone.spec.size_limits import check_size
 _AMBIGUOUS_PATH = re.compile(r"(^|/)\.\.([/;]|$)|\\|%2[ef5]|%5c|[\x00-\x1f]", re.IGNORECASE)
 
 _PROTOCOL = re.compile(r"[a-z][a-z0-9+]*://")
+_USER_INFO = re.compile(r"://[^/]*@")
 
 # A job's backup, or the staging directory of one.
 _BACKUP_DIRECTORY = re.compile(r"/(job-[0-9a-f]{12})(?:/\.?)*/(?:step-\d+|\.export-[^/]*)(?=/|$)")
@@ -120,7 +121,7 @@ def check_redirect(url: str, target: str) -> None:
     if enters_backup or not (is_url(target) and is_under_roots(target, _process_roots)):
         raise InputError(
             f"{url.partition('?')[0]!r} redirects to {target.partition('?')[0]!r}, which is in a "
-            f"job's backup or outside the cluster's data_roots ({', '.join(_process_roots)})"
+            f"job's backup or outside the cluster's data_roots ({_format_roots(_process_roots)})"
         )
 
 
@@ -154,9 +155,14 @@ def _has_prefix(location: str, root: str) -> bool:
     return f"{location}/".startswith(root.rstrip("/") + "/")
 
 
+def _format_roots(roots: Sequence[str]) -> str:
+    """Every user can cause a message that lists `roots`, so their passwords are left out."""
+    return ", ".join(_USER_INFO.sub("://REDACTED@", root) for root in roots)
+
+
 def describe_refusal(url: str, roots: Sequence[str]) -> str:
     """Return the error message for a `url` that is outside `roots`."""
-    listed = ", ".join(roots) or "none; an operator sets them with --data-root"
+    listed = _format_roots(roots) or "none; an operator sets them with --data-root"
     suffix = "" if is_url(url) or not roots else ", or is a symbolic link into a job's backup"
     return f"{url!r} is outside the cluster's data_roots ({listed}){suffix}"
 

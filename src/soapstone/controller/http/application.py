@@ -20,7 +20,7 @@ from soapstone.controller.http.listing_routes import LISTING_ROUTES
 from soapstone.controller.http.metadata_routes import METADATA_ROUTES, wait_for_restoration
 from soapstone.controller.http.queue_routes import QUEUE_ROUTES
 from soapstone.controller.http.recomputation_routes import RECOMPUTATION_ROUTES
-from soapstone.controller.http.redaction import redact_response
+from soapstone.controller.http.redaction import redact_error, redact_response
 from soapstone.controller.http.routes import ROUTES, Handler, StepUnavailableError, confirm_job
 from soapstone.controller.metadata.layout import DeposedError
 from soapstone.controller.metadata.store import MetadataUnavailableError
@@ -39,6 +39,7 @@ LARGE_REQUEST_BYTES_PER_SECOND = 50e6
 JOB_PATHS = ("/jobs", "/jobs/{job_id}/specification", "/attachments/{block_id}")
 # This route describes the process, and `doctor` needs it when the metadata store has no majority.
 UNVERIFIED_PATH = "/metadata"
+_CONTROLLER_KEY = web.AppKey("controller", Controller)
 
 
 def build_application(controller: Controller, channel_port: int) -> web.Application:
@@ -54,6 +55,7 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
     application = web.Application(
         client_max_size=api.MAX_REQUEST_BYTES, middlewares=[_translate_errors]
     )
+    application[_CONTROLLER_KEY] = controller
     application.router.add_get(api.API_PREFIX + "/controller", describe_controller)
     for method, path, handler in (
         *ROUTES,
@@ -127,23 +129,27 @@ def _get_active(controller: Controller) -> ActiveController:
 
 @web.middleware
 async def _translate_errors(request: web.Request, handler: RequestHandler) -> web.StreamResponse:
+    def respond_with_error(status: int, message: str) -> web.Response:
+        message = redact_error(request.app[_CONTROLLER_KEY].active, request, message)
+        return _respond(api.ErrorResponse(message), status)
+
     try:
         return await handler(request)
     except web.HTTPException as error:
-        return _respond_with_error(error.status, error.text or error.reason)
+        return respond_with_error(error.status, error.text or error.reason)
     except InputError as error:
-        return _respond_with_error(404 if isinstance(error, UnknownJobError) else 400, str(error))
+        return respond_with_error(404 if isinstance(error, UnknownJobError) else 400, str(error))
     except (DeposedError, MetadataUnavailableError, StepUnavailableError) as error:
-        return _respond_with_error(503, str(error))
+        return respond_with_error(503, str(error))
     except CountMismatchError as error:
         return _respond(error.body, error.status)
     except InProgressError as error:
-        return _respond_with_error(202, str(error))
+        return respond_with_error(202, str(error))
     except TimeoutError:
-        return _respond_with_error(503, "waiting for the metadata store, the planner or the nodes")
+        return respond_with_error(503, "waiting for the metadata store, the planner or the nodes")
     except Exception as error:
         logger.exception("%s %s failed", request.method, request.path)
-        return _respond_with_error(500, f"the controller failed: {error!r}")
+        return respond_with_error(500, f"the controller failed: {error!r}")
 
 
 def _respond(body: object, status: int = 200) -> web.Response:
@@ -152,7 +158,3 @@ def _respond(body: object, status: int = 200) -> web.Response:
     return web.Response(
         body=msgspec.json.encode(body), status=status, content_type="application/json"
     )
-
-
-def _respond_with_error(status: int, message: str) -> web.Response:
-    return _respond(api.ErrorResponse(message), status)

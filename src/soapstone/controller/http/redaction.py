@@ -1,6 +1,7 @@
 """Keeps the credentials in a job's URLs from users other than its owner and operators."""
 
 import asyncio
+import json
 import re
 
 from aiohttp import web
@@ -22,10 +23,10 @@ async def redact_response(
 ) -> web.Response:
     """Return `response` of the route `path`, without credentials that its user may not read.
 
-    Only a job's owner and operators get an answer to other methods than GET, or from `/backup`.
+    Only a backup's owner and operators get an answer from `/backup`.
     """
     body = response.body
-    if request.method != "GET" or path == "/backup" or not isinstance(body, bytes):
+    if path == "/backup" or not isinstance(body, bytes):
         return response
     if b"://" in body and not await _may_read_credentials(active, request, path):
         is_small = len(body) <= api.MAX_SMALL_REQUEST_BYTES
@@ -33,6 +34,14 @@ async def redact_response(
             redact_urls(body) if is_small else await asyncio.to_thread(redact_urls, body)
         )
     return response
+
+
+def redact_error(active: ActiveController | None, request: web.Request, message: str) -> str:
+    """Return `message` without credentials, unless `request` is known to be an operator's."""
+    if active is not None and _is_operator(active, request):
+        return message
+    redacted: str = json.loads(redact_urls(json.dumps(message).encode()))
+    return redacted
 
 
 def redact_urls(body: bytes) -> bytes:
@@ -45,11 +54,18 @@ def _redact_string(match: re.Match[bytes]) -> bytes:
 
 
 async def _may_read_credentials(active: ActiveController, request: web.Request, path: str) -> bool:
-    user = authenticate_user(active, request)
-    if path != "/jobs/{job_id}/specification":
-        return accounts.is_operator(active.coordinator.queue.registry, user)
+    if (request.method, path) != ("GET", "/jobs/{job_id}/specification"):
+        return _is_operator(active, request)
     try:
-        await check_owner(active, user, request.match_info["job_id"])
+        await check_owner(active, authenticate_user(active, request), request.match_info["job_id"])
     except web.HTTPForbidden:
         return False
     return True
+
+
+def _is_operator(active: ActiveController, request: web.Request) -> bool:
+    try:
+        user = authenticate_user(active, request)
+    except web.HTTPUnauthorized:  # Also if the request has revoked its own token.
+        return False
+    return accounts.is_operator(active.coordinator.queue.registry, user)
