@@ -5,6 +5,7 @@ import pytest
 from soapstone.client import Client
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.restore.host_file import HostFile
+from soapstone.operations.doctor import examine_cluster
 from soapstone.protocol.registry import Limits
 from tests.simulation.training import build_job
 from tests.support.commands import wait_until
@@ -30,10 +31,31 @@ def test_nodes_that_only_the_controllers_directory_knows_are_awaited(restored):
     assert controller.send_request("GET", f"/jobs/{job_id}")[0] == 503
 
 
-def test_only_an_operators_command_accepts_an_unconfirmed_step(restored):
-    controller, job_id, token = restored
+def drain_absent_nodes(controller):
     controller.client.set_draining(["node0", "node1"], True)
     wait_until(lambda: controller.call_in_loop(lambda a: a.coordinator.restoration.is_complete))
+
+
+def test_a_refused_rebuild_accepts_no_unconfirmed_step(restored):
+    controller, job_id, _ = restored
+    drain_absent_nodes(controller)
+    status, body = controller.send_request("POST", f"/jobs/{job_id}/rebuild")
+    assert (status, b"`cancel` accepts its recorded step" in body) == (400, True)
+    assert controller.send_request("GET", f"/jobs/{job_id}")[0] == 503
+
+
+def test_doctor_names_an_unconfirmed_job_and_checks_the_nodes(restored):
+    controller, job_id, _ = restored
+    drain_absent_nodes(controller)
+    findings = examine_cluster(controller.client, controller.address, None, None)
+    errors = {item.check: item.message for item in findings if item.level == "error"}
+    assert job_id in errors["metadata"]
+    assert "healthy hosts: 0" in errors["nodes"]
+
+
+def test_only_an_operators_command_accepts_an_unconfirmed_step(restored):
+    controller, job_id, token = restored
+    drain_absent_nodes(controller)
     for method, path in [("GET", ""), ("GET", f"/{job_id}"), ("POST", f"/{job_id}/cancel")]:
         status, body = controller.send_request(method, f"/jobs{path}", token=token)
         assert (status, job_id.encode() in body) == (503, True)

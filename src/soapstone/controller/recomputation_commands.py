@@ -19,9 +19,10 @@ def rebuild_job(machine: JobMachine, resumes_job: bool = True) -> None:
         return
     checkpoints = [record.latest] + [pin.stored for pin in record.pins if pin.name != PROGRESS_PIN]
     lost_steps = [s.step for s in checkpoints if s and not survey.is_available(s.checkpoint)]
+    remedy = ". `cancel` accepts its recorded step" if machine.replicas.is_unconfirmed else ""
     if not lost_steps:
         raise InputError(
-            f"job {record.job_id} has lost no chunk of its committed step or a kept one"
+            f"job {record.job_id} has lost no chunk of its committed step or a kept one{remedy}"
         )
     step = max(lost_steps)
     source = machine.startup.find_earlier_state(step - 1)
@@ -36,7 +37,7 @@ def rebuild_job(machine: JobMachine, resumes_job: bool = True) -> None:
             f"step {step} of job {record.job_id} cannot be rebuilt: no earlier step is complete, "
             f"and {source.reason}. Nothing was changed, and the step is usable again as soon as a "
             f"holder returns. Otherwise start a new job with --resume-from and {backups} or a "
-            "full-state export, or submit the earlier job again and resume from that"
+            f"full-state export, or submit the earlier job again and resume from that{remedy}"
         )
     machine.forget_faults()
     source_step = source.stored.step if source else record.start_step

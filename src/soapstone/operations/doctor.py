@@ -37,8 +37,6 @@ def examine_cluster(
         if health.is_awaiting_nodes:
             raise ClusterUnavailableError("the controller is waiting for nodes")
         nodes = client.list_nodes()
-        summary = client.get_summary()
-        jobs = list({job.job_id: job for job in summary.jobs_at_risk + client.list_jobs()}.values())
     except ClusterUnavailableError as error:
         return [*findings, Finding("nodes", "error", f"nodes and jobs not checked: {error}")]
     listeners = {
@@ -46,10 +44,20 @@ def examine_cluster(
         for name, probe in probes.items()
     }
     listeners |= {node.node.name: node.store_address for node in nodes if node.store_address}
-    findings += judge_nodes(nodes) + check_ports(listeners)
+    findings += judge_nodes(nodes) + check_ports(listeners) + judge_disks(nodes)
+    try:
+        if health.unconfirmed_job_ids:
+            raise ClusterUnavailableError("the controller lists no job while one is unconfirmed")
+        return findings + _check_replication(client)
+    except ClusterUnavailableError as error:
+        return [*findings, Finding("replication", "error", f"jobs not checked: {error}")]
+
+
+def _check_replication(client: Client) -> list[Finding]:
+    summary = client.get_summary()
+    jobs = list({job.job_id: job for job in summary.jobs_at_risk + client.list_jobs()}.values())
     replication = judge_replication(jobs) + judge_kept_steps(jobs) + judge_archive(summary, jobs)
-    problems = [finding for finding in replication if finding.level != "ok"]
-    return findings + judge_disks(nodes) + (problems or replication)
+    return [finding for finding in replication if finding.level != "ok"] or replication
 
 
 def judge_nodes(nodes: Sequence[NodeStatus]) -> list[Finding]:

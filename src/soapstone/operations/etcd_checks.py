@@ -93,11 +93,15 @@ def judge_metadata(health: MetadataHealth) -> list[Finding]:
     protected_title = (
         "pins were lost, so stored steps stay unlisted until their holders have joined"
     )
+    unconfirmed_title = (
+        "jobs that are not served until a holder joins, or `rebuild` or `cancel` accepts their step"
+    )
     protected = [f"{key} (steps {a} to {b})" for key, (a, b) in health.protected_steps.items()]
     findings = [
         *_report_corrupt_members("metadata", health.corrupt_members),
         *report_items("metadata", "error", lost_title, health.lost_keys),
         *report_items("metadata", "error", awaited_title, health.awaited_nodes),
+        *report_items("metadata", "error", unconfirmed_title, health.unconfirmed_job_ids),
         *report_items("metadata", "warning", repaired_title, health.repaired_keys),
         *report_items("metadata", "warning", unknown_title, health.unknown_job_ids),
         *report_items("metadata", "warning", protected_title, protected),

@@ -308,7 +308,8 @@ class MetadataHealth(msgspec.Struct, frozen=True, kw_only=True):
     values of `repaired_keys` were corrected, and those of `lost_keys` could not be. Restored
     metadata is not served while it `is_awaiting_nodes`, such as `awaited_nodes`. Nodes store jobs
     `unknown_job_ids`, which have neither a record nor a manifest. `has_alarm` is true if etcd's own
-    last corruption check failed. `protected_steps` is that of the records, by job id.
+    last corruption check failed. `protected_steps` is that of the records, by job id. No listing
+    is served while there are `unconfirmed_job_ids`, which may be further on absent nodes.
 
     The last complete comparison of etcd's members began `comparison_age_seconds` ago. That is None
     before the first one has ended, and 0 without a second member.
@@ -323,6 +324,7 @@ class MetadataHealth(msgspec.Struct, frozen=True, kw_only=True):
     awaited_nodes: tuple[str, ...] = ()
     unknown_job_ids: tuple[str, ...] = ()
     protected_steps: dict[str, tuple[int, int]] = {}
+    unconfirmed_job_ids: tuple[str, ...] = ()
 
 
 class ErrorResponse(msgspec.Struct, frozen=True):

@@ -6,12 +6,11 @@ import time
 from aiohttp import web
 
 from soapstone.controller.active import ActiveController
-from soapstone.controller.http.authorization import authenticate_user
+from soapstone.controller.http.authorization import authenticate_user, may_accept_step
 from soapstone.controller.membership import abbreviate_list
 from soapstone.controller.metadata.checksummed_store import ChecksummedStore
 from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.controller.options import ETCD_CHECK_SECONDS
-from soapstone.controller.queue.accounts import is_operator
 from soapstone.protocol import api
 from soapstone.protocol.identity import OPERATOR
 
@@ -52,10 +51,7 @@ def _check_confirmed_jobs(active: ActiveController, request: web.Request, path: 
         job_ids = [key for key in job_ids if key == request.match_info.get("job_id")]
     if not job_ids:
         return
-    user = authenticate_user(active, request)
-    is_accepted = request.match_info.get("command") in ("rebuild", "cancel")
-    if is_accepted and is_operator(active.coordinator.queue.registry, user):
-        restoration.accept_step(job_ids[0])
+    if may_accept_step(active, request):
         return
     raise MetadataUnavailableError(
         "the metadata may be older than the disks of absent nodes, and no connected node has the "
@@ -83,6 +79,7 @@ async def get_metadata_health(active: ActiveController, request: web.Request) ->
         },
         is_awaiting_nodes=restoration.is_awaiting_nodes,
         awaited_nodes=tuple(restoration.list_awaited_nodes()),
+        unconfirmed_job_ids=tuple(restoration.list_unconfirmed_jobs()),
         unknown_job_ids=tuple(
             sorted(filter(restoration.is_forgotten, restoration.unknown_job_ids))
         ),

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from aiohttp import web
 
 from soapstone.controller.active import ActiveController
-from soapstone.controller.http.authorization import check_authorization
+from soapstone.controller.http.authorization import check_authorization, may_accept_step
 from soapstone.controller.job.machine import JobMachine
 from soapstone.protocol.request_order import (
     REQUEST_COUNT_HEADER,
@@ -44,6 +44,8 @@ def apply_job_command(
         _run_command(
             request, command, lambda key: writer.update(**append_request(writer.desired, key))
         )
+    if machine.replicas.is_unconfirmed and may_accept_step(active, request):
+        active.coordinator.restoration.accept_step(machine.record.job_id)
 
 
 async def apply_registry_command(

@@ -17,7 +17,7 @@ from soapstone.controller.http.admission import (
     check_metadata_space,
     check_update_space,
 )
-from soapstone.controller.http.authorization import authenticate_user, check_owner
+from soapstone.controller.http.authorization import authenticate_user, check_owner, may_accept_step
 from soapstone.controller.http.listing_routes import find_listed_job
 from soapstone.controller.http.older_clients import restore_omitted_fields
 from soapstone.controller.http.ordering import apply_job_command, check_request
@@ -64,10 +64,20 @@ async def _decode_body(request: web.Request, decode: Callable[[bytes], T]) -> T:
 
 
 async def find_served_job(active: ActiveController, request: web.Request) -> JobMachine:
-    """Return the job that the path names, once its record may be shown."""
+    """Return the job that the path names, once its record may be shown, or `request` accept it."""
     job_id = request.match_info["job_id"]
+
+    def is_ready() -> bool:
+        machine = commands.find_job(active.coordinator, job_id)
+        if not machine.replicas.is_unconfirmed:
+            return status.is_served(machine)
+        is_surveyed = (
+            active.coordinator.restoration.is_complete and machine.replicas.survey.is_complete
+        )
+        return is_surveyed and may_accept_step(active, request)
+
     await active.load_job(job_id)
-    await active.wait_until(lambda: status.is_served(commands.find_job(active.coordinator, job_id)))
+    await active.wait_until(is_ready)
     return commands.find_job(active.coordinator, job_id)
 
 
