@@ -18,10 +18,8 @@ and went from 1.6 to about 9 steps a second.
 that measured together, and would look faster.
 
 **Cost and limits.** Two restarts for each new attempt on a disk that stays slow. The node stays if the job needs it, has
-a given plan, or would lose its second host or rack. The disk of a holder without a worker is not judged. **Still open:**
-rack uplinks, and a congestion that most nodes measured, stay in force until the nodes restart. The repeated measurement
-was not run on a real network.
+a given plan, or would lose its second host or rack. Later fixes: [few workers](slow-disk-with-few-workers.md),
+[uplinks and wide congestions](congested-rates-never-expire.md).
 
 **Tests.** `tests/simulation/test_stragglers.py::test_a_job_avoids_a_slow_disk_...`,
-`tests/controller/stragglers/test_links.py::test_a_rate_from_a_past_congestion_is_measured_again`, and for the open part
-`tests/known_issues/test_queue_and_copies.py`.
+`tests/controller/stragglers/test_links.py::test_a_rate_from_a_past_congestion_is_measured_again`.

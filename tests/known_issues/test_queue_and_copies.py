@@ -2,13 +2,10 @@
 
 import pytest
 
-from soapstone.controller.stragglers.links import request_link_measurements
 from soapstone.spec.job import Checkpoint
-from tests.controller.stragglers.test_links import LINKS, join_nodes
 from tests.simulation.test_kept_steps import skip_backup_as_first_release
 from tests.simulation.test_scenarios import finish_job, start_job
 from tests.simulation.world import World
-from tests.support.engines import build_cluster
 
 
 @pytest.mark.xfail(strict=True, reason="the destination is checked only with a new backup")
@@ -19,14 +16,3 @@ def test_skipped_backups_of_a_job_that_ended_under_the_first_release_are_reporte
     skip_backup_as_first_release(world, job_id, 5)
     world.queue.run_for(60)
     assert world.get_status(job_id).missing_backup_steps == (5,)
-
-
-@pytest.mark.xfail(strict=True, reason="only rates far below the median are measured again")
-def test_link_rates_expire_if_every_node_joined_during_a_congestion():
-    environment, membership = join_nodes(build_cluster(3).nodes)
-    for name in membership.members:
-        membership.record_links(name, LINKS)
-    environment.requests.clear()
-    environment.now += 86_400
-    request_link_measurements(environment, membership)
-    assert environment.requests

@@ -14,4 +14,5 @@ def test_links_are_measured_against_a_store_and_not_against_a_closed_one(tmp_pat
         store.close()
     assert min(links.network_gbit_s, links.network_cpu_seconds_per_gb, links.round_trip_ms) > 0
     assert links.cross_rack_round_trip_ms > 0
+    assert links.min_uplink_gbit_s > 0
     assert measure_links(request, SECRET) is None

@@ -47,13 +47,13 @@ def test_schedules_with_stragglers_keep_the_promises(monkeypatch):
 
 
 def report_store_waits(agent, slow_names):
-    """Make the workers of `agent` report a wait of 1 s for the stores of `slow_names`."""
+    """Make the workers of `agent` report that a write takes 1 s on the disks of `slow_names`."""
     send = agent.send
 
     def send_message(message):
         if isinstance(message, messages.StepStored):
             waits = {name: 1.0 if name in slow_names else 0.001 for name in message.holders}
-            message = replace(message, stored_bytes=250, store_seconds=waits)
+            message = replace(message, stored_bytes=250, disk_seconds=waits)
         send(message)
 
     agent.send = send_message
@@ -69,3 +69,38 @@ def test_a_job_avoids_a_slow_disk_that_it_does_not_need_and_tries_it_again(min_n
     assert ("node2" in world.coordinator.jobs[job_id].run.nodes) == (min_nodes == 4)
     slow_names.clear()
     world.run_until(lambda: len(world.get_status(job_id).nodes) == 4, 120)
+
+
+def start_small_job(worker_count):
+    """Return the world, the job's state machine, and the set of nodes whose disks are slow."""
+    world, slow_names = World(seed=1), set()
+    for agent in world.agents.values():
+        report_store_waits(agent, slow_names)
+    job_id = start_job(world, last_step=100_000, resources=Resources(max_nodes=worker_count))
+    return world, world.coordinator.jobs[job_id], slow_names
+
+
+@pytest.mark.parametrize("worker_count", [1, 2])
+def test_a_job_with_few_workers_replaces_a_slow_disk_by_an_idle_node(worker_count):
+    world, job, slow_names = start_small_job(worker_count)
+    slow_names.add(job.run.outline.nodes[0])
+    world.queue.run_for(70)
+    assert len(job.run.outline.nodes) == worker_count
+    assert slow_names.isdisjoint(job.run.nodes)
+
+
+def test_a_job_replaces_a_slow_holder_that_runs_no_worker():
+    world, job, slow_names = start_small_job(1)
+    workers = job.run.outline.nodes
+    slow_names.update(job.run.partners.values())
+    world.queue.run_for(70)
+    assert job.run.outline.nodes == workers
+    assert slow_names.isdisjoint(job.run.nodes)
+
+
+def test_a_job_stays_if_all_disks_are_equally_slow():
+    world, job, slow_names = start_small_job(1)
+    run = job.run
+    slow_names.update(world.agents)
+    world.queue.run_for(70)
+    assert job.run is run

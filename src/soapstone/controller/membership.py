@@ -23,7 +23,6 @@ MAX_EXCLUSION_DOUBLINGS = 6
 SUSPICION_SECONDS = 600.0
 MAX_SETTLE_PERIODS = 5
 MAX_NAMED_NODES = 20
-MIN_LINK_CORRECTION_FACTOR = 2
 
 
 def abbreviate_list(items: list[str]) -> str:
@@ -31,19 +30,6 @@ def abbreviate_list(items: list[str]) -> str:
     text = ", ".join(items[:MAX_NAMED_NODES])
     surplus_count = len(items) - MAX_NAMED_NODES
     return f"{text} and {surplus_count} more" if surplus_count > 0 else text
-
-
-def _correct_links(node: Node, links: LinksMeasured) -> Node:
-    """A repeated measurement competes with running jobs, so it only replaces a far lower rate."""
-    if links.network_gbit_s < MIN_LINK_CORRECTION_FACTOR * node.network_gbit_s:
-        return node
-    cpu_seconds = min(links.network_cpu_seconds_per_gb, node.network_cpu_seconds_per_gb)
-    return replace(
-        node,
-        network_gbit_s=links.network_gbit_s,
-        network_cpu_seconds_per_gb=cpu_seconds,
-        round_trip_ms=links.round_trip_ms,
-    )
 
 
 @dataclass
@@ -108,7 +94,8 @@ class Membership:
     """The connected `members`, and the profiles of all nodes that have ever joined (`known`).
 
     `version` rises whenever a member comes, goes, or changes in whether it can be given work.
-    `link_version` rises whenever a repeated measurement changes a profile.
+    `link_version` rises whenever a repeated measurement changes a profile. All members
+    last repeated theirs together at `links_remeasured_at`.
     `step_bytes` has, by running job and by holder, the disk space of one step.
     If `is_failover`, the nodes are running already, so one that is late has failed.
     """
@@ -150,6 +137,7 @@ class Membership:
         """Count the waits for nodes from now, when they can first join."""
         now = self._environment.get_time()
         self.started_at = self._checked_at = now
+        self.links_remeasured_at = now
         self._first_join_at = self._last_join_at = now
 
     def add_member(self, join: Join) -> None:
@@ -360,8 +348,7 @@ class Membership:
         """Replace the nominal network figures of node `name` by measured ones."""
         member = self.members[name]
         node = links.update_node(member.node)
-        if member.remeasurement_count:
-            node = _correct_links(member.node, links)
+        if member.node.round_trip_ms is not None:
             self.link_version += node != member.node
         self.set_profile(node)
         member.links_due_at = self._environment.get_time()

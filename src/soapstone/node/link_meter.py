@@ -56,17 +56,18 @@ def measure_links(request: MeasureLinks, secret: str) -> LinksMeasured | None:
         )
         round_trip_ms = _measure_round_trip_ms(local)
         remote_round_trip_ms = _measure_round_trip_ms(remote) if remote else None
-        load = _measure_load(local, start_time + request.seconds, request.seconds)
+        load, _ = _measure_load(local, start_time + request.seconds, request.seconds)
         local_gbit_s = 8e-9 * load.received_bytes / load.seconds
         links = LinksMeasured(
-            network_gbit_s=_get_interface_gbit_s(load),
+            network_gbit_s=_get_interface_gbit_s(load, request.is_repeated),
             network_cpu_seconds_per_gb=_get_cpu_seconds_per_gb(load),
             round_trip_ms=round_trip_ms,
             cross_rack_round_trip_ms=remote_round_trip_ms,
         )
         if not remote:
             return links
-        load = _measure_load(remote, start_time + 2 * request.seconds, request.seconds)
+        load, own_gbit_s = _measure_load(remote, start_time + 2 * request.seconds, request.seconds)
+        links = replace(links, min_uplink_gbit_s=own_gbit_s * request.rack_node_count)
         gbit_s = 8e-9 * load.received_bytes / load.seconds
         if gbit_s > UPLINK_LIMIT_FRACTION * local_gbit_s:
             return links
@@ -93,15 +94,26 @@ def _get_cpu_seconds_per_gb(load: _Counters) -> float:
     return BACKGROUND_COST_RATIO * seconds or DEFAULT_NETWORK_CPU_SECONDS_PER_GB
 
 
-def _get_interface_gbit_s(load: _Counters) -> float:
-    """If the cores limited both directions together, one direction alone can have their sum."""
+def _get_interface_gbit_s(load: _Counters, is_repeated: bool) -> float:
+    """If the cores limited both directions together, one direction alone can have their sum.
+
+    In a repeated measurement, busy cores may be a job's.
+    """
+    if is_repeated:
+        return 8e-9 * max(load.sent_bytes, load.received_bytes) / load.seconds
     is_saturated = load.busy_seconds > SATURATED_FRACTION * load.seconds * (os.cpu_count() or 1)
     byte_counts = load.sent_bytes, load.received_bytes
     return 8e-9 * (sum(byte_counts) if is_saturated else max(byte_counts)) / load.seconds
 
 
-def _measure_load(connections: Sequence[Connection], stop_time: float, seconds: float) -> _Counters:
-    """Download until `stop_time`, close `connections`, and return the rise of the counters."""
+def _measure_load(
+    connections: Sequence[Connection], stop_time: float, seconds: float
+) -> tuple[_Counters, float]:
+    """Download until `stop_time`, and close `connections`.
+
+    Return the rise of the counters, and the Gb/s of these downloads alone.
+    """
+    start_time = time.monotonic()
     interface = find_interface(connections[0].socket.getsockname()[0])
     stop_time = max(stop_time, time.monotonic() + seconds / 2)
     with ThreadPoolExecutor(len(connections)) as threads:
@@ -110,11 +122,11 @@ def _measure_load(connections: Sequence[Connection], stop_time: float, seconds: 
         first = _read_counters(interface)
         time.sleep(max(0.0, stop_time - MARGIN_FRACTION * seconds - time.monotonic()))
         last = _read_counters(interface)
-    for download in downloads:
-        download.result()
+    byte_count = sum(download.result() for download in downloads)
+    own_gbit_s = 8e-9 * byte_count / (time.monotonic() - start_time)
     if last.received_bytes == first.received_bytes:
         raise OSError(f"network interface {interface} received nothing")
-    return _Counters(*(b - a for a, b in zip(first, last, strict=True)))
+    return _Counters(*(b - a for a, b in zip(first, last, strict=True))), own_gbit_s
 
 
 def _measure_round_trip_ms(connections: list[Connection]) -> float:
@@ -133,12 +145,14 @@ def _time_round_trip(connection: Connection) -> float:
     return time.perf_counter() - start
 
 
-def _download_until(connection: Connection, stop: float) -> None:
+def _download_until(connection: Connection, stop: float) -> int:
     connection.send(messages.ReadZeros(messages.MAX_ZERO_BYTES))
     buffer = bytearray(PIECE_BYTES)
+    total_bytes = 0
     with closing(connection):
-        while time.monotonic() < stop and connection.socket.recv_into(buffer):
-            pass
+        while time.monotonic() < stop and (byte_count := connection.socket.recv_into(buffer)):
+            total_bytes += byte_count
+    return total_bytes
 
 
 def _read_counters(interface: str | None) -> _Counters:

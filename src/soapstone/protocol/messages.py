@@ -168,27 +168,55 @@ class Ping(Message, frozen=True, kw_only=True):
 class MeasureLinks(Message, frozen=True, kw_only=True):
     """Download from the stores at `addresses` for `seconds`, and answer if that succeeds.
 
-    Then do the same with `cross_rack_addresses`, as `rack_host_count` hosts of this rack do.
+    Then do the same with `cross_rack_addresses`, as `rack_host_count` hosts of this rack do, which
+    have `rack_node_count` measuring nodes. A measurement that `is_repeated` may run beside a job.
     """
 
     addresses: tuple[Address, ...]
     seconds: float
     cross_rack_addresses: tuple[Address, ...] = ()
     rack_host_count: int = 1
+    rack_node_count: int = 1
+    is_repeated: bool = False
+
+
+MIN_LINK_CORRECTION_FACTOR = 2
 
 
 class LinksMeasured(Message, frozen=True, kw_only=True):
-    """Answers `MeasureLinks` with the figures of the node's host."""
+    """Answers `MeasureLinks` with the figures of the node's host.
+
+    `min_uplink_gbit_s` is the rate of the measurement's own downloads into the rack.
+    """
 
     network_gbit_s: float
     network_cpu_seconds_per_gb: float
     round_trip_ms: float
     cross_rack_round_trip_ms: float | None = None
     rack_uplink_gbit_s: float | None = None
+    min_uplink_gbit_s: float = 0.0
 
     def update_node(self, node: Node) -> Node:
-        """Return `node` with these figures."""
-        return msgspec.structs.replace(node, **msgspec.structs.asdict(self))
+        """Return `node` with these figures.
+
+        A repeated measurement competes with running jobs, so it only replaces far lower rates.
+        """
+        figures = msgspec.structs.asdict(self)
+        del figures["min_uplink_gbit_s"]
+        if node.round_trip_ms is None:
+            return msgspec.structs.replace(node, **figures)
+        keys = []
+        if self.network_gbit_s >= MIN_LINK_CORRECTION_FACTOR * node.network_gbit_s:
+            keys += ["network_gbit_s", "round_trip_ms"]
+        if self.cross_rack_round_trip_ms is not None and (
+            self.min_uplink_gbit_s >= MIN_LINK_CORRECTION_FACTOR * node.rack_uplink_gbit_s
+            if node.rack_uplink_gbit_s
+            else keys  # The congestion may have hidden the uplink's limit.
+        ):
+            keys += ["rack_uplink_gbit_s", "cross_rack_round_trip_ms"]
+        if keys and self.network_cpu_seconds_per_gb < node.network_cpu_seconds_per_gb:
+            keys.append("network_cpu_seconds_per_gb")
+        return msgspec.structs.replace(node, **{key: figures[key] for key in keys})
 
 
 class ProbeStores(JobMessage, frozen=True, kw_only=True):
@@ -368,10 +396,11 @@ class PrepareCommit(JobMessage, frozen=True, kw_only=True):
 
 
 class CommitPrepared(JobMessage, frozen=True, kw_only=True):
-    """Answers the `PrepareCommit` of the state `key`."""
+    """Answers the `PrepareCommit` of the state `key`, which the store held for `disk_seconds`."""
 
     key: StateKey
     is_durable: bool
+    disk_seconds: float = 0.0
 
 
 class Retain(JobMessage, frozen=True, kw_only=True):
@@ -572,6 +601,7 @@ class StepStored(JobMessage, frozen=True, kw_only=True):
 
     Every worker sends it, also one without chunks. `holders` are the names in the stores'
     acknowledgements. To send `stored_bytes` to each, the worker waited `store_seconds[holder]`.
+    That holder's disk took `disk_seconds[holder]`, also while the worker waited for the other.
     """
 
     metrics: StepMetrics
@@ -580,6 +610,7 @@ class StepStored(JobMessage, frozen=True, kw_only=True):
     work: StepWork = StepWork()
     stored_bytes: int = 0
     store_seconds: dict[str, float] = {}
+    disk_seconds: dict[str, float] = {}
 
 
 class StepCommitted(JobMessage, frozen=True, kw_only=True):

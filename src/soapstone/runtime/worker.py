@@ -271,6 +271,7 @@ class _Worker:
                 work=work,
                 stored_bytes=writer.sent_bytes,
                 store_seconds=writer.holder_seconds,
+                disk_seconds=writer.disk_seconds,
             )
         except CancelledError:
             pass

@@ -60,10 +60,12 @@ class SegmentStored(StoreMessage, frozen=True):
     """The segment is fsynced in the store of node `holder`.
 
     This acknowledges its chunks except `broken_chunks`, whose chains lack a valid earlier link.
+    The disk's writes and fsyncs took `disk_seconds`.
     """
 
     holder: str
     broken_chunks: tuple[int, ...]
+    disk_seconds: float = 0.0
 
 
 class ReadChunks(StoreMessage, frozen=True):

@@ -7,6 +7,7 @@ import errno
 import io
 import os
 import re
+import time
 from collections.abc import Callable, Generator, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -142,7 +143,10 @@ def _classify_read_errors(path: Path) -> Iterator[None]:
 
 
 class SegmentWriter:
-    """Writes one segment through the aligned `buffer`. Every disk failure is a DiskError."""
+    """Writes one segment through the aligned `buffer`. Every disk failure is a DiskError.
+
+    `disk_seconds` is the time that its writes and fsyncs have taken.
+    """
 
     index: SegmentIndex
 
@@ -150,6 +154,7 @@ class SegmentWriter:
         self._disk, self._path, self._buffer = disk, path, buffer
         self._partial_path = path.with_suffix(".partial")
         self._flushed_bytes = self.buffered_bytes = self._expected_bytes = 0
+        self.disk_seconds = 0.0
         with disk.track_write():
             self._descriptor = open_direct(self._partial_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL)
 
@@ -189,7 +194,7 @@ class SegmentWriter:
         tail = envelope.rjust(round_up_to_block(self.offset + len(envelope)) - self.offset, b"\0")
         self.append_data(tail)
         self._flush_buffer()
-        with self._disk.track_write(self._expected_bytes):
+        with self._time_write():
             os.fsync(self._descriptor)
             self._partial_path.rename(self._path)
             sync_path(self._path.parent)
@@ -203,8 +208,15 @@ class SegmentWriter:
                 with suppress(OSError):
                     path.unlink()
 
-    def _flush_buffer(self) -> None:
+    @contextmanager
+    def _time_write(self) -> Iterator[None]:
+        start_time = time.monotonic()
         with self._disk.track_write(self._expected_bytes):
+            yield
+        self.disk_seconds += time.monotonic() - start_time
+
+    def _flush_buffer(self) -> None:
+        with self._time_write():
             write_all(self._descriptor, self._buffer[: self.buffered_bytes], self._flushed_bytes)
         self._disk.transferred_bytes += self.buffered_bytes
         self._flushed_bytes, self.buffered_bytes = self.offset, 0

@@ -155,7 +155,8 @@ class StoreServer:
                 raise StoreError(f"the chunks of step {key.step} do not match their checksum")
             writer.finish(job_id, key, entries, request.base_generation)
         broken = self._store.find_unavailable(job_id, key, [entry.number for entry in entries])
-        connection.send(messages.SegmentStored(self._store.identity.name, tuple(broken)))
+        name = self._store.identity.name
+        connection.send(messages.SegmentStored(name, tuple(broken), writer.disk_seconds))
 
     def _send_chain(
         self,

@@ -9,6 +9,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
+from msgspec.structs import replace
+
 from soapstone.optimizer.state import sum_digests
 from soapstone.protocol.messages import (
     BlockRead,
@@ -31,6 +33,7 @@ from soapstone.protocol.messages import (
     StoreManifest,
     StoreRegistry,
     StoreRows,
+    ToController,
     WriteBackup,
 )
 from soapstone.protocol.ranges import build_ranges, iterate_chunks
@@ -144,6 +147,8 @@ class StoreService:
         """Queue `request` behind the earlier ones. `reply` is called on another thread."""
         if isinstance(request, Retain):
             self._latest_retains[request.job_id] = request
+        if isinstance(request, PrepareCommit):
+            reply = partial(_send_timed_answer, reply, time.monotonic())
         if isinstance(request, Fence) and self.store.disk.is_stuck():
             self._start_unfenced_answer(request, reply)
         else:
@@ -318,3 +323,9 @@ class StoreService:
             self.store.disk.release_buffers()  # Else the rare peak of concurrent use would stay.
             if self._is_closed.wait(self._scrub_interval_seconds):
                 return
+
+
+def _send_timed_answer(reply: Reply, start_time: float, answer: ToController) -> None:
+    if isinstance(answer, CommitPrepared):
+        answer = replace(answer, disk_seconds=time.monotonic() - start_time)
+    reply(answer)

@@ -33,6 +33,7 @@ class StateWriter:
     One thread sends each piece to every store in turn, so it reads memory once, and the socket
     buffers keep all stores busy. After a StoreWriteError the writer is unusable. The last
     write sent `sent_bytes` to each store, and spent `holder_seconds[holder]` on its connection.
+    That store's disk took `disk_seconds[holder]`.
     `base_key` is the stored state that `states` were loaded from, whose chains it may extend.
 
     `verify_chunks` gets the numbers of a segment's chunks after their memory was last read. If it
@@ -52,6 +53,7 @@ class StateWriter:
         self._verify_chunks = verify_chunks
         self.progress_count = self.sent_bytes = 0
         self.holder_seconds: dict[str, float] = {}
+        self.disk_seconds: dict[str, float] = {}
         self._job_id, self._holders, self._base_key = job_id, holders, base_key
         self._secret, self._timeout_seconds = secret, timeout_seconds
         self._connections: dict[str, Connection] = {}
@@ -72,6 +74,7 @@ class StateWriter:
         deletes separately.
         """
         self.sent_bytes, self.holder_seconds = 0, dict.fromkeys(self._holders, 0.0)
+        self.disk_seconds = dict.fromkeys(self._holders, 0.0)
         digests, broken = [], set[int]()
         for numbers in groups or [self._states]:
             digest, replies = self._write_segment(key, numbers, gradients)
@@ -146,6 +149,7 @@ class StateWriter:
             reply = connection.receive(messages.SegmentStored | messages.Failure)
         if isinstance(reply, messages.Failure):
             raise StoreWriteError(holder, reply.reason)
+        self.disk_seconds[holder] += reply.disk_seconds
         return reply
 
     @contextmanager

@@ -7,6 +7,7 @@ from soapstone.controller.membership import Membership
 from soapstone.controller.stragglers.links import (
     MEASUREMENT_SECONDS,
     PEER_COUNT,
+    REMEASUREMENT_INTERVAL_SECONDS,
     request_link_measurements,
 )
 from soapstone.controller.timeouts import Timeouts
@@ -141,3 +142,49 @@ def test_a_rate_from_a_past_congestion_is_measured_again():
             membership.record_links(name, replace(LINKS, network_gbit_s=rate))
     assert request_times == [("n0", 121), ("n0", 361)]
     assert (membership.known["n0"].network_gbit_s, membership.link_version) == (0.8, 1)
+
+
+def build_links(gbit_s, uplink_gbit_s, min_uplink_gbit_s=None):
+    return replace(
+        LINKS,
+        network_gbit_s=gbit_s,
+        cross_rack_round_trip_ms=9.0,
+        rack_uplink_gbit_s=uplink_gbit_s,
+        min_uplink_gbit_s=min_uplink_gbit_s or uplink_gbit_s or 3 * gbit_s,
+    )
+
+
+@pytest.mark.parametrize(
+    ("first", "second", "expected"),
+    [
+        (build_links(0.01, None), build_links(1.0, None), (1.0, None)),
+        (build_links(0.01, None), build_links(1.0, 0.5), (1.0, 0.5)),
+        (build_links(1.0, 0.01), build_links(1.0, 0.5), (1.0, 0.5)),
+        (build_links(1.0, 0.01), build_links(1.0, None), (1.0, None)),
+        # A job's traffic lowers the rates, or hides the uplink in the interface's counters.
+        (build_links(1.0, 0.5), build_links(0.2, 0.1), (1.0, 0.5)),
+        (build_links(1.0, 0.5), build_links(1.0, None, 0.4), (1.0, 0.5)),
+    ],
+)
+def test_rates_expire_if_every_node_joined_during_a_congestion(first, second, expected):
+    environment, membership = join_nodes(build_cluster(9).nodes)
+    first_requests = [(n, replace(r, is_repeated=True)) for n, r in environment.requests]
+    for name in membership.members:
+        membership.record_links(name, first)
+    environment.requests.clear()
+    environment.now += REMEASUREMENT_INTERVAL_SECONDS
+    for _ in range(2):
+        request_link_measurements(environment, membership)
+    assert environment.requests == first_requests
+    assert membership.is_settled()
+    for name in membership.members:
+        membership.record_links(name, second)
+    cluster = Cluster(()).select_nodes(membership.list_usable())
+    assert (cluster.nodes[0].network_gbit_s, cluster.rack_uplink_gbit_s) == expected
+    has_changed = expected != (first.network_gbit_s, first.rack_uplink_gbit_s)
+    assert bool(membership.link_version) == has_changed
+
+
+def test_an_agent_keeps_its_figures_for_the_next_controller_after_a_lower_measurement():
+    node = build_links(1.0, 0.5).update_node(build_cluster(1).nodes[0])
+    assert replace(LINKS, network_gbit_s=0.1).update_node(node) == node

@@ -4,6 +4,7 @@ from typing import TYPE_CHECKING
 
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.phases import Restart
+from soapstone.controller.job.preparation import PendingCommit
 from soapstone.controller.job.run import Run, StoredStep
 from soapstone.controller.job.supervision import find_preemption
 from soapstone.controller.replication import retention
@@ -19,16 +20,15 @@ if TYPE_CHECKING:
     from soapstone.controller.job.machine import JobMachine
 
 
-def handle_stored_step(
-    machine: "JobMachine", run: Run, step: StoredStep, checkpoint: Checkpoint
-) -> Restart | None:
-    """Commit `step` of `run`. Return the restart that is due at this step boundary, if any."""
+def handle_stored_step(machine: "JobMachine", run: Run, pending: PendingCommit) -> Restart | None:
+    """Commit the `pending` step of `run`. Return the restart that is due after it, if any."""
+    step, checkpoint = pending.step, pending.checkpoint
     planning = machine.specification.planning
     machine.policy.avoidance.exclude_defective_nodes(run.outline.nodes)
     machine.policy.reset()
     if not step.metrics.is_skipped:
         machine.plans.observe_step(run, step, machine.queue_view.cluster, planning)
-        _avoid_slow_disks(machine, run, step)
+        _avoid_slow_disks(machine, run, pending)
     if machine.record.is_recomputing:
         step_count = machine.recomputer.current.last_step - step.metrics.step
         return machine.recomputer.handle_step(run, step) or _find_move(machine, run, step_count)
@@ -45,14 +45,32 @@ def handle_stored_step(
     return _find_end(machine) or _find_move(machine, run, machine.job.last_step - key.step)
 
 
-def _avoid_slow_disks(machine: "JobMachine", run: Run, step: StoredStep) -> None:
-    names = machine.policy.avoidance.slow_disks.add_step(step.reports, step.seconds)
-    if not names or machine.specification.planning.plan is not None:
+def _avoid_slow_disks(machine: "JobMachine", run: Run, pending: PendingCommit) -> None:
+    """Avoid slow holders, except workers that the job needs or that contribute more."""
+    avoidance = machine.policy.avoidance
+    step = pending.step
+    delays = avoidance.slow_disks.add_step(step.reports, pending.disk_seconds, step.seconds)
+    if not delays:
         return
+    workers = set(run.outline.nodes)
+    idle_names = {
+        member.node.name
+        for member in machine.context.membership.list_writable()
+        if not member.is_draining and member.heartbeat.worker is None
+    }
+    names = workers.union(machine.queue_view.grant.available, idle_names)
+    remaining_count = len(names.difference(delays, avoidance.list_avoided()))
     sizing = machine.record.sizing
     min_nodes = max(machine.job.resources.min_nodes or 1, sizing.min_nodes if sizing else 1)
-    if len({*run.outline.nodes, *machine.queue_view.grant.available} - {*names}) >= min_nodes:
-        machine.policy.avoidance.add_slow_disks(names)
+    lost_fraction = 1 - remaining_count / len(workers)
+    may_move = remaining_count >= min_nodes and machine.specification.planning.plan is None
+    avoidance.add_slow_disks(
+        [
+            name
+            for name, fraction in delays.items()
+            if name not in workers or (may_move and fraction > lost_fraction)
+        ]
+    )
 
 
 def _record_workers(machine: "JobMachine", run: Run, step: StoredStep, row: HistoryRow) -> None:

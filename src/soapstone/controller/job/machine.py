@@ -375,7 +375,7 @@ class JobMachine:
             return  # The node's suspect steps end with the last commit.
         if (pending := self._pending_commit) is not None and pending.is_prepared:
             self._pending_commit = None
-            self.apply_restart(handle_stored_step(self, run, pending.step, pending.checkpoint))
+            self.apply_restart(handle_stored_step(self, run, pending))
 
     def _supervise_run(self) -> None:
         run = self.run

@@ -49,9 +49,9 @@ class PartnerSelector:
         if not membership.have_joins_settled():
             return False
         self._checked_inputs = inputs
-        cost = self._compute_cost(self.current)
+        cost = self._compute_cost(self.current, avoided_nodes)
         partners = self.select_partners(job, outline, avoided_nodes) if any(cost) else None
-        if partners is None or self._compute_cost(partners) >= cost:
+        if partners is None or self._compute_cost(partners, avoided_nodes) >= cost:
             return False
         delay_seconds = context.timeouts.exclusion_seconds * 2**self._restart_count
         if now > self._next_restart_at + 2 * delay_seconds:
@@ -61,11 +61,14 @@ class PartnerSelector:
         self._checked_inputs = ()
         return True
 
-    def _compute_cost(self, partners: Mapping[str, str]) -> tuple[int, int]:
-        """Return the numbers of partners that are draining, and that are in their owner's rack."""
+    def _compute_cost(
+        self, partners: Mapping[str, str], avoided_nodes: Collection[str]
+    ) -> tuple[int, int, int]:
+        """Count the partners that are draining, in their owner's rack, and avoided."""
         members = self._context.membership.members
         pairs = [(members[owner].node, members[partner]) for owner, partner in partners.items()]
         return (
             sum(partner.is_draining for _, partner in pairs),
             sum(owner.rack == partner.node.rack for owner, partner in pairs),
+            sum(name in avoided_nodes for name in partners.values()),
         )

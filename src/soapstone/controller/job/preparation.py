@@ -10,13 +10,17 @@ from soapstone.protocol.messages import CommitPrepared, PrepareCommit
 
 
 class PendingCommit:
-    """The `step` that `run` has stored as `checkpoint`. A recomputed step is prepared already."""
+    """The `step` that `run` has stored as `checkpoint`. A recomputed step is prepared already.
+
+    `disk_seconds` has the time that each store took to prepare it.
+    """
 
     def __init__(
         self, context: JobContext, run: Run, step: StoredStep, checkpoint: Checkpoint
     ) -> None:
         self.step = step
         self.checkpoint = checkpoint
+        self.disk_seconds: dict[str, float] = {}
         self._run = run
         names = () if context.writer.desired.is_recomputing else run.placement[0].holders
         self._awaited_names = set(names)
@@ -40,6 +44,7 @@ class PendingCommit:
             return
         if answer.is_durable:
             self._awaited_names.discard(name)
+            self.disk_seconds[name] = answer.disk_seconds
         else:
             reason = f"node {name} could not record step {answer.key.step}"
             self._run.report_fault(Fault("store", reason, (name,)))

@@ -1,4 +1,4 @@
-"""Has new nodes measure their links, all at the same time, before any plan uses them."""
+"""Has new nodes measure their links, all at the same time, and later repeats that."""
 
 from collections import Counter, defaultdict
 from collections.abc import Iterator
@@ -16,6 +16,7 @@ from soapstone.protocol.messages import MeasureLinks
 PEER_COUNT = 3
 MEASUREMENT_SECONDS = 2.0
 MAX_NOISE_FACTOR = 2.5
+REMEASUREMENT_INTERVAL_SECONDS = 1200.0
 
 
 def request_link_measurements(environment: Environment, membership: Membership) -> None:
@@ -23,9 +24,21 @@ def request_link_measurements(environment: Environment, membership: Membership) 
     members = list(membership.members.values())
     _pool_measurements(membership)
     _repeat_measurements(environment, members)
+    _repeat_all_measurements(environment, membership)
     waiting = [member for member in members if member.needs_link_measurement]
     if not waiting or not membership.has_started() or not membership.have_joins_settled():
         return
+    for member, request in _build_requests(waiting, members):
+        environment.send([member.node.name], request)
+        seconds = MEASUREMENT_SECONDS * (1 + bool(request.cross_rack_addresses))
+        membership.await_links(member.node.name, seconds)
+
+
+def _build_requests(
+    waiting: list[Member], members: list[Member]
+) -> Iterator[tuple[Member, MeasureLinks]]:
+    """Yield the requests with which those of `members` that are `waiting` measure together."""
+    node_counts = Counter(member.node.rack for member in waiting)
     hosts = {(member.node.rack, member.node.host) for member in waiting}
     host_counts = Counter(rack for rack, _ in hosts)
     cross_rack_peers = _choose_cross_rack_peers(waiting)
@@ -39,9 +52,23 @@ def request_link_measurements(environment: Environment, membership: Membership) 
                 seconds=MEASUREMENT_SECONDS,
                 cross_rack_addresses=tuple(peer.join.store_address for peer in remote),
                 rack_host_count=host_counts[member.node.rack],
+                rack_node_count=node_counts[member.node.rack],
             )
-            environment.send([member.node.name], request)
-            membership.await_links(member.node.name, MEASUREMENT_SECONDS * (1 + bool(remote)))
+            yield member, request
+
+
+def _repeat_all_measurements(environment: Environment, membership: Membership) -> None:
+    """Measure busy members too, and all together: an uplink's rate shows in no other way."""
+    now = environment.get_time()
+    if now < membership.links_remeasured_at + REMEASUREMENT_INTERVAL_SECONDS:
+        return
+    if not membership.is_settled():  # It would disturb a first measurement.
+        return
+    membership.links_remeasured_at = now
+    members = list(membership.members.values())
+    measured = [member for member in members if member.node.round_trip_ms is not None]
+    for member, request in _build_requests(measured, members):
+        environment.send([member.node.name], replace(request, is_repeated=True))
 
 
 def _repeat_measurements(environment: Environment, members: list[Member]) -> None:
@@ -61,7 +88,9 @@ def _repeat_measurements(environment: Environment, members: list[Member]) -> Non
         offset = measured.index(member) % len(candidates)
         if peers := _choose_peers(member, candidates[offset:] + candidates[:offset]):
             addresses = tuple(peer.join.store_address for peer in peers)
-            request = MeasureLinks(addresses=addresses, seconds=MEASUREMENT_SECONDS)
+            request = MeasureLinks(
+                addresses=addresses, seconds=MEASUREMENT_SECONDS, is_repeated=True
+            )
             environment.send([member.node.name], request)
 
 

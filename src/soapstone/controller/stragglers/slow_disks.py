@@ -1,6 +1,6 @@
-"""Finds the workers whose disks keep delaying a job's steps by more than their nodes contribute."""
+"""Finds the holders whose disks keep delaying a job's steps."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from statistics import median_low
 
@@ -10,29 +10,46 @@ from soapstone.protocol.messages import StepStored
 from soapstone.spec.cluster import Node
 
 WINDOW_SECONDS = 30.0
+MIN_DELAY_SECONDS, MIN_SLOWDOWN_FACTOR = 0.05, 2.0
+"""A worker's use of the cores can explain a smaller delay of its node's store."""
 
 
 class SlowDiskDetector:
-    """Sums the workers' excess waits for their own stores over windows of steps."""
+    """Sums the time by which each holder's disk exceeds the usual one, over windows of steps."""
 
     def __init__(self) -> None:
         self._start_window()
 
-    def add_step(self, reports: Mapping[str, StepStored], step_seconds: float) -> list[str]:
-        """Add the `reports` of one step, by node. At the end of a window, return the slow nodes."""
+    def add_step(
+        self,
+        reports: Mapping[str, StepStored],
+        prepare_seconds: Mapping[str, float],
+        step_seconds: float,
+    ) -> dict[str, float]:
+        """Add one step's `reports` and `prepare_seconds`, by node.
+
+        At the end of a window, return each slow node's delay as a fraction of the window.
+        """
         self._seconds += step_seconds
         self._step_count += 1
-        for name, seconds in _compute_delays(reports).items():
-            if seconds > MIN_STORE_DELAY_FRACTION * step_seconds:
+        delays = _compute_write_delays(reports)
+        usual_seconds = median_low(prepare_seconds.values() or [0.0])
+        for name, seconds in prepare_seconds.items():
+            delays[name] += _compute_excess(seconds, usual_seconds)
+        for name, seconds in delays.items():
+            if seconds > max(MIN_DELAY_SECONDS, MIN_STORE_DELAY_FRACTION * step_seconds):
                 self._delay_seconds[name] = self._delay_seconds.get(name, 0.0) + seconds
                 self._delay_counts[name] += 1
         if self._seconds < WINDOW_SECONDS or self._step_count < LASTING_SAMPLE_COUNT:
-            return []
-        names = [n for n, count in self._delay_counts.items() if 2 * count > LASTING_SAMPLE_COUNT]
-        min_seconds = max(MIN_STORE_DELAY_FRACTION, len(names) / len(reports)) * self._seconds
-        names = [name for name in names if self._delay_seconds[name] > min_seconds]
+            return {}
+        fractions = {
+            name: seconds / self._seconds
+            for name, seconds in self._delay_seconds.items()
+            if 2 * self._delay_counts[name] > LASTING_SAMPLE_COUNT
+            and seconds > MIN_STORE_DELAY_FRACTION * self._seconds
+        }
         self._start_window()
-        return names
+        return fractions
 
     def _start_window(self) -> None:
         self._seconds, self._step_count = 0.0, 0
@@ -47,12 +64,25 @@ def keeps_redundancy(nodes: Sequence[Node], omitted_names: Sequence[str]) -> boo
     return all(count(others) >= min(COPY_COUNT, count(nodes)) for count in counters)
 
 
-def _compute_delays(reports: Mapping[str, StepStored]) -> dict[str, float]:
-    """Return each local wait beyond both the median wait and the median rate's."""
-    waits = {n: r.store_seconds.get(n, 0.0) for n, r in reports.items() if r.stored_bytes}
-    usual_seconds = median_low(waits.values() or [0.0])
-    byte_seconds = median_low([wait / reports[n].stored_bytes for n, wait in waits.items()] or [0])
-    return {
-        name: wait - max(usual_seconds, byte_seconds * reports[name].stored_bytes)
-        for name, wait in waits.items()
-    }
+def _compute_write_delays(reports: Mapping[str, StepStored]) -> dict[str, float]:
+    """Return each holder's longest write beyond both the median write and the median rate's.
+
+    Both holders write the same bytes, so even the writes of one owner can be compared.
+    """
+    writes = [
+        (holder, seconds, report.stored_bytes)
+        for report in reports.values()
+        if report.stored_bytes
+        for holder, seconds in report.disk_seconds.items()
+    ]
+    usual_seconds = median_low([seconds for _, seconds, _ in writes] or [0.0])
+    byte_seconds = median_low([seconds / byte_count for _, seconds, byte_count in writes] or [0.0])
+    delays: dict[str, float] = defaultdict(float)
+    for holder, seconds, byte_count in writes:
+        excess_seconds = _compute_excess(seconds, max(usual_seconds, byte_seconds * byte_count))
+        delays[holder] = max(delays[holder], excess_seconds)
+    return delays
+
+
+def _compute_excess(seconds: float, usual_seconds: float) -> float:
+    return seconds - usual_seconds if seconds > MIN_SLOWDOWN_FACTOR * usual_seconds else 0.0
