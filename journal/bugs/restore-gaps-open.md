@@ -5,4 +5,3 @@
 | How it showed | Cause | Test in `tests/known_issues/` |
 |---|---|---|
 | On SQLite, a copy of the controller's directory from before the upgrade from 5c11f5c was restored, and started before the nodes. A revoked token read step 39 after 185, and deleted the job. | `is_upgrade` in `prepare_cold_start` is also true for the copy, so no node is awaited. | `test_unconfirmed_steps.py` |
-| A queued job was cancelled after a snapshot, and archived. Each disk was replaced by the guide. After a restore, the job trained. | `drain` checks only the chunks of archived jobs, and only resident jobs copy their manifests again. | `test_restore.py` |

@@ -3,7 +3,6 @@
 import pytest
 
 from soapstone.controller import commands
-from soapstone.controller.archive import archiver
 from soapstone.controller.restore import deletions
 from tests.simulation.test_late_nodes import kill_nodes
 from tests.simulation.test_restore_copies import submit_waiting_job, track_command
@@ -50,18 +49,3 @@ def test_old_deletions_survive_a_restore_after_each_disk_was_replaced(world, mon
         world.queue.run_for(30)
     restore_with_join_order(world, backup, list(world.agents))
     assert not world.coordinator.jobs
-
-
-@mark_open("the manifests of an archived job without chunks are not copied to new disks")
-def test_an_unstarted_job_stays_cancelled_after_each_disk_was_replaced(world, monkeypatch):
-    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
-    job_id = submit_waiting_job(world, "job")
-    world.queue.run_for(5)
-    backup = dict(world.store.entries)
-    cancel_job(world, job_id)
-    world.run_until(lambda: job_id not in world.coordinator.jobs)
-    for name in list(world.agents):
-        world.restart_node(name, is_wiped=True)
-        world.queue.run_for(30)
-    restore_with_join_order(world, backup, list(world.agents))
-    assert world.wait_for_status(job_id).state == "cancelled"

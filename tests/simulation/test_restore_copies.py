@@ -5,6 +5,8 @@ import pytest
 from soapstone.controller import commands
 from soapstone.controller.archive import archiver
 from soapstone.controller.queue import accounts
+from soapstone.controller.queue.reservations import set_drained
+from soapstone.controller.replication.draining import find_drain_blocker
 from soapstone.controller.restore import deletions, missing_rows, row_publisher
 from soapstone.controller.restore.acknowledgement import PendingCommand
 from soapstone.protocol import api, messages
@@ -34,6 +36,22 @@ def submit_waiting_job(world, key):
 def track_command(world, writer):
     writer.flush()
     return PendingCommand(world.coordinator, world.controllers[-1].mirror, writer)
+
+
+def replace_disks(world, is_drained):
+    """Replace each disk as soon as its drain has ended, or else 30 s after the previous one."""
+    for name in list(world.agents):
+        if is_drained:
+            set_drained(world.coordinator, [name], True)
+            world.run_until(lambda name=name: find_drain_blocker(world.coordinator, name) is None)
+        disk = world.agents[name].store.disk
+        world.restart_node(name, is_wiped=True)
+        while world.coordinator.membership.find_disk_user(disk.disk_id) or not (
+            world.coordinator.membership.is_complete()
+        ):
+            world.queue.run_for(0.001)
+        set_drained(world.coordinator, [name], False)
+        world.queue.run_for(0 if is_drained else 30)
 
 
 def test_jobs_that_never_had_a_node_survive_from_their_acknowledgement_on(world):
@@ -206,3 +224,20 @@ def test_a_pause_reason_names_no_node_that_has_returned(names):
         drop_messages(world.agents[name], messages.Fence)
     world.queue.run_for(2.5)
     assert world.get_status(job_id).reason.startswith("waiting for the stores of node")
+
+
+@pytest.mark.parametrize("resident_count", [0, 1])
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_an_unstarted_job_stays_cancelled_after_each_disk_was_replaced(
+    world, monkeypatch, resident_count, is_drained
+):
+    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", resident_count)
+    job_id = submit_waiting_job(world, "job")
+    world.queue.run_for(5)
+    backup = dict(world.store.entries)
+    cancel_job(world, job_id)
+    world.queue.run_for(10)
+    assert len(world.coordinator.jobs) == resident_count
+    replace_disks(world, is_drained)
+    restore_with_join_order(world, backup, list(world.agents))
+    assert world.wait_for_status(job_id).state == "cancelled"

@@ -35,7 +35,8 @@ class ArchiveEntry(msgspec.Struct, frozen=True, kw_only=True, gc=False):
 
     `state` is None if the job is deleted. `version` is that of the record's lineage. `keys` are the
     stored states, newest first. `status` is the job's `JobStatus` in MessagePack.
-    `ancestors` is None in an entry of version 2.
+    `ancestors` is None in an entry of version 2. A job without `groups` has its manifest on
+    `manifest_holders`. That of any other job is copied with its chunks.
     """
 
     job_id: str
@@ -50,6 +51,18 @@ class ArchiveEntry(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     status: bytes = b""
     ancestors: tuple[Ancestor, ...] | None = None
     examined_quarantine_ids: tuple[tuple[str, float], ...] = ()
+    manifest_holders: tuple[str, ...] = ()
+
+    @property
+    def has_only_manifest(self) -> bool:
+        """Whether the job exists, and has no stored step."""
+        return self.state is not None and not self.groups
+
+    def list_holder_sets(self) -> list[tuple[str, ...]]:
+        """Return the holders of each group, or else those of the manifest."""
+        if self.has_only_manifest:
+            return [self.manifest_holders]
+        return [group.holders for group in self.groups]
 
 
 class ArchiveTotals(msgspec.Struct, frozen=True):

@@ -275,4 +275,5 @@ def _is_idle(machine: JobMachine) -> bool:
     if not (machine.writer.is_idle and replicas.is_verified and replicas.is_idle):
         return False
     version = get_version(machine.record.lineage)
-    return replicas.rows.is_idle and replicas.manifests.copies.is_stored(version)
+    copies = replicas.manifests.copies
+    return replicas.rows.is_idle and copies.is_stored(version) and not copies.lacks_copies(version)

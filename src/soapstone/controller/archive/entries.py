@@ -38,6 +38,7 @@ def build_tombstone(record: JobRecord) -> ArchiveEntry:
 def build_entry(machine: JobMachine) -> ArchiveEntry:
     """Return the entry of an ended job."""
     record = machine.record
+    holders = machine.replicas.manifests.copies.list_holders(get_version(record.lineage))
     return ArchiveEntry(
         job_id=record.job_id,
         sort_key=format_sort_key(record.submitted_at, record.job_id),
@@ -50,6 +51,7 @@ def build_entry(machine: JobMachine) -> ArchiveEntry:
         stored_bytes=count_stored_bytes(machine),
         ancestors=list_ancestors(record, machine.job),
         examined_quarantine_ids=record.quarantine_ids + record.unrelated_quarantines,
+        manifest_holders=() if record.list_checkpoints() else tuple(holders),
         status=encode(build_job_status(record, machine)),
     )
 

@@ -7,6 +7,7 @@ from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.membership import Membership
 from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
 from soapstone.protocol.api import DrainBlocker
+from soapstone.protocol.lineage import get_version
 from soapstone.protocol.record import JobRecord
 
 
@@ -32,6 +33,8 @@ def _iterate_blockers(coordinator: Coordinator, name: str) -> Iterator[DrainBloc
             yield from _iterate_job_blockers(machine, name)
     for job_id in archive.redundancy.degraded_ids:
         entry = archive.index.entries[job_id]
+        if entry.has_only_manifest and archive.redundancy.can_repair(entry):
+            yield _build_manifest_blocker(job_id)
         for group in entry.groups:
             holders = [item.node.name for item in archive.redundancy.list_holders(entry, group)]
             subject = f"step {group.steps[0]} of job {job_id}"
@@ -53,12 +56,21 @@ def _iterate_job_blockers(machine: JobMachine, name: str) -> Iterator[DrainBlock
         yield DrainBlocker(f"the controller is counting the copies of job {record.job_id}")
     if not machine.replicas.rows.is_idle:
         yield DrainBlocker(f"the history of job {record.job_id} is being copied")
+    has_only_manifest = record.latest is None and machine.replicas.is_verified
+    if has_only_manifest and machine.replicas.manifests.copies.lacks_copies(
+        get_version(record.lineage)
+    ):
+        yield _build_manifest_blocker(record.job_id)
     for stored in record.list_checkpoints():
         subject = f"step {stored.step} of job {record.job_id}"
         for shard in survey.get_placement(stored.checkpoint):
             if name in shard.holders or not has_inventory:
                 recorded = () if shard.holders else survey.list_missing_holders(stored)
                 yield _check_shard(membership, name, subject, shard.holders, recorded)
+
+
+def _build_manifest_blocker(job_id: str) -> DrainBlocker:
+    return DrainBlocker(f"the manifest of job {job_id} is being copied")
 
 
 def _check_shard(

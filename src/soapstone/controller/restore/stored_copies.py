@@ -1,9 +1,19 @@
 """Counts the hosts that have acknowledged a value which a restore of the metadata needs."""
 
+from collections.abc import Callable, Iterable
+
 from soapstone.controller.environment import Environment
 from soapstone.controller.membership import Member, Membership
 from soapstone.controller.replication.placement import COPY_COUNT
 from soapstone.controller.timeouts import Timeouts
+
+
+def can_add_copy(holders: Iterable[Member], list_candidates: Callable[[], list[Member]]) -> bool:
+    """Return whether `holders` are on too few reliable hosts, and a candidate is on another."""
+    hosts = {member.node.host for member in holders if member.is_reliable_holder}
+    return len(hosts) < COPY_COUNT and any(
+        member.is_reliable_holder and member.node.host not in hosts for member in list_candidates()
+    )
 
 
 class StoredCopies:
@@ -46,6 +56,16 @@ class StoredCopies:
         """Return the members that are expected to be able to store the value."""
         writable = self._membership.list_writable()
         return [member for member in writable if member.node.name not in self._failed_names]
+
+    def list_holders(self, version: int) -> list[str]:
+        """Return the members that have `version` or a later one."""
+        return sorted(name for name, stored in self._versions.items() if stored >= version)
+
+    def lacks_copies(self, version: int) -> bool:
+        """Return whether `version` should be copied before drained nodes are switched off."""
+        members = self._membership.members
+        holders = [members[name] for name in self.list_holders(version) if name in members]
+        return can_add_copy(holders, self.list_candidates)
 
     def is_stored(self, version: int | None) -> bool:
         """Return whether two hosts have `version` or a later one, or else all that can store it.
