@@ -14,11 +14,15 @@ def rebuild_job(machine: JobMachine, resumes_job: bool = True) -> None:
     """
     record = machine.record
     survey = machine.replicas.survey
-    if record.is_recomputing and machine.is_active and not machine.recomputer.current.is_automatic:
-        _check_same_request(machine, machine.recomputer.current.purpose == "rebuild")
-        return
     checkpoints = [record.latest] + [pin.stored for pin in record.pins if pin.name != PROGRESS_PIN]
     lost_steps = [s.step for s in checkpoints if s and not survey.is_available(s.checkpoint)]
+    if record.is_recomputing and machine.is_active and not machine.recomputer.current.is_automatic:
+        current = machine.recomputer.current
+        is_included = max(lost_steps, default=0) <= current.last_step
+        _check_same_request(machine, current.purpose == "rebuild" and is_included)
+        if resumes_job and current.last_step == record.step and record.wrong_step is None:
+            machine.recomputer.resume_afterwards()
+        return
     remedy = ". `cancel` accepts its recorded step" if machine.replicas.is_unconfirmed else ""
     if not lost_steps:
         raise InputError(

@@ -9,7 +9,7 @@ from msgspec.msgpack import decode
 
 from soapstone.controller.job import ancestry
 from soapstone.controller.job.machine import JobMachine
-from soapstone.controller.job.recomputation import VERIFIED_PREFIX
+from soapstone.controller.job.recomputation import find_verified_pin
 from soapstone.controller.job.suspect_steps import record_suspect_steps
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.archive import ArchiveEntry
@@ -85,11 +85,11 @@ class VerdictTracker:
         if known is None and record.wrong_step is None and record.suspect_steps is None:
             return
         is_awaited = record.is_awaiting_verification and not record.is_deleted
-        verified = (pin for pin in record.pins if pin.name == f"{VERIFIED_PREFIX}{pin.stored.step}")
+        verified_pin = find_verified_pin(record)
         verdict = Verdict(
             record.submitted_at,
             record.wrong_step,
-            next((pin.stored.step for pin in verified), None),
+            verified_pin.stored.step if verified_pin else None,
             record.suspect_steps,
             is_awaited,
         )

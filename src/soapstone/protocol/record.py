@@ -198,6 +198,12 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         return previous.state if previous and self.state not in FINAL_STATES else self.state
 
     @property
+    def stop_reason(self) -> str | None:
+        """The reason for which the job has stopped, also while `reason` is a recomputation's."""
+        previous = self.recomputation.previous if self.recomputation else None
+        return previous.reason if previous else self.reason
+
+    @property
     def is_recomputing(self) -> bool:
         """Whether the job's workers compute committed steps again, instead of new ones."""
         return self.recomputation is not None and self.recomputation.is_active

@@ -52,7 +52,7 @@ def describe_quarantines(status: JobStatus) -> str:
 def describe_doubt(record: JobRecord, step: int) -> str | None:
     """Return why the weights after `step` of the job are or may be wrong, or None."""
     if record.wrong_step is not None and record.wrong_step <= step:
-        return record.reason
+        return record.stop_reason or f"the first wrong step is step {record.wrong_step}"
     if record.inherited_suspicion is not None:
         return _describe_inherited_suspicion(record.inherited_suspicion)
     if record.suspect_steps is not None and record.suspect_steps[0] <= step:

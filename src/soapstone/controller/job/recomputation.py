@@ -19,6 +19,7 @@ from soapstone.protocol.record import (
     FINAL_STATES,
     PROGRESS_PIN,
     InactiveState,
+    JobRecord,
     JobState,
     Pin,
     Recomputation,
@@ -153,8 +154,10 @@ class Recomputer:
         ][-1:]
         # Every step from `first_step` to `step` has been recomputed, also after skipping ahead.
         first_step = self.current.first_step
-        if number > self.current.step + 1 or (number < first_step and not later_pins):
-            first_step = number
+        if number > self.current.step + 1:
+            first_step = max(first_step, number)
+        if not later_pins:  # Otherwise the steps from `number` to `first_step` may be skipped.
+            first_step = min(first_step, number)
         self._update(
             first_step=first_step,
             step=number,
@@ -339,8 +342,8 @@ class Recomputer:
         record = self._writer.desired
         matched_step = min(self.current.matched_step, step - 1)
         stored = next((s for s in record.list_checkpoints() if s.step <= matched_step), None)
-        pins = (pin for pin in record.pins if pin.name != f"{VERIFIED_PREFIX}{pin.stored.step}")
-        self._writer.update(pins=tuple(pins))  # An earlier verdict may have begun at a wrong step.
+        earlier_pin = find_verified_pin(record)  # Its verdict may have begun at a wrong step.
+        self._writer.update(pins=tuple(pin for pin in record.pins if pin != earlier_pin))
         if stored is None:
             remedy = "No earlier step is stored, so submit the job again"
         else:
@@ -362,6 +365,17 @@ class Recomputer:
             )
         self._writer.update(wrong_step=matched_step + 1, is_held=False, is_input_error=False)
         return Restart("failed", reason)
+
+
+def find_verified_pin(record: JobRecord) -> Pin | None:
+    """Return the pin of the job's verdict. In version 1, users could give pins such names too."""
+    pins = (
+        pin
+        for pin in record.pins
+        if pin.name == f"{VERIFIED_PREFIX}{pin.stored.step}"
+        and pin.stored.step < (record.wrong_step or 0)
+    )
+    return max(pins, key=lambda pin: pin.stored.step, default=None)
 
 
 def _select_all_or_half(names: list[str], max_count: int) -> list[str]:
