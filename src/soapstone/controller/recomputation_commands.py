@@ -18,7 +18,7 @@ def rebuild_job(machine: JobMachine, resumes_job: bool = True) -> None:
     lost_steps = [s.step for s in checkpoints if s and not survey.is_available(s.checkpoint)]
     if record.is_recomputing and machine.is_active and not machine.recomputer.current.is_automatic:
         current = machine.recomputer.current
-        is_included = max(lost_steps, default=0) <= current.last_step
+        is_included = not survey.is_complete or max(lost_steps, default=0) <= current.last_step
         _check_same_request(machine, current.purpose == "rebuild" and is_included)
         if resumes_job and current.last_step == record.step and record.wrong_step is None:
             machine.recomputer.resume_afterwards()
