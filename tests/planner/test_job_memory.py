@@ -3,11 +3,14 @@
 import pytest
 from msgspec.structs import replace
 
+from soapstone.models.build import build_graph
 from soapstone.planner.cost.durability import get_disk_bytes_per_element
 from soapstone.planner.planning import adapt_plan, check_fit, plan_job
 from soapstone.planner.problem import Problem
+from soapstone.program.shards import MAX_TILE_COUNT, TokenBudget, list_tiles
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
+from soapstone.spec.plan import Split
 from tests.support.planning import describe_cluster, describe_job
 
 
@@ -76,3 +79,20 @@ def test_the_search_matches_a_baseline_at_its_least_memory(
     cluster = describe_cluster(node_count, memory_bytes=fitting_bytes)
     check_fit(job, cluster)
     assert plan_job(job, cluster).predicted.step_seconds <= 1.1 * plan.predicted.step_seconds
+
+
+def test_a_sample_of_millions_of_tokens_is_refused_without_estimates(monkeypatch):
+    def fail_enumeration(problem):
+        raise AssertionError("strategies are estimated for a sample that fits no node")
+
+    monkeypatch.setattr("soapstone.planner.planning.Enumerator", fail_enumeration)
+    with pytest.raises(InputError, match="does not fit"):
+        check_fit(describe_job(sequence_length=1 << 24), describe_cluster(4))
+
+
+def test_the_tiles_of_the_longest_sample_are_bounded():
+    job = describe_job(64, 1, sequence_length=1 << 24)
+    loss = build_graph(job).operators[-1]
+    tiles = list_tiles(loss, Split(), TokenBudget(job, 1 << 24))
+    assert len(tiles) == MAX_TILE_COUNT
+    assert sum(len(placed.shard.tokens) for (placed,) in tiles) == 1 << 24

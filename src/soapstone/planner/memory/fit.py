@@ -37,12 +37,15 @@ def select_allowed_nodes(job: Job, cluster: Cluster) -> Cluster:
 
 
 def check_totals(problem: Problem) -> None:
-    """Raise InputError if the state alone exceeds all nodes' memory or disks together."""
+    """Raise InputError if the state and one sample's activation exceed all nodes together."""
     hardware, count = problem.hardware, problem.graph.parameter_count
     nodes = range(len(hardware))
     if not nodes:
         raise InputError("the cluster has no nodes")
     memory_bytes = count * OWNER_BYTES_PER_ELEMENT + sum(map(hardware.get_fixed_bytes, nodes))
+    outputs = (operator.output for operator in problem.graph.operators)
+    feature_count = max(output.features.size for output in outputs if output is not None)
+    memory_bytes += 4 * problem.job.data.max_sample_tokens * feature_count
     disk_bytes = count * problem.disk_bytes_per_element
     for kind, needed, available in (
         ("memory", memory_bytes, sum(node.memory_bytes for node in hardware.nodes)),
