@@ -22,6 +22,8 @@ there drops it, so it cannot become stale. A hidden file would be lost by `cp DI
 be carried into the configs of later jobs. Without a list, an export refuses to delete a tokenizer file or generation
 config.
 
+The list later moved to a file of its own ([reason](reexport-blocks-child-resume.md)).
+
 `export` asks every job, and `train` checks the content of `summary.json`, `plan.json` and the timelines in every
 directory.
 

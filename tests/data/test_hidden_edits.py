@@ -99,23 +99,30 @@ def test_a_hash_detects_a_copy_that_differed_before_submission(job_path):
         open_copy(resolve_job(job_path), job_path.with_name("copy.bin")).read_tokens(EDITED_SAMPLE)
 
 
-@pytest.mark.parametrize("job_path", HASHED_KINDS, indirect=True)
-def test_blocks_detect_an_edit_that_no_metadata_shows(job_path, monkeypatch):
+@pytest.mark.parametrize(
+    ("job_path", "expected"),
+    [
+        ("small", "262144 bytes from offset 2359296"),
+        ("medium", "262144 bytes from offset 2359296"),
+        ("large", "1048576 bytes from offset 2097152"),
+    ],
+    indirect=["job_path"],
+)
+def test_blocks_detect_an_edit_that_no_metadata_shows(job_path, monkeypatch, expected):
     path = job_path.with_name("tokens.bin")
     reader = SampleReader(resolve_job(job_path).data)
     check_readable(reader)
     cached_status = files.read_status(str(path))
     monkeypatch.setattr(fingerprints, "read_status", lambda url: cached_status)
     edit_token(path)
-    with pytest.raises(
-        DataChangedError,
-        match=r"(262144 bytes from offset 2359296|1048576 bytes from offset 2097152)",
-    ):
+    with pytest.raises(DataChangedError, match=expected):
         reader.read_tokens(EDITED_SAMPLE)
 
 
 @pytest.mark.parametrize("job_path", ["large"], indirect=True)
-def test_a_large_corpus_is_verified_only_where_it_is_read(job_path, monkeypatch):
+def test_a_large_corpus_is_verified_only_where_it_is_read_and_once_for_each_read(
+    job_path, monkeypatch
+):
     def record_read(url, start, stop):
         ranges.append((start, stop))
         return files.read_range(url, start, stop)
@@ -124,9 +131,12 @@ def test_a_large_corpus_is_verified_only_where_it_is_read(job_path, monkeypatch)
     ranges = []
     monkeypatch.setattr(block_checksums, "read_range", record_read)
     check_readable(reader)
+    assert ranges == [(2 << 20, 3 << 20)]
     job_path.with_name("tokens.bin").touch()
+    check_readable(reader)  # The new status repeats this read, and no later one.
+    assert ranges == 3 * [(2 << 20, 3 << 20)]
     check_readable(reader)
-    assert set(ranges) == {(2 << 20, 3 << 20)}
+    assert ranges == 4 * [(2 << 20, 3 << 20)]
 
 
 @pytest.mark.parametrize("job_path", HASHED_KINDS, indirect=True)

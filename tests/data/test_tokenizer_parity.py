@@ -5,7 +5,6 @@ import json
 import numpy as np
 import pytest
 from msgspec.structs import replace
-from safetensors.numpy import load
 from transformers import AutoTokenizer, GenerationConfig
 
 from soapstone.data.tokenize import tokenize_files
@@ -112,11 +111,14 @@ def test_an_export_keeps_the_generation_config_and_all_chat_templates(tmp_path):
     directory = write_constant_model(job, tmp_path / "model")
     actual, expected = map(read_relative_tree, (directory, base))
     settings = [json.loads(tree.pop("tokenizer_config.json")) for tree in (actual, expected)]
-    settings[1] |= {"tokenizer_class": "PreTrainedTokenizerFast"}
-    assert settings[0].items() >= settings[1].items()
-    for tree in (actual, expected):  # The header lists the files of the export.
-        tree["model.safetensors"] = {
-            k: v.tobytes() for k, v in load(tree["model.safetensors"]).items()
-        }
+    recorded_names = {*json.loads(actual.pop("soapstone_files.json")), "model.safetensors"}
+    assert recorded_names == {*actual, "tokenizer_config.json"} - {"config.json"}
     assert actual == expected
+    assert settings[0] == settings[1] | {  # Transformers 4.57 needs these two keys.
+        "tokenizer_class": "PreTrainedTokenizerFast",
+        "model_input_names": ["input_ids", "attention_mask"],
+    }
+    job = replace(job, model=read_model(init_from=str(directory)))
+    second_directory = write_constant_model(job, tmp_path / "second")
+    assert read_relative_tree(second_directory) == read_relative_tree(directory)
     assert AutoTokenizer.from_pretrained(directory).chat_template == tokenizer.chat_template

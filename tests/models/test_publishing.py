@@ -80,7 +80,9 @@ def test_a_kill_at_any_point_leaves_one_whole_backup(job, tmp_path, other_name):
 
 
 def read_visible_tree(directory):
-    return {k: v for k, v in read_relative_tree(directory).items() if not k.startswith(".")}
+    """Omit only the targets of the links through which the export loads after a kill."""
+    tree = read_relative_tree(directory)
+    return {k: v for k, v in tree.items() if not k.startswith(".export.switch/")}
 
 
 @pytest.mark.process
@@ -110,7 +112,7 @@ def test_a_kill_leaves_a_whole_export_of_any_layout(
         is_killed = run_until_killed(partial(write_new, directory, 2), index)
         outcomes.append(expected.index(read_visible_tree(directory)))
         complete_interrupted_export(directory)
-        assert read_visible_tree(directory) == expected[outcomes[-1]]
+        assert read_relative_tree(directory) == expected[outcomes[-1]]
         assert not any(path.is_symlink() for path in directory.rglob("*"))
         if not is_killed:
             break

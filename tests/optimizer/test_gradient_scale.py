@@ -17,7 +17,8 @@ from soapstone.kernels.threadpool.pool import submit_launch
 from soapstone.optimizer.scale import StepScale
 from soapstone.planner.planning import plan_job
 from soapstone.reference import ReferenceTrainer
-from soapstone.spec.errors import GradientOverflowError
+from soapstone.runtime.integrity import recomputation, slices
+from soapstone.spec.errors import CorruptionError, GradientOverflowError
 from tests.support import transformers_peer as peer
 from tests.support.commands import write_job_file
 from tests.support.engines import build_cluster, run_engines, run_reference, use_one_cpu
@@ -225,6 +226,19 @@ def test_a_false_overflow_changes_no_digest(
     else:
         assert run_reference(job) == expected
     assert strategy == "tensor" or "the overflow of step 1 is not confirmed" in caplog.text
+
+
+@pytest.mark.parametrize("strategy", ["data", "pipeline"])
+@pytest.mark.parametrize("value", [2.0**30, math.nan])
+def test_a_false_overflow_that_sampling_finds_is_a_corruption(
+    tmp_path, monkeypatch, strategy, value
+):
+    job = build_tiny_job(tmp_path, last_step=2)
+    monkeypatch.setattr(recomputation.RecomputationCheck, "_draw_attempt_count", lambda _: 1)
+    monkeypatch.setattr(slices.PassSlice, "estimate_seconds", lambda *_: 0.0)  # Whole passes.
+    misread_embedding_gradient(monkeypatch, value)
+    with pytest.raises(CorruptionError, match="pass of operator"):
+        run_engines(job, plan_job(job, build_cluster(3), strategy))
 
 
 def test_an_unconfirmed_overflow_that_recurs_stops_the_step(tmp_path):

@@ -166,6 +166,16 @@ def test_an_export_keeps_a_template_that_was_added_to_a_copy(job, is_saved_again
     write_constant_model(job, directory, tokenizer_files=BPE_FILES)
 
 
+@pytest.mark.parametrize("name", ["notes.txt", "plots/a.png", "first_moment/norms.json"])
+def test_a_backup_keeps_a_file_that_was_added_to_its_optimizer_directory(job, name):
+    directory = write_constant_backup(job, Path("backup"), 1)
+    write_user_file(directory / "optimizer" / name)
+    expected = read_relative_tree(directory)
+    with pytest.raises(InputError, match="is not part of a backup"):
+        write_constant_backup(job, directory, 2)
+    assert read_relative_tree(directory) == expected
+
+
 def test_reference_replaces_earlier_results_only_on_success():
     def fail_export(**_):
         raise InputError("injected failure")

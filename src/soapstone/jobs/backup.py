@@ -26,6 +26,7 @@ from soapstone.models.export_layout import (
     PART_DIRECTORIES,
     check_model_target,
     is_backup,
+    list_foreign_optimizer_paths,
 )
 from soapstone.models.publishing import complete_interrupted_export, stage_directory
 from soapstone.models.registry import parse_architecture
@@ -100,13 +101,15 @@ def _check_backup_target(job: Job, directory: Path) -> None:
                 f"{directory} holds a backup of step {old.step} of another job, {old.job.name!r}; "
                 "choose another directory, or remove the backup first"
             )
-        return
-    check_model_target(directory)
-    for path in (*directory.glob(MANIFEST_NAME), *directory.glob(f"{OPTIMIZER_NAME}/*")):
-        if str(path.relative_to(directory)) not in PART_DIRECTORIES.values():
-            raise InputError(
-                f"{path} is not part of a backup, and would be lost; choose another directory"
-            )
+        foreign_paths = []
+    else:
+        check_model_target(directory)
+        foreign_paths = list(directory.glob(MANIFEST_NAME))
+    if foreign_paths := foreign_paths + list_foreign_optimizer_paths(directory):
+        raise InputError(
+            f"{foreign_paths[0]} is not part of a backup, and would be lost; move it, or choose "
+            "another directory"
+        )
 
 
 def read_backup(location: Path | str) -> Backup:

@@ -16,7 +16,6 @@ from soapstone.models.export_layout import (
     WEIGHTS_NAME,
     check_model_target,
 )
-from soapstone.models.export_record import build_file_record
 from soapstone.models.generation_config import update_token_ids
 from soapstone.models.publishing import stage_directory
 from soapstone.models.registry import parse_architecture
@@ -103,7 +102,7 @@ def _write_weights(
     shards = _group_shards(tensors, max_shard_bytes // dtype.itemsize)
     names = [f"model-{n:05}-of-{len(shards):05}.safetensors" for n in range(1, len(shards) + 1)]
     for name, shard in zip(names if len(shards) > 1 else [WEIGHTS_NAME], shards, strict=True):
-        writer.write_file(directory / name, shard, build_file_record(directory))
+        writer.write_file(directory / name, shard)
     if len(shards) > 1:
         weight_map = {t.name: n for n, shard in zip(names, shards, strict=True) for t in shard}
         metadata = {"total_size": graph.parameter_count * dtype.itemsize}

@@ -7,6 +7,7 @@ from soapstone.data.tokenizer_files import CONFIG_NAME, TEMPLATE_DIRECTORY, TOKE
 from soapstone.spec.errors import InputError
 
 GENERATION_CONFIG_NAME = "generation_config.json"
+FILE_RECORD_NAME = "soapstone_files.json"
 WEIGHTS_NAME = "model.safetensors"
 WEIGHTS_INDEX_NAME = "model.safetensors.index.json"
 MANIFEST_NAME = "state.json"
@@ -22,6 +23,7 @@ MARKER_NAMES = (CONFIG_NAME, MANIFEST_NAME)
 _WEIGHT_PATTERNS = (WEIGHTS_NAME, "model-*-of-*.safetensors")
 _MODEL_PATTERNS = (
     CONFIG_NAME,
+    FILE_RECORD_NAME,
     GENERATION_CONFIG_NAME,
     WEIGHTS_INDEX_NAME,
     TEMPLATE_DIRECTORY,
@@ -50,6 +52,17 @@ def has_weights(directory: Path) -> bool:
 def list_weight_paths(directory: Path) -> list[Path]:
     """Return the weight files in `directory`."""
     return [path for pattern in _WEIGHT_PATTERNS for path in sorted(directory.glob(pattern))]
+
+
+def list_foreign_optimizer_paths(directory: Path) -> list[Path]:
+    """Return the entries in or below `optimizer/` that no backup writes."""
+    parts = [directory / name for name in PART_DIRECTORIES.values() if name != "."]
+    patterns = (CONFIG_NAME, WEIGHTS_INDEX_NAME, *_WEIGHT_PATTERNS)
+    paths = [path for path in directory.glob(f"{OPTIMIZER_NAME}/*") if path not in parts]
+    for path in (path for part in parts for path in part.glob("*")):
+        if not any(fnmatchcase(path.name, pattern) for pattern in patterns):
+            paths.append(path)
+    return sorted(paths)
 
 
 def list_export_entries(directory: Path, replacement: Path) -> list[Path]:

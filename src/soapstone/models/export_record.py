@@ -5,8 +5,6 @@ import os
 from contextlib import suppress
 from pathlib import Path
 
-from safetensors import SafetensorError, safe_open
-
 from soapstone.data.tokenizer_files import (
     CONFIG_NAME,
     LEGACY_TOKEN_FILES,
@@ -16,23 +14,25 @@ from soapstone.data.tokenizer_files import (
     TEMPLATE_DIRECTORY,
     TOKENIZER_FILES,
 )
-from soapstone.models.export_layout import GENERATION_CONFIG_NAME, list_weight_paths
+from soapstone.models.export_layout import FILE_RECORD_NAME, GENERATION_CONFIG_NAME
 from soapstone.spec.errors import InputError
 
-_METADATA_KEY = "soapstone.files"
 _ATTRIBUTE_NAME = "user.soapstone.files"
-"""The extended attribute of the config in which the previous release stored the record."""
-
 _OPTIONAL_PATTERNS = (GENERATION_CONFIG_NAME, *TOKENIZER_FILES, f"{TEMPLATE_DIRECTORY}/*")
 _VOCABULARY_MODEL_TYPES = {"vocab.txt": "WordPiece", "vocab.json": "BPE", "merges.txt": "BPE"}
 
 
-def build_file_record(directory: Path) -> dict[str, str]:
-    """Return the metadata that lists the optional files of a staged export in its weight files.
+def record_optional_files(directory: Path) -> None:
+    """List the optional files of a staged export in an extended attribute of its config.
 
-    Any copy of the weights keeps it, and any other program that saves them drops it.
+    Most copies drop the attribute, so a list that is not empty also gets a file. The weight files
+    must not depend on the list, because jobs identify `init_from` by their hashes.
     """
-    return {_METADATA_KEY: json.dumps(sorted(_list_optional_files(directory)))}
+    names = sorted(_list_optional_files(directory))
+    if names:
+        (directory / FILE_RECORD_NAME).write_text(json.dumps(names) + "\n")
+    with suppress(OSError):  # The file system may have no extended attributes.
+        os.setxattr(directory / CONFIG_NAME, _ATTRIBUTE_NAME, json.dumps(names).encode())
 
 
 def check_optional_files(directory: Path, replacement: Path | None = None) -> None:
@@ -62,11 +62,10 @@ def check_optional_files(directory: Path, replacement: Path | None = None) -> No
 
 
 def _read_file_record(directory: Path) -> set[str] | None:
-    for path in list_weight_paths(directory)[:1]:
-        with suppress(OSError, SafetensorError, KeyError, TypeError, ValueError):
-            return set(json.loads(safe_open(path, "np").metadata()[_METADATA_KEY]))
     with suppress(OSError, ValueError):
         return set(json.loads(os.getxattr(directory / CONFIG_NAME, _ATTRIBUTE_NAME)))
+    with suppress(OSError, TypeError, ValueError, RecursionError):
+        return set(json.loads((directory / FILE_RECORD_NAME).read_bytes()))
     return None
 
 

@@ -26,7 +26,7 @@ from soapstone.atomic_files import (
 from soapstone.data.roots import is_open_directory
 from soapstone.failpoints import reach_failpoint
 from soapstone.models.export_layout import MARKER_NAMES, list_export_entries
-from soapstone.models.export_record import check_optional_files
+from soapstone.models.export_record import check_optional_files, record_optional_files
 from soapstone.models.link_switch import SWITCH_NAME, complete_switch, rename_durably, switch_export
 from soapstone.spec.errors import InputError, refuse_unwritable
 
@@ -72,6 +72,7 @@ def stage_directory(directory: Path, check_target: Callable[[Path], None]) -> It
             content = staging / _CONTENT_NAME
             content.mkdir()
             yield content
+            record_optional_files(content)
             for path in (*content.rglob("*"), content):
                 sync_path(path)
             reach_failpoint("export.staged", directory=directory)

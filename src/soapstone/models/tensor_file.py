@@ -114,11 +114,9 @@ def _check_coverage(entries: Mapping[str, _Entry], data_bytes: int, url: str) ->
         raise InputError(f"{problem}: its tensors have {offset} of its {data_bytes} bytes of data")
 
 
-def encode_header(
-    shapes: Mapping[str, tuple[int, ...]], dtype_code: str, metadata: Mapping[str, str]
-) -> bytes:
+def encode_header(shapes: Mapping[str, tuple[int, ...]], dtype_code: str) -> bytes:
     """Return the start of a file in which the tensors of `shapes` follow in order."""
-    entries: dict[str, Any] = {_METADATA_KEY: {"format": "pt", **metadata}}
+    entries: dict[str, Any] = {_METADATA_KEY: {"format": "pt"}}
     offset = 0
     for name, shape in shapes.items():
         size_bytes = math.prod(shape) * ELEMENT_BYTES[dtype_code]

@@ -36,15 +36,11 @@ class TensorWriter:
         self._read_weights = read_weights
         self._dtype_code, self._thread_count = dtype_code, thread_count
 
-    def write_file(
-        self, path: Path, tensors: Sequence[StoredTensor], metadata: dict[str, str]
-    ) -> None:
-        """Write `metadata`, and `tensors` in order. The caller must fsync the file."""
+    def write_file(self, path: Path, tensors: Sequence[StoredTensor]) -> None:
+        """Write `tensors` in order. The caller must fsync the file."""
         tasks = (task for tensor in tensors for task in self._iterate_tasks(tensor))
         with path.open("wb") as file, ThreadPoolExecutor(self._thread_count) as executor:
-            file.write(
-                encode_header({t.name: t.shape for t in tensors}, self._dtype_code, metadata)
-            )
+            file.write(encode_header({t.name: t.shape for t in tensors}, self._dtype_code))
             flushed_bytes = 0
             for block in run_in_order(executor, tasks, 2 * self._thread_count):
                 if block is not None:
