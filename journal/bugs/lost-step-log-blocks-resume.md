@@ -8,9 +8,10 @@
 globs as for a new job.
 
 **Fix.** If the cluster has committed steps of a job that differs, `train` resolves the job file again as a resume of
-that job. The first resolution precedes the cluster's start, so an empty log together with a deleted config or
-`init_from` is still refused.
+that job. The first resolution precedes the cluster's start, and fails if the config or `init_from` is deleted too.
+`train` then tries the job file as a resume of `job.json`, and raises the first error unless the cluster has committed
+steps.
 
 **Cost.** In that case the corpus is read twice.
 
-**Test.** `tests/outputs/test_lost_step_log.py`; the open case is in `tests/known_issues/test_unlogged_steps.py`.
+**Test.** `tests/outputs/test_lost_step_log.py`.

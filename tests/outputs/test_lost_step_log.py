@@ -6,9 +6,12 @@ from unittest.mock import MagicMock
 import pytest
 from typer.testing import CliRunner
 
+from soapstone.atomic_files import write_json
 from soapstone.cli import stored_job, training
 from soapstone.cli.main import app
 from soapstone.jobs.resolve import resolve_job
+from soapstone.spec.errors import InputError
+from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
 
 
@@ -23,7 +26,8 @@ def run_until_submission(monkeypatch, job_path, job, committed_step):
     monkeypatch.setattr(training.Training, "_submit_or_resume", submit)
     arguments = ["train", str(job_path), "--output", str(job_path.parent / "run")]
     error = CliRunner().invoke(app, arguments).exception
-    assert submit.called, error
+    if not submit.called:
+        raise error
     return submit.call_args.args[-1].job
 
 
@@ -37,3 +41,20 @@ def test_only_a_started_job_keeps_its_files(
     shutil.copy(tmp_path / "tokens.bin", tmp_path / "further.bin")
     resumed = run_until_submission(monkeypatch, job_path, job, committed_step)
     assert len(resumed.data.files) == expected_file_count
+
+
+@pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
+@pytest.mark.parametrize("deleted_name", ["config.json", "base"])
+def test_only_a_started_job_resumes_without_its_model_files(tmp_path, monkeypatch, deleted_name):
+    job_path = write_job_file(tmp_path)
+    if deleted_name == "base":
+        write_constant_model(resolve_job(job_path), tmp_path / "base")
+        text = job_path.read_text().replace('config = "config.json"', 'init_from = "base"')
+        job_path.write_text(text)
+    job = resolve_job(job_path)
+    (tmp_path / "run/state").mkdir(parents=True)
+    write_json(tmp_path / "run/job.json", job)
+    (tmp_path / deleted_name).rename(tmp_path / "moved")
+    assert run_until_submission(monkeypatch, job_path, job, 1).model == job.model
+    with pytest.raises(InputError, match=deleted_name):
+        run_until_submission(monkeypatch, job_path, job, 0)

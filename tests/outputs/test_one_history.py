@@ -28,12 +28,14 @@ from soapstone.outputs.follow import JobFollower
 from soapstone.outputs.progress import ProgressDisplay
 from soapstone.outputs.step_log import StepLog
 from soapstone.outputs.summary import Summary
+from soapstone.planner.planning import plan_job
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.errors import InputError
 from soapstone.spec.metrics import StepMetrics
 from tests.support.checkpoints import read_relative_tree
-from tests.support.commands import TIMEOUT_SECONDS, read_steps, write_job_file
+from tests.support.commands import TIMEOUT_SECONDS, read_json, read_steps, write_job_file
+from tests.support.engines import build_cluster
 
 REFERENCE = "reference job.toml --threads 1 --output run --set steps="
 
@@ -131,6 +133,28 @@ def test_logs_refuses_lines_of_another_history(job, directory):
     ):
         follower.poll()
     assert read_relative_tree(directory.path) == expected
+
+
+@pytest.mark.parametrize("shown_step", [3, 4])
+def test_a_kill_leaves_no_summary_of_an_earlier_command(job, directory, shown_step):
+    """With `shown_step` 4, the command that committed step 4 was killed before it logged that."""
+    write_json(directory.summary_path, Summary(1.0, 7.0, 1, 0))
+    client = build_client(job, [1, 2, 3, 4])
+    client.get_status.return_value = build_status(step=4, state="finished", recovery_count=2)
+    client.get_timeline.return_value = None
+    with build_follower(client, job, directory, shown_step=shown_step, owns_log=True) as follower:
+        follower.poll()
+        assert read_json(directory.summary_path)["recovery_count"] == 2
+
+
+def test_reference_removes_the_plan_of_a_killed_command(job, directory):
+    client = build_client(job, [1, 2, 3, 4])
+    write_json(directory.plan_path, plan_job(job, build_cluster(2), "data"))
+    with build_follower(client, job, directory) as follower:
+        follower.poll()
+        shutil.copytree(directory.path, "run")
+    assert invoke_command(f"{REFERENCE}1") is None
+    assert not {"plan.json", "summary.json"} & read_relative_tree(Path("run")).keys()
 
 
 def test_job_file_follows_an_update(job, directory):

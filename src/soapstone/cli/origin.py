@@ -14,6 +14,7 @@ from soapstone.cli.connection import create_client, is_train_directory, open_job
 from soapstone.data.files import get_absolute_url
 from soapstone.data.roots import is_url, list_backups
 from soapstone.jobs.backup import Backup, read_backup, read_manifest
+from soapstone.jobs.continuation import starts_within_epoch
 from soapstone.models.export_layout import MANIFEST_NAME
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.export import PinnedStep
@@ -100,6 +101,11 @@ class OriginOptions:
         )
         if previous.initial_state is None or self.step not in (None, previous.start_step):
             raise refusal
+        if self.starts_new_epoch and starts_within_epoch(previous):
+            raise InputError(
+                f"--output {directory.path} holds a job that started without --new-epoch; choose "
+                "another directory, or leave out --new-epoch to continue that job"
+            )
         record_path = directory.state_path / _RECORD_NAME
         recorded = record_path.read_bytes() if record_path.exists() else None
         # The origin that the same command names may have trained on since, or been deleted.

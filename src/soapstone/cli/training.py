@@ -53,14 +53,15 @@ class Training:
         with contextlib.ExitStack() as stack:
             stored_job.check_state_owner(self.directory)
             previous = self._read_previous_job(origin_options)
+            new_job_error = None
             if previous is None:
-                job = self._prepare_new_job(stack, overrides, origin_options)
+                try:
+                    job = self._prepare_new_job(stack, overrides, origin_options)
+                except InputError as error:
+                    job = self._prepare_unlogged_job(stack, overrides, origin_options, error)
+                    new_job_error = error
             else:
-                job = resolve_job(
-                    self.job_path, overrides, previous, accepts_timestamps=self.accepts_timestamps
-                )
-                self._check_unchanged(previous, job)
-                self._check_output(job)
+                job = self._resolve_started_job(previous, overrides)
                 if self.directory.count_steps() < job.last_step - job.start_step:
                     self._check_fit(job)
                 self._lock_directory(stack)
@@ -75,6 +76,8 @@ class Training:
                 if previous is None and stored is not None and stored.step > stored.start_step:
                     started = client.get_job(stored.job_id)
                     job = self._resolve_unlogged_job(job, started, overrides, origin_options)
+                elif new_job_error is not None:
+                    raise new_job_error
                 self._train_and_export(cluster, client, stored, Specification(job, self.planning))
             except KeyboardInterrupt:
                 print("stopping; the same command resumes at the last committed step", flush=True)
@@ -96,6 +99,38 @@ class Training:
             )
         origin_options.check_same_origin(self.directory, previous)
         return previous
+
+    def _resolve_started_job(self, previous: Job, overrides: Sequence[str]) -> Job:
+        job = resolve_job(
+            self.job_path, overrides, previous, accepts_timestamps=self.accepts_timestamps
+        )
+        self._check_unchanged(previous, job)
+        self._check_output(job)
+        return job
+
+    def _prepare_unlogged_job(
+        self,
+        stack: contextlib.ExitStack,
+        overrides: Sequence[str],
+        origin_options: OriginOptions,
+        new_job_error: InputError,
+    ) -> Job:
+        """Return the job of `job.json` if the command resumes it, or raise `new_job_error`.
+
+        `steps.jsonl` may have lost its rows, and a started job no longer needs all of its inputs.
+        """
+        directory = self.directory
+        try:
+            if not directory.state_path.is_dir() or (previous := directory.read_job()) is None:
+                raise new_job_error
+            origin_options.check_same_origin(directory, previous)
+            job = self._resolve_started_job(previous, overrides)
+            self._check_fit(job)
+        except InputError:
+            raise new_job_error from None
+        stack.close()  # `_prepare_new_job` may have locked the directory.
+        self._lock_directory(stack)
+        return job
 
     def _prepare_new_job(
         self, stack: contextlib.ExitStack, overrides: Sequence[str], origin_options: OriginOptions

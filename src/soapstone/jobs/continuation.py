@@ -113,6 +113,11 @@ def continue_order(
     return apply_phases(replace(job, mixture=mixture), phases)
 
 
+def starts_within_epoch(job: Job) -> bool:
+    """Return whether `job` continues an epoch that the job before it had begun."""
+    return _has_started(advance_mixture(job, job.start_position))
+
+
 def _build_repetition_error(files: Sequence[RepeatedFile]) -> InputError:
     others = f", and {len(files) - 1} more file(s) have such changes" if files[1:] else ""
     return InputError(

@@ -20,6 +20,7 @@ from soapstone.spec.units import format_bytes, format_seconds
 
 POLL_SECONDS = 0.1
 TIMELINE_INTERVAL_SECONDS = 60.0
+SUMMARY_INTERVAL_SECONDS = 60.0
 
 Monitor = Callable[[JobStatus | None, ProgressDisplay], None]
 """Called after each poll with the status, or None if no controller answered. It may raise."""
@@ -57,6 +58,7 @@ class JobFollower:
         self._status: JobStatus | None = None
         self._traced_step: int | None = None
         self._timeline_due_at = time.monotonic() + TIMELINE_INTERVAL_SECONDS
+        self._summary_due_at = time.monotonic()
         self._cleanup = contextlib.ExitStack()
         self._log = self._cleanup.enter_context(StepLog(directory, job)) if directory else None
 
@@ -68,7 +70,7 @@ class JobFollower:
         # A full disk must not hide the error that ends the command.
         with self._cleanup, contextlib.suppress(*([OSError] if error_type else [])):
             if error_type is not InputError:  # The directory may have another job's results.
-                self._write_summary()
+                self._write_final_summary()
 
     def follow(self, monitor: Monitor | None = None) -> JobStatus:
         """Poll until the job, its backups and its verification have ended, through any failover."""
@@ -107,7 +109,7 @@ class JobFollower:
         if status.plan_id is not None and (previous is None or status.plan_id != previous.plan_id):
             self._record_plan()
         if rows:
-            self._record_rows(rows)
+            self._record_rows(rows, status)
         if status.is_final or time.monotonic() >= self._timeline_due_at:
             self._record_timeline()
         is_changed = previous is None or (status.state, status.reason) != (
@@ -179,7 +181,7 @@ class JobFollower:
                 write_timelines(self._directory, self._job, measured)
                 self._traced_step = measured.step
 
-    def _record_rows(self, rows: list[HistoryRow]) -> None:
+    def _record_rows(self, rows: list[HistoryRow], status: JobStatus) -> None:
         for row in rows:
             step, last = row.metrics.step, self._last_row
             is_new_generation = last is not None and row.generation != last.generation
@@ -187,11 +189,14 @@ class JobFollower:
                 self._totals = RunTotals()
             self._totals.add_row(row)
             self._last_row = row
-        if self._log is not None:
+        if self._log is not None and (step := rows[-1].metrics.step) > self._log.last_step:
+            # A kill must not leave an earlier command's summary beside these steps.
+            if step == self._job.last_step or time.monotonic() >= self._summary_due_at:
+                self._write_summary(status)
             self._log.append_rows([row for row in rows if row.metrics.step > self._log.last_step])
         self._display.show_rows([row for row in rows if row.metrics.step >= self._first_step])
 
-    def _write_summary(self) -> None:
+    def _write_final_summary(self) -> None:
         status = self._status
         if self._directory is None or status is None or self._last_row is None:
             return
@@ -200,6 +205,11 @@ class JobFollower:
         has_new_steps = self._last_row.metrics.step >= self._first_step
         if not has_new_steps and self._directory.summary_path.exists() and status.is_final:
             return
+        self._write_summary(status)
+
+    def _write_summary(self, status: JobStatus) -> None:
+        assert self._directory is not None
+        self._summary_due_at = time.monotonic() + SUMMARY_INTERVAL_SECONDS
         summary = build_summary(self._totals, status.peak_memory_bytes, status.recovery_count)
         write_json(self._directory.summary_path, summary)
 
