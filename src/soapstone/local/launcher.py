@@ -26,6 +26,7 @@ from soapstone.local.etcd import (
 )
 from soapstone.local.machine import MachineShares
 from soapstone.local.member import ChildMember, Member, NodeGroup, stop_members
+from soapstone.local.quarantined_cpus import avoid_quarantined_cpus, record_cpus
 from soapstone.local.roles import ControllerRole, LocalNode, ProgramRole, Role
 from soapstone.local.sharing import remove_cluster_file, wait_for_readers
 from soapstone.node.options import NodeOptions
@@ -118,6 +119,8 @@ class EmbeddedCluster:
         self._wait_until(lambda: all(node.pid for node in nodes))
         join_deadline = time.monotonic() + JOIN_TIMEOUT_SECONDS * self._timeout_factor
         self._wait_until(lambda: has_all_nodes() or time.monotonic() > join_deadline)
+        quarantined_names = {item.node.name for item in client.list_nodes() if item.quarantine}
+        record_cpus(self._directory.state_path, self._nodes, quarantined_names)
         self._write_description()
         self._is_ready = True
 
@@ -167,6 +170,7 @@ class EmbeddedCluster:
         ]
         self.address = ",".join(f"http://{LOOPBACK_HOST}:{port}" for port in ports)
         nodes = [self._build_node(index, secret) for index in self._list_node_indices()]
+        self._nodes = nodes = avoid_quarantined_cpus(directory.state_path, nodes)
         self._group = NodeGroup(self._get_log_path("nodes"), nodes, directory)
         self._cleanup.callback(self._group.wait_for_descendants)
         self._cleanup.callback(stop_members, [self._group])

@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 
 from soapstone.atomic_files import write_json
+from soapstone.protocol.identity import MISCOMPUTATION_FILE_NAME
 from soapstone.protocol.messages import WorkerFailed
 from soapstone.storage.service import start_daemon
 
@@ -18,7 +19,7 @@ class MiscomputationFile:
 
     def __init__(self, directory: Path) -> None:
         self.report: WorkerFailed | None = None
-        self._path = directory / "miscomputation.json"
+        self._path = directory / MISCOMPUTATION_FILE_NAME
         with suppress(OSError, ValueError):
             self.report = msgspec.json.decode(self._path.read_bytes(), type=WorkerFailed)
 

@@ -4,6 +4,8 @@ import hashlib
 
 CLUSTER_FILE_NAME = "cluster_identity.json"
 """The file in a node's directory that names its cluster."""
+MISCOMPUTATION_FILE_NAME = "miscomputation.json"
+"""The file in a node's directory with its last report of a miscomputation."""
 JOB_ID_PREFIX = "job-"
 OPERATOR = "operator"
 """The user name of the token that the controllers are started with."""
