@@ -7,9 +7,11 @@ A newer release would also have raised its storage version, so that its own clus
 
 **Cause.** The identity was written when the store opened.
 
-**Fix.** If the directory last joined with another secret, the identity is written only once the controller has accepted it.
+**Fix.** In a directory that names a cluster, every change waits until a controller has accepted it (`NodeDirectory.submit_change`):
+the identity, the removal of unfinished files (`.partial`, `temporary/`, staged backups), and the scrub's notes and repairs.
+The first fix had deferred only the identity. The node still measures and probes the disk, with files of its own.
 
-**Limit.** Such a node still removes unfinished files (`.partial`, `temporary/`, staged backups), measures the disk with a
-temporary file, and its scrub notes corrupt chunks and restores damaged indexes.
+**Cost.** Unfinished files stay until the node joins.
 
-**Test.** `test_the_identity_of_a_possibly_foreign_directory_...` in `tests/storage/test_recovery.py`.
+**Tests.** The two `test_..._possibly_foreign_directory_...` in `tests/storage/test_recovery.py`, and
+`test_a_directory_of_another_cluster_...` in `tests/faults/test_copies.py`.

@@ -11,8 +11,6 @@ node down, `export` failed on the digest. With the fix that export succeeds.
 **Fix.** A fence carries the record's latest checkpoint. The stored job is foreign if the two disagree on a skipped step
 that both have passed, or on the digest of the same step and generation. It is then renamed, like any foreign job.
 
-**Limit.** A directory with the cluster's secret whose job agrees up to the committed step, and is ahead, looks exactly like
-this cluster's after a restore of its metadata, and is adopted. For the same reason, the other cluster's
-registry made the controller wait for that cluster's nodes until they were drained. Give each cluster its own secret.
+A directory whose job agrees and is ahead needed [a fix of its own](same-secret-directory-adopted.md).
 
 **Test.** `test_another_history_of_the_same_job_is_no_copy` in `tests/storage/test_recovery.py`.

@@ -18,13 +18,6 @@ def get_problem(scenario, node):
     return next(status.problem or "" for status in statuses if status.node.name == node.name)
 
 
-def read_durable_files(node):
-    """A node deletes its partial files when it starts."""
-    return {
-        path: data for path, data in read_tree(node.directory).items() if path.suffix != ".partial"
-    }
-
-
 def wait_for_copies_elsewhere(scenario, node, status):
     others = [other for other in scenario.cluster.nodes if other is not node]
     scenario.wait_until(lambda: disks.has_two_copies(others, status.job_id, status.latest))
@@ -92,12 +85,13 @@ def test_a_directory_of_another_cluster_is_neither_counted_nor_changed(create_sc
     node = scenario.cluster.get_member(scenario.find_copies(status)[0].node_name)
     with scenario.inject_fault("kill", "agent", node):
         ClusterFile(node.directory, "another secret").record_join("another-id")
-        files = read_durable_files(node)
+        (node.directory / "jobs" / status.job_id / "1-1-1.partial").touch()
+        files = read_tree(node.directory)
     scenario.wait_until(lambda: "another cluster" in get_problem(scenario, node))
     wait_for_copies_elsewhere(scenario, node, status)
     scenario.client.resume_job(status.job_id)
     scenario.wait_for_progress()
-    assert read_durable_files(node) == files
+    assert read_tree(node.directory) == files
     with scenario.inject_fault("kill", "agent", node):
         (node.directory / CLUSTER_FILE_NAME).unlink()
     scenario.check_promises()

@@ -4,8 +4,8 @@ import itertools
 import socket
 
 import pytest
+from msgspec.structs import replace
 
-from soapstone.controller.node_identity import check_cluster
 from soapstone.controller.replication.placement import count_hosts
 from soapstone.node import host
 from soapstone.protocol.messages import Join
@@ -41,9 +41,13 @@ def test_only_another_clusters_directory_is_refused(
         "a",
         job_ids=job_ids,
         cluster_id=file.identity.cluster_id,
+        has_cluster_file=file.is_stored,
         has_other_secret=file.has_other_secret,
     )
-    refusal = check_cluster(join, cluster_id)
+    coordinator = World(seed=1, node_count=0).coordinator
+    if cluster_id is not None:
+        coordinator.handle_join(build_join("b", cluster_id=cluster_id))
+    refusal = coordinator.check_join(join)
     assert (refusal is None) == is_accepted
     assert is_accepted or (refusal.is_foreign and "another cluster" in refusal.reason)
 
@@ -54,7 +58,7 @@ def test_empty_metadata_takes_the_cluster_id_of_its_first_node():
         coordinator.handle_join(build_join(name, cluster_id=name))
     assert coordinator.queue.registry.cluster_id == "first"
     foreign = build_join("c", cluster_id="second", has_other_secret=True, job_ids=("job-1",))
-    assert coordinator.check_join(foreign).is_foreign
+    assert coordinator.check_join(replace(foreign, has_cluster_file=True)).is_foreign
 
 
 @pytest.mark.parametrize(

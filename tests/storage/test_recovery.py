@@ -16,10 +16,12 @@ from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.spec.errors import InputError
 from soapstone.storage import disk
-from soapstone.storage.errors import DiskError
+from soapstone.storage.errors import DiskError, StoreError
 from soapstone.storage.identity import lock_directory
+from soapstone.storage.segment import read_index
 from soapstone.storage.service import StoreService
 from soapstone.storage.store import ChunkStore
+from tests.support.commands import read_tree
 from tests.support.stores import (
     JOB_ID,
     SECRET,
@@ -234,6 +236,36 @@ def test_the_identity_of_a_possibly_foreign_directory_changes_only_at_a_fence(tm
         assert (tmp_path / "identity.json").read_text() == content
         store.apply_fence(messages.Fence(job_id=JOB_ID, generation=1))
     assert (tmp_path / "identity.json").read_text() == content.replace("first", "second")
+
+
+def test_a_possibly_foreign_directory_is_cleaned_and_repaired_only_once_accepted(
+    open_store, states
+):
+    served = open_store("a", 1)
+    write_states([served], StateKey(1, 1), states)
+    (path,), directory = served.list_files(), served.directory
+    served.close()
+    unfinished = [path.with_name("1-1-2.partial"), directory / "temporary/backup/weights"]
+    unfinished[1].parent.mkdir(parents=True)
+    for unfinished_path in unfinished:
+        unfinished_path.touch()
+    losses, files = [], read_tree(directory)
+    with closing(ChunkStore(directory, "a", TIMEOUT_SECONDS, losses.append, True)) as store:
+        assert read_tree(directory) == files
+        flip_bit(path, 0)
+        flip_bit(path, path.stat().st_size - 1)
+        files = read_tree(directory)
+        store.reader.restore_indexes(JOB_ID)
+        assert not store.reader.verify_chunk(store.list_chunks()[0])
+        with pytest.raises(StoreError), store.write_segment(JOB_ID, 1, StateKey(1, 1)):
+            pass
+        assert read_tree(directory) == files and losses
+        store.apply_fence(messages.Fence(job_id=JOB_ID, generation=1))
+        with store.write_segment(JOB_ID, 1, StateKey(1, 1)) as writer:
+            store.directory.apply_deferred_changes()
+            writer.finish(JOB_ID, StateKey(1, 1), [])
+    assert not any(map(Path.exists, unfinished)) and path.with_name("corrupt_chunks").exists()
+    assert read_index(path).key == StateKey(1, 1)
 
 
 @pytest.mark.parametrize(

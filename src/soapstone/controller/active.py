@@ -184,7 +184,7 @@ class ActiveController:
         with self._guard_coordinator():
             self._end_session(name)
             self._channels[name] = channel
-            self.coordinator.handle_join(join)
+            join = self.coordinator.handle_join(join)
             self._registry_mirror.handle_join(join)
         logger.info("node %s joined", name)
         self._has_event.set()

@@ -16,7 +16,12 @@ from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.membership import Membership
-from soapstone.controller.node_identity import check_cluster
+from soapstone.controller.node_identity import (
+    adopt_cluster_ids,
+    build_foreign_refusal,
+    is_foreign_directory,
+    remove_foreign_files,
+)
 from soapstone.controller.quarantine import handle_miscomputation, store_clean_times
 from soapstone.controller.queue.job_queue import JobQueue
 from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX, select_spare_origins
@@ -139,8 +144,8 @@ class Coordinator:
         if differences := join.versions.describe_differences(VERSIONS):
             reason = f"node {name} is incompatible: {'; '.join(differences)}"
             return messages.Refusal(reason=reason, is_permanent=True)
-        if refusal := check_cluster(join, self.queue.registry.cluster_id):
-            return refusal
+        if join.job_ids and self._is_foreign(join):
+            return build_foreign_refusal(join)
         disk_user = self.membership.find_disk_user(join.disk_id)
         if disk_user == (name if name in self.membership.members else None):
             return None
@@ -148,8 +153,13 @@ class Coordinator:
         reason = f"node {name} has the same {shared} as the connected node {disk_user or name}"
         return messages.Refusal(reason=reason, is_permanent=False)
 
-    def handle_join(self, join: messages.Join) -> None:
-        """Begin a session. `check_join` has passed, and any earlier session has ended."""
+    def handle_join(self, join: messages.Join) -> messages.Join:
+        """Begin a session, and return `join` without the files of any other cluster.
+
+        `check_join` has passed, and any earlier session has ended.
+        """
+        if self._is_foreign(join):
+            join = remove_foreign_files(join)
         name, timeouts = join.node.name, self.timeouts
         if name in self._departed:
             self._rejoined.add(name)
@@ -158,8 +168,8 @@ class Coordinator:
         if join.miscomputation is not None:
             self._joined_reports[name] = join.miscomputation
         self.membership.add_member(join)
-        if self.queue.registry.cluster_id is None and join.cluster_id is not None:
-            self.queue.update_registry(cluster_id=join.cluster_id)
+        if changes := adopt_cluster_ids(join, self.queue.registry):
+            self.queue.update_registry(**changes)
         welcome = messages.Welcome(
             cluster_id=self.queue.registry.cluster_id,
             heartbeat_seconds=timeouts.heartbeat_seconds,
@@ -168,6 +178,12 @@ class Coordinator:
         )
         self.environment.send([name], welcome)
         self.archive.audit.add_member(self.membership.members[name])
+        return join
+
+    def _is_foreign(self, join: messages.Join) -> bool:
+        name, reported_hosts = join.node.name, self.restoration.reports.reported_hosts
+        is_forgotten = name in reported_hosts and name not in self.membership.known
+        return is_foreign_directory(join, self.queue.registry, is_forgotten)
 
     def reconcile_stored_job(self, name: str, job_id: str) -> None:
         """Act on a job that node `name` stored when it joined, and that is not in the archive."""
@@ -230,6 +246,8 @@ class Coordinator:
             job.writer.flush()
             record = job.writer.confirmed
             self.verdicts.update_job(job)
+            if self.queue.registry.is_cluster_id_provisional and _has_new_step(previous, record):
+                self.queue.update_registry(is_cluster_id_provisional=False)
             self.listing_version += not _is_progress(previous, record)
             self._rotation.wake_jobs([job_id])
             return
@@ -331,6 +349,11 @@ class Coordinator:
     def _delete_stored_job(self, job_id: str, names: list[str]) -> None:
         if job_id in self.deleted and self.deleted[job_id].is_idle:
             self.environment.send(names, messages.DeleteJob(job_id=job_id))
+
+
+def _has_new_step(previous: JobRecord | None, record: JobRecord | None) -> bool:
+    """Return whether a write has committed or adopted a step."""
+    return record is not None and record.latest not in (None, previous and previous.latest)
 
 
 def _is_progress(previous: JobRecord | None, record: JobRecord | None) -> bool:

@@ -253,9 +253,11 @@ class Membership:
 
     def get_problem(self, name: str) -> str | None:
         """Return why the connected node `name` must not get work or chunks, or None."""
-        if name in self._excluded:
-            return self._exclusions[name].reason
-        return self.members[name].heartbeat.store_error
+        if name not in self._excluded:
+            return self.members[name].heartbeat.store_error
+        reason = self._exclusions[name].reason
+        store_error = self.members[name].heartbeat.store_error if name in self.members else None
+        return f"{reason}; {store_error}" if store_error and store_error not in reason else reason
 
     def has_working_store(self, name: str) -> bool:
         """Return whether node `name` is connected, and its store answers and reports no error."""

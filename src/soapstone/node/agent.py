@@ -81,10 +81,11 @@ class _Agent:
             options.name,
             options.io_timeout_seconds,
             self._report_loss,
-            may_be_foreign=self._cluster_file.has_other_secret,
+            may_be_foreign=self._cluster_file.is_stored,
         )
         self._service = StoreService(self._store, options.secret, options.scrub_interval_seconds)
         self._backups = BackupService(self._store, options.secret)
+        self._store.directory.submit_change(self._backups, self._backups.start_cleanup)
         self._miscomputations = MiscomputationFile(Path(options.directory))
         self._meter = MemoryMeter([os.getpid(), *([zygote.process_id] if zygote else [])])
 
@@ -149,6 +150,7 @@ class _Agent:
                 registry=self._service.manifests.registry,
                 block_ids=tuple(self._service.manifests.block_ids),
                 cluster_id=self._cluster_file.identity.cluster_id,
+                has_cluster_file=self._cluster_file.is_stored,
                 has_other_secret=self._cluster_file.has_other_secret,
                 miscomputation=self._miscomputations.report,
                 boot_id=host.boot_id,

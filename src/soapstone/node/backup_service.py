@@ -39,15 +39,14 @@ class BackupService:
         self._secret = secret
         self._destinations = WeakValueDictionary[tuple[str, str], _Destination]()
         self._attempts = WeakValueDictionary[str, _Attempt]()
-        self._start_cleanup()
+        self._earlier_record_paths = list_destination_records(store.disk)
 
-    def _start_cleanup(self) -> None:
+    def start_cleanup(self) -> None:
         """Remove, on another thread, what earlier runs of this node have left at destinations."""
         disk = self._store.disk
-        record_paths = list_destination_records(disk)
 
         def clean_destinations() -> None:
-            for record_path in record_paths:
+            for record_path in self._earlier_record_paths:
                 clean_destination(record_path, disk.timeout_seconds)
 
         start_daemon("backup-cleanup", clean_destinations)

@@ -62,8 +62,8 @@ class Session:
         logger.info(
             "node %s joined the controller at %s", self.join.node.name, self.channel.peer_host
         )
-        if self.cluster_file.refusal is None and (cluster_id := welcome.cluster_id):
-            start_daemon("cluster-file", lambda: self._record_join(cluster_id))
+        if self.cluster_file.refusal is None:
+            start_daemon("cluster-file", lambda: self._record_join(welcome.cluster_id))
         restrict_process(welcome.data_roots)
         self.worker_settings = replace(
             self.worker_settings,
@@ -147,9 +147,12 @@ class Session:
             case messages.StopWorker():
                 self.supervisor.stop_job_worker(message.job_id, message.generation)
 
-    def _record_join(self, cluster_id: str) -> None:
-        self.service.store.directory.store_identity()
-        self.cluster_file.record_join(cluster_id)
+    def _record_join(self, cluster_id: str | None) -> None:
+        directory = self.service.store.directory
+        directory.claim_ownership()
+        if cluster_id is not None:
+            self.cluster_file.record_join(cluster_id)
+        directory.apply_deferred_changes()
 
     def _measure_links(self, request: messages.MeasureLinks) -> None:
         if links := measure_links(request, self.worker_settings.secret):

@@ -75,8 +75,9 @@ class Join(Message, frozen=True, kw_only=True):
     store has a generation for. A `draining` node gets no worker, and gets chunks only if
     there is no other second host.
 
-    The directory belongs to the cluster `cluster_id`, and `has_other_secret` if it last joined with
-    another secret. A node whose host is not named by the operator sends its kernel's `boot_id`.
+    The directory belongs to the cluster `cluster_id` if it `has_cluster_file`; otherwise that id is
+    a proposal. It `has_other_secret` if it last joined with another secret.
+    A node whose host is not named by the operator sends its kernel's `boot_id`.
     `registry` is the content of the last `StoreRegistry`, and `block_ids` lists the stored blocks.
     `miscomputation` is the last report of that kind that a worker of the node has ever sent.
     """
@@ -89,6 +90,7 @@ class Join(Message, frozen=True, kw_only=True):
     draining: bool = False
     needs_link_measurement: bool = False
     cluster_id: str | None = None
+    has_cluster_file: bool = False
     has_other_secret: bool = False
     boot_id: str | None = None
     is_container: bool = False

@@ -124,6 +124,8 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
 
     `blocked_seconds` has, by job id, the time for which other jobs have passed a waiting job.
     `cluster_id` is that of the first node that joined, and is stored in every node's directory.
+    It `is_cluster_id_provisional` until a job has a committed step, since the metadata may replace
+    a lost one. `merged_cluster_ids` are the other ids in directories that the cluster has adopted.
     `account_versions` has the version of the last change of each name, also of removed accounts.
     `account_ids` has the version that created each account, unless metadata version 1 stored it.
     `deleted_jobs` has the last deletions, oldest first. `setting_versions` is like
@@ -151,6 +153,8 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     verdicts: dict[str, Verdict] = {}
     request_ids: tuple[str, ...] = ()
     request_count: int = 0
+    is_cluster_id_provisional: bool = False
+    merged_cluster_ids: tuple[str, ...] = ()
 
     def list_quarantines(self, since: float) -> list[tuple[str, Quarantine]]:
         """Return the current quarantines and the lifted ones that began `since`, by node."""

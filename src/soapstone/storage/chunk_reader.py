@@ -3,6 +3,7 @@
 import logging
 from collections.abc import Callable, Iterator
 from contextlib import closing, suppress
+from functools import partial
 
 from soapstone.protocol.messages import ChunksLost, Holding
 from soapstone.protocol.ranges import build_ranges
@@ -13,6 +14,7 @@ from soapstone.storage.disk import Disk
 from soapstone.storage.errors import CorruptDataError, DiskError, ReadError, ReplayError, StoreError
 from soapstone.storage.job_files import JobFiles
 from soapstone.storage.ledger import SegmentId
+from soapstone.storage.node_directory import NodeDirectory
 
 logger = logging.getLogger(__name__)
 
@@ -23,9 +25,16 @@ _FOUND_REPORT_COUNT = 2
 class ChunkReader:
     """Reads the chunks of `catalog`. `on_loss` is called, on any thread, for each lost state."""
 
-    def __init__(self, catalog: Catalog, disk: Disk, on_loss: Callable[[ChunksLost], None]) -> None:
+    def __init__(
+        self,
+        catalog: Catalog,
+        disk: Disk,
+        directory: NodeDirectory,
+        on_loss: Callable[[ChunksLost], None],
+    ) -> None:
         self._catalog = catalog
         self._disk = disk
+        self._directory = directory
         self._on_loss = on_loss
         self._unreadable_chunks: set[StoredChunk] = set()
         self._unopened_segments: list[tuple[JobFiles, SegmentId]] = []
@@ -81,12 +90,8 @@ class ChunkReader:
         """Remove `chunk`, which matches its checksums and fails replay, from its index."""
         step = chunk.segment_id.key.step
         self._record_verification(chunk, ReplayError(f"the redo log of step {step} fails replay"))
-        with self._catalog.lock:
-            if not self._catalog.contains_chunk(chunk):
-                return
-            index = self._catalog.jobs[chunk.job_id].build_index(chunk.segment_id)
         with suppress(DiskError):
-            segment.restore_index(self._disk, self._catalog.get_path(chunk), index)
+            self._directory.submit_change(("index", chunk), partial(self._write_index, chunk))
 
     def is_unreadable(self, chunk: StoredChunk) -> bool:
         """Return whether the last read of `chunk` met a read error."""
@@ -115,6 +120,16 @@ class ChunkReader:
 
     def restore_indexes(self, job_id: str) -> None:
         """Rewrite damaged indexes from memory, so that a restart finds every listed chunk."""
+        self._directory.submit_change(("indexes", job_id), partial(self._write_indexes, job_id))
+
+    def _write_index(self, chunk: StoredChunk) -> None:
+        with self._catalog.lock:
+            if not self._catalog.contains_chunk(chunk):
+                return
+            index = self._catalog.jobs[chunk.job_id].build_index(chunk.segment_id)
+        segment.restore_index(self._disk, self._catalog.get_path(chunk), index)
+
+    def _write_indexes(self, job_id: str) -> None:
         with self._catalog.lock:
             if (job := self._catalog.jobs.get(job_id)) is None:
                 return
@@ -151,7 +166,8 @@ class ChunkReader:
             )
         if lost_keys and not isinstance(error, ReadError | ReplayError):
             with self._disk.track_call():  # It may hang, so the loss is reported first.
-                job.record_corruption(segment_id, entry.number)
+                change = partial(job.record_corruption, segment_id, entry.number)
+                self._directory.submit_change(("corruption", chunk), change)
 
     def _try_reopen_segment(self, job: JobFiles, segment_id: SegmentId) -> bool:
         """List the chunks of a segment whose index was unreadable. Return False to try again."""

@@ -1,7 +1,7 @@
 """The cluster that a node's directory belongs to.
 
-A cluster is recognized by its id, which is in its metadata, or by its secret. Either may change
-alone: the id with a loss of the metadata, and the secret by an operator's rotation.
+A cluster is recognized by its id, which is in its metadata. After a loss of the metadata, it is
+recognized by its secret.
 """
 
 import hmac
@@ -37,6 +37,11 @@ class ClusterFile:
         with suppress(OSError, ValueError):
             self._stored = msgspec.json.decode(self._path.read_bytes(), type=ClusterIdentity)
         self.identity = self._stored or ClusterIdentity(secrets.token_hex(8), self._secret_hash)
+
+    @property
+    def is_stored(self) -> bool:
+        """Whether the directory names a cluster that it has joined."""
+        return self._stored is not None
 
     @property
     def has_other_secret(self) -> bool:

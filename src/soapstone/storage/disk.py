@@ -57,14 +57,17 @@ class Disk:
     """The disk of `directory`. Every system call on it runs inside `track_call`.
 
     `read_error` is set for as long as the disk cannot read back what it writes. A write last
-    failed for lack of space at the monotonic time `filled_at`.
+    failed for lack of space at the monotonic time `filled_at`. `abandoned_paths` are the temporary
+    files of earlier processes.
     """
 
     def __init__(self, directory: Path, timeout_seconds: float) -> None:
         self.directory = directory
         self.timeout_seconds = timeout_seconds
         self._temporary_directory = directory / "temporary"
-        shutil.rmtree(self._temporary_directory, ignore_errors=True)
+        self.abandoned_paths: list[Path] = []
+        with suppress(OSError):
+            self.abandoned_paths = list(self._temporary_directory.iterdir())
         self.total_bytes, _, self.free_bytes = shutil.disk_usage(directory)
         self.transferred_bytes = 0
         self.filled_at = -math.inf
@@ -132,6 +135,15 @@ class Disk:
             if self._error is not None and not self.lacks_space():
                 write_atomically(self.directory / "probe", bytes(BLOCK_BYTES))
                 self._error, self._required_bytes = None, 0
+
+    def delete_abandoned_files(self) -> None:
+        """Delete `abandoned_paths`, and update `free_bytes`."""
+        for path in self.abandoned_paths:
+            shutil.rmtree(path, ignore_errors=True)
+            with suppress(OSError):
+                path.unlink()
+        with suppress(OSError):
+            self.free_bytes = shutil.disk_usage(self.directory).free
 
     @contextmanager
     def create_temporary_directory(self) -> Iterator[Path]:

@@ -20,7 +20,7 @@ _CORRUPT_CHUNKS_NAME = "corrupt_chunks"
 
 
 class JobFiles:
-    """Opening the directory deletes partial files and reads every index.
+    """Opening the directory reads every index, and changes nothing.
 
     The indexes of `unopened_segments` met a read error, which may be transient.
     `suspect_chunks` were corrupt before a restart, and stay unlisted until a read has passed.
@@ -45,18 +45,24 @@ class JobFiles:
         self.ledger = Ledger(record)
         self.entries: dict[SegmentId, dict[int, ChunkEntry]] = {}
         self.unopened_segments: list[SegmentId] = []
+        self.partial_paths = [path for path in paths if path.suffix == ".partial"]
         for path in paths:
             if segment_id := segment.parse_file_name(path.name):
                 self._open_segment(segment_id)
-            elif path.suffix == ".partial":
-                with suppress(OSError):
-                    path.unlink()
         self.suspect_chunks = self._read_corrupt_chunks()
         for segment_id, number in self.suspect_chunks:
             self.ledger.set_validity(segment_id, number, False)
         with suppress(OSError):  # A disk that fails now must still serve reads.
             sync_path(directory)  # The previous process may have ended just after a rename.
-        self.sequences = itertools.count(1 + max((s.sequence for s in self.entries), default=0))
+        names = (path.with_suffix(".segment").name for path in self.partial_paths)
+        used_ids = [*self.entries, *filter(None, map(segment.parse_file_name, names))]
+        self.sequences = itertools.count(1 + max((s.sequence for s in used_ids), default=0))
+
+    def delete_partial_files(self) -> None:
+        """Delete the unfinished segments that the directory had when it was opened."""
+        for path in self.partial_paths:
+            with suppress(OSError):
+                path.unlink()
 
     def get_path(self, segment_id: SegmentId) -> Path:
         """Return the file of `segment_id`."""

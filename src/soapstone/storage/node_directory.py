@@ -3,17 +3,19 @@
 import errno
 import os
 import threading
+from collections.abc import Callable, Hashable
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from soapstone.spec.errors import InputError
+from soapstone.storage.errors import DiskError
 from soapstone.storage.identity import choose_identity, lock_directory, read_identity, save_identity
 
 
 class NodeDirectory:
     """Locks `path`. `identity` gets a new `disk_id` whenever the directory is created again.
 
-    If it `may_be_foreign`, the stored identity stays unchanged until `store_identity`.
+    If it `may_be_foreign`, none of its files may change until `claim_ownership`.
     """
 
     def __init__(self, path: Path, name: str | None, may_be_foreign: bool = False) -> None:
@@ -21,19 +23,41 @@ class NodeDirectory:
         self._open_files = ExitStack()
         self._restore_lock = threading.Lock()
         self._is_closed = self._was_lock_missing = self._is_identity_deferred = False
-        self._open_directory(name, may_be_foreign)
+        self.may_be_foreign = may_be_foreign
+        self._deferred_changes: dict[Hashable, Callable[[], object]] = {}
+        self._deferral_lock = threading.Lock()
+        self._open_directory(name)
 
     def close(self) -> None:
         """Unlock the directory."""
         self._is_closed = True
         self._open_files.close()
 
-    def store_identity(self) -> None:
-        """Write a deferred change of the identity, once the directory's cluster is known."""
+    def claim_ownership(self) -> None:
+        """Allow changes, and write the identity, because the cluster has accepted the directory."""
+        with self._deferral_lock:
+            self.may_be_foreign = False
         if self._is_identity_deferred:
             with self._restore_lock, suppress(OSError):
                 save_identity(self.path, self.identity)
                 self._is_identity_deferred = False
+
+    def submit_change(self, key: Hashable, change: Callable[[], object]) -> None:
+        """Call `change`, or while `may_be_foreign`, defer it in place of any other of `key`."""
+        with self._deferral_lock:
+            if self.may_be_foreign:
+                self._deferred_changes[key] = change
+                return
+        change()
+
+    def apply_deferred_changes(self) -> None:
+        """Call `claim_ownership` and then the deferred changes, which may take long."""
+        self.claim_ownership()
+        with self._deferral_lock:
+            changes, self._deferred_changes = self._deferred_changes, {}
+        for change in changes.values():
+            with suppress(DiskError):
+                change()
 
     def check_lock(self) -> None:
         """Call `restore_lock` if the previous call found no lock either. Else raise OSError.
@@ -57,21 +81,22 @@ class NodeDirectory:
                     raise InputError("its file system is no longer mounted")
                 if stored is not None and stored.disk_id != self.identity.disk_id:
                     raise InputError("it has been replaced by another node's directory")
-                self._open_directory(self.identity.name, self._is_identity_deferred)
+                self._open_directory(self.identity.name)
             except InputError as error:
                 raise OSError(errno.ENODEV, str(error)) from error
 
-    def _open_directory(self, name: str | None, may_be_foreign: bool) -> None:
+    def _open_directory(self, name: str | None) -> None:
+        is_deferred = self.may_be_foreign
         with ExitStack() as stack:
             lock_file = stack.enter_context(lock_directory(self.path))
             stored = read_identity(self.path)
             identity = choose_identity(stored, name)
-            if identity != stored and not may_be_foreign:
+            if identity != stored and not is_deferred:
                 save_identity(self.path, identity)
             self._lock_status = os.fstat(lock_file.fileno())
             self._open_files.close()
             self._open_files = stack.pop_all()
-        self.identity, self._is_identity_deferred = identity, may_be_foreign
+        self.identity, self._is_identity_deferred = identity, is_deferred and identity != stored
 
     def _has_lock(self) -> bool:
         with suppress(FileNotFoundError):

@@ -72,7 +72,11 @@ class ChunkStore(Catalog):
                 raise DiskError(f"cannot open node directory {directory}: {error}") from error
             stack.pop_all()
         self._on_loss = on_loss
-        self.reader = ChunkReader(self, self.disk, on_loss)
+        for job in self.jobs.values():
+            if job.partial_paths:
+                self.directory.submit_change(job, job.delete_partial_files)
+        self.directory.submit_change(self.disk, self.disk.delete_abandoned_files)
+        self.reader = ChunkReader(self, self.disk, self.directory, on_loss)
         self.deletions = Deletions(self.disk)
 
     @property
@@ -95,7 +99,7 @@ class ChunkStore(Catalog):
         """Fsync the generation of `fence` unless it is stale or the disk fails, and answer."""
         with suppress(DiskError):
             with self.disk.track_call():
-                self.directory.store_identity()
+                self.directory.claim_ownership()
             if (job := self.jobs.get(fence.job_id)) and not job.is_complete:
                 job = self._reopen_job(job)
             if job is not None and job.ledger.is_foreign(fence):
@@ -190,6 +194,8 @@ class ChunkStore(Catalog):
 
         Raises StoreError unless the store is fenced at `generation` before and after the write.
         """
+        if self.directory.may_be_foreign:
+            raise StoreError("no controller has accepted the store's directory")
         job = self._get_fenced_job(job_id, generation)
         with self.disk.track_write():
             is_deleted = job.record_file.is_deleted()
@@ -226,6 +232,7 @@ class ChunkStore(Catalog):
         job_id = job.directory.name
         with self.disk.track_call():
             reopened = JobFiles(job.directory)
+            reopened.delete_partial_files()
         if not reopened.is_complete:
             if (
                 self.disk.get_error()
@@ -269,6 +276,7 @@ class ChunkStore(Catalog):
             self.deletions.release_directory(self._jobs_directory / job_id)
             create_directory(self._jobs_directory / job_id)
             job = JobFiles(self._jobs_directory / job_id)
+            job.delete_partial_files()
         with self.lock:
             self.jobs[job_id] = job
         return job

@@ -1,6 +1,5 @@
 """Keeps a copy of the registry on every node, so that no rollback undoes an operator's command."""
 
-import hashlib
 import hmac
 
 import msgspec
@@ -8,12 +7,12 @@ from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
 from soapstone.controller.coordinator import Coordinator
+from soapstone.controller.node_identity import REGISTRY_SIGNATURE_BYTES
 from soapstone.controller.restore.stored_copies import StoredCopies
 from soapstone.protocol.messages import Join, RegistryStored, StoreRegistry
 from soapstone.protocol.registry import Registry
 from soapstone.protocol.registry_versions import merge_registries, merge_usages
 
-_SIGNATURE_BYTES = hashlib.sha256().digest_size
 USAGE_COPY_COUNT = 3
 
 
@@ -83,7 +82,7 @@ class RegistryMirror:
     def handle_join(self, join: Join) -> None:
         """Adopt the changes that only the node of `join` knows, or else bring it up to date."""
         self._copies.forget_node(join.node.name)
-        content = (join.registry or b"")[:-_SIGNATURE_BYTES]
+        content = (join.registry or b"")[:-REGISTRY_SIGNATURE_BYTES]
         if hmac.compare_digest(self._append_signature(content), join.registry or b""):
             copy = decode(content, type=RegistryCopy)
             previous = self._coordinator.queue.registry
