@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -12,7 +13,7 @@ from soapstone.controller.metadata.checksummed_store import ALL_KEYS
 from soapstone.controller.metadata.etcd_member import MissingRevisionError, RangeResult
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.metadata.layout import Metadata
-from soapstone.controller.metadata.store import MAX_OPERATIONS, Transaction
+from soapstone.controller.metadata.store import MAX_OPERATIONS, MAX_VALUE_BYTES, Transaction
 from soapstone.protocol.checkpoint import Checkpoint, StateKey
 from soapstone.protocol.record import Pin, StoredCheckpoint
 from soapstone.protocol.registry import Account, Quarantine, Registry, Reservation
@@ -116,3 +117,23 @@ class CompactedMember:
 def test_a_compaction_during_a_comparison_blames_no_member():
     members = [CompactedMember(revision) for revision in (5, 5, 6)]
     assert etcd_scrub._find_minority(etcd_scrub._read_page(members, ALL_KEYS)) == []
+
+
+class MemberWithLargeValues:
+    endpoint = "member"
+    entries = tuple((f"blobs/{index:03}", bytes(MAX_VALUE_BYTES)) for index in range(70))
+    max_response_bytes = 0
+
+    def read_ranges(self, ranges):
+        ((start, _, limit),) = ranges
+        entries = [entry for entry in self.entries if entry[0] >= start][:limit]
+        self.max_response_bytes = max(self.max_response_bytes, MAX_VALUE_BYTES * len(entries))
+        return RangeResult(entries, [1] * len(entries), 1)
+
+
+def test_a_comparison_of_members_reads_large_values_in_bounded_pages():
+    members = [MemberWithLargeValues() for _ in range(3)]
+    store = SimpleNamespace(members=members, corrupt_members={}, compared_at=0.0)
+    list(etcd_scrub.scrub_pages(store))
+    assert store.compared_at > 0
+    assert members[0].max_response_bytes <= 16 << 20

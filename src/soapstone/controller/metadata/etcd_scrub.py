@@ -5,6 +5,7 @@ import time
 from collections.abc import Iterator
 from contextlib import suppress
 
+from soapstone.controller.metadata.blobs import VALUES_PER_READ
 from soapstone.controller.metadata.checksummed_store import ALL_KEYS, KeyRange
 from soapstone.controller.metadata.etcd_member import (
     EtcdMember,
@@ -15,7 +16,7 @@ from soapstone.controller.metadata.etcd_member import (
 )
 from soapstone.controller.metadata.etcd_store import EtcdStore, find_checksum_failures
 
-PAGE_SIZE = 256
+PAGE_SIZE = VALUES_PER_READ
 PASS_INTERVAL_SECONDS = 5.0
 MAX_BUSY_FRACTION = 0.05
 
