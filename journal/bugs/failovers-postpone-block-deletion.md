@@ -1,4 +1,4 @@
-# Failovers postpone the deletion of unused blocks (open)
+# Failovers postponed the deletion of unused blocks
 
 ## Found by
 
@@ -6,21 +6,21 @@ A lead of an independent model tester.
 
 ## Symptom
 
-The tokenizer blocks of deleted jobs stay in etcd for as long as no term lasts an hour.
+The tokenizer blocks of deleted jobs stayed in etcd for as long as no term lasted an hour.
 
 ## Cause
 
-The timer belongs to the term. It cannot simply be shortened: a new term does not know which blocks a client has just
-stored for a job that it is about to submit.
+The timer belonged to the term, and so did the set of blocks that clients had recently named for jobs that they were about to submit.
 
 ## Fix
 
-Not attempted. It needs a stored time of last use for each block.
+Both are in the metadata. The timer counts the seconds of all terms in steps of 10 s, so it needs no wall clock. A block's index
+entry says whether it was named since the last deletion, and is a condition of the block's deletion.
 
 ## Cost
 
-None.
+One read and one small write every 10 s. Terms shorter than 10 s do not count.
 
 ## Test
 
-`tests/known_issues/test_requests.py`, which is expected to fail.
+`tests/controller/test_block_deletion.py`.

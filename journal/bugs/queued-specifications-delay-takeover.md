@@ -1,4 +1,4 @@
-# Large specifications made takeovers fail
+# Large specifications delayed takeovers, or made them fail
 
 ## Found by
 
@@ -10,24 +10,31 @@ With 100 queued jobs of 25,000 files, a restarted controller served after 38 s a
 
 ## Cause
 
-A term read the blobs of 100 jobs in one etcd request with a timeout of 2 s, and decoded each waiting job before it
-served.
+Each job stored its own list of files. A term read the blobs of 100 jobs in one etcd request with a timeout of 2 s, and
+decoded each waiting job before it served.
 
 ## Fix
 
-A request reads at most 32 values, or 16 MiB, so the total size no longer fails a takeover. Two requests and four
-decodings run at a time.
+A request reads at most 32 values, or 16 MiB, so the total size no longer fails a takeover.
+
+A list of at least 64 KiB is an independently compressed segment of the specification's blob
+(`protocol/specification_blobs.py`). The metadata stores each segment once, with a count of references
+(`controller/metadata/file_lists.py`), and a controller reads, holds and decodes it once. The script's takeover takes 7 s, like
+its control, instead of 21 s on the same four cores.
 
 ## Failed attempts
 
-Bounded requests alone gave no failed takeover, but took 18 s on two cores. With the concurrency, it took just over the
-script's limit of 15 s on four busy cores, so the script still fails.
+Bounded and concurrent requests alone gave no failed takeover, but took 15 to 21 s. The archive's form of sharing does not
+help, because it compresses each whole specification again when it is read.
 
 ## Cost
 
-One request for each 32 blobs instead of each 100 jobs. Still open: the time of a takeover grows with the total size of
-the unfinished jobs, because each stores its own list of files.
+A submission with such a list takes three more reads and one more write, and these submissions are written one at a time.
+The list of a deleted job is freed up to 2 s later. A corrupt list affects all its jobs, until one of them returns from a node.
+
+Still open: the time grows with the total size of the distinct lists, of the validation lists, and of the jobs that an earlier release
+stored.
 
 ## Test
 
-`tests/controller/metadata/test_blob_reads.py`. The open part is in `tests/known_issues/test_requests.py`.
+`tests/controller/metadata/test_blob_reads.py` and `test_file_lists.py`.

@@ -11,6 +11,7 @@ from soapstone.controller.metadata import archive
 from soapstone.controller.metadata.compaction import compact_next_job
 from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.controller.queue import accounts, reports, reservations
+from soapstone.protocol import specification_blobs
 from soapstone.protocol.record import Origin, Sizing
 from soapstone.protocol.registry import Account, Limits
 from soapstone.spec.errors import InputError
@@ -283,7 +284,8 @@ def test_metadata_without_an_archive_gets_one_before_the_first_advance(world, mo
     world.run_until(lambda: count_copies(world, job_ids) == {2})
 
 
-def test_archived_jobs_share_a_file_list_until_the_last_is_deleted(world):
+def test_archived_jobs_share_a_file_list_until_the_last_is_deleted(world, monkeypatch):
+    monkeypatch.setattr(specification_blobs, "MIN_SEGMENT_BYTES", 1 << 30)  # As in version 2.
     files = [InputFile(f"/data/{index}.bin", 200, f"{hash((index,)):x}") for index in range(2000)]
     data = replace(build_job().data, files=tuple(TokenFile(f, "uint16", 0, 100) for f in files))
     job_ids = archive_jobs(world, 4, data=data)

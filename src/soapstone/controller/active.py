@@ -46,6 +46,7 @@ from soapstone.controller.shared_calls import CoalescedRead, ResumableCalls
 from soapstone.protocol import messages
 from soapstone.protocol.record import JobRecord, Sizing
 from soapstone.protocol.registry import Registry
+from soapstone.protocol.specification_blobs import BlobTable
 from soapstone.spec.attachments import list_block_ids
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.size_limits import MAX_SPECIFICATION_BYTES
@@ -137,7 +138,7 @@ class ActiveController:
             host_file,
         )
 
-    def add_jobs(self, jobs: list[tuple[JobRecord, dict[str, bytes]]]) -> None:
+    def add_jobs(self, jobs: list[tuple[JobRecord, BlobTable]]) -> None:
         """Take over the stored `jobs` and the archive. Call this in a thread, before `run`."""
         store = self._archive_store = ArchiveStore(self.metadata, self._term)
         self.entry_reader = EntryReader(self.coordinator.archive, store)

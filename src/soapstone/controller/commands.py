@@ -22,10 +22,10 @@ from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX
 from soapstone.controller.restore.unlisted_steps import RESTORED_PREFIX
 from soapstone.jobs.compare import format_changes, list_model_changes
 from soapstone.protocol import api
-from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import OPERATOR, derive_job_id, hash_bytes
 from soapstone.protocol.record import FINAL_STATES, PROGRESS_PIN, JobRecord, Origin, Sizing
 from soapstone.protocol.skip_steps import check_skip_steps
+from soapstone.protocol.specification_blobs import compress_specification
 from soapstone.protocol.storage_notes import describe_doubt
 from soapstone.protocol.versions import VERSIONS
 from soapstone.spec.attachments import check_attachments
@@ -83,7 +83,7 @@ def submit_job(
             _pin_origin(coordinator, job_id, job, submission.origin)
         elif job.start_step > 0 and job.initial_state is None:
             raise InputError(f"start_step is {job.start_step}, but there is no state to start from")
-        blob = compress_value(submission.specification)
+        blob = compress_specification(submission.specification)
         record = JobRecord(
             job_id=job_id,
             name=job.name,
@@ -155,7 +155,7 @@ def update_job(
     pins = retention.apply_keep_latest(specification.job, machine.record, is_available)
     machine.writer.update(pins=pins)
     limit_waiting_steps(machine.writer)
-    specification_id = machine.writer.add_blob(compress_value(specification))
+    specification_id = machine.writer.add_blob(compress_specification(specification))
     machine.writer.update(
         specification_id=specification_id, name=specification.job.name, sizing=sizing
     )

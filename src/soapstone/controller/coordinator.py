@@ -1,5 +1,6 @@
 """The active controller's state machine: the nodes, the jobs, and which job gets which nodes."""
 
+from collections.abc import Mapping
 from itertools import count
 
 from soapstone.controller.archive.archiver import Archiver
@@ -83,13 +84,14 @@ class Coordinator:
         self._rejoined: set[str] = set()
         self._departed: set[str] = set()
 
-    def add_job(self, record: JobRecord, blobs: dict[str, bytes], is_new: bool) -> None:
+    def add_job(self, record: JobRecord, blobs: Mapping[str, bytes], is_new: bool) -> None:
         """Take over a job from its stored record, or create it."""
         writer = RecordWriter(self.environment, record, blobs, is_new)
         if record.is_deleted:
             self.deleted[record.job_id] = writer
             return
-        if not is_new and (specification := blobs[record.specification_id]):
+        has_segments = writer.blobs.get_segments(record.specification_id) is not None
+        if not (is_new or has_segments) and (specification := blobs[record.specification_id]):
             # The archive compresses some specifications again, perhaps with another zlib.
             writer.update(specification_id=writer.add_blob(specification))
         drop_lost_blobs(writer)

@@ -28,6 +28,8 @@ FULL_METADATA_REASON = (
     "after old jobs are deleted or the quota is raised"
 )
 BLOCK_DELETION_SECONDS = 3600.0
+# The stored timer of that deletion advances in these steps. A failover loses at most one.
+BLOCK_TIMER_SECONDS = 10.0
 PACKING_SECONDS = 2.0
 ARCHIVE_COMPACTION_TIME_FRACTION = 0.1
 
@@ -66,6 +68,7 @@ class MetadataMaintenance:
             self._compact_forever(),
             self._check_space_forever(),
             self._compact_archive_forever(),
+            self._release_file_lists_forever(),
             self._delete_unused_blocks_forever(),
             self._pack_history_forever(),
         ]
@@ -121,14 +124,25 @@ class MetadataMaintenance:
                 min(pause_seconds, PACKING_SECONDS) if has_compacted else PACKING_SECONDS
             )
 
+    async def _release_file_lists_forever(self) -> None:
+        while True:
+            await asyncio.sleep(PACKING_SECONDS)
+            while await self._threads.repeat_call(
+                CallKind.OTHER, self._metadata.release_file_lists, self._term
+            ):
+                pass
+
     async def _delete_unused_blocks_forever(self) -> None:
         while True:
-            await asyncio.sleep(BLOCK_DELETION_SECONDS)
+            await asyncio.sleep(BLOCK_TIMER_SECONDS)
             if self._coordinator.restoration.is_awaiting_nodes:
                 continue
             with suppress(MetadataUnavailableError):  # A repetition would shorten the interval.
-                block_ids = await asyncio.to_thread(self._attachments.delete_unused_blocks)
-                self._block_mirror.delete_copies(block_ids)
+                if await asyncio.to_thread(
+                    self._attachments.advance_timer, BLOCK_TIMER_SECONDS, BLOCK_DELETION_SECONDS
+                ):
+                    block_ids = await asyncio.to_thread(self._attachments.delete_unused_blocks)
+                    self._block_mirror.delete_copies(block_ids)
 
     async def _pack_history_forever(self) -> None:
         block_counts: dict[str, int] = {}

@@ -48,9 +48,8 @@ def decode_specification(data: bytes, format_name: Format) -> Specification:
     with suppress(msgspec.ValidationError):  # The error below has the value's whole path.
         file_list = bytes(codec.decode(data, type=_Specification).job.data.files)
         if rest := _remove_file_list(data, file_list, format_name):
-            return _add_files(
-                _decode_value(rest, Specification, format_name), file_list, format_name
-            )
+            specification = _decode_value(rest, Specification, format_name)
+            return add_files(specification, decode_files(file_list, format_name))
     return _decode_value(data, Specification, format_name)
 
 
@@ -60,7 +59,7 @@ def decode_submission(data: bytes) -> Submission:
         file_list = bytes(msgspec.json.decode(data, type=_Submission).specification.job.data.files)
         if rest := _remove_file_list(data, file_list, "json"):
             submission = _decode_value(rest, Submission, "json")
-            specification = _add_files(submission.specification, file_list, "json")
+            specification = add_files(submission.specification, decode_files(file_list, "json"))
             return replace(submission, specification=specification)
     return _decode_value(data, Submission, "json")
 
@@ -84,16 +83,15 @@ def _remove_file_list(data: bytes, file_list: bytes, format_name: Format) -> byt
     return data[:start] + _CODECS[format_name].encode(()) + tail
 
 
-def _add_files(
-    specification: Specification, file_list: bytes, format_name: Format
-) -> Specification:
+def add_files(specification: Specification, files: tuple[TokenFile, ...]) -> Specification:
+    """Return `specification` with `files` as its training files."""
     job = specification.job
-    data = replace(job.data, files=_decode_files(file_list, format_name))
-    return replace(specification, job=replace(job, data=data))
+    return replace(specification, job=replace(job, data=replace(job.data, files=files)))
 
 
 @lru_cache(maxsize=16)
-def _decode_files(file_list: bytes, format_name: Format) -> tuple[TokenFile, ...]:
+def decode_files(file_list: bytes, format_name: Format) -> tuple[TokenFile, ...]:
+    """Return the files of an encoded `file_list`. Equal lists share one result."""
     return _intern_files(_decode_value(file_list, tuple[TokenFile, ...], format_name))
 
 

@@ -4,6 +4,7 @@ import msgspec
 
 from soapstone.protocol.archive import ArchiveEntry, ArchiveTotals
 from soapstone.protocol.record import JobRecord
+from soapstone.protocol.specification_blobs import BlobTable
 
 
 class ReadIndex(msgspec.Struct, frozen=True):
@@ -37,7 +38,7 @@ class RestoredJobs(msgspec.Struct, frozen=True):
     The jobs `corrupt_ids` have left the archive without their record or their specification.
     """
 
-    jobs: list[tuple[JobRecord, dict[str, bytes]]]
+    jobs: list[tuple[JobRecord, BlobTable]]
     totals: ArchiveTotals
     corrupt_ids: list[str] = []
 

@@ -9,6 +9,7 @@ from soapstone.controller.job.phases import JobPhase, get_initial_phase
 from soapstone.controller.job.specification import MAX_PRELOADED_COUNT, preload_specifications
 from soapstone.protocol.archive import ArchiveTotals
 from soapstone.protocol.record import JobRecord
+from soapstone.protocol.specification_blobs import BlobTable
 
 # Up to this many surplus jobs are archived during the term, after the nodes have reported them.
 MAX_SURPLUS_JOBS = 256
@@ -16,7 +17,7 @@ MAX_SURPLUS_JOBS = 256
 
 def add_stored_jobs(
     coordinator: Coordinator,
-    jobs: list[tuple[JobRecord, dict[str, bytes]]],
+    jobs: list[tuple[JobRecord, BlobTable]],
     totals: ArchiveTotals,
     store_jobs: Callable[[ArchiveJobs], object],
 ) -> None:
@@ -30,7 +31,7 @@ def add_stored_jobs(
     for index, (record, blobs) in enumerate(jobs):
         if index % MAX_PRELOADED_COUNT == 0:
             preload_specifications(
-                next_blobs.get(next_record.specification_id, b"")
+                (next_blobs, next_record.specification_id)
                 for next_record, next_blobs in jobs[index : index + MAX_PRELOADED_COUNT]
                 if get_initial_phase(next_record) not in (JobPhase.HELD, JobPhase.ENDED)
             )

@@ -13,9 +13,9 @@ from soapstone.controller.queue import accounts
 from soapstone.controller.shared_calls import compute_for_job
 from soapstone.data.roots import iterate_job_urls
 from soapstone.protocol.api import Specification
-from soapstone.protocol.encoding import compress_value
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import Sizing
+from soapstone.protocol.specification_blobs import compress_specification
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.fingerprint import compute_job_fingerprint
 from soapstone.spec.job import Job
@@ -57,7 +57,7 @@ async def check_update_space(
     active: ActiveController, specification: Specification, stored_bytes: int
 ) -> None:
     """Like `check_metadata_space`, for a `specification` that replaces one of `stored_bytes`."""
-    blob = await compute_for_job(specification.job, compress_value, specification)
+    blob = await compute_for_job(specification.job, compress_specification, specification)
     if len(blob) > stored_bytes + MAX_UNCHECKED_GROWTH_BYTES:
         await check_metadata_space(active)
 
@@ -117,7 +117,7 @@ async def _check_job(
     cluster = coordinator.get_known_cluster()
     if not cluster.nodes:
         return None
-    blob = await compute_for_job(job, compress_value, specification)
+    blob = await compute_for_job(job, compress_specification, specification)
     result = await active.estimates.size_job(SizingRequest(blob, cluster), user)
     if isinstance(result, PlanFailure):
         raise (InputError if result.is_input_error else SoapstoneError)(result.reason)

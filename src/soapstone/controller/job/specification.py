@@ -12,25 +12,35 @@ from soapstone.protocol.api import Specification
 from soapstone.protocol.file_lists import decode_specification
 from soapstone.protocol.record import StoredCheckpoint
 from soapstone.protocol.skip_steps import restore_skip_steps
+from soapstone.protocol.specification_blobs import BlobTable, Segments, decode_segments
 from soapstone.spec.fingerprint import compute_job_fingerprint
 
 MAX_PRELOADED_COUNT = 4
 _MIN_PRELOADED_BYTES = 256 << 10
 
 
-def preload_specifications(blobs: Iterable[bytes]) -> None:
+def preload_specifications(blobs: Iterable[tuple[BlobTable, str]]) -> None:
     """Decode the large ones of at most `MAX_PRELOADED_COUNT` `blobs` in parallel, into a cache.
 
-    The error of an invalid blob is raised when its own job reads it.
+    Each is a table and an id. The error of an invalid blob is raised when its own job reads it.
     """
+    large_blobs = {}
+    for table, blob_id in blobs:
+        blob = table.get_segments(blob_id) or table.get(blob_id, b"")
+        if (
+            len(content := blob if isinstance(blob, bytes) else blob.file_list)
+            >= _MIN_PRELOADED_BYTES
+        ):
+            large_blobs[content] = blob
     with ThreadPoolExecutor(MAX_PRELOADED_COUNT) as executor:
-        for blob in blobs:
-            if len(blob) >= _MIN_PRELOADED_BYTES:
-                executor.submit(_decode_blob, blob)
+        for blob in large_blobs.values():
+            executor.submit(_decode_blob, blob)
 
 
 @lru_cache(maxsize=MAX_PRELOADED_COUNT)
-def _decode_blob(blob: bytes) -> Specification:
+def _decode_blob(blob: bytes | Segments) -> Specification:
+    if isinstance(blob, Segments):
+        return decode_segments(blob)
     return decode_specification(zlib.decompress(blob), "msgpack")
 
 
@@ -47,7 +57,8 @@ class SpecificationCache:
         """Return the specification that the record refers to."""
         blob_id = self._writer.desired.specification_id
         if self._decoded is None or self._decoded[0] != blob_id:
-            self._decoded = (blob_id, _decode_blob(self._writer.blobs[blob_id]))
+            blobs = self._writer.blobs
+            self._decoded = (blob_id, _decode_blob(blobs.get_segments(blob_id) or blobs[blob_id]))
         specification = self._decoded[1]
         latest = self._writer.desired.latest
         if self._skips_checked_for != (blob_id, latest) and latest is not None:

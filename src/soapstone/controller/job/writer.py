@@ -1,5 +1,6 @@
 """Serializes the changes of one job record into a sequence of compare-and-swap writes."""
 
+from collections.abc import Mapping
 from typing import Any
 
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.lineage import choose_version, get_version, merge_lineages
 from soapstone.protocol.record import JobRecord, VersionKind
+from soapstone.protocol.specification_blobs import BlobTable
 
 
 class RecordWriter:
@@ -23,11 +25,11 @@ class RecordWriter:
     """
 
     def __init__(
-        self, environment: Environment, record: JobRecord, blobs: dict[str, bytes], is_new: bool
+        self, environment: Environment, record: JobRecord, blobs: Mapping[str, bytes], is_new: bool
     ) -> None:
         self.desired = record
         self.confirmed = None if is_new else record
-        self.blobs = blobs
+        self.blobs = BlobTable(blobs)
         self.is_versioning = False
         self._environment = environment
         self._in_flight: JobRecord | None = None
@@ -92,7 +94,7 @@ class RecordWriter:
 
     def restore_blob(self, data: bytes) -> None:
         """Store `data` again if it is a blob that the metadata has lost, and that is thus empty."""
-        if self.blobs.get(hash_bytes(data)) == b"":
+        if hash_bytes(data) in self.blobs.list_lost_ids():
             self._restored_ids.add(self.add_blob(data))
             self.desired = replace(self.desired, sequence=self.desired.sequence + 1)
 
@@ -102,7 +104,8 @@ class RecordWriter:
             return
         stored_ids = self.confirmed.get_blob_ids() if self.confirmed else set()
         needed_ids = self.desired.get_blob_ids()
-        self.blobs = {blob_id: self.blobs[blob_id] for blob_id in stored_ids | needed_ids}
+        for blob_id in set(self.blobs) - stored_ids - needed_ids:
+            del self.blobs[blob_id]
         stored_ids -= self._restored_ids
         self._restored_ids = set()
         write = RecordWrite(

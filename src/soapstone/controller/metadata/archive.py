@@ -143,7 +143,7 @@ class ArchiveStore:
             keys = [get_archived_key(entry.job_id), _get_index_key(entry.sort_key)]
             moves.append(_Move(entry, {}, tuple(keys)))
         self._plan_moves(moves, -1)
-        corrupt_ids = [r.job_id for r, blobs in jobs if blobs.get(r.specification_id) == b""]
+        corrupt_ids = [r.job_id for r, blobs in jobs if r.specification_id in blobs.list_lost_ids()]
         return RestoredJobs(jobs, self.totals, corrupt_ids + [entry.job_id for entry in lost])
 
     def _find_orphaned_entries(self, job_ids: list[str]) -> list[ArchiveEntry]:

@@ -1,16 +1,15 @@
-"""The keys of jobs' blobs, and of the lists of token files that archived jobs share.
+"""The keys of jobs' blobs. A list of token files that jobs share is in `file_lists`.
 
-==========================  =========================================================
-`blobs/ID/BLOB_ID/PART`     a specification, plan or placement, split into parts
-`blobs/ID/BLOB_ID/shared`   instead, a `SharedSpecification`
-`file-lists/HASH/data/PART` a compressed list of token files, split into parts
-`file-lists/HASH/count`     the number of jobs that refer to it, and a nonce
-==========================  =========================================================
+==========================  ===========================================================
+`blobs/ID/BLOB_ID/PART`     a specification, plan or placement, split into parts; of a
+                            specification with `Segments`, only the head and the tail
+`blobs/ID/BLOB_ID/shared`   instead, a `SharedSpecification` of an archived job
+==========================  ===========================================================
 """
 
 import logging
 import zlib
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache
 
@@ -20,6 +19,7 @@ from soapstone.controller.metadata.store import MAX_VALUE_BYTES, MetadataStore
 from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import JobRecord
+from soapstone.protocol.specification_blobs import BlobTable, Segments, split_segments
 
 logger = logging.getLogger(__name__)
 
@@ -46,17 +46,22 @@ def get_blob_prefix(job_id: str, blob_id: str) -> str:
 def split_blob(prefix: str, data: bytes) -> Iterator[dict[str, bytes]]:
     """Yield the puts of the transactions that store `data` under `prefix`."""
     for part, start in enumerate(range(0, len(data), MAX_VALUE_BYTES)):
-        yield {_get_part_key(prefix, part): data[start : start + MAX_VALUE_BYTES]}
+        yield {get_part_key(prefix, part): data[start : start + MAX_VALUE_BYTES]}
 
 
 def read_file_list(store: MetadataStore, file_list_id: str) -> bytes:
     """Return a compressed list of token files, which is empty if it is missing or corrupt."""
-    entries = store.read_prefixes([f"file-lists/{file_list_id}/data/"])
-    data = b"".join(value for _, value in entries)
-    return data if hash_bytes(data) == file_list_id else b""
+    return _read_file_lists(store, [file_list_id]).get(file_list_id, b"")
 
 
-def read_blobs(store: MetadataStore, records: Sequence[JobRecord]) -> list[dict[str, bytes]]:
+def _read_file_lists(store: MetadataStore, file_list_ids: Iterable[str]) -> dict[str, bytes]:
+    """Return the intact ones by id."""
+    ids = {f"file-lists/{file_list_id}/data/": file_list_id for file_list_id in file_list_ids}
+    lists = _read_split_blobs(store, list(ids))
+    return {ids[prefix]: data for prefix, data in lists if hash_bytes(data) == ids[prefix]}
+
+
+def read_blobs(store: MetadataStore, records: Sequence[JobRecord]) -> list[BlobTable]:
     """Return the blobs of each of `records`, by id.
 
     A missing or corrupt blob is empty, so that decoding it fails only its own job.
@@ -67,11 +72,17 @@ def read_blobs(store: MetadataStore, records: Sequence[JobRecord]) -> list[dict[
         if not record.is_deleted
         for blob_id in record.get_blob_ids()
     }
-    blobs = {
-        prefix: data
-        for prefix, data in _read_split_blobs(store, list(blob_ids))
-        if hash_bytes(data) == blob_ids[prefix]
-    }
+    incomplete: dict[str, Segments] = {}
+    blobs: dict[str, bytes | Segments] = {}
+    for prefix, data in _read_split_blobs(store, list(blob_ids)):
+        if hash_bytes(data) == blob_ids[prefix]:
+            blobs[prefix] = data
+        elif segments := split_segments(data):
+            incomplete[prefix] = segments
+    file_lists = _read_file_lists(store, {item.file_list_id for item in incomplete.values()})
+    for prefix, segments in incomplete.items():
+        if segments.file_list_id in file_lists:
+            blobs[prefix] = segments._replace(file_list=file_lists[segments.file_list_id])
     # These are read last, because a compaction may replace the parts meanwhile.
     shared_keys = [prefix + SHARED_PART for prefix in blob_ids if prefix not in blobs]
     shared_values = dict(_read_values(store, shared_keys))
@@ -81,7 +92,7 @@ def read_blobs(store: MetadataStore, records: Sequence[JobRecord]) -> list[dict[
         data = read_file_list(store, file_list_id)
         return data and zlib.decompress(data)
 
-    def assemble_blob(job_id: str, blob_id: str) -> bytes:
+    def assemble_blob(job_id: str, blob_id: str) -> bytes | Segments:
         prefix = get_blob_prefix(job_id, blob_id)
         if prefix in blobs:  # Beside a shared one, it was restored from a node.
             return blobs[prefix]
@@ -92,14 +103,16 @@ def read_blobs(store: MetadataStore, records: Sequence[JobRecord]) -> list[dict[
         logger.warning("blob %s of job %s was replaced or is corrupt", blob_id, job_id)
         return b""
 
-    return [{key: assemble_blob(r.job_id, key) for key in r.get_blob_ids()} for r in records]
+    return [
+        BlobTable({key: assemble_blob(r.job_id, key) for key in r.get_blob_ids()}) for r in records
+    ]
 
 
 def _read_split_blobs(store: MetadataStore, prefixes: list[str]) -> Iterator[tuple[str, bytes]]:
     """Yield each of `prefixes` with its parts, up to the first that is short or missing."""
     parts: dict[str, list[bytes]] = {prefix: [] for prefix in prefixes}
     while prefixes:
-        keys = {_get_part_key(prefix, len(parts[prefix])): prefix for prefix in prefixes}
+        keys = {get_part_key(prefix, len(parts[prefix])): prefix for prefix in prefixes}
         prefixes = []
         for key, value in _read_values(store, list(keys)):
             parts[keys[key]].append(value)
@@ -116,5 +129,6 @@ def _read_values(store: MetadataStore, keys: Sequence[str]) -> Iterator[tuple[st
             yield from entries
 
 
-def _get_part_key(prefix: str, part_index: int) -> str:
+def get_part_key(prefix: str, part_index: int) -> str:
+    """Return the key of one part of the blob at `prefix`."""
     return f"{prefix}{part_index:06}"

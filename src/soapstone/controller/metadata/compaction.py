@@ -3,20 +3,18 @@
 `archive/file-list/ID/` names the file list whose count includes the job.
 """
 
-import secrets
 import zlib
 
 import msgspec
-from msgspec.msgpack import decode, encode
+from msgspec.msgpack import encode
 
 from soapstone.controller.metadata.archive import UNCOMPACTED_PREFIX
 from soapstone.controller.metadata.blobs import (
     SHARED_PART,
     SharedSpecification,
     get_blob_prefix,
-    read_file_list,
-    split_blob,
 )
+from soapstone.controller.metadata.file_lists import Conditions, add_file_list, release_file_list
 from soapstone.controller.metadata.history import pack_block
 from soapstone.controller.metadata.layout import Term, get_archived_key
 from soapstone.controller.metadata.store import MetadataStore, Transaction
@@ -24,11 +22,6 @@ from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.file_lists import MIN_SHARED_BYTES, find_file_list
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.record import JobRecord
-
-Conditions = dict[str, bytes | None]
-
-# Replaces a corrupt count, so that the list is never deleted. A reference may be corrupt too.
-UNKNOWN_COUNT = 2**62
 
 
 def compact_next_job(store: MetadataStore, term: Term) -> bool:
@@ -64,11 +57,11 @@ def _compact_specification(store: MetadataStore, record: JobRecord, conditions: 
         release = Transaction(
             conditions | {reference_key: previous_id}, deleted_keys=(reference_key,)
         )
-        if not _apply_with_count(store, release, previous_id.decode(), -1):
+        if not release_file_list(store, release, previous_id.decode()):
             return False
     blob = b"".join(values.values())
-    if hash_bytes(blob) != record.specification_id:  # The job is deleted, or the blob is corrupt.
-        return True
+    if hash_bytes(blob) != record.specification_id:
+        return True  # The job is deleted, or its blob is corrupt or already shares its list.
     encoded = zlib.decompress(blob)
     files = find_file_list(encoded)
     if len(files) < MIN_SHARED_BYTES:
@@ -76,33 +69,9 @@ def _compact_specification(store: MetadataStore, record: JobRecord, conditions: 
     head, _, tail = encoded.partition(files)
     file_list = compress_value(msgspec.Raw(files))
     file_list_id = hash_bytes(file_list)
-    count_key = f"file-lists/{file_list_id}/count"
-    count = store.read_value(count_key)
-    if count is None or not read_file_list(store, file_list_id):
-        for puts in split_blob(f"file-lists/{file_list_id}/data/", file_list):
-            if not store.apply(Transaction(conditions | {count_key: count}, puts)).is_applied:
-                return False
     puts = {
         prefix + SHARED_PART: compress_value(SharedSpecification(head, file_list_id, tail)),
         reference_key: file_list_id.encode(),
     }
     sharing = Transaction(conditions | {reference_key: None}, puts, deleted_keys=tuple(values))
-    return _apply_with_count(store, sharing, file_list_id, 1)
-
-
-def _apply_with_count(
-    store: MetadataStore, transaction: Transaction, file_list_id: str, increment: int
-) -> bool:
-    """Apply `transaction` and add `increment` to a file list's count. At 0, delete the list."""
-    prefix = f"file-lists/{file_list_id}/"
-    value = store.read_value(f"{prefix}count")
-    is_corrupt = value is None and store.list_corrupt_keys(f"{prefix}count")
-    count = increment + (decode(value)[0] if value else UNKNOWN_COUNT if is_corrupt else 0)
-    puts = {f"{prefix}count": encode((count, secrets.token_bytes(8)))} if count > 0 else {}
-    combined = Transaction(
-        transaction.conditions | {f"{prefix}count": value},
-        transaction.puts | puts,
-        deleted_prefixes=(prefix,) if count == 0 else (),
-        deleted_keys=transaction.deleted_keys,
-    )
-    return store.apply(combined).is_applied
+    return add_file_list(store, sharing, file_list)

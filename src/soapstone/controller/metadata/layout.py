@@ -12,6 +12,7 @@
 `attachments/`             tokenizer files, shared by jobs (`attachments`)
 `history/ID/STEP`          one row per committed step, packed later (`history`)
 `blobs/ID/BLOB_ID/PART`    specifications, plans and placements (`blobs`)
+`file-list...`             lists of token files, shared by jobs (`file_lists`)
 =========================  =====================================================
 """
 
@@ -24,6 +25,7 @@ from msgspec.msgpack import decode, encode
 
 from soapstone.controller.environment import RecordWrite
 from soapstone.controller.metadata.blobs import get_blob_prefix, read_blobs, split_blob
+from soapstone.controller.metadata.file_lists import FileListStore
 from soapstone.controller.metadata.history import get_row_key, read_rows
 from soapstone.controller.metadata.store import (
     MAX_OPERATIONS,
@@ -36,6 +38,7 @@ from soapstone.controller.metadata.values import decode_stored, encode_stored
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.record import JobRecord
 from soapstone.protocol.registry import Registry
+from soapstone.protocol.specification_blobs import BlobTable, split_segments
 from soapstone.protocol.versions import METADATA_VERSION
 from soapstone.spec.cluster import Node
 
@@ -73,6 +76,7 @@ class Metadata:
 
     def __init__(self, store: MetadataStore) -> None:
         self.store = store
+        self.file_lists = FileListStore(store)
         self.process_token = secrets.token_hex(8)
         self._pulse_counts = count()
         self._stored_records: dict[str, tuple[JobRecord, bytes]] = {}
@@ -143,9 +147,15 @@ class Metadata:
         if expected is None:
             conditions[get_archived_key(job_id)] = None
         for blob_id, data in write.blobs.items():
-            for puts in split_blob(get_blob_prefix(job_id, blob_id), data):
+            segments = split_segments(data)
+            own_data = segments.head + segments.tail if segments else data
+            for puts in split_blob(get_blob_prefix(job_id, blob_id), own_data):
                 self.store.apply(Transaction(conditions, puts))
+            if segments:
+                self.file_lists.add_reference(conditions, job_id, blob_id, segments.file_list)
         puts = {key: encode_stored(record)}
+        if record.is_deleted or (expected and expected.specification_id != record.specification_id):
+            puts |= self.file_lists.build_release_puts(job_id, record.sequence)
         if record.is_deleted:
             deleted_prefixes = [f"blobs/{job_id}/", f"history/{job_id}/"]
         else:
@@ -194,7 +204,7 @@ class Metadata:
         ]
         return sorted(records, key=lambda record: record.submitted_at)
 
-    def load_jobs(self) -> list[tuple[JobRecord, dict[str, bytes]]]:
+    def load_jobs(self) -> list[tuple[JobRecord, BlobTable]]:
         """Return each unarchived record with its blobs, in order of submission, for a new term."""
         self._stored_records = {}
         for _, value in self.scan_prefix("jobs/", PAGE_SIZE):
@@ -203,6 +213,10 @@ class Metadata:
         records = [record for record, _ in self._stored_records.values()]
         records.sort(key=lambda record: record.submitted_at)
         return list(zip(records, read_blobs(self.store, records), strict=True))
+
+    def release_file_lists(self, term: Term) -> bool:
+        """Release the lists of token files that one job has dropped. Return False if none has."""
+        return self.file_lists.release_next_job({"term": encode(term)})
 
     def forget_records(self, job_ids: Iterable[str]) -> None:
         """Free what `load_jobs` has kept of the jobs `job_ids`, which are being archived."""

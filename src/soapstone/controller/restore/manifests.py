@@ -107,7 +107,7 @@ def locate_checkpoint(writer: RecordWriter, checkpoint: Checkpoint) -> StoredChe
 def drop_lost_blobs(writer: RecordWriter) -> None:
     """Stop referring to the blobs that the metadata has lost, and that the job can do without."""
     record = writer.desired
-    lost_ids = {blob_id for blob_id, data in writer.blobs.items() if not data}
+    lost_ids = writer.blobs.list_lost_ids()
     if lost_ids:
         writer.update(
             **{name: None for name in _OPTIONAL_BLOB_FIELDS if getattr(record, name) in lost_ids},
