@@ -214,3 +214,35 @@ def test_a_response_that_is_cut_anywhere_is_repeated():
 def test_the_names_of_the_controllers_pins_are_reserved(controller, name):
     with pytest.raises(InputError, match="reserved"):
         controller.client.pin_step(controller.client.submit_job(build_job()), name)
+
+
+def test_an_update_that_admission_has_refused_does_not_apply_later(tmp_path, network):
+    job = build_job()
+    with ThreadedController(tmp_path) as controller:
+        job_id = controller.client.submit_job(job)
+    with ThreadedController(tmp_path, data_roots=("/other",)) as controller:
+        network.attempts.clear()
+        with pytest.raises(InputError, match="data_roots"):
+            controller.client.modify_job(job_id, lambda old: replace(old, job=add_backups(old.job)))
+    with ThreadedController(tmp_path, data_roots=("/backups",)) as controller:
+        network.deliver_again(controller, network.attempts)
+        assert controller.client.get_job(job_id) == job
+
+
+def test_a_refused_submission_creates_no_job_later(tmp_path, network):
+    job = add_backups(build_job())
+    with (
+        ThreadedController(tmp_path, data_roots=("/other",)) as controller,
+        pytest.raises(InputError, match="data_roots"),
+    ):
+        controller.client.submit_job(job, idempotency_key="key")
+    with ThreadedController(tmp_path, data_roots=("/backups",)) as controller:
+        network.deliver_again(controller, network.attempts)
+        assert controller.client.list_jobs() == []
+        job_id = controller.client.submit_job(job, idempotency_key="key")
+        network.deliver_again(controller, network.attempts)
+        assert [status.job_id for status in controller.client.list_jobs()] == [job_id]
+
+
+def add_backups(job):
+    return replace(job, checkpoint=replace(job.checkpoint, backup_url="/backups"))

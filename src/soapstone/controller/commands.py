@@ -204,7 +204,10 @@ def delete_job(coordinator: Coordinator, job_id: str, is_forced: bool = False) -
         for pin in record.pins:
             child_id = pin.name.removeprefix(ORIGIN_PIN_PREFIX)
             if child_id != pin.name and coordinator.needs_origin(child_id):
-                raise InputError(f"job {child_id} still needs step {pin.stored.step} of {job_id}")
+                raise InputError(
+                    f"job {child_id} still needs step {pin.stored.step} of {job_id}, also to be "
+                    "resumed if it has stopped; let it commit a step, or delete it first"
+                )
         if not is_forced:
             _check_backups(find_job(coordinator, job_id))
         coordinator.delete_job(job_id)

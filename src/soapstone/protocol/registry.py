@@ -132,7 +132,8 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     `account_versions`, for the keys "drain/NODE", "quarantine/NODE" and "reservation/NAME".
     `lifted_quarantines` has each node's last one, `clean_times` is that of the `CheckLedger`, and
     `verdicts` are by job id.
-    `request_count` and `request_ids` are the registry's `RequestLog`.
+    `request_count` and `request_ids` are the registry's `RequestLog`. `refused_submissions` has the
+    reasons of the last refusals, by a hash of the job id and the request id.
     """
 
     sequence: int = 0
@@ -153,6 +154,7 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     verdicts: dict[str, Verdict] = {}
     request_ids: tuple[str, ...] = ()
     request_count: int = 0
+    refused_submissions: dict[str, str] = {}
     is_cluster_id_provisional: bool = False
     merged_cluster_ids: tuple[str, ...] = ()
 

@@ -11,7 +11,9 @@ from aiohttp import web
 
 from soapstone.controller.active import ActiveController
 from soapstone.controller.http.authorization import check_authorization, may_accept_step
+from soapstone.controller.http.redaction import redact_error
 from soapstone.controller.job.machine import JobMachine
+from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.request_order import (
     REQUEST_COUNT_HEADER,
     REQUEST_ID_HEADER,
@@ -21,6 +23,9 @@ from soapstone.protocol.request_order import (
     check_attempt,
 )
 from soapstone.spec.errors import InputError
+
+MAX_REFUSAL_COUNT = 64
+MAX_REFUSAL_LENGTH = 200
 
 _REQUEST_ID = re.compile(r"[A-Za-z0-9_-]{1,36}")
 _REQUEST_COUNT = re.compile(r"[0-9]{1,18}")
@@ -60,6 +65,33 @@ async def apply_registry_command(
             lambda key: queue.update_registry(**append_request(queue.registry, key)),
         )
     await active.confirm_registry_command()
+
+
+def record_refusal(
+    active: ActiveController, request: web.Request, job_id: str, error: Exception
+) -> None:
+    """Keep delayed attempts of the submission `request`, which `error` refuses, from applying.
+
+    A job that does not exist has no request log.
+    """
+    queue, key = active.coordinator.queue, _get_refusal_key(request, job_id)
+    if key is not None and key not in queue.registry.refused_submissions:
+        text = error.text if isinstance(error, web.HTTPException) else str(error)
+        reason = redact_error(None, request, text or "").encode(errors="replace").decode()
+        refusals = [*queue.registry.refused_submissions.items(), (key, reason[:MAX_REFUSAL_LENGTH])]
+        queue.update_registry(refused_submissions=dict(refusals[-MAX_REFUSAL_COUNT:]))
+
+
+def check_not_refused(active: ActiveController, request: web.Request, job_id: str) -> None:
+    """Raise InputError if `record_refusal` was called for another attempt of `request`."""
+    refusals = active.coordinator.queue.registry.refused_submissions
+    if (key := _get_refusal_key(request, job_id)) is not None and key in refusals:
+        raise InputError(f"an earlier attempt of this submission was refused: {refusals[key]}")
+
+
+def _get_refusal_key(request: web.Request, job_id: str) -> str | None:
+    request_id = request.headers.get(REQUEST_ID_HEADER)
+    return hash_bytes(ascii((job_id, request_id)).encode()) if request_id else None
 
 
 def _run_command(

@@ -20,7 +20,12 @@ from soapstone.controller.http.admission import (
 from soapstone.controller.http.authorization import authenticate_user, check_owner, may_accept_step
 from soapstone.controller.http.listing_routes import find_listed_job
 from soapstone.controller.http.older_clients import restore_omitted_fields
-from soapstone.controller.http.ordering import apply_job_command, check_request
+from soapstone.controller.http.ordering import (
+    apply_job_command,
+    check_not_refused,
+    check_request,
+    record_refusal,
+)
 from soapstone.controller.job.ancestry import extend_ancestors
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.shared_calls import InProgressError
@@ -121,14 +126,23 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
     if submission.origin is not None:
         await active.load_job(submission.origin.job_id)
     if job_id not in active.coordinator.jobs:
-        if submission.origin is not None:
-            await check_owner(active, user, submission.origin.job_id)
-        await check_metadata_space(active)
-        sizing = await admit_job(active, submission.specification, user)
+        try:
+            if submission.origin is not None:
+                await check_owner(active, user, submission.origin.job_id)
+            await check_metadata_space(active)
+            sizing = await admit_job(active, submission.specification, user)
+        except (InputError, web.HTTPException) as error:
+            if job_id not in active.coordinator.jobs:  # Otherwise another attempt has applied.
+                record_refusal(active, request, job_id, error)
+                raise
     authenticate_user(active, request)  # The token may have been revoked meanwhile.
     try:
+        if job_id not in active.coordinator.jobs:
+            check_not_refused(active, request, job_id)
         machine = commands.submit_job(active.coordinator, submission, user, sizing)
-    except InputError:
+    except InputError as error:
+        if job_id not in active.coordinator.jobs:
+            record_refusal(active, request, job_id, error)
         await confirm_job(active, job_id)
         raise
     active.coordinator.membership.may_start_workers = True
@@ -153,16 +167,22 @@ async def update_job(active: ActiveController, request: web.Request) -> web.Resp
     machine = await find_served_job(active, request)
     specification = restore_omitted_fields(body, sent, machine.specification)
     job_id, sizing = machine.record.job_id, None
+    refusal: Exception | None = None
     if check_request(active, request, machine.record) and specification != machine.specification:
         _check_precondition(request, machine.record)
         stored_bytes = len(machine.writer.blobs[machine.record.specification_id])
-        await check_update_space(active, specification, stored_bytes)
-        sizing = await admit_job(
-            active, specification, authenticate_user(active, request), machine.job
-        )
+        try:
+            await check_update_space(active, specification, stored_bytes)
+            sizing = await admit_job(
+                active, specification, authenticate_user(active, request), machine.job
+            )
+        except (InputError, web.HTTPException) as error:
+            refusal = error  # Raised as the command's, so that it enters the request log.
         machine = await find_served_job(active, request)
 
     def replace_specification() -> None:
+        if refusal is not None:
+            raise refusal
         if specification != machine.specification:
             _check_precondition(request, machine.record)
             owner = active.coordinator.queue.registry.get_charged_user(machine.record.owner)

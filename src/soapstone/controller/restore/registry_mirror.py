@@ -142,7 +142,8 @@ class RegistryMirror:
         return list(names_by_host.values())[:USAGE_COPY_COUNT]
 
     def _sign_copy(self) -> bytes:
-        copy = RegistryCopy(replace(self._durable_registry, sequence=0), self._settings.node_hosts)
+        registry = replace(self._durable_registry, sequence=0, refused_submissions={})
+        copy = RegistryCopy(registry, self._settings.node_hosts)
         return self._append_signature(encode(copy, order="deterministic"))
 
     def _append_signature(self, content: bytes) -> bytes:
@@ -150,4 +151,7 @@ class RegistryMirror:
 
 
 def _remove_usage(copy: RegistryCopy) -> RegistryCopy:
-    return replace(copy, registry=replace(copy.registry, sequence=0, usages={}, charged_at=None))
+    registry = replace(
+        copy.registry, sequence=0, usages={}, charged_at=None, refused_submissions={}
+    )
+    return replace(copy, registry=registry)
