@@ -17,10 +17,14 @@ Every error of that listing was taken for an absent directory.
 
 It uses the listing of token files, for which only "not found" means absent.
 
+That refused every model on a server that lists no directories, such as a public bucket, and behind a signed URL. An
+independent model tester (clients, `unlisted_model_url_refused`) found it. The listing now keeps the URL's query. A
+denial counts as "no listings" if the server also denies a directory that cannot exist.
+
 ## Cost
 
-A server that answers 403 for an absent directory can no longer serve a tokenizer.
+Nothing can find the further templates on a server without listings. If it has a default template, submission warns.
 
 ## Test
 
-`tests/jobs/test_model_sources.py::test_a_failed_listing_of_chat_templates_is_an_error`.
+`tests/jobs/test_model_sources.py::test_a_failed_listing_of_chat_templates_is_an_error`, and the two tests after it.

@@ -171,6 +171,32 @@ def test_a_failed_listing_of_chat_templates_is_an_error(base):
             list_tokenizer_files(server.url)
 
 
+@pytest.mark.parametrize("status", [400, 403, 503])
+def test_a_server_may_deny_all_listings(base, status):
+    def refuse_listing(request):
+        return (status, b"", {}) if request.path.endswith("/") else None
+
+    with serve_directory(base) as server:
+        server.override_answer = refuse_listing
+        if status == 503:
+            with pytest.raises(InputError, match="additional_chat_templates"):
+                list_tokenizer_files(server.url)
+            return
+        assert list_tokenizer_files(server.url) == ["tokenizer.model"]
+        (base / "chat_template.jinja").touch()
+        with pytest.warns(InputWarning, match="lists no directories"):
+            list_tokenizer_files(server.url)
+
+
+def test_chat_templates_are_listed_with_the_signature_of_a_url(base):
+    (base / "additional_chat_templates").mkdir()
+    (base / "additional_chat_templates/tools.jinja").touch()
+    with serve_directory(base.parent) as server:
+        server.override_answer = lambda r: None if r.path.endswith("?sig=a") else (403, b"", {})
+        names = list_tokenizer_files(f"{server.url}/base?sig=a")
+    assert names == ["tokenizer.model", "additional_chat_templates/tools.jinja"]
+
+
 def test_an_edited_tokenizer_is_refused_and_another_one_takes_effect(base):
     job = resolve_fine_tuning()
     (base / "tokenizer.model").write_text("second")

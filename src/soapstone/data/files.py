@@ -35,6 +35,7 @@ _PERCENT_ESCAPE = re.compile(r"(?:%[0-9A-Fa-f]{2})+")
 _INVALID_URL_CHARACTER = re.compile(r'%(?![0-9A-Fa-f]{2})|[^!-~]|["<>]')
 _REMOTE_VERSION_KEYS = ("ETag", "etag", "Last-Modified", "last_modified", "mtime")
 _ABSENT_STATUSES = (400, 404, 410)
+_DENIAL_STATUSES = (400, 403, 405, 410, 501)
 _ABSENT_NAME_PREFIX = "soapstone-absent-"
 _DEFAULT_PORTS = {"http": ":80", "https": ":443"}
 
@@ -275,17 +276,48 @@ def list_matches(pattern: str) -> list[str]:
         return sorted(map(get_absolute_url, matches))
 
 
+def list_file_names(directory: str) -> list[str] | None:
+    """Return the names of the files in `directory`, which may be absent, or raise InputError.
+
+    It returns None for a server that denies every listing, also that of an absent directory.
+    """
+    with refuse_unreadable_files():
+        try:
+            entries = _list_directory(directory, may_be_absent=True)
+        except DataUnavailableError as error:
+            if is_url(directory) and _is_denial(error) and _denies_absent_directory(directory):
+                return None
+            raise
+    return sorted(entry.name for entry in entries if entry.kind != "directory")
+
+
+def _is_denial(error: DataUnavailableError) -> bool:
+    status = getattr(error.__cause__, "status", None)
+    return isinstance(error.__cause__, PermissionError) or status in _DENIAL_STATUSES
+
+
+def _denies_absent_directory(directory: str) -> bool:
+    location = remove_query(directory)
+    parent = location.rstrip("/").rpartition("/")[0] + directory[len(location) :]
+    try:
+        _list_directory(join_url(parent, f"{_ABSENT_NAME_PREFIX}directory"), may_be_absent=True)
+    except DataUnavailableError as error:
+        return _is_denial(error)
+    return False
+
+
 def _resolve_links(url: str) -> str:
     return url if is_url(url) else os.path.realpath(url)
 
 
 def _list_directory(url: str, may_be_absent: bool) -> list[DirectoryEntry]:
     if is_http_url(url):
-        url = url.rstrip("/") + "/"
+        url = join_url(url, "")
     with _open_filesystem(url) as (filesystem, path):
         try:
             if is_http_url(url):
-                return parse_listing(url, filesystem.cat_file(path).decode(errors="replace"))
+                page = filesystem.cat_file(path).decode(errors="replace")
+                return parse_listing(remove_query(url), page)
             return _list_prefix(filesystem, path) if is_url(url) else _list_local_directory(path)
         except (FileNotFoundError, NotADirectoryError):
             if may_be_absent:

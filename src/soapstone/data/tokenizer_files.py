@@ -1,14 +1,19 @@
 """Locate and read the files of a Hugging Face tokenizer."""
 
-import glob
 import json
 from contextlib import suppress
-from pathlib import Path, PurePosixPath
+from pathlib import Path
 
-from soapstone.data.files import exists, join_url, list_matches, read_file, read_status
+from soapstone.data.files import (
+    exists,
+    join_url,
+    list_file_names,
+    read_file,
+    read_status,
+    remove_query,
+)
 from soapstone.data.hub import resolve_directory
-from soapstone.data.roots import is_url
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import InputError, warn_user
 
 BYTES_TOKENIZER = "bytes"
 """The built-in tokenizer: an id is a UTF-8 byte, and the NUL byte ends a document."""
@@ -31,13 +36,14 @@ ADDED_VOCABULARY_FILES = (
 OPAQUE_VOCABULARY_FILES = ("tokenizer.model", *ADDED_VOCABULARY_FILES)
 """Transformers reads these only with further packages, so exports copy them unchecked."""
 
+_TEMPLATE_NAME = "chat_template.jinja"
 _CONVERTED_FILES = (*OPAQUE_VOCABULARY_FILES, "vocab.json", "vocab.txt", "merges.txt")
 TOKENIZER_FILES = (
     PIPELINE_NAME,
     SETTINGS_NAME,
     GENERIC_MODULE_NAME,
     *LEGACY_TOKEN_FILES,
-    "chat_template.jinja",
+    _TEMPLATE_NAME,
     "chat_template.json",
     *_CONVERTED_FILES,
 )
@@ -56,13 +62,19 @@ Files = dict[str, bytes]
 def list_tokenizer_files(directory: str) -> list[str]:
     """Return the relative paths of the tokenizer files in `directory`."""
     names = [name for name in TOKENIZER_FILES if exists(join_url(directory, name))]
-    return names + _list_templates(directory) if names else []
+    return names + _list_templates(directory, _TEMPLATE_NAME in names) if names else []
 
 
-def _list_templates(directory: str) -> list[str]:
-    escaped = directory if is_url(directory) else glob.escape(directory)
-    urls = list_matches(join_url(escaped, TOKENIZER_PATTERNS[-1]))
-    names = sorted(f"{TEMPLATE_DIRECTORY}/{PurePosixPath(url).name}" for url in urls)
+def _list_templates(directory: str, has_default_template: bool) -> list[str]:
+    """Transformers saves further templates beside a default one."""
+    url = join_url(directory, TEMPLATE_DIRECTORY)
+    file_names = list_file_names(url)
+    if file_names is None and has_default_template:
+        warn_user(
+            f"the server of {remove_query(url)} lists no directories, so exports lack any chat "
+            "templates in it; to keep them, name a local copy as model.tokenizer"
+        )
+    names = [f"{TEMPLATE_DIRECTORY}/{n}" for n in file_names or () if not n.startswith(".")]
     return [name for name in names if "*" not in name and is_tokenizer_name(name)]
 
 
