@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 
 import pytest
+from tokenizers import Tokenizer
 from transformers import AutoTokenizer, GenerationConfig
 
 from soapstone.jobs.resolve import resolve_job
@@ -84,6 +85,35 @@ def test_settings_that_only_transformers_5_reads_are_converted(family):
     exported = AutoTokenizer.from_pretrained(directory)
     assert exported.encode(TEXT) == source.encode(TEXT)
     assert exported.all_special_tokens == source.all_special_tokens
+
+
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {},
+        {"tokenizer_class": "OLMoTokenizer"},
+        {"tokenizer_class": "Lab", "auto_map": {"AutoTokenizer": [None, "lab.Lab"]}},
+        {"tokenizer_class": "PreTrainedTokenizerFast"},
+    ],
+)
+def test_an_export_states_what_transformers_4_would_guess(settings):
+    """4.57 has another default class, and replaces the prefix space with its default."""
+    write_tokenizer("source", "byte-level", **settings)
+    directory = export_model(resolve_job(write_job_file(Path()), ["model.tokenizer=source"]))
+    exported = json.loads((directory / "tokenizer_config.json").read_text())
+    assert exported["tokenizer_class"] == "PreTrainedTokenizerFast"
+    assert exported["add_prefix_space"] and "auto_map" not in exported
+    expected = Tokenizer.from_file("source/tokenizer.json").encode(TEXT).ids
+    tokenizer = AutoTokenizer.from_pretrained(directory, trust_remote_code=False)
+    assert tokenizer.encode(TEXT) == expected
+
+
+@pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
+def test_an_export_stores_a_pipeline_that_transformers_5_has_rebuilt():
+    """4.57 runs `tokenizer.json`, whatever the class."""
+    base = write_tokenizer(write_checkpoint(), "sentencepiece", tokenizer_class="GPT2Tokenizer")
+    exported = Tokenizer.from_file(str(export_model(resolve_fine_tuning()) / "tokenizer.json"))
+    assert exported.encode(TEXT).ids == AutoTokenizer.from_pretrained(base).encode(TEXT)
 
 
 @pytest.mark.parametrize(

@@ -171,16 +171,18 @@ def _load_for_export(
             return None
 
     unchanged = {name: content for name, content in files.items() if name != CONFIG_NAME}
-    portable_settings = _convert_for_transformers_4(settings)
+    portable_settings = _convert_for_transformers_4(settings, files, loaded.pipeline)
+    # Transformers 4 runs `tokenizer.json`, whichever pipeline version 5 builds from it.
+    is_portable = not described.differs_from_file
     if portable_settings != settings:
         settings = portable_settings
         portable = unchanged | {SETTINGS_NAME: json.dumps(settings, indent=2).encode()}
-    elif export_config == files.get(CONFIG_NAME) and not (tagged or hub_id):
+    elif is_portable and export_config == files.get(CONFIG_NAME) and not (tagged or hub_id):
         return described
     else:
         portable = unchanged
     beside_config = load_beside_config(portable)
-    if beside_config == loaded:
+    if is_portable and beside_config == loaded:
         return replace(described, export_files=None if portable is unchanged else portable)
     if described.differs_from_file and CONFIG_NAME not in files and beside_config is not None:
         described = replace(described, is_ambiguous=not _differs_from_file(beside_config, files))
@@ -195,14 +197,46 @@ def _load_for_export(
     return replace(described, export_files=rewritten)
 
 
-def _convert_for_transformers_4(settings: dict[str, Any]) -> dict[str, Any]:
-    """Return `settings` without the two forms that only Transformers 5 reads."""
+def _convert_for_transformers_4(
+    settings: dict[str, Any], files: Files, pipeline: str
+) -> dict[str, Any]:
+    """Return the `settings` with which Transformers 4 also loads `files` as `pipeline`."""
     converted = dict(settings)
-    if settings.get("tokenizer_class") == "TokenizersBackend":
+    if GENERIC_MODULE_NAME not in files:  # An export has no custom code.
+        converted.pop("auto_map", None)
+    pre_tokenizer = json.loads(pipeline)["pre_tokenizer"] or {}
+    # Version 4 overrides the pre-tokenizer's value with the setting, whose default is false.
+    adds_space = bool(settings.get("add_prefix_space"))
+    has_other_prefix = pre_tokenizer.get("add_prefix_space", adds_space) != adds_space
+    if has_other_prefix:
+        converted["add_prefix_space"] = not adds_space
+    if has_other_prefix or _needs_generic_class(settings, files):
         converted = _INPUT_SETTINGS | converted | {"tokenizer_class": _GENERIC_CLASS}
     if isinstance(settings.get("extra_special_tokens"), list):
         converted["additional_special_tokens"] = converted.pop("extra_special_tokens")
     return converted
+
+
+def _needs_generic_class(settings: dict[str, Any], files: Files) -> bool:
+    """Return whether only Transformers 5 takes the class that `files` select for the generic one.
+
+    Version 4 refuses an unknown class, and takes the model family's class for an absent one.
+    """
+    from transformers import PreTrainedTokenizerFast
+    from transformers.models.auto.tokenization_auto import (
+        TOKENIZER_MAPPING_NAMES,
+        tokenizer_class_from_name,
+    )
+
+    config = json.loads(files.get(CONFIG_NAME, b"{}"))
+    name = settings.get("tokenizer_class")
+    if name == _GENERIC_CLASS:
+        return False
+    name = name or config.get("tokenizer_class")
+    name = name or TOKENIZER_MAPPING_NAMES.get(config.get("model_type")) or _GENERIC_CLASS
+    if name in (_GENERIC_CLASS, "MistralCommonBackend"):
+        return True
+    return tokenizer_class_from_name(name.removesuffix("Fast")) in (None, PreTrainedTokenizerFast)
 
 
 def _count_trailing_added_tokens(loaded: LoadedTokenizer) -> int:
