@@ -4,9 +4,9 @@ import pytest
 
 from soapstone.controller import commands
 from soapstone.controller.queue.reservations import set_drained
-from soapstone.controller.recomputation_commands import rebuild_job, verify_job
+from soapstone.controller.recomputation_commands import cancel_verification, rebuild_job, verify_job
 from soapstone.protocol.api import PinRequest, VerifyRequest
-from soapstone.protocol.record import Pin
+from soapstone.protocol.record import PROGRESS_PIN, Pin
 from soapstone.protocol.storage_notes import describe_doubt
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
@@ -15,7 +15,9 @@ from tests.simulation.test_recomputation import (
     wait_for_recomputed_step,
     wait_for_result,
 )
+from tests.simulation.test_restore_order import restore_with_join_order
 from tests.simulation.test_scenarios import finish_job, start_job
+from tests.simulation.test_skip_steps import update_skip_steps
 from tests.simulation.training import build_job
 from tests.simulation.world import World, build_node
 
@@ -80,6 +82,16 @@ def test_a_rebuild_of_a_later_step_is_not_taken_for_the_running_one(world):
         world.run_command(rebuild_job, job_id)
 
 
+def test_a_failed_job_that_gains_a_skipped_step_during_verify_runs_again(world):
+    world.step_errors[6] = "overflow"
+    job_id = world.submit_job(build_job(30))
+    world.wait_for_status(job_id, "failed")
+    world.step_errors.clear()
+    world.run_command(verify_job, job_id, VerifyRequest())
+    update_skip_steps(world, job_id, 6)
+    assert wait_for_result(world, job_id).state != "failed"
+
+
 def test_a_wrong_step_needs_an_explicit_step_during_verify(world):
     job_id = finish_with_wrong_step(world, 14)
     reason = run_verification(world, job_id).reason
@@ -89,6 +101,8 @@ def test_a_wrong_step_needs_an_explicit_step_during_verify(world):
         assert describe_doubt(machine.record, 30) == reason
         with pytest.raises(InputError, match="needs an explicit --step"):
             commands.pin_step(machine, "export", PinRequest())
+        with pytest.raises(InputError, match="the first wrong step is step 14"):
+            commands.resume_job(machine)
         world.queue.run_for(0.5)
 
 
@@ -99,3 +113,18 @@ def test_a_users_pin_of_version_1_is_not_taken_for_that_of_a_verdict(world):
     run_verification(world, job_id)
     assert {"verified-13", "verified-30"} <= {pin.name for pin in machine.record.pins}
     assert world.coordinator.queue.registry.verdicts[job_id].verified_step == 13
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+def test_a_restore_does_not_start_a_cancelled_verification_again(world, is_finished):
+    job_id = start_job(world, min_step=50, last_step=60 if is_finished else 1000)
+    world.wait_for_status(job_id, min_step=60)
+    world.run_command(verify_job, job_id, VerifyRequest())
+    wait_for_recomputed_step(world, job_id, 5)
+    backup = dict(world.store.entries)
+    world.run_command(cancel_verification, job_id)
+    world.queue.run_for(0.5)
+    restore_with_join_order(world, backup, list(world.agents), gap_seconds=2)
+    recomputation = world.wait_for_status(job_id).recomputation
+    assert (recomputation.is_active, recomputation.error) == (False, "cancelled by a user")
+    assert all(pin.name != PROGRESS_PIN for pin in world.coordinator.jobs[job_id].record.pins)

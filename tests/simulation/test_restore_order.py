@@ -232,3 +232,24 @@ def test_a_rebuilt_step_gets_no_second_history_row(world, monkeypatch):
     restore_with_join_order(world, backup, list(world.agents))
     assert (world.wait_for_status(job_id).copy_count, rows) == (2, [])
     assert len(Metadata(world.store).read_history(job_id, 0, 100)) == 30
+
+
+@pytest.mark.parametrize("is_moved", [False, True])
+def test_a_pin_does_not_get_its_earlier_lifetime_again(world, is_moved):
+    job_id = start_job(world, last_step=1000)
+    world.run_command(commands.pin_step, job_id, "best", api.PinRequest(None, 600))
+    world.queue.run_for(5)
+    backup = dict(world.store.entries)
+    if is_moved:
+        world.run_command(commands.unpin_step, job_id, "best")
+    world.run_command(commands.pin_step, job_id, "best", api.PinRequest(None, None))
+    expected_pins = list_best_pins(world, job_id)
+    cancel_job(world, job_id)
+    restore_with_join_order(world, backup, list(world.agents))
+    world.wait_for_status(job_id)
+    assert list_best_pins(world, job_id) == expected_pins
+
+
+def list_best_pins(world, job_id):
+    pins = world.coordinator.jobs[job_id].record.pins
+    return [(p.name, p.stored.step, p.lifetime_seconds) for p in pins if "best" in p.name]

@@ -160,6 +160,9 @@ def update_job(
         specification_id=specification_id, name=specification.job.name, sizing=sizing
     )
     if machine.is_active:
+        record = machine.record
+        if record.visible_state == "failed" and has_new_skips and record.wrong_step is None:
+            machine.recomputer.resume_afterwards()
         machine.restart("queued", "the job was updated")
     elif machine.record.state == "failed" and has_new_skips:
         _queue_again(machine, "the job was updated")
@@ -179,7 +182,7 @@ def resume_job(machine: JobMachine) -> None:
     """
     record = machine.record
     if record.wrong_step is not None:
-        raise InputError(f"job {record.job_id} cannot continue: {record.reason}")
+        raise InputError(f"job {record.job_id} cannot continue: {record.stop_reason}")
     if record.is_recomputing:
         machine.recomputer.resume_afterwards()
     if not machine.is_active and record.state != "finished":

@@ -80,6 +80,7 @@ class Join(Message, frozen=True, kw_only=True):
     A node whose host is not named by the operator sends its kernel's `boot_id`.
     `registry` is the content of the last `StoreRegistry`, and `block_ids` lists the stored blocks.
     `miscomputation` is the last report of that kind that a worker of the node has ever sent.
+    A directory that `is_from_version_1` is no empty disk, even without a `registry` or a job.
     """
 
     versions: Versions
@@ -97,6 +98,7 @@ class Join(Message, frozen=True, kw_only=True):
     registry: bytes | None = None
     block_ids: tuple[str, ...] = ()
     miscomputation: "WorkerFailed | None" = None
+    is_from_version_1: bool = False
 
 
 class Welcome(Message, frozen=True, kw_only=True):
@@ -319,12 +321,24 @@ class RegistryStored(Message, frozen=True, kw_only=True):
     is_durable: bool
 
 
+class StoreDeletions(Message, frozen=True, kw_only=True):
+    """Add those of `deletions` to the log that it lacks, and answer with `DeletionsStored`."""
+
+    deletions: tuple[Deletion, ...]
+
+
+class DeletionsStored(Message, frozen=True, kw_only=True):
+    """Answers `StoreDeletions`."""
+
+    is_durable: bool
+
+
 class ReadDeletions(Message, frozen=True, kw_only=True):
     """Answer with `DeletionsRead`."""
 
 
 class DeletionsRead(Message, frozen=True, kw_only=True):
-    """The `deletions` of all `StoreRegistry` messages that the store has applied."""
+    """The `deletions` of all `StoreRegistry` and `StoreDeletions` that the store has applied."""
 
     deletions: tuple[Deletion, ...]
 
@@ -684,6 +698,7 @@ ToAgent = (
     | StoreManifest
     | StoreRegistry
     | ReadDeletions
+    | StoreDeletions
     | ReadRows
     | StoreRows
     | CopyChunks

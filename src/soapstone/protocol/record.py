@@ -209,6 +209,11 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
         return self.recomputation is not None and self.recomputation.is_active
 
     @property
+    def recomputed_count(self) -> int:
+        """The number of the job's recomputations that have ended."""
+        return self.recomputation.number - self.is_recomputing if self.recomputation else 0
+
+    @property
     def has_wrong_origin(self) -> bool:
         """Whether the state that the job has started from has proved wrong."""
         return self.wrong_step == self.start_step
@@ -246,7 +251,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     def get_versioned_values(self) -> tuple[object, ...]:
         """Return the values of which a change adds a version to `lineage`."""
         is_finished = self.state == "finished"  # That follows from the step.
-        return self.get_settings(), is_finished, self.protected_steps, self.list_lasting_pins()
+        pins = self.list_lasting_pins()
+        return self.get_settings(), is_finished, self.protected_steps, pins, self.recomputed_count
 
     def get_settings(self) -> tuple[object, ...]:
         """Return the versioned values of which a merge of two records can keep only one."""

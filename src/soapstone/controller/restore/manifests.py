@@ -13,10 +13,12 @@ from soapstone.protocol.encoding import compress_value, decompress_value
 from soapstone.protocol.lineage import contains_version, get_version, merge_lineages
 from soapstone.protocol.record import (
     FINAL_STATES,
+    PROGRESS_PIN,
     InactiveState,
     JobRecord,
     Manifest,
     Pin,
+    Recomputation,
     StoredCheckpoint,
 )
 from soapstone.spec.fingerprint import compute_job_fingerprint
@@ -83,6 +85,8 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
         settings_version=stored_version if is_later else own_version,
         **changes,
     )
+    if record.is_recomputing and not writer.desired.is_recomputing:
+        writer.update(pins=tuple(pin for pin in writer.desired.pins if pin.name != PROGRESS_PIN))
     if stored.protected_steps is not None:
         protect_steps(writer, *stored.protected_steps)
     if not is_descendant or writer.desired.get_versioned_values() != stored.get_versioned_values():
@@ -126,17 +130,25 @@ def _select_state(record: JobRecord, stored: JobRecord) -> dict[str, Any]:
     if stored.recomputation and stored.is_recomputing and stored.recomputation.previous:
         changes |= asdict(stored.recomputation.previous)
     if record.recomputation and record.is_recomputing:
-        if stored.wrong_step != record.wrong_step:
-            changes["recomputation"] = stored.recomputation and replace(
-                stored.recomputation, is_active=False, previous=None, previous_plan_id=None
-            )
-            return changes
+        has_ended = stored.recomputed_count > record.recomputed_count
+        if has_ended or stored.wrong_step != record.wrong_step:
+            return changes | {"recomputation": _end_recomputation(stored.recomputation)}
         # The recomputation continues, and the job enters the later state afterwards.
         is_stopped = changes["is_held"] or changes["state"] in FINAL_STATES
         previous = convert(changes, InactiveState) if is_stopped else None
         changes["recomputation"] = replace(record.recomputation, previous=previous)
         changes |= {name: getattr(record, name) for name in InactiveState.__struct_fields__}
     return changes
+
+
+def _end_recomputation(recomputation: Recomputation | None) -> Recomputation | None:
+    """A manifest has no progress, so an active `recomputation` is lost."""
+    if recomputation is None or not recomputation.is_active:
+        return recomputation
+    error = "the metadata was restored"
+    return replace(
+        recomputation, is_active=False, error=error, previous=None, previous_plan_id=None
+    )
 
 
 def _merge_suspicions(earlier: JobRecord, later: JobRecord) -> dict[str, Any]:
@@ -161,6 +173,12 @@ def _merge_pins(writer: RecordWriter, stored: JobRecord, is_descendant: bool) ->
         pin
         for pin in record.list_lasting_pins()
         if is_descendant and pin.stored.step <= stored.step
+    ]
+    released += [  # The name has been given to a pin without a lifetime.
+        pin
+        for pin in record.pins
+        if pin.lifetime_seconds is not None and pin.name in pins
+        if is_descendant or pins[pin.name].stored.step == pin.stored.step
     ]
     for pin in (pin for pin in record.pins if pin not in released):
         other = pins.get(pin.name, pin)
