@@ -23,6 +23,7 @@ from tests.support.planning import describe_cluster, describe_job
 
 GIB = 2**30
 PROGRESS_SECONDS = 40.0
+QUANTUM_SECONDS = 45.0
 
 
 def build_world(*sizes):
@@ -275,3 +276,21 @@ def test_a_given_plan_that_has_run_is_repaired_after_an_update(monkeypatch):
     renamed = replace(specification, job=replace(specification.job, name="renamed"))
     world.run_command(commands.update_job, job_id, renamed)
     wait_for_steps(world, job_id)
+
+
+def submit_narrow_jobs(world, user, step_counts):
+    """Submit jobs that each need one large node, and return their ids."""
+    options = {"model": build_model(memory_gib=2), "resources": Resources(1, 1)}
+    return [submit_job(world, user, f"narrow{n}", n, **options) for n in step_counts]
+
+
+def test_idle_small_nodes_do_not_let_a_later_job_preempt_an_earlier_one():
+    world = build_world((2, 1), (1, 1), (1, 1))
+    (first_id,) = submit_narrow_jobs(world, "a", [10_000])
+    wait_for_steps(world, first_id)
+    (later_id,) = submit_narrow_jobs(world, "a", [10_001])
+    # The first job has yet to find that it needs its node, and then gets that back.
+    world.queue.run_for(3 * QUANTUM_SECONDS)
+    step = world.get_status(later_id).step
+    world.queue.run_for(4 * QUANTUM_SECONDS)
+    assert world.get_status(later_id).step == step

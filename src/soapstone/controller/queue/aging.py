@@ -1,11 +1,11 @@
 """Bounds the wait of a job that fair share would start, but that smaller jobs keep passing."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from heapq import nlargest
 
 from msgspec.structs import replace
 
-from soapstone.controller.queue.division import Claim, Division, Rules, group_claims
+from soapstone.controller.queue.division import Claim, Rules, group_claims
 
 # After this many quanta, a blocked job preempts protected jobs.
 OVERDUE_QUANTA = 2
@@ -57,17 +57,23 @@ class Aging:
         )
 
     def record_decision(
-        self, claims: Sequence[Claim], node_count: int, rules: Rules, counts: Mapping[str, int]
+        self,
+        claims: Sequence[Claim],
+        node_count: int,
+        rules: Rules,
+        counts: Mapping[str, int],
+        count_fair_nodes: Callable[[], Mapping[str, int]],
     ) -> None:
-        """Find the blocked jobs after the decision that gave `counts` under `rules`."""
+        """Find the blocked jobs after the decision that gave `counts` under `rules`.
+
+        `count_fair_nodes` returns the counts without quanta and urgent jobs.
+        """
         waiting_ids = [claim.job_id for claim in claims if not claim.held_count]
         fair_counts, overtaken_ids = counts, set[str]()
         if not all(map(counts.get, waiting_ids)):
             overtaken_ids = _find_overtaken_jobs(claims, node_count, rules)
             if rules.urgent_job_ids or any(claim.is_protected for claim in claims):
-                fair_claims = [replace(claim, is_protected=False) for claim in claims]
-                fair_rules = replace(rules, urgent_job_ids=(), starved_job_ids=())
-                fair_counts = Division(fair_claims, node_count, fair_rules).counts
+                fair_counts = count_fair_nodes()
         self._blocked_ids = [
             key for key in waiting_ids if counts[key] or fair_counts[key] or key in overtaken_ids
         ]

@@ -2,6 +2,7 @@
 
 from collections.abc import Mapping, Sequence
 from itertools import islice
+from math import inf
 
 import msgspec
 from msgspec.structs import replace
@@ -83,6 +84,7 @@ def select_nodes(
     names: Sequence[str],
     counts: Mapping[str, int],
     excess_nodes: Mapping[str, float],
+    ranks: Mapping[str, int],
 ) -> dict[str, frozenset[str]]:
     """Return `counts[job_id]` of the nodes `names` for each job, moving as few as possible.
 
@@ -90,8 +92,8 @@ def select_nodes(
     and only then those that a running job must release. Waiting jobs choose first. A job that
     shrinks keeps the nodes that others avoid.
 
-    Before all that, jobs take their required nodes. Of several that require one node, a protected
-    job keeps it, and otherwise the user with the least `excess_nodes` gets it.
+    Before all that, jobs take their required nodes. Of several that require one node, the first in
+    `ranks` gets it, then a protected job that has it, then the user with the least `excess_nodes`.
     """
     granted = [demand for demand in demands if counts[demand.job_id]]
     held = frozenset().union(*(demand.held_nodes for demand in demands))
@@ -109,10 +111,11 @@ def select_nodes(
         for name in taken:
             del free[name]
 
-    def rank_demand(demand: Demand) -> tuple[bool, float, int, bool]:
+    def rank_demand(demand: Demand) -> tuple[float, bool, float, int, bool]:
+        rank = ranks.get(demand.job_id, inf)
         keeps_nodes = demand.is_protected and demand.required_nodes <= demand.held_nodes
         excess = excess_nodes.get(demand.user, 0.0)
-        return not keeps_nodes, excess, -demand.resources.priority, not demand.is_running
+        return rank, not keeps_nodes, excess, -demand.resources.priority, not demand.is_running
 
     for demand in sorted((d for d in granted if d.required_nodes), key=rank_demand):
         if free.keys() >= demand.required_nodes:

@@ -69,12 +69,14 @@ class Division:
 
     A score is the user's excess plus the unreserved nodes given so far. An increment that does
     not fit is skipped, and later ones take its nodes: that is backfill. `claims` are in order of
-    submission. The results are `counts` by job and `reserved_counts` by user.
+    submission. The results are `counts` by job and `reserved_counts` by user. `ranks` has, for
+    the jobs that got nodes by a reservation, as starved or as urgent, their position in that order.
     """
 
     def __init__(self, claims: Sequence[Claim], node_count: int, rules: Rules) -> None:
         self.counts = dict.fromkeys((claim.job_id for claim in claims), 0)
         self.reserved_counts: Counter[str] = Counter()
+        self.ranks: dict[str, int] = {}
         self._user_counts: Counter[str] = Counter()
         self._free_count = node_count
         self._rules = rules
@@ -89,13 +91,12 @@ class Division:
             if added.total() < reserved_count:
                 unused_counts[index] = reserved_count - added.total()
         self._unused_counts = unused_counts
-        for iterate in (
-            partial(self._iterate_urgent, rules.starved_job_ids),
-            partial(self._iterate_urgent, rules.urgent_job_ids),
-            self._iterate_protected,
-            self._iterate_fair,
-            self._iterate_surplus,
-        ):
+        if rules.reservations:
+            self.ranks = {job_id: 0 for job_id, count in self.counts.items() if count}
+        for rank, job_ids in enumerate((rules.starved_job_ids, rules.urgent_job_ids), 1):
+            self._fill(partial(self._iterate_urgent, job_ids), self._claims, node_count)
+            self.ranks = {key: rank for key in job_ids if self.counts.get(key)} | self.ranks
+        for iterate in (self._iterate_protected, self._iterate_fair, self._iterate_surplus):
             self._fill(iterate, self._claims, node_count)
 
     def _fill(

@@ -2,9 +2,11 @@
 
 from collections import Counter
 from collections.abc import Collection, Sequence
+from functools import partial
 from statistics import fmean
 
 import msgspec
+from msgspec.structs import replace
 
 from soapstone.controller.queue.aging import Aging
 from soapstone.controller.queue.allocation import (
@@ -66,7 +68,8 @@ class Scheduler:
         rules = self.aging.promote_jobs(claims, rules, max(quanta))
         division, selected, limited_ids = _divide_nodes(candidates, claims, names, rules)
         self._counts = division.counts
-        self.aging.record_decision(claims, len(names), rules, division.counts)
+        count_fair_nodes = partial(_count_fair_nodes, candidates, claims, names, rules)
+        self.aging.record_decision(claims, len(names), rules, division.counts, count_fair_nodes)
         self._measure_shares(claims, division.reserved_counts, rules)
         grants = self._build_grants(demands, selected, rules, division.reserved_counts)
         waiting_ids = (job_id for job_id in limited_ids if not selected[job_id])
@@ -178,7 +181,7 @@ def _divide_nodes(
     while True:
         division = Division(limit_claims(claims, max_counts), len(names), rules)
         division.counts = dict.fromkeys(max_counts, 0) | division.counts
-        selected = select_nodes(demands, names, division.counts, rules.excess_nodes)
+        selected = select_nodes(demands, names, division.counts, rules.excess_nodes, division.ranks)
         limits = {
             job_id: len(nodes)
             for job_id, nodes in selected.items()
@@ -187,6 +190,18 @@ def _divide_nodes(
         if not limits:
             return division, selected, max_counts
         max_counts |= limits
+
+
+def _count_fair_nodes(
+    demands: Sequence[Demand], claims: list[Claim], names: Sequence[str], rules: Rules
+) -> dict[str, int]:
+    """Return the counts without quanta and urgent jobs. No job gets nodes that it cannot use."""
+    claims = [replace(claim, is_protected=False) for claim in claims]
+    rules = replace(rules, urgent_job_ids=(), starved_job_ids=())
+    if not any(demand.required_nodes for demand in demands):
+        return Division(claims, len(names), rules).counts
+    demands = [replace(demand, is_protected=False) for demand in demands]
+    return _divide_nodes(demands, claims, names, rules)[0].counts
 
 
 def _find_light_jobs(
