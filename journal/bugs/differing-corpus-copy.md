@@ -19,3 +19,6 @@ sample reads a block: 0.23 to 0.25 ms for 100 GB, where an idle machine had meas
 sample, which was not timed. `full_hash = false` restores the old behaviour, and jobs that a cluster already has stay without hashes.
 
 **Test.** The `large` cases of `tests/data/test_hidden_edits.py`, which now use the default settings.
+
+**What remains.** With `full_hash = false`, nothing records the bytes between the probes, so no reader can compare them.
+`tests/known_issues/test_data.py` shows it.

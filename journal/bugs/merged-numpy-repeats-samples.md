@@ -9,11 +9,10 @@ file cut in two, and trained their samples again.
 blocks matched only as a whole.
 
 **Fix.** `jobs/file_prefixes.py` compares up to 16,384 first token ids if the old file is still readable and unchanged.
-Otherwise it encodes the new tokens with the old file's dtype and a rebuilt header, and compares the stored hashes. Two
-cases of a deleted old file stay open, because the job stores neither a hash of its first tokens nor its shape: a part
-under two blocks, and a NumPy array of several dimensions.
+Otherwise it encodes the new tokens with the old file's dtype and a rebuilt header, and compares the stored hashes. A part
+under two blocks, and a NumPy array of several dimensions, are found by [excerpts](shuffled-corpus-repeats-samples.md).
 
 **Cost.** A resume that both removes and adds files reads the start of each removed one. It hashes the start of each
 added file once for each distinct header of the deleted ones. This was not timed.
 
-**Test.** `tests/jobs/test_file_prefixes.py`; the open cases are in `tests/known_issues/test_deleted_token_files.py`.
+**Test.** `tests/jobs/test_file_prefixes.py`.

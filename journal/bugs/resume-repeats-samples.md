@@ -22,9 +22,7 @@ returned to epoch 0, because its files were matched by their sample counts too. 
 Continuing a split source with a filter was rejected: each part would keep the whole old source's positions, so steps would stay partly empty in
 every later epoch.
 
-**What remains.** Old tokens in a file with another name and another start cannot be recognized, because the old file is gone and only checksums
-of aligned blocks are stored. Refusing every resume that both removes and adds files would refuse fine-tuning on other data.
-`tests/known_issues/test_data.py` shows it.
+Old tokens in a file with another name and another start are found by [excerpts](shuffled-corpus-repeats-samples.md).
 
 **Cost.** Resumes that used to warn are refused. One that both removes and adds files reads up to two blocks, or 8 MiB, of each added file again.
 

@@ -66,7 +66,9 @@ def continue_order(
         for name, group in groups.items()
         if layout_changes.get(name) or _has_new_layout(job, origin, group, parts.get(name))
     }
-    repeated_files = find_repeated_files(groups, origin.data, job.data, new_layout_names)
+    repeated_files = find_repeated_files(
+        groups, origin.data, job.data, new_layout_names, may_scan=not starts_new_epoch
+    )
     if repeated_files and not starts_new_epoch:
         raise _build_repetition_error(repeated_files)
     first_epochs: dict[str, int] = defaultdict(int)

@@ -7,6 +7,7 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from soapstone.data.dataset import SourceFiles, freeze_dataset, freeze_sources
+from soapstone.data.excerpts import record_excerpts
 from soapstone.data.locations import join_path
 from soapstone.data.roots import is_url
 from soapstone.data.selection import Selection
@@ -32,6 +33,8 @@ def resolve_datasets(
         data, validation = _freeze_sources(table, tables, selections, vocabulary_size)
     else:
         data, validation = _freeze_paths(table, selections["data"], vocabulary_size)
+    if previous is None or any(item.file.excerpt_hashes for item in previous.data.files):
+        data = replace(data, files=tuple(record_excerpts(data.files)))
     is_unrecorded = previous is not None and previous.data.patterns_hash is None
     return replace(
         data, patterns_hash=None if is_unrecorded else hash_patterns(patterns)

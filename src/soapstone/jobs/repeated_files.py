@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from soapstone.data.sources import list_token_files
 from soapstone.jobs.file_identity import match_files, match_predecessors
+from soapstone.jobs.reordered_tokens import match_excerpts
 from soapstone.spec.job import Dataset, Mixture, SampleSource, TokenFile
 
 
@@ -15,9 +16,12 @@ class RepeatedFile(NamedTuple):
     old_url: str
     new_name: str
     new_url: str
+    is_reordered: bool = False
 
     def describe(self) -> str:
         """Return what has happened to the file."""
+        if self.is_reordered:
+            return f"{self.new_url} has tokens of the removed file {self.old_url}"
         if self.old_name != self.new_name:
             names = (f"source {n!r}" if n else "data.paths" for n in (self.old_name, self.new_name))
             return f"{self.new_url} has moved from {' to '.join(names)}"
@@ -27,11 +31,16 @@ class RepeatedFile(NamedTuple):
 
 
 def find_repeated_files(
-    groups: Mapping[str, Mixture], old: Dataset, new: Dataset, restarted_names: Collection[str]
+    groups: Mapping[str, Mixture],
+    old: Dataset,
+    new: Dataset,
+    restarted_names: Collection[str],
+    may_scan: bool,
 ) -> list[RepeatedFile]:
     """Return the files that `new` adds to a group, and that succeed a partly trained one.
 
     `groups` refer to `old`. Those of `restarted_names` start a new epoch, so nothing repeats.
+    With `may_scan`, the added files are read whole if nothing else shows a repetition.
     """
     part_files = {p.name: new.files[p.start_file : p.stop_file] for p in new.list_parts()}
     abandoned: list[tuple[str, TokenFile]] = []
@@ -47,9 +56,12 @@ def find_repeated_files(
         abandoned += [(name, old_files[n]) for n in _list_trained(sources) if n not in matches]
         kept = {index for n, index in matches.items() if isinstance(references[n], int)}
         added += [(name, file) for index, file in enumerate(new_files) if index not in kept]
-    predecessors = match_predecessors([file for _, file in abandoned], [file for _, file in added])
+    compared_files = [file for _, file in abandoned], [file for _, file in added]
+    predecessors = match_predecessors(*compared_files)
+    if is_scanned := may_scan and not predecessors:
+        predecessors = match_excerpts(*compared_files)
     return [
-        RepeatedFile(abandoned[n][0], abandoned[n][1].file.url, name, file.file.url)
+        RepeatedFile(abandoned[n][0], abandoned[n][1].file.url, name, file.file.url, is_scanned)
         for index, (name, file) in enumerate(added)
         if (n := predecessors.get(index)) is not None
     ]

@@ -32,7 +32,7 @@ _IGNORED_FIELDS: dict[type, set[str]] = {
     },
     Dataset: {"checked_at_ns", "patterns_hash"},
     InitialState: {"ancestors"},
-    InputFile: {"url", "version", "content_hash", "stamp", "blocks"},
+    InputFile: {"url", "version", "content_hash", "stamp", "blocks", "excerpt_hashes"},
 }
 """Fields that do not affect the result. Files count by content, not by location.
 

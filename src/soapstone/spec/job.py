@@ -57,7 +57,7 @@ class InputFile(msgspec.Struct, frozen=True, omit_defaults=True):
 
     If `fingerprint` covers only probes, `version` is the modification time or ETag, and
     `content_hash` and `blocks` may cover every byte. The optional fields detect changes, and do
-    not identify the file.
+    not identify the file. A resume finds the tokens of a training file by its `excerpt_hashes`.
     """
 
     url: str
@@ -67,6 +67,7 @@ class InputFile(msgspec.Struct, frozen=True, omit_defaults=True):
     content_hash: str | None = None
     stamp: FileStamp | None = None
     blocks: BlockChecksums | None = None
+    excerpt_hashes: bytes = b""
 
 
 class Segment(msgspec.Struct, frozen=True, array_like=True):

@@ -6,6 +6,7 @@ import msgspec
 from msgspec.structs import replace
 
 from soapstone.protocol.api import Specification
+from soapstone.spec.job import Job, SampleSource, TokenFile
 
 _ADDED_FIELDS = (
     ("gradient_version",),
@@ -24,7 +25,33 @@ def restore_omitted_fields(
     job = sent.job
     for path in _ADDED_FIELDS:
         job = _restore_field(fields, job, stored.job, path)
+    if b'"excerpt_hashes"' not in body:
+        job = _restore_excerpt_hashes(job, stored.job)
     return replace(sent, job=job)
+
+
+def _restore_excerpt_hashes(sent: Job, stored: Job) -> Job:
+    """Each token file has this field, also a removed one in the mixture."""
+    files = [*stored.data.files]
+    for source in stored.mixture.sources if stored.mixture else ():
+        files += [file for file in source.files if isinstance(file, TokenFile)]
+    hashes = {(item.file.url, item.file.fingerprint): item.file.excerpt_hashes for item in files}
+    if not any(hashes.values()):
+        return sent
+
+    def restore_file(item: TokenFile) -> TokenFile:
+        values = hashes.get((item.file.url, item.file.fingerprint), b"")
+        return replace(item, file=replace(item.file, excerpt_hashes=values))
+
+    def restore_source(source: SampleSource) -> SampleSource:
+        items = (item if isinstance(item, int) else restore_file(item) for item in source.files)
+        return replace(source, files=tuple(items))
+
+    data = replace(sent.data, files=tuple(map(restore_file, sent.data.files)))
+    mixture = sent.mixture and replace(
+        sent.mixture, sources=tuple(map(restore_source, sent.mixture.sources))
+    )
+    return replace(sent, data=data, mixture=mixture)
 
 
 def _restore_field(
