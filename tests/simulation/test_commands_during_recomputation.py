@@ -1,6 +1,7 @@
 """A running `rebuild` or `verify` swallows no command, and changes no verdict by its presence."""
 
 import pytest
+from msgspec.structs import replace
 
 from soapstone.controller import commands
 from soapstone.controller.queue.reservations import set_drained
@@ -128,3 +129,16 @@ def test_a_restore_does_not_start_a_cancelled_verification_again(world, is_finis
     recomputation = world.wait_for_status(job_id).recomputation
     assert (recomputation.is_active, recomputation.error) == (False, "cancelled by a user")
     assert all(pin.name != PROGRESS_PIN for pin in world.coordinator.jobs[job_id].record.pins)
+
+
+def test_a_new_backup_url_of_a_cancelled_job_applies_during_verify(world):
+    def set_backup_url(machine):
+        job = replace(machine.job, checkpoint=Checkpoint(backup_url="url"))
+        commands.update_job(machine, replace(machine.specification, job=job))
+
+    job_id = start_job(world)
+    world.run_command(commands.cancel_job, job_id)
+    world.run_command(verify_job, job_id, VerifyRequest())
+    world.run_command(set_backup_url, job_id)
+    step = wait_for_result(world, job_id).step
+    world.run_until(lambda: f"url/{job_id}/step-{step}" in world.backups)

@@ -32,7 +32,7 @@ def limit_waiting_steps(writer: RecordWriter, max_count: int = MAX_WAITING_STEP_
 def list_waiting_pins(record: JobRecord) -> list[Pin]:
     """Return the pins of the pending backups whose steps are stored only for them."""
     kept_steps = {pin.stored.step for pin in record.pins if not pin.name.startswith(BACKUP_PREFIX)}
-    kept_steps.add(record.step if record.state in FINAL_STATES else record.last_step)
+    kept_steps.add(record.step if record.visible_state in FINAL_STATES else record.last_step)
     return [pin for pin in list_backup_pins(record.pins) if pin.stored.step not in kept_steps]
 
 
@@ -54,7 +54,7 @@ def reschedule_backups(writer: RecordWriter, previous: Job, job: Job) -> None:
         writer.update(missing_backups=MissingBackups())
     if settings.backup_url in (None, previous.checkpoint.backup_url):
         return
-    last_step = record.step if record.state in FINAL_STATES else None
+    last_step = record.step if record.visible_state in FINAL_STATES else None
     due = [s for s in record.list_checkpoints() if _is_due(job, s.step) or s.step == last_step]
     for stored in reversed(due):
         _pin_for_backup(writer, stored)

@@ -94,7 +94,8 @@ class Backups:
         """Give up the failing backups whose steps are on a disk that has become full."""
         context = self._context
         record = context.writer.desired
-        if record.state in FINAL_STATES or record.is_held:
+        is_held = record.is_held or record.visible_state != record.state  # Also in a `verify`.
+        if record.state in FINAL_STATES or is_held:
             return
         members = context.membership.members
         for pin in list_waiting_pins(record):
