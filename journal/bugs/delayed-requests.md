@@ -19,14 +19,13 @@ Two designs were rejected on paper:
 - Remembered ids alone do nothing against a request whose caller gave up, because that id was never seen. An evicted id also applies again.
 - A deadline in the request needs synchronized clocks, and the promises cover clock jumps.
 
-An attempt that expects N can only be request N + 1, so the last 64 ids decide whether it applied. A first attempt expects 0, so the
-first id is kept too. Otherwise every command whose first attempt hit a frozen controller would have an unknown outcome on an old job.
+An attempt that expects N can only be request N + 1, so the last 64 ids decide whether it applied. A first attempt has no count, and
+never applies.
 
 The client repeats `user token` with the new token after a lost response and a 401. It treats a response without a length whose
 body is not JSON as cut; `http.client` reports a connection that closes within the headers as an empty 200.
 
-**Cost.** Every command after a job's first takes one more round trip, and writes even if it changes nothing. A record grows by up to
+**Cost.** Every command takes one more round trip, and writes even if it changes nothing. A record grows by up to
 1.1 KB. Concurrent commands on one job, or on the registry, take turns. Requests on different jobs are not ordered against each other.
-A restore of the metadata can lower a count to that of the nodes' last copy.
 
 **Test.** `tests/controller/test_request_order.py` delivers every recorded attempt again, after a failover.

@@ -23,4 +23,4 @@ One write of the registry for each refused submission. Nodes have no copy of the
 
 ## Test
 
-The last two of `tests/controller/test_request_order.py`.
+`tests/controller/test_request_order.py`: the two tests whose controller gains a data root.

@@ -1,5 +1,6 @@
 """A request applies at most once, and never after a later one, whatever the network does."""
 
+import shutil
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
@@ -246,3 +247,32 @@ def test_a_refused_submission_creates_no_job_later(tmp_path, network):
 
 def add_backups(job):
     return replace(job, checkpoint=replace(job.checkpoint, backup_url="/backups"))
+
+
+def test_a_stale_update_conflicts_also_if_it_equals_the_current_specification(controller):
+    client, other = controller.client, Client(controller.address, TOKEN)
+    job_id = client.submit_job(build_job())
+    stale = client.get_specification(job_id)
+    rename_job(other, job_id, "new")
+    with pytest.raises(UpdateConflictError):
+        client.update_job(job_id, replace(stale, job=replace(stale.job, name="new")))
+
+
+@pytest.mark.parametrize("has_earlier_request", [False, True])
+def test_a_delayed_attempt_does_not_apply_after_a_restore(tmp_path, network, has_earlier_request):
+    original_path, restored_path = tmp_path / "original", tmp_path / "restored"
+    original_path.mkdir()
+    with ThreadedController(original_path) as controller:
+        job_id = controller.client.submit_job(build_job())
+        if has_earlier_request:
+            controller.client.resume_job(job_id)
+    shutil.copytree(original_path, restored_path)
+    with ThreadedController(original_path) as controller:
+        network.attempts.clear()
+        controller.client.pause_job(job_id)
+        delayed = list(network.attempts)
+        controller.client.resume_job(job_id)
+    shutil.copytree(restored_path, original_path, dirs_exist_ok=True)
+    with ThreadedController(original_path) as controller:
+        network.deliver_again(controller, delayed)
+        assert not controller.client.get_status(job_id).is_held

@@ -46,6 +46,7 @@ from soapstone.controller.shared_calls import CoalescedRead, ResumableCalls
 from soapstone.protocol import messages
 from soapstone.protocol.record import JobRecord, Sizing
 from soapstone.protocol.registry import Registry
+from soapstone.protocol.request_order import choose_count_offset
 from soapstone.protocol.specification_blobs import BlobTable
 from soapstone.spec.attachments import list_block_ids
 from soapstone.spec.cluster import Cluster, Node
@@ -102,6 +103,7 @@ class ActiveController:
             partial(asyncio.to_thread, metadata.store.read_used_fraction)
         )
         self.has_free_space_until = 0.0
+        self.request_count_offset = choose_count_offset()
         self.root_checker = RootChecker(options.data_roots)
         self.backup_reader = BackupReader(options.data_roots)
         self.admissions = ResumableCalls[Sizing | None]()

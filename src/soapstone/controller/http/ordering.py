@@ -34,7 +34,7 @@ _REQUEST_COUNT = re.compile(r"[0-9]{1,18}")
 def check_request(active: ActiveController, request: web.Request, log: RequestLog) -> bool:
     """Return whether `request` has yet to apply to `log`. Raise if it may not apply now."""
     check_authorization(active, request)
-    return check_attempt(log, _parse_attempt(request))
+    return check_attempt(log, _parse_attempt(request), active.request_count_offset)
 
 
 def apply_job_command(

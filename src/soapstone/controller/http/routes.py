@@ -36,6 +36,7 @@ from soapstone.protocol.encoding import decompress_broadcast
 from soapstone.protocol.file_lists import decode_specification, decode_submission
 from soapstone.protocol.identity import derive_job_id
 from soapstone.protocol.record import JobRecord
+from soapstone.protocol.request_order import REQUEST_ID_HEADER
 from soapstone.protocol.storage_notes import describe_doubt
 from soapstone.spec.errors import InputError
 from soapstone.spec.plan import Plan
@@ -183,8 +184,10 @@ async def update_job(active: ActiveController, request: web.Request) -> web.Resp
     def replace_specification() -> None:
         if refusal is not None:
             raise refusal
-        if specification != machine.specification:
+        # Only a request without an id may be the repetition of the one that changed the ETag.
+        if specification != machine.specification or REQUEST_ID_HEADER in request.headers:
             _check_precondition(request, machine.record)
+        if specification != machine.specification:
             owner = active.coordinator.queue.registry.get_charged_user(machine.record.owner)
             commands.check_limits(active.coordinator, job_id, specification.job, owner, sizing)
             commands.update_job(machine, specification, sizing)
