@@ -37,6 +37,7 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
     """A committed state of `chunk_count` chunks. `job_hash` identifies the job's mathematics.
 
     That excludes `skip_steps`: the (start, stop) ranges of the steps that were skipped so far.
+    `used_seconds` is that of the job's record at the commit, for a restore of the metadata.
     """
 
     key: StateKey
@@ -44,6 +45,7 @@ class Checkpoint(msgspec.Struct, frozen=True, kw_only=True):
     job_hash: str
     row: HistoryRow
     skip_steps: tuple[tuple[int, int], ...] = ()
+    used_seconds: float = 0.0
 
 
 class Shard(msgspec.Struct, frozen=True, array_like=True):

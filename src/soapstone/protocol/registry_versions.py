@@ -1,5 +1,6 @@
 """Versions of accounts, drains, quarantines and reservations, by which registries are merged."""
 
+from collections.abc import Collection
 from typing import Any
 
 from soapstone.protocol.lineage import choose_version
@@ -10,15 +11,17 @@ from soapstone.protocol.usage import Usage, charge_usage
 MAX_REMOVAL_COUNT = 2000
 
 
-def add_setting_versions(old: Registry, new: Registry, unix_time: float) -> dict[str, int]:
-    """Return `setting_versions` with a new version for each setting that differs from `old`."""
+def add_setting_versions(
+    old: Registry, new: Registry, unix_time: float, renewed_keys: Collection[str] = ()
+) -> dict[str, int]:
+    """Return `setting_versions` with a new one for `renewed_keys` and each change from `old`."""
     before = _flatten_settings(old)
     after = _flatten_settings(new)
-    if before == after:
+    if before == after and not renewed_keys:
         return old.setting_versions
     version = choose_version(max(old.setting_versions.values(), default=0), unix_time)
     changed_keys = [key for key in before | after if before.get(key) != after.get(key)]
-    versions = old.setting_versions | dict.fromkeys(changed_keys, version)
+    versions = old.setting_versions | dict.fromkeys((*changed_keys, *sorted(renewed_keys)), version)
     removed_keys = sorted((key for key in versions if key not in after), key=versions.__getitem__)
     for key in removed_keys[:-MAX_REMOVAL_COUNT]:
         del versions[key]

@@ -137,6 +137,7 @@ def build_checkpoint(
         job_hash=job_hash,
         row=row,
         skip_steps=build_ranges(list_skipped_steps(job, step.metrics.step)),
+        used_seconds=context.writer.desired.used_seconds + step.seconds,
     )
     return StoredCheckpoint(checkpoint, context.writer.add_blob(run.encoded_placement))
 

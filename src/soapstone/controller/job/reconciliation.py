@@ -65,7 +65,9 @@ def adopt_inventory(
         return None
     step = machine.record.step
     replicas.adopt_checkpoint(inventory.confirmed)
-    if machine.record.step > step:
+    if inventory.confirmed is not None and machine.record.step > step:
+        used_seconds = max(machine.record.used_seconds, inventory.confirmed.used_seconds)
+        machine.writer.update(used_seconds=used_seconds)
         schedule_backup(machine.writer, machine.job, has_disk=True)
         if inventory.manifest_version is None:
             protect_steps(machine.writer, step + 1, machine.record.step)

@@ -47,7 +47,9 @@ def set_drained(coordinator: Coordinator, names: Iterable[str], is_drained: bool
         raise InputError(f"there is no node named {min(unknown)!r}")
     coordinator.restoration.set_abandoned(selected, is_drained)
     drained = drained | selected if is_drained else drained - selected
-    coordinator.queue.update_registry(drained_nodes=tuple(sorted(drained)))
+    # A restored registry may lack the opposite command, which this one must outrank.
+    keys = [f"drain/{name}" for name in selected]
+    coordinator.queue.update_registry(keys, drained_nodes=tuple(sorted(drained)))
 
 
 def _list_other_reservations(coordinator: Coordinator, name: str) -> dict[str, Reservation]:

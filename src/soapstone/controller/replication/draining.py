@@ -8,7 +8,7 @@ from soapstone.controller.membership import Membership
 from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
 from soapstone.protocol.api import DrainBlocker
 from soapstone.protocol.lineage import get_version
-from soapstone.protocol.record import JobRecord
+from soapstone.protocol.record import JobRecord, StoredCheckpoint
 
 
 def find_drain_blocker(coordinator: Coordinator, name: str) -> DrainBlocker | None:
@@ -39,7 +39,7 @@ def _iterate_blockers(coordinator: Coordinator, name: str) -> Iterator[DrainBloc
             holders = [item.node.name for item in archive.redundancy.list_holders(entry, group)]
             subject = f"step {group.steps[0]} of job {job_id}"
             if name in holders or not is_working:
-                recorded = [name] if job_id in stored_ids else group.holders
+                recorded = [name] if job_id in stored_ids else group.holders or [name]
                 yield _check_shard(membership, name, subject, holders, recorded)
 
 
@@ -65,8 +65,14 @@ def _iterate_job_blockers(machine: JobMachine, name: str) -> Iterator[DrainBlock
         subject = f"step {stored.step} of job {record.job_id}"
         for shard in survey.get_placement(stored.checkpoint):
             if name in shard.holders or not has_inventory:
-                recorded = () if shard.holders else survey.list_missing_holders(stored)
+                recorded = () if shard.holders else _list_possible_holders(machine, stored, name)
                 yield _check_shard(membership, name, subject, shard.holders, recorded)
+
+
+def _list_possible_holders(machine: JobMachine, stored: StoredCheckpoint, name: str) -> list[str]:
+    """A step that a restore has adopted has no recorded holders, so node `name` may be one."""
+    shards = machine.replicas.survey.list_missing_shards(stored)
+    return [holder for shard in shards for holder in shard.holders or [name]]
 
 
 def _build_manifest_blocker(job_id: str) -> DrainBlocker:

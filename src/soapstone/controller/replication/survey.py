@@ -177,12 +177,16 @@ class Survey:
         stores = membership.get_addresses(name for shard in ordered for name in shard.holders)
         return StateLocation(job_id=self._context.job_id, key=key, shards=ordered, stores=stores)
 
-    def list_missing_holders(self, stored: StoredCheckpoint) -> list[str]:
-        """Return the recorded holders of the chunks of `stored` that have no connected one."""
+    def list_missing_shards(self, stored: StoredCheckpoint) -> list[Shard]:
+        """Return the recorded shards of the chunks of `stored` that have no connected holder."""
         missing = get_missing_chunks(self.get_placement(stored.checkpoint))
         recorded = decompress_value(self._context.writer.blobs[stored.placement_id], Placement)
         (shards,) = split_placement(recorded, [missing])
-        return sorted({name for shard in shards for name in shard.holders})
+        return list(shards)
+
+    def list_missing_holders(self, stored: StoredCheckpoint) -> list[str]:
+        """Return the recorded holders of the chunks of `stored` that have no connected one."""
+        return sorted({name for item in self.list_missing_shards(stored) for name in item.holders})
 
     def describe_missing(self, stored: StoredCheckpoint) -> str:
         """Name the chunks of `stored` that have no connected holder, and their recorded holders."""

@@ -127,6 +127,9 @@ def _locate_pin(writer: RecordWriter, pin: Pin) -> Pin:
 def _select_state(record: JobRecord, stored: JobRecord) -> dict[str, Any]:
     """Return the changes that give `record` the state of `stored`."""
     changes = {name: getattr(stored, name) for name in _STATE_FIELDS}
+    own, other = record.recomputation, stored.recomputation
+    if own and other and own.is_active and other.is_active and own.number == other.number:
+        return changes | {"recomputation": replace(own, previous=other.previous)}
     if stored.recomputation and stored.is_recomputing and stored.recomputation.previous:
         changes |= asdict(stored.recomputation.previous)
     if record.recomputation and record.is_recomputing:
