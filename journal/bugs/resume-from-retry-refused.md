@@ -10,6 +10,9 @@
 controller still compares the two submissions. A job's id depends on the account's id, which clients do not know, so the lookup is a new
 route, `GET /submission`.
 
-**Cost.** One more request. The source job must still exist.
+If the source has been deleted since, the job file is resolved as a resume of the existing job. A later tester (clients,
+`retry_after_source_deletion_refused`) found that case.
+
+**Cost.** One more request.
 
 **Test.** `tests/end_to_end/test_submit_origin.py`.

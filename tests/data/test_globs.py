@@ -158,3 +158,12 @@ def test_a_wider_validation_glob_is_compared_with_each_training_pattern(tmp_path
     with pytest.warns(InputWarning, match="training only"):
         selection = select_names(tmp_path, ["web/train*", "code/*"], ["web/*"])
     assert selection == (["web/train.bin", "code/train.bin"], ["web/val.bin"])
+
+
+def test_a_key_may_have_an_empty_segment(tmp_path, s3_server):  # noqa: F811
+    s3_server.upload()
+    keys = ["a//a.bin", "a//b//c.bin", "a//b/d.bin", "a///e.bin", "a/f.bin"]
+    for key in (*keys, "a/", "a//"):
+        fsspec.filesystem("s3").call_s3("put_object", Bucket="corpus", Key=key, Body=b"ab")
+    assert expand_pattern("s3://corpus/**/*.bin") == sorted(f"s3://corpus/{key}" for key in keys)
+    assert expand_pattern("s3://corpus/a/*") == ["s3://corpus/a/f.bin"]

@@ -11,7 +11,7 @@ from soapstone.data import text as text_module
 from soapstone.data import text_pieces
 from soapstone.data import tokenize as tokenize_module
 from soapstone.data.tokenize import tokenize_files
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import InputError, InputWarning
 from tests.support.token_files import freeze_paths, read_samples
 
 WORDS = ["the", "a", "naïve", "東京", "stone,", "soap.\n", " ", "\n\n", "42", "\u2028", "it's"]
@@ -161,3 +161,12 @@ def test_refuses_bad_arguments(tmp_path):
     (tmp_path / "tokenizer_config.json").write_text('{"eos_token": "<end>"}')
     with pytest.raises(InputError, match=r"config\.json: eos_token = '<end>' is not a token"):
         tokenize_documents(tmp_path, "a.txt", str(tmp_path))
+
+
+def test_a_file_that_a_link_also_reaches_is_tokenized_once(tmp_path):
+    (tmp_path / "v1").mkdir()
+    (tmp_path / "v1/a.txt").write_text("one")
+    (tmp_path / "latest").symlink_to("v1")
+    with pytest.warns(InputWarning, match=r"skipped: .*latest/a\.txt"):
+        result = tokenize_files([str(tmp_path / "**/*.txt")], "bytes", tmp_path / "t.bin")
+    assert result.document_count == 1

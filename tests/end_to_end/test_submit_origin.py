@@ -30,3 +30,12 @@ def test_a_repeated_submission_keeps_its_origin(tmp_path, monkeypatch):
         wait_until(lambda: all(status.step > start_step for status in client.list_jobs()))
         assert run_command(*submit).stdout.strip() == job_id
         assert "use a new key" in run_command(*submit, "--set", "seed=2", status=2).stderr
+
+        for stopped_id in (job_id, source_id):
+            client.cancel_job(stopped_id)
+        client.delete_job(source_id)
+        (tmp_path / source_id).rmdir()
+        assert run_command(*submit).stdout.strip() == job_id
+        assert "use a new key" in run_command(*submit, "--set", "seed=2", status=2).stderr
+        other_source = [item if item != source_id else "job-0123456789ab" for item in submit]
+        assert "use a new key" in run_command(*other_source, status=2).stderr

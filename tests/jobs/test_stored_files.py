@@ -66,3 +66,19 @@ def test_a_deleted_match_is_named(job_path):
     job_path.with_name("shard-3.bin").unlink()
     with pytest.raises(InputError, match=r"cannot read .*shard-3\.bin"):
         resolve_job(job_path, previous=job)
+
+
+@pytest.mark.parametrize("pattern", ["shard-*.bin", "../data/shard-*.bin"])
+@pytest.mark.parametrize("new_name", ["project/jobs/..", "moved", "new [1]/moved"])
+def test_a_further_match_is_not_used_under_another_path(tmp_path, pattern, new_name):
+    for name in ("project/jobs", "project/data", "new [1]"):
+        (tmp_path / name).mkdir(parents=True)
+    path = write_job_file(tmp_path / "project/jobs", data={"paths": [pattern, "tokens.bin"]})
+    add_files(path.parent, pattern.replace("*", "1"))
+    job = resolve_job(path)
+    add_files(path.parent, pattern.replace("*", "0"))
+    if ".." not in new_name:
+        (tmp_path / "project").rename(tmp_path / new_name)
+    with pytest.warns(InputWarning, match=r"does not use .*shard-0\.bin"):
+        resumed = resolve_job(tmp_path / new_name / "jobs/job.toml", previous=job)
+    assert list_changes(job, resumed) == []

@@ -58,3 +58,13 @@ def test_only_a_started_job_resumes_without_its_model_files(tmp_path, monkeypatc
     assert run_until_submission(monkeypatch, job_path, job, 1).model == job.model
     with pytest.raises(InputError, match=deleted_name):
         run_until_submission(monkeypatch, job_path, job, 0)
+
+
+def test_an_edited_tokenizer_is_refused(tmp_path, monkeypatch):
+    job_path = write_job_file(tmp_path, model={"tokenizer": "lab"})
+    (tmp_path / "lab").mkdir()
+    (tmp_path / "lab/tokenizer.model").write_text("first")
+    job = resolve_job(job_path)
+    (tmp_path / "lab/tokenizer.model").write_text("second")
+    with pytest.raises(InputError, match="has changed since submission"):
+        run_until_submission(monkeypatch, job_path, job, 1)

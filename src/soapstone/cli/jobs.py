@@ -38,7 +38,7 @@ def run_submit(
     ca_file: options.CaFile = None,
 ) -> None:
     """Submit a job, and print only its id on standard output."""
-    from soapstone.cli.origin import OriginOptions
+    from soapstone.cli.origin import OriginOptions, SubmittedOrigin
     from soapstone.jobs.backup import Backup
     from soapstone.jobs.resolve import resolve_job
     from soapstone.jobs.resume_report import describe_resume
@@ -59,8 +59,10 @@ def run_submit(
                 idempotency_key
             ) or origin_stack.enter_context(origin_options.open_origin(is_submission=True))
             start = None if source is None else (source.job, source.step)
+            is_deleted = isinstance(source, SubmittedOrigin) and source.is_deleted
+            previous = start[0] if start and is_deleted else None
             job = resolve_job(
-                job_path, overrides or (), origin=start, starts_new_epoch=starts_new_epoch
+                job_path, overrides or (), previous, start, starts_new_epoch=starts_new_epoch
             )
             origin = None
             if isinstance(source, Backup):
@@ -81,7 +83,7 @@ def run_submit(
                 plan=planning.plan,
                 origin=origin,
             )
-            if source is not None:
+            if source is not None and not is_deleted:
                 print(describe_resume(job, source.job), file=sys.stderr)
         print(describe_source_usage(job), end="", file=sys.stderr)
         print(job_id, flush=True)

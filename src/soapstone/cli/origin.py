@@ -26,12 +26,16 @@ _RECORD_NAME = "origin"
 
 
 class SubmittedOrigin(NamedTuple):
-    """The `step` of the job `job_id` that an earlier submission has started from."""
+    """The `step` of the job `job_id` that an earlier submission has started from.
+
+    If that job `is_deleted`, `job` is the submitted one instead.
+    """
 
     job_id: str
     job: Job
     step: int
     digest: str | None
+    is_deleted: bool = False
 
 
 @dataclass(frozen=True)
@@ -81,9 +85,16 @@ class OriginOptions:
         status = client.find_submission(idempotency_key)
         if status is None or status.start_step == 0 or self.step not in (None, status.start_step):
             return None
-        digest = client.get_job(status.job_id).origin_digest
-        source = client.get_job(self.reference)
-        return SubmittedOrigin(self.reference, source, status.start_step, digest)
+        submitted = client.get_job(status.job_id)
+        origin = SubmittedOrigin(
+            self.reference, submitted, status.start_step, submitted.origin_digest, is_deleted=True
+        )
+        try:
+            return origin._replace(job=client.get_job(self.reference), is_deleted=False)
+        except InputError:
+            if self.starts_new_epoch and starts_within_epoch(submitted):
+                raise
+            return origin  # The controller compares the origins of the two submissions.
 
     def record_origin(self, directory: OutputDirectory) -> None:
         """Note in the locked `directory` what its new job starts from."""

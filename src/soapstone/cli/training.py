@@ -191,9 +191,8 @@ class Training:
         self, job: Job, started: Job, overrides: Sequence[str], origin_options: OriginOptions
     ) -> Job:
         """Resolve `job` as a resume of `started`, whose committed steps `steps.jsonl` has lost."""
-        if not list_changes(started, job):
-            return job
-        origin_options.check_same_origin(self.directory, started)
+        if list_changes(started, job):
+            origin_options.check_same_origin(self.directory, started)
         job = resolve_job(
             self.job_path, overrides, started, accepts_timestamps=self.accepts_timestamps
         )

@@ -318,7 +318,10 @@ def _list_directory(url: str, may_be_absent: bool) -> list[DirectoryEntry]:
             if is_http_url(url):
                 page = filesystem.cat_file(path).decode(errors="replace")
                 return parse_listing(remove_query(url), page)
-            return _list_prefix(filesystem, path) if is_url(url) else _list_local_directory(path)
+            if not is_url(url):
+                return _list_local_directory(path)
+            list_members = _list_empty_segment if url.endswith("//") else _list_prefix
+            return list_members(filesystem, path.rstrip("/"))
         except (FileNotFoundError, NotADirectoryError):
             if may_be_absent:
                 return []
@@ -351,15 +354,31 @@ def _list_prefix(filesystem: Any, path: str) -> list[DirectoryEntry]:
         members = filesystem.ls(path, detail=True)
     except FileNotFoundError:  # A prefix exists only while an object has it.
         return []
-    return [
+    entries = [
         DirectoryEntry(
             name.rpartition("/")[2],
             filesystem.unstrip_protocol(name),
             "directory" if member["type"] == "directory" or name != member["name"] else "file",
         )
         for member in members
-        if (name := member["name"].rstrip("/")) != path.rstrip("/")
+        if (name := member["name"].rstrip("/")) != path
     ]
+    if any(member["name"] == f"{path}/" and member["type"] == "directory" for member in members):
+        entries.append(DirectoryEntry("", f"{filesystem.unstrip_protocol(path)}//", "directory"))
+    return entries
+
+
+def _list_empty_segment(filesystem: Any, path: str) -> list[DirectoryEntry]:
+    """List the prefix `path//`, which `ls` would take for `path/`."""
+    entries = {}
+    for key in filesystem.find(path):
+        if key.startswith(f"{path}//") and (relative_key := key[len(path) :].lstrip("/")):
+            name, separator, rest = relative_key.partition("/")
+            url = filesystem.unstrip_protocol(key.removesuffix(separator + rest))
+            entries[url, separator] = DirectoryEntry(
+                name, url, "directory" if separator else "file"
+            )
+    return list(entries.values())
 
 
 def read_file(url: str) -> bytes:

@@ -2,7 +2,7 @@
 
 import re
 from html.parser import HTMLParser
-from urllib.parse import unquote, urljoin, urlsplit
+from urllib.parse import SplitResult, unquote, urljoin, urlsplit
 
 from soapstone.data.globbing import DirectoryEntry
 
@@ -56,6 +56,7 @@ def parse_listing(directory_url: str, page: str) -> list[DirectoryEntry]:
     directory_names = unquote(directory.path).split("/")[:-1]
     depth = len(directory_names)
     entries = {}
+    outside_urls = []
     for target, text in parser.links:
         link = urlsplit(urljoin(directory_url, target))
         segments = link.path.split("/")
@@ -69,12 +70,30 @@ def parse_listing(directory_url: str, page: str) -> list[DirectoryEntry]:
             if is_directory or name not in entries:
                 url = directory_url + segments[depth] + "/" * is_directory
                 entries[name] = DirectoryEntry(name, url, "directory" if is_directory else "file")
+        elif _is_outside_entry(directory, link, text):
+            outside_urls.append(link.geturl())
     if not _is_listing(parser, directory_names[-1], set(entries)):
         raise OSError(
             "the server's answer is not a directory listing in HTML, with a title such as "
             f"'Index of {directory.path}'; remove the directory's index.html, or name its files"
         )
+    if outside_urls and not entries:
+        raise OSError(
+            f"its listing links to {outside_urls[0]} and to no member of {directory.path}, as for "
+            "a symbolic link or a redirect; name the directory of those links, or the files"
+        )
     return list(entries.values())
+
+
+def _is_outside_entry(directory: SplitResult, link: SplitResult, text: str) -> bool:
+    """Tell an entry under another path from a link to an ancestor or to the server's home page."""
+    path = unquote(link.path).rstrip("/")
+    name = path.rpartition("/")[2]
+    if not name or text.strip().rstrip("/") != name:
+        return False
+    if link.hostname != directory.hostname:
+        return "." in name
+    return not unquote(directory.path).startswith(f"{path}/")
 
 
 def _is_listing(page: _LinkParser, directory_name: str, member_names: set[str]) -> bool:

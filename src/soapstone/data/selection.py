@@ -5,7 +5,7 @@ import operator
 import os
 import re
 from collections import Counter, defaultdict, deque
-from collections.abc import Hashable, Mapping, Sequence
+from collections.abc import Callable, Hashable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -177,12 +177,32 @@ def _get_name(url: str) -> str:
     return remove_query(url).rpartition("/")[2]
 
 
+def list_distinct_files(patterns: Sequence[str]) -> list[str]:
+    """Return the files of any kind that `patterns` match, without further names of one file."""
+
+    def match_pattern(pattern: str) -> list[_Match]:
+        urls = expand_pattern(pattern)
+        return [_Match(url, _read_identity(url), pattern, True, frozenset()) for url in urls]
+
+    warnings: list[str] = []
+    matches = _remove_aliases(patterns, match_pattern, warnings)
+    for warning in warnings:
+        warn_user(warning)
+    return [match.url for match in matches]
+
+
 def _match_patterns(patterns: Sequence[str], warnings: list[str]) -> list[_Match]:
+    return _remove_aliases(patterns, lambda pattern: _match_pattern(pattern, warnings), warnings)
+
+
+def _remove_aliases(
+    patterns: Sequence[str], match_pattern: Callable[[str], list[_Match]], warnings: list[str]
+) -> list[_Match]:
     selected: dict[Hashable, _Match] = {}
     pattern_matches: dict[str, list[_Match]] = {}
     duplicates = []
     for pattern in dict.fromkeys(patterns):
-        matches = _match_pattern(pattern, warnings)
+        matches = match_pattern(pattern)
         aliases = defaultdict(list)
         for match in matches:
             aliases[match.identity].append(match)

@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 
 from soapstone.atomic_files import hold_lock_file
-from soapstone.data.files import expand_pattern, join_url, read_status, refuse_unreadable_files
+from soapstone.data.files import join_url, read_status, refuse_unreadable_files
 from soapstone.data.hub import get_repository, locate_source
 from soapstone.data.indexes import (
     MEGATRON_DTYPES,
@@ -23,6 +23,7 @@ from soapstone.data.indexes import (
 )
 from soapstone.data.parallel import map_in_processes
 from soapstone.data.roots import is_url
+from soapstone.data.selection import list_distinct_files
 from soapstone.data.text import TextBlock, TextOptions, read_text_blocks
 from soapstone.data.text_formats import TextFormat
 from soapstone.data.text_pieces import split_piece
@@ -114,7 +115,7 @@ def tokenize_files(
     of refusing them. `report_progress` receives the input bytes done and their total.
     """
     output = Path(output).absolute()
-    urls = [url for pattern in patterns for url in expand_pattern(pattern)]
+    urls = list_distinct_files(patterns)
     tokenizer_urls = []
     hub_id = None
     if tokenizer != BYTES_TOKENIZER:

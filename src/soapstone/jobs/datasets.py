@@ -28,7 +28,7 @@ def resolve_datasets(
     tables = {f"data.sources.{source.name}": source for source in table.sources}
     tables["data"] = SourceTable("", table.paths, validation_paths=table.validation_paths)
     patterns = {key: _resolve_patterns(directory, source) for key, source in tables.items()}
-    selections = select_job_files(patterns, previous)
+    selections = select_job_files(patterns, previous, directory)
     if table.sources:
         data, validation = _freeze_sources(table, tables, selections, vocabulary_size)
     else:

@@ -1,11 +1,16 @@
 """Keep the token files of a started job, although its patterns have gained further matches."""
 
-from collections.abc import Mapping, Sequence
+import glob
+from collections.abc import Callable, Mapping, Sequence
 from contextlib import suppress
+from functools import partial
+from itertools import chain, product
+from pathlib import Path
 
 import xxhash
 
-from soapstone.data.files import exists
+from soapstone.data.files import exists, get_absolute_url
+from soapstone.data.roots import is_url
 from soapstone.data.selection import (
     Selection,
     find_stored_files,
@@ -22,11 +27,17 @@ TablePatterns = Mapping[str, tuple[Sequence[str], Sequence[str]]]
 
 def hash_patterns(patterns: TablePatterns) -> str:
     """Return `Dataset.patterns_hash`. The patterns themselves may have credentials."""
-    return xxhash.xxh3_128_hexdigest(repr(patterns).encode(errors="backslashreplace"))
+    normalized = _map_patterns(patterns, get_absolute_url)
+    return xxhash.xxh3_128_hexdigest(repr(normalized).encode(errors="backslashreplace"))
 
 
-def select_job_files(patterns: TablePatterns, previous: Job | None) -> dict[str, Selection]:
-    """Return the files of each table. `previous` is an earlier resolution of the same job."""
+def select_job_files(
+    patterns: TablePatterns, previous: Job | None, directory: Path
+) -> dict[str, Selection]:
+    """Return the files of each table of the job file in `directory`.
+
+    `previous` is an earlier resolution of the same job.
+    """
     if previous is None:
         return select_table_files(patterns)
     if len(patterns) == 1 and (selection := find_stored_files(*patterns["data"], previous)):
@@ -40,6 +51,10 @@ def select_job_files(patterns: TablePatterns, previous: Job | None) -> dict[str,
         for key in patterns
     }
     has_same_patterns = previous.data.patterns_hash == hash_patterns(patterns)
+    if not has_same_patterns and (
+        moved := _find_moved_files(patterns, stored, previous, directory)
+    ):
+        stored, has_same_patterns = moved, True
     is_kept = has_same_patterns or (
         previous.data.patterns_hash is None and _may_have_selected(patterns, stored)
     )
@@ -61,6 +76,49 @@ def select_job_files(patterns: TablePatterns, previous: Job | None) -> dict[str,
             f"{format_urls(sorted(new_urls))}; --resume-from starts a job that does"
         )
     return stored
+
+
+def _map_patterns(patterns: TablePatterns, convert: Callable[[str], str]) -> TablePatterns:
+    return {
+        key: (list(map(convert, training)), list(map(convert, validation)))
+        for key, (training, validation) in patterns.items()
+    }
+
+
+def _find_moved_files(
+    patterns: TablePatterns, stored: Mapping[str, Selection], previous: Job, directory: Path
+) -> dict[str, Selection] | None:
+    """Return `stored` at its present location, if only `directory` or one above it has moved."""
+    local_urls = [url for url in _collect_urls(stored) if not is_url(url)]
+    all_patterns = (item for pair in patterns.values() for item in chain(*pair))
+    if not (previous.data.patterns_hash and local_urls and any(map(glob.has_magic, all_patterns))):
+        return None
+    directory = Path(get_absolute_url(str(directory)))
+    patterns = _map_patterns(patterns, get_absolute_url)
+    old_roots = {*Path(min(local_urls)).parents, *Path(max(local_urls)).parents}
+    for old_root, new_root in product(sorted(old_roots), (directory, *directory.parents)):
+        old_patterns = _map_patterns(patterns, partial(_move_pattern, new_root, old_root))
+        if hash_patterns(old_patterns) == previous.data.patterns_hash:
+            move_url = partial(_replace_root, str(old_root), str(new_root))
+            return {
+                key: item._replace(
+                    training=list(map(move_url, item.training)),
+                    validation=list(map(move_url, item.validation)),
+                )
+                for key, item in stored.items()
+            }
+    return None
+
+
+def _move_pattern(source: Path, target: Path, pattern: str) -> str:
+    """A glob has its directory with escapes, and the name of a file has it without."""
+    if glob.has_magic(pattern.removeprefix(str(source))):
+        return _replace_root(glob.escape(str(source)), glob.escape(str(target)), pattern)
+    return _replace_root(str(source), str(target), pattern)
+
+
+def _replace_root(source: str, target: str, path: str) -> str:
+    return target + path[len(source) :] if path.startswith(f"{source}/") else path
 
 
 def _list_table_urls(dataset: Dataset | None) -> dict[str, list[str]]:
