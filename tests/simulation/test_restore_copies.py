@@ -14,6 +14,7 @@ from soapstone.protocol.identity import hash_token
 from soapstone.protocol.registry import Account
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Resources
+from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
 from tests.simulation.test_restore import finish_job, restore_metadata
 from tests.simulation.test_restore_order import cancel_job, restore_with_join_order
 from tests.simulation.test_restore_wait import drop_messages, fail_over
@@ -241,3 +242,14 @@ def test_an_unstarted_job_stays_cancelled_after_each_disk_was_replaced(
     replace_disks(world, is_drained)
     restore_with_join_order(world, backup, list(world.agents))
     assert world.wait_for_status(job_id).state == "cancelled"
+
+
+@pytest.mark.parametrize("absent_count", [2, 3])
+def test_a_submission_waits_for_absent_hosts(world, absent_count):
+    kill_nodes(world, list(world.agents)[:absent_count])
+    world.queue.run_for(5)
+    command = track_command(world, world.coordinator.jobs[submit_waiting_job(world, "job")].writer)
+    world.queue.run_for(30)
+    assert not command.is_durable(needs_two_hosts=True)
+    restart_nodes(world, ["node0", "node1"])
+    world.run_until(lambda: command.is_durable(needs_two_hosts=True))

@@ -31,7 +31,7 @@ from soapstone.controller.metadata.archive import ArchiveStore
 from soapstone.controller.metadata.attachments import AttachmentStore
 from soapstone.controller.metadata.layout import DeposedError, Metadata, Term
 from soapstone.controller.metadata.rollback import read_rollback, write_rollback
-from soapstone.controller.metadata.store import MAX_OPERATIONS
+from soapstone.controller.metadata.store import MAX_OPERATIONS, MetadataUnavailableError
 from soapstone.controller.metadata.threads import CallKind, MetadataThreads, classify_write
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.estimates import Estimates
@@ -205,17 +205,18 @@ class ActiveController:
         writer.flush()
         await self.wait_until(lambda: writer.is_confirmed(sequence))
 
-    async def confirm_command(self, writer: RecordWriter) -> None:
+    async def confirm_command(self, writer: RecordWriter, needs_two_hosts: bool = True) -> None:
         """Like `confirm_changes`, but return once they would also survive a restore."""
         command = PendingCommand(self.coordinator, self._registry_mirror, writer)
         await self.confirm_changes(writer)
-        await self.wait_until(command.is_durable)
+        await self._wait_for_copies(command.is_durable, needs_two_hosts)
 
-    async def confirm_registry_command(self) -> None:
+    async def confirm_registry_command(self, needs_two_hosts: bool = True) -> None:
         """Like `confirm_registry`, but return once the changes would also survive a restore."""
         sequence = self.coordinator.queue.registry.sequence
         await self.confirm_registry()
-        await self.wait_until(partial(self._registry_mirror.is_stored, sequence))
+        is_stored = partial(self._registry_mirror.is_stored, sequence)
+        await self._wait_for_copies(is_stored, needs_two_hosts)
 
     async def confirm_registry(self) -> None:
         """Return once the registry's changes so far are durable, and this term has not ended."""
@@ -285,6 +286,21 @@ class ActiveController:
 
     def request_rebalance(self, request: RebalanceRequest) -> None:
         self._start_job_task(request.job_id, partial(self._rebalance, request))
+
+    async def _wait_for_copies(
+        self, is_stored: Callable[[bool], bool], needs_two_hosts: bool
+    ) -> None:
+        """Say what is missing once all possible copies exist. The client repeats the request.
+
+        The nodes of an embedded cluster share the metadata's disk, so they add no safety.
+        """
+        await self.wait_until(partial(is_stored, False))
+        if not is_stored(needs_two_hosts and not self.options.is_embedded):
+            raise MetadataUnavailableError(
+                "the command has taken effect, but a restore of the metadata could undo it, so it "
+                "is not acknowledged until two hosts can store it, or `drain` has given up the "
+                f"others{self.coordinator.membership.describe_unavailable()}"
+            )
 
     async def _receive_messages(self, name: str, channel: Channel) -> None:
         member = self.coordinator.membership.members[name]

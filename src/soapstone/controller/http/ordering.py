@@ -54,7 +54,10 @@ def apply_job_command(
 
 
 async def apply_registry_command(
-    active: ActiveController, request: web.Request, command: Callable[[], object]
+    active: ActiveController,
+    request: web.Request,
+    command: Callable[[], object],
+    needs_two_hosts: bool = True,
 ) -> None:
     """Call `command`, which changes the registry, unless `request` has applied. Then confirm."""
     queue = active.coordinator.queue
@@ -64,7 +67,7 @@ async def apply_registry_command(
             command,
             lambda key: queue.update_registry(**append_request(queue.registry, key)),
         )
-    await active.confirm_registry_command()
+    await active.confirm_registry_command(needs_two_hosts)
 
 
 def record_refusal(

@@ -83,7 +83,7 @@ async def set_drained(active: ActiveController, request: web.Request) -> None:
     command = partial(
         reservations.set_drained, active.coordinator, change.names, change.is_draining
     )
-    await apply_registry_command(active, request, command)
+    await apply_registry_command(active, request, command, needs_two_hosts=False)
 
 
 async def list_drain_blockers(

@@ -96,9 +96,14 @@ def get_confirmed_record(machine: JobMachine) -> JobRecord:
     return record
 
 
-async def confirm_and_report(active: ActiveController, machine: JobMachine) -> api.JobStatus:
-    """Wait until a command is durable, and return the job's status."""
-    await active.confirm_command(machine.writer)
+async def confirm_and_report(
+    active: ActiveController, machine: JobMachine, needs_two_hosts: bool = True
+) -> api.JobStatus:
+    """Wait until a command is durable, and return the job's status.
+
+    Those that release nodes or disk space, export or recompute work without `needs_two_hosts`.
+    """
+    await active.confirm_command(machine.writer, needs_two_hosts)
     return status.build_job_status(get_confirmed_record(machine), machine)
 
 
@@ -262,7 +267,7 @@ async def run_command(active: ActiveController, request: web.Request) -> api.Job
     command = request.match_info["command"]
     apply_job_command(active, request, machine, partial(JOB_COMMANDS[command], machine))
     active.coordinator.membership.may_start_workers |= command == "resume"
-    return await confirm_and_report(active, machine)
+    return await confirm_and_report(active, machine, needs_two_hosts=command != "cancel")
 
 
 async def delete_job(active: ActiveController, request: web.Request) -> None:
@@ -278,7 +283,7 @@ async def delete_job(active: ActiveController, request: web.Request) -> None:
     except commands.BackupPendingError as error:
         await asyncio.sleep(BACKUP_POLL_SECONDS)
         raise InProgressError(f"{error}; repeat the request") from None
-    await active.confirm_command(active.coordinator.deleted[job_id])
+    await active.confirm_command(active.coordinator.deleted[job_id], needs_two_hosts=False)
 
 
 async def pin_step(active: ActiveController, request: web.Request) -> api.PinnedState:
@@ -288,7 +293,7 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
     apply_job_command(
         active, request, machine, lambda: commands.pin_step(machine, name, pin_request)
     )
-    await confirm_and_report(active, machine)
+    await confirm_and_report(active, machine, needs_two_hosts=pin_request.lifetime_seconds is None)
     await active.wait_until(lambda: machine.replicas.survey.is_complete)
     survey = machine.replicas.survey
     pins = get_confirmed_record(machine).pins
@@ -313,7 +318,7 @@ async def unpin_step(active: ActiveController, request: web.Request) -> api.JobS
     machine = await find_served_job(active, request)
     name = request.match_info["name"]
     apply_job_command(active, request, machine, lambda: commands.unpin_step(machine, name))
-    return await confirm_and_report(active, machine)
+    return await confirm_and_report(active, machine, needs_two_hosts=False)
 
 
 async def list_nodes(active: ActiveController, request: web.Request) -> object:

@@ -19,7 +19,7 @@ class PendingCommand:
         self._version: int | None = None
         self._registry_sequence: int | None = None
 
-    def is_durable(self) -> bool:
+    def is_durable(self, needs_two_hosts: bool = False) -> bool:
         """Return whether the metadata has the changes, and the stores a manifest or a deletion."""
         coordinator = self._coordinator
         record = self._writer.confirmed
@@ -29,9 +29,9 @@ class PendingCommand:
             if self._registry_sequence is None:  # The tombstone may be a predecessor's.
                 coordinator.restoration.deletions.record_tombstone(record)
                 self._registry_sequence = coordinator.queue.registry.sequence
-            return self._mirror.is_stored(self._registry_sequence)
+            return self._mirror.is_stored(self._registry_sequence, needs_two_hosts)
         if self._version is None and record.due_version is None:
             self._version = get_version(record.lineage)
         if (machine := coordinator.jobs.get(record.job_id)) is None:
             return not self._writer.desired.is_deleted  # A job is archived only once it is stored.
-        return machine.replicas.manifests.copies.is_stored(self._version)
+        return machine.replicas.manifests.copies.is_stored(self._version, needs_two_hosts)

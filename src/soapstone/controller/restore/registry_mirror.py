@@ -43,7 +43,7 @@ class RegistryMirror:
             coordinator.environment, coordinator.membership, coordinator.timeouts
         )
 
-    def is_stored(self, sequence: int) -> bool:
+    def is_stored(self, sequence: int, needs_two_hosts: bool = False) -> bool:
         """Return whether the changes up to `sequence` would survive a restore of the metadata.
 
         While nodes are awaited only `drain` works, and the next restore would void it anyway.
@@ -51,7 +51,8 @@ class RegistryMirror:
         if self._durable_registry.sequence < sequence:
             return False
         is_awaiting = self._coordinator.restoration.is_awaiting_nodes
-        return is_awaiting or self._copies.is_stored(min(sequence, self._signed_sequence))
+        version = min(sequence, self._signed_sequence)
+        return is_awaiting or self._copies.is_stored(version, needs_two_hosts)
 
     def handle_answer(self, name: str, answer: RegistryStored) -> None:
         """Count the `answer` of node `name`."""

@@ -4,7 +4,7 @@ from collections.abc import Callable, Iterable
 
 from soapstone.controller.environment import Environment
 from soapstone.controller.membership import Member, Membership
-from soapstone.controller.replication.placement import COPY_COUNT
+from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
 from soapstone.controller.timeouts import Timeouts
 
 
@@ -67,10 +67,11 @@ class StoredCopies:
         holders = [members[name] for name in self.list_holders(version) if name in members]
         return can_add_copy(holders, self.list_candidates)
 
-    def is_stored(self, version: int | None) -> bool:
+    def is_stored(self, version: int | None, needs_two_hosts: bool = False) -> bool:
         """Return whether two hosts have `version` or a later one, or else all that can store it.
 
-        None is a version that is not assigned yet. A new controller first lets the nodes join.
+        None is a version that is not assigned yet. A new controller first lets the nodes join. If
+        the caller `needs_two_hosts`, fewer suffice only in a cluster without two undrained hosts.
         """
         known = self._membership.known
         hosts = {
@@ -80,6 +81,10 @@ class StoredCopies:
         }
         if len(hosts) >= COPY_COUNT:
             return True
+        if needs_two_hosts:
+            undrained = (known[name] for name in known.keys() - self._membership.drained)
+            if count_hosts(undrained) >= COPY_COUNT:
+                return False
         elapsed_seconds = self._environment.get_time() - self._membership.started_at
         has_joined = len(self._membership.members) == len(known)
         is_settled = has_joined or elapsed_seconds > self._timeouts.silence_seconds

@@ -1,0 +1,47 @@
+"""While the nodes are away, only commands that release something or repair are acknowledged."""
+
+import msgspec
+import pytest
+from msgspec.structs import replace
+
+from soapstone.client import Client, ClusterUnavailableError
+from soapstone.protocol.registry import Limits
+from tests.simulation.training import build_job
+from tests.simulation.world import build_node
+from tests.support.controllers import TOKEN
+from tests.support.threaded_controller import ThreadedController
+
+# The controller has no planner, and sizes no job for nodes that only store.
+NODES = {name: replace(build_node(name), gflops_per_core=0) for name in ("node0", "node1")}
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    """Yield a controller whose two nodes are absent, and the id of a queued job."""
+    with ThreadedController(tmp_path) as controller:
+        job_id = controller.client.submit_job(build_job())
+        controller.call_in_loop(lambda active: active.coordinator.membership.known.update(NODES))
+        yield controller, job_id
+
+
+def test_a_command_says_which_nodes_it_waits_for(cluster):
+    controller, job_id = cluster
+    controller.client.set_draining(["node0"], False)  # It returns once the nodes are overdue.
+    account = msgspec.json.encode({"token_hash": "0" * 64})
+    for method, path, body in (
+        ("POST", f"/jobs/{job_id}/pause", None),
+        ("POST", f"/jobs/{job_id}/resume", None),
+        ("PUT", "/users/ada", account),
+    ):
+        status, response = controller.send_request(method, path, body)
+        assert (status, b"node1 (disconnected)" in response) == (503, True)
+    with pytest.raises(ClusterUnavailableError):
+        Client(controller.address, TOKEN, 1).submit_job(build_job())
+    controller.client.set_draining(["node0"], True)
+    controller.client.add_user("bob", Limits())
+
+
+def test_cancel_and_delete_need_no_node(cluster):
+    controller, job_id = cluster
+    assert controller.client.cancel_job(job_id).state == "cancelled"
+    controller.client.delete_job(job_id)
