@@ -19,6 +19,7 @@ import psutil
 
 from benchmarks.main_job import MODELS, read_steps, run_soapstone, write_job
 from soapstone.client import Client
+from soapstone.node.processes import REPLAYER_PROCESS_NAME
 from tests.support.commands import BackgroundCommand, read_json
 
 
@@ -56,6 +57,8 @@ def measure_run(options: argparse.Namespace, train: BackgroundCommand, output: P
     cluster = read_json(output / "cluster.json")
     agents = [psutil.Process(node["pid"]) for node in cluster["nodes"]]
     workers = [worker for a in agents for zygote in a.children() for worker in zygote.children()]
+    agents += [process for process in workers if process.name() == REPLAYER_PROCESS_NAME]
+    workers = [process for process in workers if process not in agents]
 
     def read_counters():
         written_gb = sum(agent.io_counters().write_bytes for agent in agents) / 1e9

@@ -17,6 +17,7 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import numpy as np
+import psutil
 
 from benchmarks.chunk_store import JOB_ID, SECRET, retain_step, serve_store
 from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
@@ -59,11 +60,17 @@ def start_stores(stack, directory):
     return pipes, holders
 
 
+def measure_replay_seconds():
+    """Return the CPU seconds of the stores' child processes."""
+    replayers = [child for store in psutil.Process().children() for child in store.children()]
+    return sum(sum(replayer.cpu_times()[:2]) for replayer in replayers)
+
+
 def measure_run(options, interval, states, gradients, directory, stack):
     pipes, holders = start_stores(stack, directory)
     schedule = SnapshotSchedule(ENDLESS_JOB, 1, interval, dict.fromkeys(states, 1))
-    writer, samples, peak_bytes = StateWriter(JOB_ID, states, holders, SECRET), [], 0
-    store_seconds = 0.0
+    writer = StateWriter(JOB_ID, states, holders, SECRET, replaying_holder="second")
+    samples, peak_bytes, store_seconds = [], 0, 0.0
     for step in range(1, interval + options.steps + 1):
         for number, state in states.items():
             apply_adamw(*state, gradients[number].values, COEFFICIENTS)
@@ -73,7 +80,8 @@ def measure_run(options, interval, states, gradients, directory, stack):
         seconds, owner_seconds = time.perf_counter() - start, time.thread_time() - owner_start
         sizes = {path.name: path.stat().st_size for path in directory.glob("first/**/*.segment")}
         peak_bytes = max(peak_bytes, sum(sizes.values()))
-        store_start, store_seconds = store_seconds, retain_step(pipes, step)
+        store_start = store_seconds
+        store_seconds = retain_step(pipes, step) + measure_replay_seconds()
         written_gb = sum(size for name, size in sizes.items() if name.startswith(f"{step}-")) / 1e9
         samples.append((seconds, owner_seconds, store_seconds - store_start, written_gb))
     shards = (Shard(((0, len(states)),), ("first",)),)

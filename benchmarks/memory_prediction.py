@@ -16,6 +16,7 @@ from random import Random
 
 import psutil
 
+from soapstone.node.processes import REPLAYER_PROCESS_NAME
 from tests.support.commands import BackgroundCommand, read_json, write_job_file
 from tests.support.jobs import FAMILY_CONFIGS
 
@@ -84,6 +85,8 @@ def measure_node_bytes(process_id: int) -> int:
     agent = psutil.Process(process_id)
     base = [agent, *agent.children()]
     workers = [worker for zygote in base[1:] for worker in zygote.children()]
+    base += [process for process in workers if process.name() == REPLAYER_PROCESS_NAME]
+    workers = [process for process in workers if process not in base]
     return sum(p.memory_full_info().pss for p in base) + sum(p.memory_info().rss for p in workers)
 
 

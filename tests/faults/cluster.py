@@ -13,6 +13,7 @@ from soapstone.client import Client, find_channel_address
 from soapstone.controller.options import ControllerOptions, EtcdOptions
 from soapstone.local.etcd import build_etcd_command, try_replace_member
 from soapstone.node.options import NodeOptions
+from soapstone.node.processes import REPLAYER_PROCESS_NAME
 from tests.faults.launcher import run_patched_controller, run_patched_node, run_program
 from tests.support.commands import wait_until, wait_until_ended
 
@@ -88,7 +89,10 @@ class Member:
         workers = []
         for child in self.list_children():
             with contextlib.suppress(psutil.NoSuchProcess):
-                workers += child.children()
+                for process in child.children():
+                    with contextlib.suppress(psutil.NoSuchProcess):
+                        if process.name() != REPLAYER_PROCESS_NAME:
+                            workers.append(process)
         return workers
 
 

@@ -10,6 +10,7 @@ from tests.faults import disks
 from tests.faults.cluster import Cluster
 from tests.faults.patches import wrap_function
 from tests.support.commands import read_tree, wait_until
+from tests.support.engines import run_reference
 from tests.support.jobs import build_tiny_job
 
 
@@ -48,14 +49,35 @@ def test_a_job_continues_after_read_errors_on_all_holders(create_scenario):
     scenario.check_promises()
 
 
-def log_wrong_coefficients(flag_path):
+def log_wrong_coefficients(flag_path, is_once=False):
     """While `flag_path` exists, logs match their checksums and replay to wrong states."""
 
     def build_update(original, coefficients, digest):
         divisor = 2 if flag_path.exists() else 1
+        if is_once:
+            flag_path.unlink(missing_ok=True)
         return original(tuple(value / divisor for value in coefficients), digest)
 
     wrap_function(writer, "LoggedUpdate", build_update)
+
+
+def skip_replay():
+    """Commit logs without a replay, as the releases with format versions 1 and 2 did."""
+    wrap_function(writer.StateWriter, "_replay_chains", lambda *_: ())
+
+
+def test_a_step_whose_log_fails_replay_is_not_committed(launcher, tmp_path):
+    job = build_tiny_job(tmp_path, last_step=6, checkpoint=Checkpoint(snapshot_every=8))
+    flag_path = tmp_path / "wrong-logs"
+    flag_path.touch()
+    mutations = [functools.partial(log_wrong_coefficients, flag_path, is_once=True)]
+    with Cluster(launcher, tmp_path / "cluster", 2, mutations=mutations) as cluster:
+        job_id = cluster.client.submit_job(job, strategy="fsdp")
+        wait_until(lambda: cluster.client.get_status(job_id).state == "finished")
+        status = cluster.client.get_status(job_id)
+    assert status.recovery_count >= 1
+    assert status.latest.digest == run_reference(job)[-1][1]
+    assert any("replays to another state" in path.read_text() for path in tmp_path.rglob("*.log"))
 
 
 def test_a_job_whose_logs_fail_replay_pauses_until_a_rebuild(launcher, tmp_path):
@@ -63,7 +85,7 @@ def test_a_job_whose_logs_fail_replay_pauses_until_a_rebuild(launcher, tmp_path)
     job = build_tiny_job(tmp_path, last_step=10**6, checkpoint=checkpoint)
     flag_path = tmp_path / "wrong-logs"
     flag_path.touch()
-    mutations = [functools.partial(log_wrong_coefficients, flag_path)]
+    mutations = [functools.partial(log_wrong_coefficients, flag_path), skip_replay]
     with Cluster(launcher, tmp_path / "cluster", 3, mutations=mutations) as cluster:
         client = cluster.client
         job_id = client.submit_job(job, strategy="fsdp")

@@ -26,16 +26,16 @@ def test_bytes_per_element(interval, written, disk):
     ("job_options", "node_options", "expected_interval"),
     [
         pytest.param({"batch_size": 512}, {}, 1, id="long steps"),
-        pytest.param({"batch_size": 80}, {}, 4, id="shorter steps"),
-        pytest.param({"batch_size": 8}, {}, 8, id="short steps"),
+        pytest.param({"batch_size": 80}, {}, 1, id="shorter steps"),
+        pytest.param({"batch_size": 8}, {}, 1, id="short steps"),
         pytest.param({"batch_size": 8}, {"disk_bytes": GIB}, 4, id="small disks"),
         pytest.param({"batch_size": 8}, {"disk_bytes": 700 * 10**6}, 3, id="smaller disks"),
         pytest.param(
             {"batch_size": 8}, {"disk_bytes": [TINY_DISK_BYTES, 99 * GIB]}, 1, id="one tiny disk"
         ),
-        pytest.param({"batch_size": 512}, {"disk_write_mb_s": 4.0}, 4, id="slow disks"),
+        pytest.param({"batch_size": 512}, {"disk_write_mb_s": 4.0}, 1, id="slow disks"),
         pytest.param({"batch_size": 512}, {"network_gbit_s": 0.016}, 4, id="slow links"),
-        pytest.param({"batch_size": 512}, {"network_cpu_seconds_per_gb": 6.0}, 4, id="tunnels"),
+        pytest.param({"batch_size": 512}, {"network_cpu_seconds_per_gb": 6.0}, 8, id="tunnels"),
         pytest.param(
             {"batch_size": 512, "last_step": 10**6}, {"disk_bytes": 200 * GIB}, 4, id="wear"
         ),
@@ -73,10 +73,13 @@ def test_a_plan_keeps_its_interval_unless_the_job_sets_one():
         adapt_plan(job, describe_cluster(2, disk_bytes=TINY_DISK_BYTES), plan)
 
 
-def test_the_redo_log_shortens_a_step_that_the_disk_bounds():
+def test_the_redo_log_and_its_replay_lengthen_a_step_that_the_disk_bounds():
+    """With K = 4, two holders write 6 bytes of each parameter, and one of them reads 15."""
     cluster = describe_cluster(2, disk_write_mb_s=10.0)
     full, logged = (
         plan_job(describe_job(checkpoint=Checkpoint(snapshot_every=interval)), cluster, "data")
         for interval in (1, 4)
     )
-    assert logged.predicted.step_seconds == pytest.approx(full.predicted.step_seconds / 2, rel=0.05)
+    assert logged.predicted.step_seconds == pytest.approx(
+        full.predicted.step_seconds * 27 / 24, rel=0.05
+    )

@@ -31,8 +31,8 @@ def test_the_figures_agree_with_the_plan(explained):
     step_bytes = sum(n.disk_write_bytes_per_day for n in explanation.nodes) * (
         explanation.step_seconds / 86400
     )
-    assert explanation.snapshot_interval == plan.snapshot_interval == 8
-    assert step_bytes == pytest.approx(2 * 5 * explanation.parameter_count)
+    assert explanation.snapshot_interval == plan.snapshot_interval == 1
+    assert step_bytes == pytest.approx(2 * 12 * explanation.parameter_count)
     assert 0 < explanation.busiest_link.utilization < 1
 
 

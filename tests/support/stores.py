@@ -87,10 +87,25 @@ def build_copy(sources, key, numbers, generation=2):
 
 
 def write_states(
-    stores, key, states, timeout_seconds=TIMEOUT_SECONDS, gradients=None, base_key=None, groups=()
+    stores,
+    key,
+    states,
+    timeout_seconds=TIMEOUT_SECONDS,
+    gradients=None,
+    base_key=None,
+    groups=(),
+    replaying_holder=None,
 ):
     holders = {store.name: store.address for store in stores}
-    writer = StateWriter(JOB_ID, states, holders, SECRET, timeout_seconds, base_key)
+    writer = StateWriter(
+        JOB_ID,
+        states,
+        holders,
+        SECRET,
+        timeout_seconds,
+        base_key,
+        replaying_holder=replaying_holder,
+    )
     try:
         return writer.write_state(key, gradients or {}, groups)
     finally:

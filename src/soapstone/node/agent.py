@@ -29,6 +29,7 @@ from soapstone.protocol.worker_messages import WorkerSettings
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.storage.cluster_identity import ClusterFile
 from soapstone.storage.manifests import ManifestFiles
+from soapstone.storage.replayer import start_interpreter
 from soapstone.storage.service import StoreService
 from soapstone.storage.store import ChunkStore
 from soapstone.transport.address import get_listener_address, open_listener
@@ -101,7 +102,7 @@ class _Agent:
             async with asyncio.TaskGroup() as task_group:
                 speed = ComputeSpeed()
                 if self._zygote is not None:
-                    task_group.create_task(self._zygote.receive_replies())
+                    task_group.create_task(self._zygote.receive_replies(self._meter.set_replayers))
                     speed = await self._zygote.wait_until_ready()
                 supervisor = Supervisor(self._zygote, self._meter, task_group)
                 await self._run_sessions(supervisor, speed)
@@ -202,7 +203,8 @@ class _Agent:
             raise InputError(
                 f"cannot listen on host {bind_host}, port {self._options.port}: {error}"
             ) from error
-        self._service.start_server(listener)
+        start_replayer = self._zygote.fork_replayer if self._zygote else start_interpreter
+        self._service.start_server(listener, start_replayer)
         return get_listener_address(listener)[1]
 
     def _report_loss(self, loss: messages.ChunksLost) -> None:

@@ -59,8 +59,13 @@ class MemoryMeter:
         self.unreclaimable_bytes = 0
         """`memory_bytes` without the worker's mapped files, which Linux can evict."""
         self._base_process_ids = base_process_ids
+        self._replayer_ids: Sequence[int] = ()
         self._base_bytes = 0
         self._next_base_time = 0.0
+
+    def set_replayers(self, process_ids: Sequence[int]) -> None:
+        """Count the store's replayers `process_ids` like the long-lived processes."""
+        self._replayer_ids = process_ids
 
     def reset_peak(self) -> None:
         """Start a new peak, for a new worker."""
@@ -70,9 +75,8 @@ class MemoryMeter:
         """Update all figures. Linux tracks the worker's peak between calls."""
         if refresh_base or time.monotonic() >= self._next_base_time:
             self._next_base_time = time.monotonic() + _BASE_INTERVAL_SECONDS
-            sizes = [
-                _read_sizes(process_id, "smaps_rollup") for process_id in self._base_process_ids
-            ]
+            process_ids = (*self._base_process_ids, *self._replayer_ids)
+            sizes = [_read_sizes(process_id, "smaps_rollup") for process_id in process_ids]
             self._base_bytes = sum(size["Pss"] for size in sizes)
         worker = Counter() if worker_id is None else _read_sizes(worker_id, "status")
         self.memory_bytes = self._base_bytes + worker["VmRSS"]

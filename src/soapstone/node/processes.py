@@ -9,6 +9,8 @@ from collections.abc import Callable
 
 from soapstone.spec.errors import InputError, SoapstoneError
 
+REPLAYER_PROCESS_NAME = "soapstone-redo"
+
 _PR_SET_PDEATHSIG = 1
 
 

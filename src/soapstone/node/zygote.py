@@ -1,7 +1,8 @@
 """The process that loads and verifies the kernels once, and forks every worker of a node.
 
 It runs one worker at a time and reaps it only on request. So the agent can signal the worker's id
-safely, and a worker's memory is free before the next one starts.
+safely, and a worker's memory is free before the next one starts. It also forks the store's
+replayer, which thus shares the kernels' memory.
 """
 
 import asyncio
@@ -10,14 +11,18 @@ import gc
 import os
 import signal
 import socket
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
 from typing import Any
 
 import msgspec
 
-from soapstone.node.processes import fork_child
+from soapstone.node.processes import REPLAYER_PROCESS_NAME, fork_child
 from soapstone.node.speed_probe import ComputeSpeed, measure_quickly, measure_sustained
 from soapstone.spec.errors import SoapstoneError
+from soapstone.storage.replayer import serve_replays
+from soapstone.transport.connection import Connection
 
 _MAX_REPLY_BYTES = 1 << 16
 
@@ -58,15 +63,23 @@ class Zygote:
         self._socket.setblocking(False)
         self._replies: asyncio.Queue[Any] = asyncio.Queue()
 
-    async def receive_replies(self) -> None:
-        """Feed the other coroutines. Raises SoapstoneError when the zygote fails or ends."""
+    async def receive_replies(
+        self, on_replayers: Callable[[list[int]], None] = lambda process_ids: None
+    ) -> None:
+        """Feed the other coroutines. Raises SoapstoneError when the zygote fails or ends.
+
+        `on_replayers` gets the process ids of the replayers whenever they change.
+        """
         loop = asyncio.get_running_loop()
         with suppress(ConnectionError):
             while data := await loop.sock_recv(self._socket, _MAX_REPLY_BYTES):
                 reply = msgspec.msgpack.decode(data)
                 if isinstance(reply, str):
                     raise SoapstoneError(reply)
-                self._replies.put_nowait(reply)
+                if isinstance(reply, list):
+                    on_replayers(reply)
+                else:
+                    self._replies.put_nowait(reply)
         raise SoapstoneError(f"process {self.process_id}, which starts the node's workers, ended")
 
     async def wait_until_ready(self) -> ComputeSpeed:
@@ -91,6 +104,15 @@ class Zygote:
             self._socket.send(b"reap")
         return int(await self._replies.get())
 
+    @contextmanager
+    def fork_replayer(self) -> Iterator[Connection]:
+        """Yield the connection to a process that runs `serve_replays`. Any thread may call this."""
+        parent_socket, child_socket = socket.socketpair()
+        with parent_socket:
+            with child_socket:
+                socket.send_fds(self._socket, [b"replay"], [child_socket.fileno()])
+            yield Connection(parent_socket)
+
     def close(self) -> None:
         """Kill the zygote, and with it the worker."""
         os.kill(self.process_id, signal.SIGKILL)
@@ -105,7 +127,7 @@ def _run_zygote(agent_socket: socket.socket) -> None:
     ):  # The agent decides when its children end.
         signal.signal(signal_number, signal.SIG_IGN)
 
-    def send_reply(reply: ComputeSpeed | int | str) -> None:
+    def send_reply(reply: ComputeSpeed | int | str | list[int]) -> None:
         agent_socket.send(msgspec.msgpack.encode(reply))
 
     try:
@@ -113,23 +135,53 @@ def _run_zygote(agent_socket: socket.socket) -> None:
     except SoapstoneError as error:
         send_reply(str(error))
         return
+    worker_id = 0
+    replayer_ids: list[int] = []
+
+    def reap_replayers(*_: object) -> None:
+        for replayer_id in replayer_ids.copy():
+            with suppress(ChildProcessError):  # A nested call of this handler has reaped it.
+                if os.waitpid(replayer_id, os.WNOHANG)[0]:
+                    replayer_ids.remove(replayer_id)
+                    send_reply(replayer_ids)
+
+    signal.signal(signal.SIGCHLD, reap_replayers)
     while True:
         request, descriptors, *_ = socket.recv_fds(agent_socket, _MAX_REPLY_BYTES, 1)
         if request.isdigit():
             send_reply(measure_sustained(int(request)))
-            continue
-        if not descriptors:
-            return
-        with socket.socket(fileno=descriptors[0]) as worker_socket:
-            worker_id = fork_child(functools.partial(_run_worker, agent_socket, worker_socket))
-        send_reply(worker_id)
-        if agent_socket.recv(_MAX_REPLY_BYTES):
+        elif request == b"reap":
             send_reply(os.waitstatus_to_exitcode(os.waitpid(worker_id, 0)[1]))
+        elif not descriptors:
+            return
+        elif request == b"replay":
+            # After a failed fork, the store finds the connection closed.
+            with socket.socket(fileno=descriptors[0]) as store_socket, suppress(OSError):
+                run_replayer = functools.partial(_run_replayer, agent_socket, store_socket)
+                replayer_ids.append(fork_child(run_replayer))
+                send_reply(replayer_ids)
+            reap_replayers()
+        else:
+            with socket.socket(fileno=descriptors[0]) as worker_socket:
+                worker_id = fork_child(functools.partial(_run_worker, agent_socket, worker_socket))
+            send_reply(worker_id)
+
+
+def _leave_zygote(zygote_socket: socket.socket) -> None:
+    zygote_socket.close()
+    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+
+
+def _run_replayer(zygote_socket: socket.socket, store_socket: socket.socket) -> None:
+    _leave_zygote(zygote_socket)
+    with suppress(OSError):
+        Path("/proc/self/comm").write_text(REPLAYER_PROCESS_NAME)
+    serve_replays(Connection(store_socket))
 
 
 def _run_worker(zygote_socket: socket.socket, worker_socket: socket.socket) -> None:
     from soapstone.runtime.worker import run_worker
 
-    zygote_socket.close()
-    signal.signal(signal.SIGTERM, signal.SIG_DFL)
+    _leave_zygote(zygote_socket)
     run_worker(worker_socket)

@@ -105,6 +105,7 @@ class _Worker:
             job, self._plan, start.node_index, self._create_mesh, self._reservation
         )
         partial_digest = self._load_state(job, engine)
+        own_name = self._plan.nodes[start.node_index]
         writer = self._writer = StateWriter(
             start.job_id,
             engine.states,
@@ -116,6 +117,7 @@ class _Worker:
                 engine.chunk_check.verify_chunks,
                 includes_gradients=self._plan.snapshot_interval > 1,
             ),
+            replaying_holder=min(start.holders, key=lambda name: name == own_name),
         )
         chains = select_extensible_chains(start, self._reader.link_counts if self._reader else {})
         sizes = {number: len(state.weights) for number, state in engine.states.items()}

@@ -4,6 +4,8 @@ Writing::
 
     WriteSegment, the chunks' bytes, SegmentEnd  ->
                                                  <- SegmentStored, or Failure and a close
+    ReplayChains                                 ->    to one holder, after a step's gradients
+                                                 <- any number of ChainChecked, then ChainsReplayed
 
 Reading::
 
@@ -87,7 +89,25 @@ class CheckChains(ReadChunks, frozen=True):
 
 
 class ChainChecked(StoreMessage, frozen=True):
-    """The store has replayed one chain, and has reported any loss to the controller."""
+    """The store has replayed one chain, and has reported any loss to the controller.
+
+    Before `ChainsReplayed` it only shows that the store is still working.
+    """
+
+
+class ReplayChains(StoreMessage, frozen=True):
+    """Replay the stored chains of the chunks `numbers` to the state `key`, and compare digests."""
+
+    job_id: str
+    key: StateKey
+    numbers: tuple[NonNegativeInt, ...]
+
+
+class ChainsReplayed(StoreMessage, frozen=True):
+    """`broken_chunks` could not be replayed. `wrong_chunks` twice replayed to another digest."""
+
+    broken_chunks: tuple[int, ...]
+    wrong_chunks: tuple[int, ...]
 
 
 class ReadZeros(StoreMessage, frozen=True):

@@ -11,6 +11,16 @@ from soapstone.storage.segment import PIECE_BYTES
 from soapstone.transport.frames import FrameError
 
 
+def load_replay_kernel() -> None:
+    """Do the imports and the compilation that would otherwise delay the first replay."""
+    from soapstone.kernels.rowwise.adamw import Coefficients
+
+    update = LoggedUpdate((1.0,) * len(Coefficients._fields), "")
+    _apply_gradient(
+        ChunkState(*np.zeros((3, 1), np.float32)), update, lambda values: values.fill(0)
+    )
+
+
 def replay_chain(state: ChunkState, links: Sequence[Link], fill: Callable[[Any], None]) -> None:
     """Overwrite `state` with the result of `links`, whose bytes `fill` puts into a buffer."""
     for _ in replay_links(state, links, fill):

@@ -22,6 +22,7 @@ from soapstone.storage.catalog import StoredChunk
 from soapstone.storage.chain import Link, PieceStream, compute_checksum
 from soapstone.storage.errors import StoreError
 from soapstone.storage.replay_check import check_chains
+from soapstone.storage.replayer import ChildFactory, Replayer, start_interpreter
 from soapstone.storage.segment import PIECE_BYTES, ChunkEntry
 from soapstone.storage.store import ChunkStore
 from soapstone.transport.connection import Connection
@@ -34,14 +35,27 @@ MAX_HANDSHAKE_COUNT = 2048
 _ACCEPT_RETRY_SECONDS = 0.1
 # Longer than a client's timeout, so that a client which waits for another store blames that one.
 _TIMEOUT_FACTOR = 3
-_Request = messages.WriteSegment | messages.ReadChunks | messages.CheckChains | messages.ReadZeros
+_Request = (
+    messages.WriteSegment
+    | messages.ReplayChains
+    | messages.ReadChunks
+    | messages.CheckChains
+    | messages.ReadZeros
+)
 
 
 class StoreServer:
     """Accepts connections on `listener`, which it takes ownership of, until `close`."""
 
-    def __init__(self, store: ChunkStore, listener: socket.socket, secret: str) -> None:
+    def __init__(
+        self,
+        store: ChunkStore,
+        listener: socket.socket,
+        secret: str,
+        start_replayer: ChildFactory = start_interpreter,
+    ) -> None:
         self._store, self._listener, self._secret = store, listener, secret
+        self._replayer = Replayer(store, start_replayer)
         self._timeout_seconds = _TIMEOUT_FACTOR * store.disk.timeout_seconds
         self._connections: set[Connection] = set()
         self._unauthenticated: dict[Connection, None] = {}  # Oldest first.
@@ -89,6 +103,7 @@ class StoreServer:
             except StoreError as error:
                 connection.send(messages.Failure(str(error)))
         self._connections.discard(connection)
+        self._replayer.remove_writer(connection)
 
     def _authenticate_client(self, connection: Connection) -> int:
         """Above `MAX_HANDSHAKE_COUNT`, end the oldest, so that silent peers block no client."""
@@ -126,6 +141,9 @@ class StoreServer:
         connection.socket.settimeout(self._timeout_seconds)
         if isinstance(request, messages.WriteSegment):
             self._receive_segment(connection, request)
+            return
+        if isinstance(request, messages.ReplayChains):
+            self._replayer.serve_request(connection, request)
             return
         if isinstance(request, messages.ReadZeros):
             _send_zeros(connection, request.byte_count)

@@ -44,6 +44,7 @@ from soapstone.storage.discarding import discard_chunks
 from soapstone.storage.errors import CopySpaceError, DiskError
 from soapstone.storage.manifests import ManifestFiles
 from soapstone.storage.read_monitor import ReadMonitor
+from soapstone.storage.replayer import ChildFactory, start_interpreter
 from soapstone.storage.replies import Reply
 from soapstone.storage.resting_chains import RestingChains
 from soapstone.storage.server import StoreServer
@@ -132,11 +133,13 @@ class StoreService:
         for check in (self._check_health, check_reads, delete_pending, self._compact_logs):
             start_daemon(check.__name__, partial(self._repeat_check, check))
 
-    def start_server(self, listener: socket.socket) -> None:
+    def start_server(
+        self, listener: socket.socket, start_replayer: ChildFactory = start_interpreter
+    ) -> None:
         """Serve reads and writes on `listener`, and no longer on an earlier one."""
         if self._server is not None:
             self._server.close()
-        self._server = StoreServer(self.store, listener, self._secret)
+        self._server = StoreServer(self.store, listener, self._secret, start_replayer)
 
     def set_controller_time(self, unix_time: float) -> None:
         """Pass the active controller's time to the server."""

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk, sum_digests
 from soapstone.protocol.checkpoint import StateKey
+from soapstone.spec.errors import CorruptionError
 from soapstone.storage import messages
 from soapstone.storage.chain import LoggedUpdate, compute_checksum
 from soapstone.storage.errors import StoreWriteError
@@ -37,7 +38,8 @@ class StateWriter:
     `base_key` is the stored state that `states` were loaded from, whose chains it may extend.
 
     `verify_chunks` gets the numbers of a segment's chunks after their memory was last read. If it
-    raises, no store keeps the segment.
+    raises, no store keeps the segment. The store `replaying_holder` replays each extended chain.
+    The others have the same links, as their checksums show.
     """
 
     def __init__(
@@ -49,7 +51,9 @@ class StateWriter:
         timeout_seconds: float = messages.DEFAULT_TIMEOUT_SECONDS,
         base_key: StateKey | None = None,
         verify_chunks: Callable[[Sequence[int]], None] = lambda numbers: None,
+        replaying_holder: str | None = None,
     ) -> None:
+        self._replaying_holder = replaying_holder
         self._verify_chunks = verify_chunks
         self.progress_count = self.sent_bytes = 0
         self.holder_seconds: dict[str, float] = {}
@@ -71,7 +75,7 @@ class StateWriter:
 
         Chunks in `gradients` extend their chains. The others get a snapshot, as does each chunk
         whose chain a store reports as broken. `groups` divide the chunks into files, which a store
-        deletes separately.
+        deletes separately. Raises CorruptionError if a chain replays to another state.
         """
         self.sent_bytes, self.holder_seconds = 0, dict.fromkeys(self._holders, 0.0)
         self.disk_seconds = dict.fromkeys(self._holders, 0.0)
@@ -80,6 +84,8 @@ class StateWriter:
             digest, replies = self._write_segment(key, numbers, gradients)
             digests.append(digest)
             broken.update(*(reply.broken_chunks for reply in replies))
+        if self._replaying_holder and (numbers := sorted(gradients.keys() - broken)):
+            broken.update(self._replay_chains(self._replaying_holder, key, numbers))
         if broken:
             _, replies = self._write_segment(key, sorted(broken), {})
         for reply in replies:
@@ -111,6 +117,24 @@ class StateWriter:
         self._verify_chunks([link.number for link in links])
         self._send_message(messages.SegmentEnd(sum_digests(checksums)))
         return sum_digests(digests), list(map(self._receive_reply, self._holders))
+
+    def _replay_chains(self, holder: str, key: StateKey, numbers: list[int]) -> tuple[int, ...]:
+        """Return the chunks whose chains `holder` found broken. This is no part of its seconds."""
+        write_seconds = self.holder_seconds[holder]
+        reply_type = messages.ChainChecked | messages.ChainsReplayed | messages.Failure
+        with self._use_connection(holder) as connection:
+            connection.send(messages.ReplayChains(self._job_id, key, tuple(numbers)))
+            while isinstance(reply := connection.receive(reply_type), messages.ChainChecked):
+                self.progress_count += 1
+        self.holder_seconds[holder] = write_seconds
+        if not isinstance(reply, messages.ChainsReplayed):
+            raise StoreWriteError(holder, reply.reason)
+        if reply.wrong_chunks:
+            raise CorruptionError(
+                f"the redo log of chunk {reply.wrong_chunks[0]} at step {key.step} replays to "
+                f"another state on node {holder}"
+            )
+        return reply.broken_chunks
 
     def _build_link(
         self, number: int, step: int, gradient: AppliedGradient | None

@@ -38,6 +38,12 @@ def get_written_bytes_per_element(snapshot_interval: int) -> float:
     return (rates.STATE_BYTES_PER_ELEMENT + gradient_bytes) / snapshot_interval
 
 
+def get_replayed_bytes_per_element(snapshot_interval: int) -> float:
+    """Return the mean bytes that one holder reads and replays in a step, at the cost of writes."""
+    gradient_bytes = snapshot_interval / 2 * rates.GRADIENT_BYTES_PER_ELEMENT
+    return (1 - 1 / snapshot_interval) * (rates.STATE_BYTES_PER_ELEMENT + gradient_bytes)
+
+
 def get_log_bytes_per_element(snapshot_interval: int) -> int:
     """Return the most bytes that the redo log adds to one copy of a step's snapshot."""
     return (snapshot_interval - 1) * rates.GRADIENT_BYTES_PER_ELEMENT // 2
@@ -53,7 +59,10 @@ def get_disk_bytes_per_element(job: Job, snapshot_interval: int) -> int:
 
 
 def choose_snapshot_interval(job: Job, parameter_count: int, hardware: Hardware) -> int:
-    """Return the shortest interval that is cheap in time and wear, or the longest that fits."""
+    """Return the shortest interval that is cheap in time, or else the cheapest that fits.
+
+    Full state is considered only if it causes little wear, or if no log fits.
+    """
     if not hardware.nodes:
         return 1
     node_elements = parameter_count / len(hardware)
@@ -61,8 +70,11 @@ def choose_snapshot_interval(job: Job, parameter_count: int, hardware: Hardware)
         return 1
     disk_bytes = min(node.disk_bytes for node in hardware.nodes) / node_elements
     fitting = _list_fitting_intervals(job, disk_bytes, len(hardware))
-    cheap = (i for i in fitting if _is_cheap(job, parameter_count, hardware, i))
-    return next(cheap, max(fitting))
+    if _has_excessive_wear(job, parameter_count, hardware):
+        fitting = fitting[1:] or fitting
+    return min(
+        fitting, key=lambda i: max(1.0, _compute_time_ratio(job, parameter_count, hardware, i))
+    )
 
 
 def _list_fitting_intervals(job: Job, disk_bytes: float, node_count: int) -> list[int]:
@@ -80,27 +92,40 @@ def _list_fitting_intervals(job: Job, disk_bytes: float, node_count: int) -> lis
     return [1, *short[-1:], *[_LONG_INTERVAL] * has_space]
 
 
-def _is_cheap(job: Job, parameter_count: int, hardware: Hardware, snapshot_interval: int) -> bool:
+def _estimate_step_seconds(job: Job, parameter_count: int, hardware: Hardware) -> float:
     """The choice precedes the search, so the step time is that of matrix products alone."""
+    gflops = sum(map(hardware.get_gflops, range(len(hardware))))
+    return _FLOPS_PER_PARAMETER_AND_TOKEN * parameter_count * get_step_tokens(job) / (gflops * 1e9)
+
+
+def _has_excessive_wear(job: Job, parameter_count: int, hardware: Hardware) -> bool:
+    """Return whether storing the full state in every step exceeds the limit on wear."""
+    step_count = job.last_step - job.start_step
+    step_bytes = 2 * parameter_count * rates.STATE_BYTES_PER_ELEMENT
+    drive_writes = step_count * step_bytes / sum(node.disk_bytes for node in hardware.nodes)
+    job_days = step_count * _estimate_step_seconds(job, parameter_count, hardware) / 86400
+    return drive_writes > max(_DRIVE_WRITES_PER_DAY * job_days, _NEGLIGIBLE_DRIVE_WRITES)
+
+
+def _compute_time_ratio(
+    job: Job, parameter_count: int, hardware: Hardware, snapshot_interval: int
+) -> float:
+    """Return the largest ratio of the time that storing a step takes to its limit."""
     nodes = range(len(hardware))
     gflops = sum(map(hardware.get_gflops, nodes))
-    step_seconds = (
-        _FLOPS_PER_PARAMETER_AND_TOKEN * parameter_count * get_step_tokens(job) / (gflops * 1e9)
-    )
-    step_bytes = 2 * parameter_count * get_written_bytes_per_element(snapshot_interval)
-    core_seconds = step_bytes * rates.STORE_SECONDS_PER_BYTE * rates.REFERENCE_GFLOPS / gflops
+    written_bytes = 2 * parameter_count * get_written_bytes_per_element(snapshot_interval)
+    disk_bytes = written_bytes + parameter_count * get_replayed_bytes_per_element(snapshot_interval)
+    core_seconds = disk_bytes * rates.STORE_SECONDS_PER_BYTE * rates.REFERENCE_GFLOPS / gflops
     # One copy is both sent and received.
-    core_seconds += fmean(hardware.get_driver_seconds(n, step_bytes / len(nodes), 0) for n in nodes)
+    core_seconds += fmean(
+        hardware.get_driver_seconds(n, written_bytes / len(nodes), 0) for n in nodes
+    )
     disk_rate = sum(1 / (hardware.disk_byte_seconds[n] * hardware.nodes_per_disk[n]) for n in nodes)
     link_rates = {
         node.host: 1 / hardware.nic_byte_seconds[n] for n, node in enumerate(hardware.nodes)
     }
-    transfer_seconds = step_bytes / min(disk_rate, 2 * sum(link_rates.values()))
-    step_count = job.last_step - job.start_step
-    drive_writes = step_count * step_bytes / sum(node.disk_bytes for node in hardware.nodes)
-    rated_writes = _DRIVE_WRITES_PER_DAY * step_count * step_seconds / 86400
-    return (
-        core_seconds <= _MAX_CORE_FRACTION * step_seconds
-        and transfer_seconds <= _MAX_TRANSFER_FRACTION * step_seconds
-        and drive_writes <= max(rated_writes, _NEGLIGIBLE_DRIVE_WRITES)
+    transfer_seconds = max(disk_bytes / disk_rate, written_bytes / (2 * sum(link_rates.values())))
+    required_seconds = max(
+        core_seconds / _MAX_CORE_FRACTION, transfer_seconds / _MAX_TRANSFER_FRACTION
     )
+    return required_seconds / _estimate_step_seconds(job, parameter_count, hardware)

@@ -130,13 +130,16 @@ class Estimator:
         least_bytes += sum(load.state_bytes + load.frame_bytes for load in loads)
         # A node also stores the second copy for a partner, whose share is assumed to be the mean.
         state_bytes = (owned + self._mean_owned_elements) * self._problem.written_bytes_per_element
-        store_seconds = state_bytes * rates.STORE_SECONDS_PER_BYTE * group.thread_scale
+        disk_bytes = (
+            state_bytes + self._mean_owned_elements * self._problem.replayed_bytes_per_element
+        )
+        store_seconds = disk_bytes * rates.STORE_SECONDS_PER_BYTE * group.thread_scale
         store_seconds += state_bytes * group.io_byte_seconds + rates.COMMIT_CPU_SECONDS
         share = ceil(count / len(group.replicas))
         link_seconds = state_bytes / 2 * group.byte_seconds.between_groups + sum(
             share * load.link_seconds + load.fetch.seconds + load.flush.seconds for load in loads
         )
-        disk_seconds = max(state_bytes * group.disk_byte_seconds, store_seconds / 2)
+        disk_seconds = max(disk_bytes * group.disk_byte_seconds, store_seconds / 2)
         update_work = rates.get_memory_work(
             owned * (rates.CONVERT_BYTES_PER_ELEMENT + rates.UPDATE_BYTES_PER_ELEMENT),
             2 * ceil(owned / self.loads.mean_chunk_elements),

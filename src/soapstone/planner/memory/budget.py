@@ -7,6 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from soapstone.graph.graph import Chunk
+from soapstone.planner.cost.rates import STATE_BYTES_PER_ELEMENT
 from soapstone.planner.memory.in_flight import (
     PROTECTED_FRACTIONS,
     RESERVED_FRACTIONS,
@@ -35,6 +36,9 @@ _OWNED_CHUNK_BYTES = 4096
 _CATALOG_ENTRY_BYTES = 600
 """What a store holds in memory for each chunk of each stored step."""
 
+_REPLAYER_BYTES = 12 << 20
+"""The private memory of a store's replayer, besides the state of one chunk."""
+
 _FRAME_POOLS = (Pool.FRAME, Pool.FORWARD_INBOX, Pool.GRADIENT_INBOX)
 
 _ATTEMPT_FRACTIONS = (1.0, 0.75, 0.45, 0.0)
@@ -55,6 +59,8 @@ class MemoryBudget:
                     self._templates[node][index] = template
         program_bytes = _estimate_program_bytes(problem, lowerings) + len(nodes) * _PEER_BYTES
         program_bytes += problem.worker_job_bytes
+        if problem.snapshot_interval > 1:
+            program_bytes += _REPLAYER_BYTES + STATE_BYTES_PER_ELEMENT * max(problem.chunk_sizes)
         self._fixed_bytes = [hardware.get_fixed_bytes(node) + program_bytes for node in nodes]
         keys = [tuple(templates.values()) for templates in self._templates]
         sizes = {key: ArenaLayout(problem.graph, key, 0, []).size_bytes for key in set(keys)}

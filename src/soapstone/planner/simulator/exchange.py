@@ -25,6 +25,7 @@ class ExchangeModel:
         self._routes, self._topology = ExchangeRoutes(lowering), lowering.strategy.gradient_exchange
         self._format = rates.get_gradient_format(lowering.strategy.pack_gradients)
         self._written_bytes_per_element = problem.written_bytes_per_element
+        self._replayed_bytes_per_element = problem.replayed_bytes_per_element
         structure = problem.structure
         self._looked_up = {
             parameter
@@ -77,8 +78,11 @@ class ExchangeModel:
         thread_seconds = 0.0
         for holder in {node, partner}:
             resources, spec = hardware.node_resources[holder], hardware.nodes[holder]
-            usage[resources.disk] += byte_count * hardware.disk_byte_seconds[holder]
-            seconds = hardware.scale_seconds(holder, byte_count * rates.STORE_SECONDS_PER_BYTE)
+            disk_bytes = byte_count
+            if holder == partner:
+                disk_bytes += element_count * self._replayed_bytes_per_element
+            usage[resources.disk] += disk_bytes * hardware.disk_byte_seconds[holder]
+            seconds = hardware.scale_seconds(holder, disk_bytes * rates.STORE_SECONDS_PER_BYTE)
             seconds += hardware.scale_seconds(holder, rates.COMMIT_CPU_SECONDS / 2)
             usage[resources.cores] += seconds / spec.cores
             thread_seconds = max(thread_seconds, seconds)

@@ -1,0 +1,200 @@
+"""Replays the chains that an owner has just extended, so that no wrong redo log is committed.
+
+The replay runs in a child process, which reads the segments itself. The agent cannot load Numba.
+"""
+
+import itertools
+import math
+import threading
+import time
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from functools import partial
+from multiprocessing.connection import wait
+from pathlib import Path
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
+from soapstone.storage import messages
+from soapstone.storage.catalog import StoredChunk
+from soapstone.storage.chain import Link, PieceStream
+from soapstone.storage.disk import Disk, allocate_buffer
+from soapstone.storage.errors import StoreError
+from soapstone.storage.replay import load_replay_kernel, replay_chain
+from soapstone.storage.segment import read_file_range
+from soapstone.storage.store import ChunkStore
+from soapstone.transport.child_process import connect_to_child, connect_to_parent
+from soapstone.transport.connection import Connection
+from soapstone.transport.frames import cast_to_bytes
+
+KEEPALIVE_SECONDS = 0.1
+MAX_START_SECONDS = 120.0
+READ_BUFFER_BYTES = 1 << 20
+
+ChildFactory = Callable[[], AbstractContextManager[Connection]]
+"""Starts a process that calls `serve_replays`."""
+
+start_interpreter: ChildFactory = partial(connect_to_child, __name__)
+
+
+class _StoredChain(msgspec.Struct, frozen=True):
+    """The `links` of chunk `number` up to `step`, in `extents` of (path, offset, byte count)."""
+
+    number: int
+    step: int
+    links: list[Link]
+    extents: list[tuple[str, int, int]]
+
+
+class Replayer:
+    """One child process for all writers of `store`. It ends when the last of them has left."""
+
+    def __init__(self, store: ChunkStore, start_child: ChildFactory) -> None:
+        self._store = store
+        self._start_child = start_child
+        self._child: Connection | None = None
+        self._child_resources = ExitStack()
+        self._writers: set[Connection] = set()
+        self._lock = threading.Lock()
+
+    def serve_request(self, writer: Connection, request: messages.ReplayChains) -> None:
+        """Answer `request`, or raise StoreError. Call `remove_writer` when `writer` has ended."""
+        self._writers.add(writer)
+        next_keepalive_at = time.monotonic() + KEEPALIVE_SECONDS
+
+        def send_keepalive() -> None:
+            nonlocal next_keepalive_at
+            if time.monotonic() >= next_keepalive_at:
+                next_keepalive_at = time.monotonic() + KEEPALIVE_SECONDS
+                with suppress(OSError):  # The next call of `check_generation` or `send` ends it.
+                    writer.send(messages.ChainChecked())
+
+        broken: list[int] = []
+        wrong: list[int] = []
+        for index, number in enumerate(request.numbers):
+            self._store.check_generation(request.job_id, request.key.generation)
+            chain = self._store.find_chain(request.job_id, request.key, number)
+            send_keepalive()
+            if chain and self._replay_chain(chain, send_keepalive) == _get_digest(chain):
+                continue
+            if not (chain and all(map(self._store.reader.verify_chunk, chain))):
+                broken.append(number)
+            elif (digest := self._replay_chain(chain, send_keepalive)) is None:
+                broken += request.numbers[index:]  # Snapshots need no child process.
+                break
+            elif digest != _get_digest(chain):
+                wrong.append(number)
+                break
+        writer.send(messages.ChainsReplayed(tuple(broken), tuple(wrong)))
+
+    def remove_writer(self, writer: Connection) -> None:
+        """End the child process if `writer` was the last one to use it."""
+        if writer in self._writers:
+            with self._lock:
+                self._writers.discard(writer)
+                if not self._writers:
+                    self._close_child()
+
+    def _replay_chain(
+        self, chain: Sequence[StoredChunk], on_wait: Callable[[], None]
+    ) -> str | None:
+        """Return the digest that `chain` replays to, or None if a read or the child fails."""
+        store = self._store
+        request = _StoredChain(
+            chain[-1].entry.number,
+            chain[-1].segment_id.key.step,
+            [link for chunk in chain for link in chunk.entry.links],
+            [(str(store.get_path(c)), c.entry.offset, c.entry.byte_count) for c in chain],
+        )
+        while not self._lock.acquire(timeout=KEEPALIVE_SECONDS):
+            on_wait()
+        try:
+            if self._child is None:
+                self._child = self._child_resources.enter_context(self._start_child())
+                is_forked = self._start_child is not start_interpreter
+                start_seconds = store.disk.timeout_seconds if is_forked else MAX_START_SECONDS
+                _receive_reply(self._child, start_seconds, on_wait)
+            self._child.send(request)
+            return _receive_reply(self._child, store.disk.timeout_seconds, on_wait)
+        except OSError as error:
+            self._close_child()
+            if isinstance(error, TimeoutError):
+                raise StoreError(f"the process that replays redo logs hangs: {error}") from error
+            return None
+        finally:
+            self._lock.release()
+
+    def _close_child(self) -> None:
+        self._child = None
+        self._child_resources.close()
+
+
+def _get_digest(chain: Sequence[StoredChunk]) -> str:
+    return chain[-1].entry.links[-1].digest
+
+
+def _receive_reply(
+    child: Connection, timeout_seconds: float, on_wait: Callable[[], None]
+) -> str | None:
+    """Intervals are counted, so that a node that was frozen does not blame its child."""
+    for index in itertools.count():
+        if wait([child.socket], KEEPALIVE_SECONDS):
+            break
+        if index * KEEPALIVE_SECONDS > timeout_seconds:
+            raise TimeoutError(f"no reply for {timeout_seconds:g} s")
+        on_wait()
+    reply: str | None = child.receive(str | None)
+    return reply
+
+
+def serve_replays(connection: Connection) -> None:
+    """Answer a `Replayer` until it closes `connection`. The first reply says that it is ready."""
+    load_replay_kernel()
+    disk = Disk(Path("/"), math.inf)  # Only the agent tracks the health of the store's disk.
+    read_buffer = allocate_buffer(READ_BUFFER_BYTES)
+    values = np.empty(0, np.float32)
+    with suppress(OSError):
+        connection.send(None)
+        while True:
+            chain = connection.receive(_StoredChain)
+            value_count = chain.links[0].byte_count // values.itemsize
+            if value_count > len(values):
+                values = np.empty(value_count, np.float32)
+            state = ChunkState(*values[:value_count].reshape(len(ChunkState._fields), -1))
+            digest = None
+            with suppress(StoreError), _open_extents(disk, chain, read_buffer) as fill:
+                replay_chain(state, chain.links, fill)
+                digest = format_digest(hash_chunk(chain.number, chain.step, state))
+            connection.send(digest)
+
+
+@contextmanager
+def _open_extents(
+    disk: Disk, chain: _StoredChain, read_buffer: memoryview
+) -> Iterator[Callable[[Any], None]]:
+    """Yield a function that fills a buffer with the next bytes of `chain`."""
+    readers = [
+        read_file_range(disk, Path(path), offset, byte_count, read_buffer)
+        for path, offset, byte_count in chain.extents
+    ]
+    stream = PieceStream(itertools.chain(*readers))
+
+    def fill_buffer(buffer: Any) -> None:
+        for target in cast_to_bytes([buffer]):
+            offset = 0
+            for piece in stream.take_bytes(len(target)):
+                target[offset : offset + len(piece)] = piece
+                offset += len(piece)
+
+    try:
+        yield fill_buffer
+    finally:
+        for reader in readers:
+            reader.close()
+
+
+if __name__ == "__main__":
+    serve_replays(connect_to_parent())
