@@ -6,9 +6,12 @@
 
 **Cause.** Only backups to paths were cleaned up.
 
-**Fix.** Once a step's backup is complete, its writer aborts the uploads under that step's prefix. Before that, an upload
-could be another writer's only way to finish.
+**Fix.** Once a step's backup is complete, its writer aborts the uploads of that step and of the job's earlier ones. A node
+also records each backup to S3 until it succeeds, and aborts its uploads at the next start-up. The first fix had covered only the
+completed step, and so missed a backup that was given up. Aborting at once after a failure could hit the next attempt again and again.
 
-**Limit.** The uploads stay if that step's backup is never completed, or if the credentials may not list or abort them.
+**Cost.** If another node is uploading that step during the start-up, its attempt fails and is repeated.
+
+**Limit.** The uploads stay if their node never returns and the job completes no further backup, or if the credentials may not list or abort them.
 
 **Test.** `tests/node/test_backup_uploads.py`.

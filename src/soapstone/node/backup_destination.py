@@ -1,6 +1,5 @@
 """Every access of a node to a backup's path or URL. Only a backup's child process calls this."""
 
-import logging
 import posixpath
 from collections.abc import Callable
 from contextlib import suppress
@@ -15,11 +14,10 @@ from soapstone.jobs.backup import MANIFEST_NAME, PART_DIRECTORIES, Manifest
 from soapstone.models.export_layout import OPTIMIZER_NAME
 from soapstone.models.publishing import remove_stagings
 from soapstone.node.backup_directory import open_job_directory
+from soapstone.node.backup_uploads import abort_incomplete_uploads
 from soapstone.protocol.messages import WriteBackup
 from soapstone.storage.disk import BUFFER_BYTES
 from soapstone.storage.errors import StoreError
-
-logger = logging.getLogger(__name__)
 
 ProgressCallback = Callable[[int], None]
 """Takes a byte count, and cancels the backup by raising."""
@@ -50,7 +48,7 @@ def publish_backup(
         write_directory(staging_directory, record_progress)
         if not _is_complete(request):  # Another node may have taken over in the meantime.
             _upload_directory(staging_directory, request.url, record_progress)
-    _abort_incomplete_uploads(request.url)
+    abort_incomplete_uploads(request.url, includes_earlier_steps=True)
 
 
 def list_absent_steps(request: WriteBackup, on_progress: ProgressCallback) -> list[int]:
@@ -98,23 +96,6 @@ def _upload_directory(directory: Path, url: str, record_progress: Callable[[int]
         target = f"{root}/{path.relative_to(directory)}"
         filesystem.makedirs(posixpath.dirname(target), exist_ok=True)
         _upload_file(path, filesystem, target, record_progress)
-
-
-def _abort_incomplete_uploads(url: str) -> None:
-    """Abort the S3 multipart uploads that killed writers left under the complete backup `url`."""
-    from fsspec.core import url_to_fs
-
-    filesystem, root = url_to_fs(url)
-    if "s3" not in filesystem.protocol:
-        return
-    bucket, _, prefix = f"{root}/".partition("/")
-    try:
-        listing = filesystem.call_s3("list_multipart_uploads", Bucket=bucket, Prefix=prefix)
-        for upload in listing.get("Uploads", ()):
-            key, upload_id = upload["Key"], upload["UploadId"]
-            filesystem.call_s3("abort_multipart_upload", Bucket=bucket, Key=key, UploadId=upload_id)
-    except Exception as error:  # The backup is valid, also if the credentials do not allow this.
-        logger.warning("cannot abort the incomplete uploads under %s: %r", url, error)
 
 
 def _upload_file(
