@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from soapstone.protocol.checkpoint import StateKey
+from soapstone.storage import compaction
 from soapstone.storage.errors import DiskError
 from soapstone.storage.service import StoreService
 from soapstone.storage.writer import AppliedGradient
@@ -38,6 +39,21 @@ def test_a_full_disk_replaces_chains_by_snapshots(open_store, states):
     assert served.get_holdings() == {keys[1]: sorted(states), keys[3]: sorted(states)}
     for key in (keys[1], keys[3]):
         training.assert_readable([served], key)
+
+
+def test_a_commit_during_a_compaction_is_no_failure(open_store, states, monkeypatch, caplog):
+    served, training = open_store("a", 1), LoggedTraining(states)
+    key = training.write_chains([served], 2)
+    connect_to_replayer = compaction.connect_to_replayer
+
+    def commit_and_connect():
+        served.store.apply_retain(build_retain(1, training.write_step([served], snapshots=states)))
+        return connect_to_replayer()
+
+    monkeypatch.setattr(compaction, "connect_to_replayer", commit_and_connect)
+    compaction.compact_logs(served.store, build_retain(1, key))
+    assert not caplog.records and not served.losses
+    assert served.get_holdings() == {StateKey(3, 1): sorted(states)}
 
 
 def test_the_scrub_drops_a_stored_log_that_fails_replay(open_store, states, monkeypatch):

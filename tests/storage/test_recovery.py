@@ -228,6 +228,17 @@ def test_a_corrupt_index_keeps_only_the_links_that_it_may_need(open_store, state
     assert list_steps(served) == [2, 3, 4]
 
 
+def test_a_start_syncs_the_files_that_a_killed_process_renamed(open_store, monkeypatch):
+    directory, synced_paths = open_store("a", 1).directory, []
+    monkeypatch.setattr(
+        os,
+        "fsync",
+        lambda descriptor: synced_paths.append(Path(f"/proc/self/fd/{descriptor}").readlink()),
+    )
+    open_store("a")
+    assert {directory, directory / "jobs" / JOB_ID} <= set(synced_paths)
+
+
 def test_the_identity_of_a_possibly_foreign_directory_changes_only_at_a_fence(tmp_path):
     ChunkStore(tmp_path, "first", TIMEOUT_SECONDS, pytest.fail).close()
     content = (tmp_path / "identity.json").read_text()

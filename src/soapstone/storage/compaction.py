@@ -68,7 +68,13 @@ def _write_snapshots(store: ChunkStore, retain: Retain) -> None:
                 free_bytes = shutil.disk_usage(store.disk.directory).free
             if 0 < byte_count <= MAX_FREE_SPACE_FRACTION * free_bytes:
                 child = child or stack.enter_context(connect_to_replayer())
-                _write_segment(store, retain, child, logged.segment_id, chains)
+                try:
+                    _write_segment(store, retain, child, logged.segment_id, chains)
+                except StoreError:
+                    remaining = _list_logged_segments(store, retain)
+                    if logged.segment_id in (item.segment_id for item in remaining):
+                        raise
+                    return  # A commit or a new generation has made the snapshots unnecessary.
 
 
 def _list_logged_segments(store: ChunkStore, retain: Retain) -> list[_LoggedSegment]:

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from soapstone.atomic_files import create_directory
+from soapstone.atomic_files import create_directory, sync_path
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.messages import (
     ChunksLost,
@@ -71,6 +71,8 @@ class ChunkStore(Catalog):
             except OSError as error:
                 raise DiskError(f"cannot open node directory {directory}: {error}") from error
             stack.pop_all()
+        with suppress(OSError):  # A disk that fails now must still serve reads.
+            sync_path(directory)  # The previous process may have ended just after a rename.
         self._on_loss = on_loss
         for job in self.jobs.values():
             if job.partial_paths:
