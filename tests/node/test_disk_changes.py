@@ -5,11 +5,16 @@ from contextlib import closing
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
+from soapstone.node.capacity import DiskCapacity
 from soapstone.node.host import identify_host
+from soapstone.node.options import NodeOptions
 from soapstone.protocol import messages
 from soapstone.spec.errors import InputError
+from soapstone.storage.store import ChunkStore
 from tests.simulation.world import World
+from tests.support.commands import wait_until
 from tests.support.scripted_controller import ScriptedController
 
 # The disk is full for as long as the file exists.
@@ -34,6 +39,25 @@ def test_capacity_rises_when_a_full_disk_is_freed(tmp_path):
     membership.add_member(session.join)
     membership.record_heartbeat("a", heartbeat)
     assert membership.known["a"].disk_bytes == 1000
+
+
+@pytest.mark.parametrize(
+    ("free_bytes", "total_bytes", "expected_bytes"),
+    [(10, 2000, 500), (500, 2000, 250), (10, 400, 5)],
+)
+def test_a_start_on_a_nearly_full_disk_keeps_the_capacity(
+    tmp_path, free_bytes, total_bytes, expected_bytes
+):
+    options = NodeOptions(
+        directory="", controllers=(), secret="", disk_bytes=500, disk_fraction=0.5
+    )
+    with closing(ChunkStore(tmp_path, "a", 60, pytest.fail)) as store:
+        store.disk.free_bytes, store.disk.total_bytes = 1000, 2000
+        DiskCapacity(store, options)
+        wait_until((tmp_path / "capacity.json").exists)
+        store.disk.free_bytes, store.disk.total_bytes = free_bytes, total_bytes
+        options = replace(options, disk_bytes=free_bytes // 2)
+        assert DiskCapacity(store, options).measure_bytes() == expected_bytes
 
 
 def test_a_node_with_a_recreated_directory_joins_as_a_new_disk(tmp_path):
