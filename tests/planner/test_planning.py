@@ -193,5 +193,5 @@ def test_planning_does_not_load_numba():
 
 
 def test_a_disk_that_bounds_the_step_does_not_leave_a_node_idle():
-    plan = plan_job(describe_job(batch_size=8), describe_cluster(2, disk_write_mb_s=2.0))
+    plan = plan_job(describe_job(batch_size=8), describe_cluster(2, disk_write_mb_s=4.8))
     assert plan.node_count == 2

@@ -16,7 +16,7 @@ from soapstone.planner.search.tiers import refine_candidate
 from soapstone.planner.workload import list_token_budgets
 from soapstone.program.checker import check_strategy
 from soapstone.spec.plan import Split, Stage, Strategy
-from tests.support.planning import describe_cluster, describe_job
+from tests.support.planning import FULL_STATE, describe_cluster, describe_job
 
 SLOW_NETWORK = {"network_gbit_s": 1.0, "network_cpu_seconds_per_gb": 4.0}
 CLUSTERS = {
@@ -63,7 +63,8 @@ def test_mcmc_leaves_a_local_minimum():
 @pytest.mark.parametrize("options", [{}, SLOW_NETWORK, {"gflops_per_core": [40.0, 130.0]}])
 @pytest.mark.parametrize("batch_size", [1, 4])
 def test_the_search_finds_the_brute_force_optimum(options, batch_size):
-    job, cluster = describe_job(512, 1, batch_size=batch_size), describe_cluster(2, **options)
+    job = describe_job(512, 1, batch_size=batch_size, checkpoint=FULL_STATE)
+    cluster = describe_cluster(2, **options)
     problem = Problem(job, cluster)
     strategies = list(list_two_node_strategies(problem))
     enumerator = Enumerator(problem)
