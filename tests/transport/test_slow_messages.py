@@ -6,6 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from soapstone.controller.active import ActiveController
+from soapstone.controller.timeouts import Timeouts
 from soapstone.node.session import Session
 from soapstone.transport.channel import PROGRESS_BYTES, Channel
 from soapstone.transport.frames import encode_frame
@@ -47,19 +48,28 @@ def test_a_node_waits_for_a_slow_message_but_not_for_a_silent_controller():
         run_with_slow_link(receive_as_node, TIMEOUT_SECONDS + 1)
 
 
-def test_a_controller_hears_a_node_whose_heartbeats_wait_behind_a_slow_message():
+def test_a_controller_hears_and_pings_a_node_whose_heartbeats_wait_behind_a_slow_message():
     member = SimpleNamespace(heard_at=0.0)
-    silences = []
+    silences, ping_times = [], [0.0]
 
     def get_time():
         return asyncio.get_running_loop().time()
 
     def receive_as_controller(channel):
         coordinator = SimpleNamespace(membership=SimpleNamespace(members={"node": member}))
-        active = SimpleNamespace(coordinator=coordinator, get_time=get_time, _channels={})
+        active = SimpleNamespace(
+            coordinator=coordinator,
+            get_time=get_time,
+            _channels={},
+            get_unix_time=get_time,
+            options=SimpleNamespace(timeouts=Timeouts()),
+            send=lambda names, ping: ping_times.append(ping.unix_time),
+        )
         return ActiveController._receive_messages(active, "node", channel)
 
     run_with_slow_link(
-        receive_as_controller, 4, lambda: silences.append(get_time() - member.heard_at)
+        receive_as_controller,
+        4,
+        lambda: silences.append(get_time() - min(member.heard_at, ping_times[-1])),
     )
     assert max(silences) < TIMEOUT_SECONDS

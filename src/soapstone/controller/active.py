@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -305,9 +306,15 @@ class ActiveController:
     async def _receive_messages(self, name: str, channel: Channel) -> None:
         member = self.coordinator.membership.members[name]
 
+        pinged_at = -math.inf
+
         def note_progress() -> None:
-            """The node's heartbeats wait behind a large message, such as a manifest."""
-            member.heard_at = self.get_time()
+            """Heartbeats, and thus pings, wait behind a large message such as a manifest."""
+            nonlocal pinged_at
+            now = member.heard_at = self.get_time()
+            if now - pinged_at >= self.options.timeouts.heartbeat_seconds:
+                pinged_at = now
+                self.send([name], messages.Ping(unix_time=self.get_unix_time()))
 
         while True:
             message = await channel.receive(note_progress)
