@@ -22,7 +22,11 @@ and its directory was not renamed since. Modification times would miss `mv` and 
 job's earlier export or its origin's backup, or has no tokenizer and says so. A resume of the same job no longer stores
 the files.
 
-Still undetected: a source that is a URL, a renamed parent directory, and an earlier export that 61a24c2 had already
+For a URL, the server's modification time counts, and the job's earlier export comes first
+(`tests/models/test_unrecorded_tokenizer.py`). Taking an unknown time for a change would cost unchanged jobs their only
+tokenizer.
+
+Still undetected: a web server that reports no newer time, a renamed parent directory, and an earlier export that 61a24c2 had already
 filled from a replaced source.
 
 ## Cost

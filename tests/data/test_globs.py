@@ -167,3 +167,12 @@ def test_a_key_may_have_an_empty_segment(tmp_path, s3_server):  # noqa: F811
         fsspec.filesystem("s3").call_s3("put_object", Bucket="corpus", Key=key, Body=b"ab")
     assert expand_pattern("s3://corpus/**/*.bin") == sorted(f"s3://corpus/{key}" for key in keys)
     assert expand_pattern("s3://corpus/a/*") == ["s3://corpus/a/f.bin"]
+
+
+@pytest.mark.parametrize(
+    ("pattern", "expected"),
+    [("[^v]*", ["[^v", "^", "train"]), ("[v^]*", ["^", "val"]), ("[[]^*", ["[^v"])],
+)
+def test_a_caret_negates_a_set(tmp_path, pattern, expected):
+    write_files(tmp_path, "train", "val", "^", "[^v")
+    assert [Path(url).name for url in expand_pattern(f"{tmp_path}/{pattern}")] == expected

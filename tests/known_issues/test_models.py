@@ -2,7 +2,6 @@
 
 import json
 
-import fsspec
 import pytest
 import torch
 import transformers
@@ -14,6 +13,7 @@ from soapstone.reference import ReferenceTrainer
 from tests.support import transformers_peer as peer
 from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
+from tests.support.file_server import serve_directory
 from tests.support.jobs import build_tiny_job
 
 pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
@@ -41,12 +41,12 @@ def test_a_gradient_far_below_the_largest_one_is_resolved(tmp_path):
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="the first release recorded only the tokenizer's URL"
 )
-def test_a_first_release_job_exports_no_replaced_tokenizer_from_a_url(tmp_path):
-    url = f"memory://{tmp_path}/tokenizer"
+def test_a_first_release_job_exports_no_replaced_tokenizer_from_a_server_without_times(tmp_path):
     job = build_tiny_job(tmp_path)
-    job = replace(job, model=replace(job.model, tokenizer=url))
-    fsspec.filesystem("memory").pipe(f"{url}/tokenizer.model", b"written after submission")
-    assert collect_tokenizer(job, submitted_at=0) == {}
+    (tmp_path / "tokenizer.model").write_text("written after submission")
+    with serve_directory(tmp_path) as server:
+        job = replace(job, model=replace(job.model, tokenizer=server.url))
+        assert collect_tokenizer(job, submitted_at=0) == {}
 
 
 @pytest.mark.xfail(

@@ -109,9 +109,10 @@ def test_an_export_states_what_transformers_4_would_guess(settings):
 
 
 @pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
-def test_an_export_stores_a_pipeline_that_transformers_5_has_rebuilt():
+@pytest.mark.parametrize("name", ["GPT2Tokenizer", "LlamaTokenizer"])
+def test_an_export_stores_a_pipeline_that_transformers_5_has_rebuilt(name):
     """4.57 runs `tokenizer.json`, whatever the class."""
-    base = write_tokenizer(write_checkpoint(), "sentencepiece", tokenizer_class="GPT2Tokenizer")
+    base = write_tokenizer(write_checkpoint(), "sentencepiece", tokenizer_class=name)
     exported = Tokenizer.from_file(str(export_model(resolve_fine_tuning()) / "tokenizer.json"))
     assert exported.encode(TEXT).ids == AutoTokenizer.from_pretrained(base).encode(TEXT)
 

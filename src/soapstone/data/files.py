@@ -9,7 +9,8 @@ import posixpath
 import re
 import stat
 from collections.abc import Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from email.utils import parsedate_to_datetime
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -463,6 +464,18 @@ def _read_remote_status(filesystem: Any, path: str) -> FileStatus | None:
         and normalize_url(entry.get("url", path)) != normalize_url(path)
     )
     return FileStatus(entry["size"], next(versions, None), None, may_be_error_page)
+
+
+def read_modification_time(url: str) -> float | None:
+    """Return the Unix time at which the remote file `url` was written, if its server reports it."""
+    with _open_filesystem(url) as (filesystem, path):
+        if is_http_url(url):
+            text = filesystem.info(path).get("Last-Modified")
+            with suppress(ValueError):
+                return parsedate_to_datetime(text).timestamp() if text else None
+        with suppress(NotImplementedError):
+            return float(filesystem.modified(path).timestamp())
+    return None
 
 
 def read_ranges(url: str, ranges: Sequence[tuple[int, int]]) -> list[bytes]:

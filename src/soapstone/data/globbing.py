@@ -2,12 +2,15 @@
 
 import fnmatch
 import glob
+import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 from typing import Literal, NamedTuple
 
 from soapstone.data.roots import is_url
 from soapstone.spec.errors import DataUnavailableError
+
+_CHARACTER_SET = re.compile(r"\[(?:(\^)|!)?.[^]]*\]")
 
 
 class DirectoryEntry(NamedTuple):
@@ -79,10 +82,12 @@ def _skip_recursive_segments(segments: Sequence[str], indices: set[int]) -> set[
 
 
 def _select_entries(entries: list[DirectoryEntry], segment: str) -> list[DirectoryEntry]:
+    # A shell negates a set with `^` too, and `fnmatch` only with `!`.
+    pattern = _CHARACTER_SET.sub(lambda match: match[0].replace("^", "!", bool(match[1])), segment)
     return [
         entry
         for entry in entries
-        if fnmatch.fnmatchcase(entry.name, segment)
+        if fnmatch.fnmatchcase(entry.name, pattern)
         and (segment.startswith(".") or not entry.name.startswith("."))
     ]
 

@@ -173,7 +173,7 @@ def _load_for_export(
     unchanged = {name: content for name, content in files.items() if name != CONFIG_NAME}
     portable_settings = _convert_for_transformers_4(settings, files, loaded.pipeline)
     # Transformers 4 runs `tokenizer.json`, whichever pipeline version 5 builds from it.
-    is_portable = not described.differs_from_file
+    is_portable = not (described.differs_from_file or _differs_at_added_tokens(loaded, files))
     if portable_settings != settings:
         settings = portable_settings
         portable = unchanged | {SETTINGS_NAME: json.dumps(settings, indent=2).encode()}
@@ -262,6 +262,22 @@ def _differs_from_file(loaded: LoadedTokenizer, files: Files) -> bool:
         ids = [
             item.encode(text.strip(), add_special_tokens=False).ids for item in (stored, running)
         ]
+    except Exception:  # There is no such file, or it cannot run without its class.
+        return False
+    return bool(ids[0] != ids[1])
+
+
+def _differs_at_added_tokens(loaded: LoadedTokenizer, files: Files) -> bool:
+    """Return whether `loaded` and `tokenizer.json` give other ids beside an added token."""
+    from tokenizers import Tokenizer
+
+    try:
+        pair = Tokenizer.from_buffer(files[PIPELINE_NAME]), Tokenizer.from_str(loaded.pipeline)
+        pair[0].no_truncation()
+        pair[0].no_padding()
+        tokens = [token.content for token in pair[0].get_added_tokens_decoder().values()]
+        text = "".join(f" a{token}a {token} a" for token in tokens[:_PROBE_TOKEN_COUNT])
+        ids = [item.encode(text, add_special_tokens=False).ids for item in pair]
     except Exception:  # There is no such file, or it cannot run without its class.
         return False
     return bool(ids[0] != ids[1])

@@ -7,6 +7,7 @@ from contextlib import suppress
 from soapstone.data.files import exists, join_url, read_status, refuse_unreadable_files
 from soapstone.data.hub import get_repository
 from soapstone.data.locations import get_parent_url
+from soapstone.data.roots import is_url
 from soapstone.data.tokenizer import ExportedTokenizer, build_bytes_files, prepare_export
 from soapstone.data.tokenizer_files import (
     BYTES_TOKENIZER,
@@ -119,7 +120,8 @@ def collect_tokenizer(
         directories = [*earlier_exports, *_list_origin_backups(job)]
         with suppress(SoapstoneError):
             if not has_changed_since(model.tokenizer, submitted_at):
-                directories.insert(0, model.tokenizer)
+                # A server may hide a change, so its files count least.
+                directories.insert(len(directories) * is_url(model.tokenizer), model.tokenizer)
         found = (_read_unrecorded_tokenizer(job, item, may_convert) for item in directories)
         files = next(filter(None, found), {})
     if not files:

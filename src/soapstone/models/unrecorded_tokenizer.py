@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from soapstone.data.files import refuse_unreadable_files
+from soapstone.data.files import join_url, read_modification_time, refuse_unreadable_files
 from soapstone.data.hub import find_cached_hub_id
 from soapstone.data.roots import is_url
 from soapstone.data.tokenizer_files import list_tokenizer_files
@@ -10,11 +10,16 @@ from soapstone.data.tokenizer_files import list_tokenizer_files
 
 @refuse_unreadable_files()
 def has_changed_since(directory: str, unix_time: float) -> bool:
-    """Return whether a local tokenizer was written, moved or linked there after `unix_time`.
+    """Return whether a tokenizer was written, moved or linked there after `unix_time`.
 
-    No copy or rename keeps a change time. A snapshot in a hub cache is named by its content.
+    No copy or rename keeps a change time. A snapshot in a hub cache is named by its content. A
+    server reports only a modification time, which every upload to a bucket renews.
     """
-    if is_url(directory) or find_cached_hub_id(directory):
+    if is_url(directory):
+        urls = [join_url(directory, name) for name in list_tokenizer_files(directory)]
+        times = map(read_modification_time, urls)
+        return any(time is not None and time > unix_time for time in times)
+    if find_cached_hub_id(directory):
         return False
     paths = [Path(directory, name) for name in list_tokenizer_files(directory)]
     change_times = [status.st_ctime for path in paths for status in (path.stat(), path.lstat())]
