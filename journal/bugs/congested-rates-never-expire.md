@@ -11,6 +11,9 @@ result uncorrected, and joined the next controller with it, without its uplink's
 (`LinksMeasured.update_node`): only twice the old rate replaces it. For an uplink, the measurement's own downloads must
 show that, because the interface's counters include a job's traffic within the rack.
 
+Four nodes in network namespaces joined through links limited to 20 Mbit/s. After the limit had risen to 300 Mbit/s, they
+measured 230 to 290 beside a running job, which had no recovery (one run, without an uplink limit).
+
 **Cost and limits.** Up to 4 s of full links every 20 minutes, also beside jobs. Loopback nodes, and nodes with
 `--network-gbit-s`, never measure.
 

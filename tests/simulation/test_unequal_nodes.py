@@ -294,3 +294,13 @@ def test_idle_small_nodes_do_not_let_a_later_job_preempt_an_earlier_one():
     step = world.get_status(later_id).step
     world.queue.run_for(4 * QUANTUM_SECONDS)
     assert world.get_status(later_id).step == step
+
+
+def test_nodes_that_fit_no_other_users_job_cause_no_excess():
+    world = build_world((2, 1), (1, 1), (1, 1), (1, 1))
+    submit_narrow_jobs(world, "b", range(10_000, 10_003))
+    world.queue.run_for(10)
+    wait_for_steps(world, submit_job(world, "a", last_step=10_000, resources=Resources(3, 3)))
+    usages = world.coordinator.queue.scheduler.usages
+    world.queue.run_for(30)
+    assert world.coordinator.queue.scheduler.usages["a"].excess < usages["a"].excess + 1

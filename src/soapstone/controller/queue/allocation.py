@@ -22,6 +22,7 @@ class Demand(msgspec.Struct, frozen=True):
     during the first `quantum_seconds` of a run, and then neither grows nor yields to fair share.
     Unless it `can_grow`, it is offered only nodes that no other job can use. A job `is_new` until
     its first commit. It gets none of its `avoided_nodes`, and no node without its `required_nodes`.
+    If it has those, `suitable_nodes` are all that are as large as one of them.
     """
 
     job_id: str
@@ -35,6 +36,7 @@ class Demand(msgspec.Struct, frozen=True):
     quantum_seconds: float = MIN_QUANTUM_SECONDS
     avoided_nodes: frozenset[str] = frozenset()
     required_nodes: frozenset[str] = frozenset()
+    suitable_nodes: frozenset[str] = frozenset()
 
     @property
     def min_nodes(self) -> int:

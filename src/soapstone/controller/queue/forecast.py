@@ -38,6 +38,7 @@ class ModelledJob:
     start_count: int = 0
     avoided_nodes: frozenset[str] = frozenset()
     required_nodes: frozenset[str] = frozenset()
+    suitable_nodes: frozenset[str] = frozenset()
 
     @property
     def step_seconds(self) -> float:
@@ -63,6 +64,7 @@ class ModelledJob:
             quantum_seconds=quantum_seconds,
             avoided_nodes=self.avoided_nodes,
             required_nodes=self.required_nodes,
+            suitable_nodes=self.suitable_nodes,
         )
 
     def move_to(self, nodes: frozenset[str], now: float) -> None:

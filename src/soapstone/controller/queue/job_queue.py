@@ -16,6 +16,7 @@ from soapstone.protocol.registry import Registry
 from soapstone.protocol.registry_versions import add_setting_versions
 from soapstone.spec.cluster import Cluster, Node
 from soapstone.spec.job import Resources
+from soapstone.spec.node_orders import SIZE_CLASS_RATIO
 
 # While no job or node changes, only the passing of time can change a decision.
 DECISION_SECONDS = 0.5
@@ -194,7 +195,7 @@ class JobQueue:
 def _build_demand(
     machine: JobMachine,
     user: str,
-    usable: Collection[str],
+    usable: Mapping[str, Node],
     requirement: Requirement,
     is_alone: bool,
 ) -> Demand:
@@ -205,6 +206,7 @@ def _build_demand(
         _resolve_resources(machine, requirement.node_count, is_alone),
         avoided_nodes=view.select_avoided_nodes(usable, requirement.node_count) - requirement.names,
         required_nodes=requirement.names,
+        suitable_nodes=_select_suitable_nodes(usable, requirement.names),
         plan_nodes=held or frozenset(plan.outline.nodes if plan else ()),
         is_running=bool(held),
         user=user,
@@ -212,6 +214,19 @@ def _build_demand(
         can_grow=not machine.plans.has_declined_growth,
         is_new=record.latest is None,
         quantum_seconds=view.quantum_seconds,
+    )
+
+
+def _select_suitable_nodes(usable: Mapping[str, Node], names: frozenset[str]) -> frozenset[str]:
+    """Return the `usable` nodes in at least the size class of the smallest of `names`."""
+    if not names:
+        return names
+    memory_bytes = SIZE_CLASS_RATIO * min(usable[name].memory_bytes for name in names)
+    disk_bytes = SIZE_CLASS_RATIO * min(usable[name].disk_bytes for name in names)
+    return frozenset(
+        name
+        for name, node in usable.items()
+        if node.memory_bytes >= memory_bytes and node.disk_bytes >= disk_bytes
     )
 
 

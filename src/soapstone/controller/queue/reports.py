@@ -103,6 +103,7 @@ def _model_job(demand: Demand, machine: JobMachine, now: float) -> ModelledJob |
         can_grow=demand.can_grow,
         avoided_nodes=demand.avoided_nodes,
         required_nodes=demand.required_nodes,
+        suitable_nodes=demand.suitable_nodes,
     )
     if (limit_seconds := demand.resources.time_limit_seconds) is not None:
         allowed_count = max(0.0, limit_seconds - record.used_seconds) // job.step_seconds + 1

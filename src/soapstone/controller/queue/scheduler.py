@@ -70,7 +70,7 @@ class Scheduler:
         self._counts = division.counts
         count_fair_nodes = partial(_count_fair_nodes, candidates, claims, names, rules)
         self.aging.record_decision(claims, len(names), rules, division.counts, count_fair_nodes)
-        self._measure_shares(claims, division.reserved_counts, rules)
+        self._measure_shares(candidates, claims, division.reserved_counts, rules)
         grants = self._build_grants(demands, selected, rules, division.reserved_counts)
         waiting_ids = (job_id for job_id in limited_ids if not selected[job_id])
         return grants | dict.fromkeys(waiting_ids, Grant(reason=UNSUITABLE_NODES_REASON))
@@ -98,23 +98,31 @@ class Scheduler:
             urgent_job_ids=_find_light_jobs(demands, usages, node_count),
         )
 
-    def _measure_shares(self, claims: list[Claim], reserved: Counter[str], rules: Rules) -> None:
-        """Compare what users hold with equal shares of it. Reserved nodes do not count."""
+    def _measure_shares(
+        self, demands: Sequence[Demand], claims: list[Claim], reserved: Counter[str], rules: Rules
+    ) -> None:
+        """Compare what users hold with equal shares of it.
+
+        Reserved nodes do not count, nor those that are too small for the other users' jobs.
+        """
+        unmet: list[Demand] = []
         held: Counter[str] = Counter()
         limits: Counter[str] = Counter()
-        for claim in claims:
+        for demand, claim in zip(demands, claims, strict=True):
             quota = rules.node_quotas.get(claim.user)
             held[claim.user] += claim.held_count
             if quota is None or claim.min_nodes <= quota:
                 limit = claim.max_nodes if claim.can_grow else claim.held_count or claim.max_nodes
                 total = limits[claim.user] + limit
                 limits[claim.user] = total if quota is None else min(total, quota)
-        shared = held - reserved
+                if limit > claim.held_count:
+                    unmet.append(demand)
+        uncontested = _count_uncontested_nodes(demands, unmet) & (held - reserved)
+        shared = held - reserved - uncontested
+        shares = compute_fair_shares(limits - reserved - uncontested, shared.total())
         self.held_counts = held
-        self.fair_shares = compute_fair_shares(limits - reserved, shared.total())
-        self._excess_counts = {
-            user: shared[user] - self.fair_shares.get(user, 0.0) for user in held
-        }
+        self.fair_shares = shares | {u: shares.get(u, 0.0) + n for u, n in uncontested.items()}
+        self._excess_counts = {user: shared[user] - shares.get(user, 0.0) for user in held}
 
     def _build_grants(
         self,
@@ -190,6 +198,21 @@ def _divide_nodes(
         if not limits:
             return division, selected, max_counts
         max_counts |= limits
+
+
+def _count_uncontested_nodes(demands: Sequence[Demand], unmet: Sequence[Demand]) -> Counter[str]:
+    """Count, by user, the held nodes that suit none of the other users' `unmet` demands.
+
+    If they have no such demand, their limits already make those nodes part of the fair share.
+    """
+    unconstrained_users = {demand.user for demand in unmet if not demand.suitable_nodes}
+    suitable_sets = {(d.user, d.suitable_nodes) for d in unmet if d.suitable_nodes}
+    counts: Counter[str] = Counter()
+    for demand in demands if suitable_sets else ():
+        if demand.is_running and unconstrained_users <= {demand.user}:
+            others = [names for user, names in suitable_sets if user != demand.user]
+            counts[demand.user] += len(demand.held_nodes.difference(*others)) if others else 0
+    return counts
 
 
 def _count_fair_nodes(
