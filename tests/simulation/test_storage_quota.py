@@ -71,3 +71,25 @@ def test_an_update_is_admitted_with_the_steps_that_are_already_kept():
     job = replace(world.coordinator.jobs[job_id].job, checkpoint=Checkpoint(keep_every=40))
     with pytest.raises(InputError, match=r"needs 19.5 KiB of storage"):
         commands.check_limits(world.coordinator, job_id, job, "a", SIZING)
+
+
+def test_an_update_that_restarts_a_failed_job_is_admitted_again():
+    world = build_world(2 * STEP_BYTES)
+    job_id = submit_job(world, "a", sizing=SIZING, checkpoint=Checkpoint(keep_latest=0))
+    machine = world.coordinator.jobs[job_id]
+    machine.restart("failed", "a test")
+    job = replace(machine.job, checkpoint=Checkpoint(keep_every=2))
+    commands.check_limits(world.coordinator, job_id, job, "a", SIZING)
+    with pytest.raises(InputError, match="of the quota"):
+        commands.check_limits(world.coordinator, job_id, replace(job, skip_steps=(9,)), "a", SIZING)
+
+
+def test_a_cancelled_job_cannot_resume_into_the_space_of_a_later_one():
+    world = build_world(3 * STEP_BYTES)
+    options = {"sizing": SIZING, "checkpoint": Checkpoint(keep_latest=0)}
+    machine = world.coordinator.jobs[submit_job(world, "a", "first", **options)]
+    commands.cancel_job(machine)
+    commands.check_resume_limits(world.coordinator, machine)
+    submit_job(world, "a", "second", **options)
+    with pytest.raises(InputError, match="of the quota"):
+        commands.check_resume_limits(world.coordinator, machine)

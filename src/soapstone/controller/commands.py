@@ -112,7 +112,32 @@ def submit_job(
 def check_limits(
     coordinator: Coordinator, job_id: str, job: Job, user: str, sizing: Sizing | None
 ) -> None:
-    """Raise InputError if `job`, as the job `job_id` of `user`, exceeds a quota."""
+    """Raise InputError if `job`, as the new or updated job `job_id` of `user`, exceeds a quota.
+
+    A job that stays ended needs no nodes, and stores no further step.
+    """
+    if (machine := coordinator.jobs.get(job_id)) is not None:
+        state = machine.record.visible_state
+        if state in FINAL_STATES and not (state == "failed" and _has_new_skips(machine, job)):
+            return
+    _check_quotas(coordinator, job_id, job, user, sizing)
+
+
+def check_resume_limits(coordinator: Coordinator, machine: JobMachine) -> None:
+    """Raise InputError if an ended job would exceed a quota by training again."""
+    record = machine.record
+    if record.visible_state in FINAL_STATES and record.step < record.last_step:
+        user = coordinator.queue.registry.get_charged_user(record.owner)
+        _check_quotas(coordinator, record.job_id, machine.job, user, record.sizing)
+
+
+def _has_new_skips(machine: JobMachine, job: Job) -> bool:
+    return not set(job.skip_steps).issubset(machine.job.skip_steps)
+
+
+def _check_quotas(
+    coordinator: Coordinator, job_id: str, job: Job, user: str, sizing: Sizing | None
+) -> None:
     registry = coordinator.queue.registry
     others = [
         machine
@@ -143,7 +168,7 @@ def update_job(
         key, _, file = edited
         raise InputError(f"{key}: the content of {file.url} has changed since submission")
     check_skip_steps(machine.job, specification.job, machine.record.step)
-    has_new_skips = not set(specification.job.skip_steps).issubset(machine.job.skip_steps)
+    has_new_skips = _has_new_skips(machine, specification.job)
     if specification == machine.specification:
         return
     if specification.job.checkpoint != machine.job.checkpoint:

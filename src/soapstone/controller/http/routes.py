@@ -265,7 +265,13 @@ async def list_checkpoints(active: ActiveController, request: web.Request) -> ob
 async def run_command(active: ActiveController, request: web.Request) -> api.JobStatus:
     machine = await find_served_job(active, request)
     command = request.match_info["command"]
-    apply_job_command(active, request, machine, partial(JOB_COMMANDS[command], machine))
+
+    def apply_command() -> None:
+        if command == "resume":
+            commands.check_resume_limits(active.coordinator, machine)
+        JOB_COMMANDS[command](machine)
+
+    apply_job_command(active, request, machine, apply_command)
     active.coordinator.membership.may_start_workers |= command == "resume"
     return await confirm_and_report(active, machine, needs_two_hosts=command != "cancel")
 

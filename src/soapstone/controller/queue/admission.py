@@ -87,10 +87,8 @@ def check_limits(
     """Raise InputError if `job` exceeds a quota of `user`.
 
     The user's other jobs are `others`, and archived ones that store `archived_bytes`. A job that
-    is updated has a `record`.
+    is updated or resumed has a `record`.
     """
-    if record is not None and record.state in FINAL_STATES:
-        return  # It needs no nodes, and stores no further step.
     min_nodes = max(job.resources.min_nodes or 1, sizing.min_nodes if sizing else 1)
     if limits.node_quota is not None and min_nodes > limits.node_quota:
         raise InputError(
