@@ -24,4 +24,4 @@ An upgrade that also replaces the controllers' directories waits for the nodes, 
 
 ## Test
 
-`tests/controller/metadata/test_rollback.py::test_metadata_of_version_1_is_trusted_only_in_its_directory`.
+`tests/controller/metadata/test_rollback.py::test_metadata_of_version_1_may_be_a_copy`, since a [later fix](first-release-directory-trusted.md) replaced this one.

@@ -33,7 +33,7 @@ store with it was a few seconds late. Such rows now stay in `missing_rows`, and 
   impossible on a cluster that has lost its nodes or filled its disks, and `submit` on one that has no node yet.
   A later attempt required at least one copy. That passed the test in `tests/known_issues/test_restore.py`, but only because nothing is then
   acknowledged without nodes, not even the documented `submit` before they have joined. I dropped it. [Most commands now wait](command-acknowledged-without-copies.md).
-- The log of deletions is not copied to new nodes, which get the last 256. I did not try that. [History rows are](history-not-copied.md).
+- [Deletions](old-deletions-lost-with-replaced-disks.md) and [history rows](history-not-copied.md) were at first not copied to new nodes.
 
 ## Cost
 

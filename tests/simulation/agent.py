@@ -71,6 +71,10 @@ class Agent(Process):
                 self.send(self.store.prepare_commit(message))
             case messages.StoreRegistry():
                 self.send(self.store.store_registry(message))
+            case messages.StoreDeletions():
+                if not self.store.disk.is_failing:
+                    self.store.disk.deletions.update(message.deletions)
+                self.send(messages.DeletionsStored(is_durable=not self.store.disk.is_failing))
             case messages.ReadDeletions():
                 deletions = tuple(sorted(self.store.disk.deletions))
                 self.send(messages.DeletionsRead(deletions=deletions))
@@ -191,6 +195,7 @@ class Agent(Process):
                 draining=self.draining,
                 registry=self.store.disk.registry,
                 miscomputation=self.store.disk.miscomputation,
+                is_from_version_1=self.store.disk.is_from_version_1,
             )
             self.send(join)
 

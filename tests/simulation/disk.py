@@ -40,7 +40,7 @@ class Disk:
         self.rows = defaultdict(dict)
         self.segments = defaultdict(dict)
         self.logged = {}
-        self.is_failing = False
+        self.is_failing = self.is_from_version_1 = False
 
     def copy(self):
         return copy.deepcopy(self)

@@ -7,7 +7,7 @@ from soapstone.controller.archive import archiver
 from soapstone.controller.queue import accounts
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.replication.draining import find_drain_blocker
-from soapstone.controller.restore import deletions, missing_rows, row_publisher
+from soapstone.controller.restore import deletion_publisher, deletions, missing_rows, row_publisher
 from soapstone.controller.restore.acknowledgement import PendingCommand
 from soapstone.protocol import api, messages
 from soapstone.protocol.identity import hash_token
@@ -242,6 +242,27 @@ def test_an_unstarted_job_stays_cancelled_after_each_disk_was_replaced(
     replace_disks(world, is_drained)
     restore_with_join_order(world, backup, list(world.agents))
     assert world.wait_for_status(job_id).state == "cancelled"
+
+
+@pytest.mark.parametrize("resident_count", [0, 32])
+@pytest.mark.parametrize("is_drained", [False, True])
+def test_old_deletions_survive_a_restore_after_each_disk_was_replaced(
+    world, monkeypatch, resident_count, is_drained
+):
+    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", resident_count)
+    monkeypatch.setattr(deletions, "MAX_DELETION_COUNT", 1)
+    monkeypatch.setattr(deletion_publisher, "DELETIONS_PER_MESSAGE", 1)
+    job_ids = [submit_waiting_job(world, f"job{index}") for index in range(3)]
+    world.queue.run_for(1)
+    backup = dict(world.store.entries)
+    for job_id in job_ids:
+        cancel_job(world, job_id)
+        command = track_command(world, commands.delete_job(world.coordinator, job_id))
+        world.run_until(command.is_durable)
+    world.queue.run_for(10)
+    replace_disks(world, is_drained)
+    restore_with_join_order(world, backup, list(world.agents))
+    assert not world.coordinator.jobs
 
 
 @pytest.mark.parametrize("absent_count", [2, 3])

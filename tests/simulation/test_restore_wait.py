@@ -147,3 +147,45 @@ def test_a_cold_start_shows_no_step_that_no_store_has_reported(cause):
     drop_messages(job.world.agents["node1"], messages.Fence)
     job.check_refusal()
     job.check_return("node0")
+
+
+def test_a_controller_that_missed_writes_serves_nothing_until_the_nodes_had_time_to_join():
+    job = PausedJob(has_ended=True)
+    world = job.world
+    restore_metadata(world, job.backup)
+    world.coordinator.restoration.await_nodes(RollbackCause.ABSENCE)
+    world.queue.run_for(300)
+    world.restart_node("node2")
+    world.queue.run_for(2 * world.timeouts.silence_seconds)
+    assert not world.coordinator.restoration.is_complete
+    job.check_return("node0")
+
+
+def test_dead_nodes_delay_a_controller_that_missed_writes_for_a_limited_time():
+    world = World(seed=1, node_count=3, stores_registry=True)
+    world.queue.run_for(5)
+    kill_nodes(world, HOLDERS)
+    fail_over(world)
+    world.coordinator.restoration.await_nodes(RollbackCause.ABSENCE)
+    world.queue.run_for(4 * world.timeouts.silence_seconds)
+    assert world.coordinator.restoration.is_complete
+
+
+@pytest.mark.parametrize("is_from_version_1", [False, True])
+def test_an_upgrade_waits_for_no_idle_node_and_for_no_single_host(is_from_version_1):
+    world = World(seed=1, node_count=2, stores_registry=True)
+    job_id = start_job(world)
+    hold_job(world, job_id)
+    for name in ("idle0", "idle1"):
+        world.add_node(build_node(name))
+    world.queue.run_for(5)
+    kill_nodes(world, list(world.agents))
+    for name, agent in world.agents.items():
+        disk = agent.store.disk
+        disk.registry, disk.manifests, disk.is_from_version_1 = None, {}, is_from_version_1
+        disk.records = disk.records if name in HOLDERS else {}
+    restore_metadata(world, dict(world.store.entries))
+    world.coordinator.restoration.await_nodes(RollbackCause.NEW_DIRECTORY)
+    restart_nodes(world, ["node0", "idle0", "idle1"])
+    world.queue.run_for(30)
+    assert (world.get_status(job_id) is not None) == is_from_version_1

@@ -76,6 +76,15 @@ def test_deletions_outlast_the_registry_that_listed_them(service):
     assert sorted(call_service(service, messages.ReadDeletions()).deletions) == deletions
 
 
+def test_copied_deletions_are_logged_once(service):
+    deletions = [Deletion(0.0, f"job{index}", 0.0, "ada") for index in range(3)]
+    known = (replace(deletions[0], deleted_at=1.0, submitted_at=1e-8),)
+    for request in (known, deletions, deletions):
+        assert call_service(service, messages.StoreDeletions(deletions=request)).is_durable
+    logged = call_service(service, messages.ReadDeletions()).deletions
+    assert sorted(item.job_id for item in logged) == ["job0", "job1", "job2"]
+
+
 def build_manifest_request(version):
     record = JobRecord(
         job_id="job",

@@ -202,6 +202,7 @@ class Coordinator:
         self._departed.add(name)
         self.membership.remove_member(name)
         self.archive.audit.forget_node(name)
+        self.restoration.deletion_publisher.forget_node(name)
         for job in self.jobs.values():
             with job.isolate_errors():
                 job.handle_disconnect(name)
@@ -222,6 +223,8 @@ class Coordinator:
             self.membership.record_links(name, message)
         elif isinstance(message, messages.DeletionsRead):
             self.restoration.deletions.handle_log(name, message)
+        elif isinstance(message, messages.DeletionsStored):
+            self.restoration.deletion_publisher.handle_answer(name, message)
         elif isinstance(message, messages.Inventories):
             self.archive.audit.handle_inventories(name, message)
         elif isinstance(message, messages.Inventory) and message.generation == PROBE_GENERATION:

@@ -43,6 +43,7 @@ class Controller:
         self._metadata = metadata
         assert isinstance(metadata.store, ChecksummedStore)
         self.store = metadata.store
+        self.store.mark.max_gap_seconds = 2 * options.timeouts.silence_seconds
         self._detector = RollbackDetector(metadata.store)
         self._host_file = HostFile(options.directory / "hosts.json")
         self._planners = planners
@@ -52,7 +53,7 @@ class Controller:
         """Alternate between standby and active until cancelled."""
         while True:
             try:
-                await asyncio.to_thread(self._detector.prepare_store)
+                await asyncio.to_thread(self._detector.prepare_store, self._has_seen_active)
                 await self._serve_term(await self._win_election())
             except (DeposedError, MetadataUnavailableError) as error:
                 logger.warning("standing by: %s", error)
@@ -68,25 +69,29 @@ class Controller:
         """Take over once the pulse has stopped, or at once from this controller's own last term."""
         timeouts = self.options.timeouts
         observed: Leadership | None = None
-        changed_at = 0.0
+        changed_at = requested_at = 0.0
         nodes_read_at = time.monotonic()
         while True:
+            previous_at, requested_at = requested_at, time.time()
             leadership = await asyncio.to_thread(self._metadata.read_leadership)
             self.standby_reason = STANDBY_REASON
             if leadership != observed:
                 self._has_seen_active |= observed is not None
                 self._detector.is_takeover_due &= not observed or observed.term == leadership.term
+                if observed and abs(time.time() - previous_at) < timeouts.silence_seconds:
+                    await asyncio.to_thread(self.store.mark.clear_suspicion)  # Another is active.
                 observed, changed_at = leadership, time.monotonic()
             is_silent = time.monotonic() - changed_at > timeouts.silence_seconds
             is_due = self._detector.is_takeover_due or self.options.etcd is None
             if self._is_vacant(leadership.term) or is_silent or is_due:
-                await asyncio.to_thread(self._detector.prepare_store)
-                if leadership.term and not self._has_seen_active:
+                await asyncio.to_thread(self._detector.prepare_store, self._has_seen_active)
+                if leadership.term and (self.store.mark.suspicion or not self._has_seen_active):
                     arguments = (leadership.term, self.options.is_embedded)
                     await asyncio.to_thread(self._detector.prepare_cold_start, *arguments)
                 term = await asyncio.to_thread(self._metadata.begin_term, leadership, self.name)
                 if term is not None:
                     self._detector.is_takeover_due = False
+                    await asyncio.to_thread(self.store.mark.clear_suspicion)
                     return term
             elif time.monotonic() - nodes_read_at > NODE_READ_SECONDS:
                 nodes_read_at = time.monotonic()

@@ -53,12 +53,10 @@ async def serve_controller(options: ControllerOptions) -> None:
     _check_options(options)
     tls_context = _build_tls_context(options)
     async with AsyncExitStack() as stack:
-        has_name = (options.directory / "name").exists()
         name = stack.enter_context(_claim_directory(options.directory, options.host))
         http_listener = stack.enter_context(_listen(options.host, options.port))
         channel_listener = stack.enter_context(_listen(options.host, options.channel_port))
         mark = stack.enter_context(closing(HighWaterMark(options.directory / "revision", name)))
-        mark.is_upgraded = has_name and mark.revision == 0
         store = stack.enter_context(_open_store(options, mark))
         planners = Planners()
         stack.push_async_callback(planners.close)

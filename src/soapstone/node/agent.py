@@ -149,6 +149,7 @@ class _Agent:
                 store_address=store_address,
                 job_ids=store.list_job_ids(),
                 registry=self._service.manifests.registry,
+                is_from_version_1=store.identity.is_from_version_1,
                 block_ids=tuple(self._service.manifests.block_ids),
                 cluster_id=self._cluster_file.identity.cluster_id,
                 has_cluster_file=self._cluster_file.is_stored,

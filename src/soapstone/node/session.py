@@ -119,6 +119,7 @@ class Session:
                 | messages.StoreManifest()
                 | messages.StoreRegistry()
                 | messages.ReadDeletions()
+                | messages.StoreDeletions()
                 | messages.ReadRows()
                 | messages.StoreRows()
             ):

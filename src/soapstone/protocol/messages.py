@@ -722,6 +722,7 @@ ToController = (
     | ManifestStored
     | RegistryStored
     | DeletionsRead
+    | DeletionsStored
     | RowsRead
     | RowsStored
     | CopyFinished

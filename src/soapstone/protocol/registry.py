@@ -4,6 +4,7 @@ from typing import Annotated
 
 import msgspec
 
+from soapstone.protocol.archive import format_sort_key
 from soapstone.protocol.identity import format_owner
 from soapstone.protocol.usage import Usage
 
@@ -117,6 +118,11 @@ class Deletion(msgspec.Struct, frozen=True, order=True, array_like=True):
     job_id: str
     submitted_at: float
     owner: str
+
+    @property
+    def key(self) -> str:
+        """Identifies the job, also if `submitted_at` has been rounded by the archive."""
+        return format_sort_key(self.submitted_at, self.job_id)
 
 
 class Registry(msgspec.Struct, frozen=True, kw_only=True):

@@ -2,7 +2,7 @@
 
 ===============================  ==================================================
 `registry`                       the content of the last `StoreRegistry`
-`deletions`                      the deletions of every `StoreRegistry`
+`deletions`                      the deletions of every `StoreRegistry` and `StoreDeletions`
 `blocks/BLOCK_ID`                a compressed block of an attachment
 `jobs/ID/manifest`               the job's record, as of its last `StoreManifest`
 `jobs/ID/BLOB_ID.specification`  the specification that this record refers to
@@ -31,6 +31,7 @@ from soapstone.protocol.messages import (
     ROW_PAGE_STEPS,
     BlockRead,
     DeletionsRead,
+    DeletionsStored,
     Inventory,
     ManifestStored,
     ReadBlock,
@@ -40,6 +41,7 @@ from soapstone.protocol.messages import (
     RowsRead,
     RowsStored,
     StoreBlock,
+    StoreDeletions,
     StoreManifest,
     StoreRegistry,
     StoreRows,
@@ -102,6 +104,13 @@ class ManifestFiles:
         if is_durable:
             self.registry = request.registry
         return RegistryStored(sequence=request.sequence, is_durable=is_durable)
+
+    def store_deletions(self, request: StoreDeletions) -> DeletionsStored:
+        """Log the deletions of `request` that the log lacks."""
+        job_keys = {item.key for item in self.read_deletions().deletions}
+        added = [item for item in request.deletions if item.key not in job_keys]
+        is_durable = not added or self._append_values(self._directory / "deletions", added)
+        return DeletionsStored(is_durable=is_durable)
 
     def read_deletions(self) -> DeletionsRead:
         """Return the answer to `ReadDeletions`."""

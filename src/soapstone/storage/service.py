@@ -30,6 +30,7 @@ from soapstone.protocol.messages import (
     ReadRows,
     Retain,
     StoreBlock,
+    StoreDeletions,
     StoreManifest,
     StoreRegistry,
     StoreRows,
@@ -69,6 +70,7 @@ OrderedRequest = (
     | ReadBlock
     | ReadDigest
     | ReadDeletions
+    | StoreDeletions
     | ReadRows
     | StoreRows
 )
@@ -253,6 +255,8 @@ class StoreService:
                     reply(self.manifests.store_manifest(request))
                 elif isinstance(request, StoreRegistry):
                     reply(self.manifests.store_registry(request))
+                elif isinstance(request, StoreDeletions):
+                    reply(self.manifests.store_deletions(request))
                 elif isinstance(request, ReadDeletions):
                     reply(self.manifests.read_deletions())
                 elif isinstance(request, StoreRows):

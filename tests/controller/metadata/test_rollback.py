@@ -93,21 +93,31 @@ def test_a_deposed_controller_changes_no_rollback(directory):
         assert read_rollback(store) == expected
 
 
-@pytest.mark.parametrize(
-    ("is_upgraded", "expected"),
-    [(False, RollbackCause.NEW_DIRECTORY), (True, RollbackCause.RESTART)],
-)
-def test_metadata_of_version_1_is_trusted_only_in_its_directory(tmp_path, is_upgraded, expected):
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_metadata_of_version_1_may_be_a_copy(tmp_path, is_interrupted):
     with open_store(tmp_path, "old") as store:
         store.apply(Transaction(puts={"term": encode(Term(1, "old"))}))
+    if is_interrupted:
+        with open_store(tmp_path, "new") as store:
+            RollbackDetector(store).prepare_store()
     with open_store(tmp_path, "new") as store:
-        store.mark.is_upgraded = is_upgraded
         options = ControllerOptions(directory=tmp_path, secret="secret", token="token")
         asyncio.run(Controller("new", options, Metadata(store), None)._win_election())
-        assert read_rollback(store).cause is expected
+        assert read_rollback(store).cause is RollbackCause.NEW_DIRECTORY
+        assert store.mark.suspicion is None
 
 
 def test_the_host_file_forgets_no_node(tmp_path):
     for name in ("a", "b"):
         HostFile(tmp_path / "hosts.json").add_hosts({name: f"host {name}"})
     assert HostFile(tmp_path / "hosts.json").hosts == {"a": "host a", "b": "host b"}
+
+
+@pytest.mark.parametrize("suspicion", [None, RollbackCause.ABSENCE])
+def test_a_failover_waits_for_the_nodes_only_after_missed_writes(directory, suspicion):
+    with open_store(directory, "first") as store:
+        options = ControllerOptions(directory=directory, secret="secret", token="token")
+        controller = Controller("first", options, Metadata(store), None)
+        controller._has_seen_active, store.mark.suspicion = True, suspicion
+        asyncio.run(controller._win_election())
+        assert read_rollback(store) == (suspicion and StoredRollback(suspicion))

@@ -50,11 +50,13 @@ class EtcdMember:
     """A client of the member at `endpoint`. Any request may raise `MemberError`.
 
     `slow_at` is the monotonic time at which it last took over `SLOW_REQUEST_SECONDS` to answer.
+    `cluster_id` is that of its last response.
     """
 
     def __init__(self, endpoint: str, options: EtcdOptions) -> None:
         self.endpoint = endpoint
         self.slow_at = -math.inf
+        self.cluster_id = ""
         self._options = options
         self._client = _build_client(endpoint, options)
 
@@ -123,7 +125,9 @@ class EtcdMember:
         """Send `request` to `path` of the API, and return the response."""
         started_at = time.monotonic()
         try:
-            return self._post_with_token(path, request)
+            response = self._post_with_token(path, request)
+            self.cluster_id = response.get("header", {}).get("cluster_id", self.cluster_id)
+            return response
         except (Etcd3Exception, requests.RequestException) as error:
             message = _describe_error(error)
             if "larger than max" in message and "compare" not in request:

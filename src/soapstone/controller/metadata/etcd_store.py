@@ -76,12 +76,12 @@ class EtcdStore(ChecksummedStore):
         if len(ranges) >= MAX_OPERATIONS:  # A read that uses the log adds one operation.
             return self._read_in_parts(ranges)
         try:
-            return self._try_members(lambda member: self._read_confirmed(member, ranges))
+            return self._access_keys(lambda member: self._read_confirmed(member, ranges))
         except ResponseTooLargeError:
             return self._read_in_parts(ranges)
 
     def apply_stored(self, transaction: Transaction) -> tuple[Outcome, int]:
-        return self._try_members(lambda member: self._apply_confirmed(member, transaction))
+        return self._access_keys(lambda member: self._apply_confirmed(member, transaction))
 
     def compact(self) -> None:
         """Discard the revisions before the previous call, in the whole etcd cluster."""
@@ -138,6 +138,12 @@ class EtcdStore(ChecksummedStore):
                     self._reclaimer.reclaim_space()
         details = "; ".join(f"{endpoint}: {reason}" for endpoint, reason in failures.items())
         raise MetadataUnavailableError(f"etcd is unavailable ({details})")
+
+    def _access_keys(self, function: Callable[[EtcdMember], T]) -> T:
+        """Like `_try_members`, for a `function` that needs etcd's majority."""
+        result, member = self._try_members(lambda member: (function(member), member))
+        self.mark.record_response(member.cluster_id)
+        return result
 
     def _post_request(self, path: str, request: dict[str, Any]) -> dict[str, Any]:
         return self._try_members(lambda member: member.post_request(path, request))

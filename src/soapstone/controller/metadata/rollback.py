@@ -54,9 +54,8 @@ class RollbackDetector:
     def __init__(self, store: ChecksummedStore) -> None:
         self.is_takeover_due = False
         self._store = store
-        self._suspicion = store.mark.suspicion
 
-    def prepare_store(self) -> None:
+    def prepare_store(self, has_seen_active: bool = False) -> None:
         """Make the store usable: migrate it, and record a rollback that no controller has."""
         mark = self._store.mark
         if mark.is_rolled_back:
@@ -65,7 +64,8 @@ class RollbackDetector:
         value = self._store.read_value(EPOCH_KEY)
         epoch = int(value or 0)
         if epoch > mark.epoch:  # The mark cannot show a rollback within an epoch that it missed.
-            self._suspicion = RollbackCause.NEW_DIRECTORY
+            if mark.suspicion is not None or not has_seen_active:
+                mark.suspicion = RollbackCause.NEW_DIRECTORY
             mark.accept_epoch(epoch)
         elif epoch < mark.epoch or mark.is_reset:
             _log_rollback(RollbackCause.ROLLBACK)
@@ -77,18 +77,16 @@ class RollbackDetector:
             mark.accept_epoch(epoch)
 
     def prepare_cold_start(self, term: Term, is_embedded: bool) -> None:
-        """Before a takeover from `term`, whose controller was never seen alive, assume the worst.
+        """Before a takeover from `term`, whose controller was not seen alive, assume the worst.
 
         If the controller `is_embedded`, a restore of its disk restores the stores too.
         """
-        is_upgrade = term.process_token is None and self._store.mark.is_upgraded
-        suspicion = None if is_upgrade else self._suspicion
+        suspicion = self._store.mark.suspicion
         if suspicion is None and is_embedded:
             return
         cause = suspicion or RollbackCause.RESTART
         stored = read_rollback(self._store)
-        causes = list(RollbackCause)
-        if stored is None or causes.index(cause) > causes.index(stored.cause):
+        if stored is None or cause.exceeds(stored.cause):
             if cause is not RollbackCause.RESTART:
                 _log_rollback(cause)
             write_rollback(self._store, term, StoredRollback(cause))

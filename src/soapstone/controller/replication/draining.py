@@ -28,6 +28,8 @@ def _iterate_blockers(coordinator: Coordinator, name: str) -> Iterator[DrainBloc
     archive = coordinator.archive
     if not (membership.has_started() and archive.is_surveyed):
         yield DrainBlocker("the controller is counting the copies")
+    if coordinator.restoration.deletion_publisher.lacks_copies:
+        yield DrainBlocker("the list of deleted jobs is being copied")
     for job_id, machine in coordinator.jobs.items():
         if not is_working or job_id in stored_ids:
             yield from _iterate_job_blockers(machine, name)

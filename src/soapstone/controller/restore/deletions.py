@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
+from soapstone.protocol.archive import format_sort_key
 from soapstone.protocol.messages import DeletionsRead, ReadDeletions
 from soapstone.protocol.record import JobRecord
 from soapstone.protocol.registry import Deletion
@@ -20,7 +21,7 @@ class Deletions:
 
     def __init__(self, coordinator: "Coordinator") -> None:
         self._coordinator = coordinator
-        self._due: dict[tuple[str, float], Deletion] = {}
+        self._due: dict[str, Deletion] = {}
         self._asked_at: dict[str, float] = {}
         self._read_names: set[str] = set()
 
@@ -28,6 +29,11 @@ class Deletions:
     def is_idle(self) -> bool:
         """Whether every known deletion has been applied."""
         return not self._due
+
+    @property
+    def is_truncated(self) -> bool:
+        """Whether there may be earlier deletions than those in the registry."""
+        return len(self._coordinator.queue.registry.deleted_jobs) >= MAX_DELETION_COUNT
 
     def record_tombstone(self, record: JobRecord) -> None:
         """Add the deletion of `record`, which is durable, to the registry."""
@@ -44,11 +50,11 @@ class Deletions:
 
     def schedule_deletions(self, deletions: Iterable[Deletion]) -> None:
         """Apply `deletions` at the next `advance`, unless their jobs have tombstones."""
-        self._due |= {(item.job_id, item.submitted_at): item for item in deletions}
+        self._due |= {item.key: item for item in deletions}
 
     def find_unread_nodes(self) -> set[str]:
         """Return the members whose logs may have deletions that no registry has any more."""
-        if len(self._coordinator.queue.registry.deleted_jobs) < MAX_DELETION_COUNT:
+        if not self.is_truncated:
             return set()
         return self._coordinator.membership.members.keys() - self._read_names
 
@@ -99,7 +105,7 @@ class Deletions:
         if not coordinator.archive.load_job(job_id):
             return False
         if (machine := coordinator.jobs.get(job_id)) is not None:
-            if machine.record.submitted_at == deletion.submitted_at:
+            if format_sort_key(machine.record.submitted_at, job_id) == deletion.key:
                 machine.restart("cancelled", None)
                 coordinator.delete_job(job_id)
                 machine.writer.flush()

@@ -11,15 +11,22 @@ class RollbackCause(Enum):
     """Why a controller distrusts the metadata, weakest first. Only `ROLLBACK` is proof."""
 
     RESTART = "no controller was running, so this controller's disk may have been restored"
+    ABSENCE = "this controller has not seen the latest writes, so etcd may have lost some"
     REBOOT = "this controller's machine has restarted, perhaps from a disk snapshot"
-    NEW_DIRECTORY = "this controller's directory is new or a copy"
+    NEW_DIRECTORY = "this controller's directory is new, a copy, or of metadata version 1"
+    NEW_CLUSTER = "etcd has another cluster id, as after the restore of a snapshot"
     CORRUPTION = "a job's record or the registry is corrupt"
     ROLLBACK = "the metadata was restored or rolled back"
 
     @property
     def is_strong(self) -> bool:
         """Whether no ordinary restart produces this cause."""
-        return self not in (RollbackCause.RESTART, RollbackCause.REBOOT)
+        return self.exceeds(RollbackCause.REBOOT)
+
+    def exceeds(self, other: "RollbackCause | None") -> bool:
+        """Return whether this cause is stronger than `other`."""
+        causes = list(RollbackCause)
+        return other is None or causes.index(self) > causes.index(other)
 
 
 class StoredRollback(NamedTuple):

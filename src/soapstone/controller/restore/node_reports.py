@@ -71,8 +71,17 @@ class NodeReports:
         return {
             name
             for name, member in self._coordinator.membership.members.items()
-            if not (member.join.registry or member.join.job_ids or self.has_all_nodes)
+            if not (member.join.registry or member.join.job_ids or member.join.is_from_version_1)
+            if not self.has_all_nodes
             if name in self._stored_names or name in self.reported_hosts
+        }
+
+    def find_upgraded_nodes(self) -> set[str]:
+        """Return the members that only version 1 has written to, and that thus have no manifest."""
+        return {
+            name
+            for name, member in self._coordinator.membership.members.items()
+            if member.join.is_from_version_1 and member.join.registry is None
         }
 
     def find_silent_nodes(self) -> set[str]:

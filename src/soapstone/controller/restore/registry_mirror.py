@@ -57,6 +57,8 @@ class RegistryMirror:
     def handle_answer(self, name: str, answer: RegistryStored) -> None:
         """Count the `answer` of node `name`."""
         self._copies.record_answer(name, answer.sequence, answer.is_durable)
+        if not answer.is_durable:
+            self._coordinator.restoration.deletion_publisher.forget_node(name)
 
     def advance(self) -> None:
         """Tell all nodes of new ones, before these get a job."""

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 from soapstone.controller.job.reconciliation import adopt_inventory, adopt_remaining_changes
 from soapstone.controller.job.writer import RecordWriter
+from soapstone.controller.restore.deletion_publisher import DeletionPublisher
 from soapstone.controller.restore.deletions import Deletions
 from soapstone.controller.restore.evidence import RollbackCause, RollbackEvidence, StoredRollback
 from soapstone.controller.restore.node_reports import NodeReports
@@ -31,6 +32,7 @@ class Restoration:
         self.evidence = RollbackEvidence()
         self.reports = NodeReports(coordinator, self.evidence.reported_hosts)
         self.deletions = Deletions(coordinator)
+        self.deletion_publisher = DeletionPublisher(coordinator)
         self.abandoned_nodes: set[str] = set()
         self._coordinator = coordinator
         self._wait_deadline = inf
@@ -115,6 +117,7 @@ class Restoration:
             names |= reports.find_silent_nodes() - self.abandoned_nodes
         corrupt_sets = filter(None, self.evidence.corrupt_nodes.values()) if names else ()
         corrupt_names = set[str]().union(*corrupt_sets) - self.abandoned_nodes
+        corrupt_names -= reports.find_upgraded_nodes()
         # Old metadata may name a single host, and the others are in the nodes' registries.
         is_old = self.evidence.cause is RollbackCause.ROLLBACK
         is_named = not is_old or reports.has_intact_member or self.abandoned_nodes
@@ -152,6 +155,7 @@ class Restoration:
                 self._end_wait(now)
         self.deletions.advance(self._has_all_jobs())
         self._new_writers = [writer for writer in self._new_writers if writer.confirmed is None]
+        self.deletion_publisher.advance()
         if coordinator.archive.is_audited:
             self._audit_deadline = -inf
         if not (evidence.is_resolved or self.is_awaiting_nodes):
@@ -220,16 +224,22 @@ class Restoration:
             machine.writer.flush()
 
     def _has_enough_nodes(self, now: float) -> bool:
-        """A reboot alone delays the jobs for a limited time, because dead nodes never report."""
+        """A weak cause delays the jobs for a limited time, because dead nodes never report.
+
+        Without a reboot, the nodes are running, and need only the time to find this controller.
+        """
         coordinator = self._coordinator
         cause = self.evidence.cause
         is_informed = self.reports.knows_earlier_nodes or self.reports.has_all_nodes
         if cause is RollbackCause.ROLLBACK and not (is_informed or self.abandoned_nodes):
             return False
         awaited_names = self.list_awaited_nodes()
-        if cause is not RollbackCause.REBOOT or not coordinator.membership.members:
+        if self.evidence.is_strong or not coordinator.membership.members:
             return not awaited_names
-        self._wait_deadline = min(self._wait_deadline, now + coordinator.timeouts.startup_seconds)
+        timeouts = coordinator.timeouts
+        is_reboot = cause is RollbackCause.REBOOT
+        wait_seconds = timeouts.startup_seconds if is_reboot else 3 * timeouts.silence_seconds
+        self._wait_deadline = min(self._wait_deadline, now + wait_seconds)
         return now >= self._wait_deadline or not awaited_names
 
     def _has_missing_hosts(self) -> bool:

@@ -1,0 +1,90 @@
+"""Copies the deletions that the registry no longer has to the logs of several hosts."""
+
+from typing import TYPE_CHECKING
+
+from soapstone.controller.restore.manifest_publisher import MANIFEST_COPY_COUNT
+from soapstone.controller.restore.stored_copies import StoredCopies
+from soapstone.protocol.archive import parse_submission_time
+from soapstone.protocol.messages import DeletionsStored, StoreDeletions
+from soapstone.protocol.registry import Deletion
+
+if TYPE_CHECKING:
+    from soapstone.controller.coordinator import Coordinator
+
+DELETIONS_PER_MESSAGE = 20_000
+_COMPLETE_VERSION = 1
+
+
+class DeletionPublisher:
+    """Sends all tombstones once in a holder's session. Later ones reach it with the registry."""
+
+    def __init__(self, coordinator: "Coordinator") -> None:
+        self._coordinator = coordinator
+        self._copies = StoredCopies(
+            coordinator.environment, coordinator.membership, coordinator.timeouts
+        )
+        self._unsent: dict[str, list[Deletion]] = {}
+        self._membership_version: int | None = None
+
+    @property
+    def lacks_copies(self) -> bool:
+        """Whether a drain should wait for another host to store all deletions."""
+        is_needed = self._coordinator.restoration.deletions.is_truncated
+        return is_needed and self._copies.lacks_copies(_COMPLETE_VERSION)
+
+    def advance(self) -> None:
+        """Begin the copies to further hosts, once the metadata has every tombstone."""
+        coordinator = self._coordinator
+        restoration, membership = coordinator.restoration, coordinator.membership
+        for name in self._copies.pop_due_retries():
+            self.forget_node(name)
+        if self._membership_version == membership.version or not restoration.deletions.is_truncated:
+            return
+        if not (coordinator.archive.index.is_complete and restoration.is_complete):
+            return
+        self._membership_version = membership.version
+        candidates = [item for item in self._copies.list_candidates() if item.is_reliable_holder]
+        names_by_host: dict[str, str] = {}
+        for member in sorted(candidates, key=lambda item: item.node.name not in self._unsent):
+            names_by_host.setdefault(member.node.host, member.node.name)
+        for name in list(names_by_host.values())[:MANIFEST_COPY_COUNT]:
+            if name not in self._unsent:
+                self._unsent[name] = self._list_deletions()
+                self._send_page(name)
+
+    def handle_answer(self, name: str, answer: DeletionsStored) -> None:
+        """Continue the copy to node `name`, or replace that node if its write has failed."""
+        if name not in self._unsent:
+            return
+        if not answer.is_durable:
+            self.forget_node(name)
+            self._copies.record_answer(name, _COMPLETE_VERSION, is_durable=False)
+        elif self._unsent[name]:
+            self._send_page(name)
+        else:
+            self._copies.record_answer(name, _COMPLETE_VERSION, is_durable=True)
+
+    def forget_node(self, name: str) -> None:
+        """Stop counting the log of node `name`, which may miss deletions from now on."""
+        self._copies.forget_node(name)
+        self._unsent.pop(name, None)
+        self._membership_version = None
+
+    def _send_page(self, name: str) -> None:
+        unsent = self._unsent[name]
+        page, self._unsent[name] = unsent[:DELETIONS_PER_MESSAGE], unsent[DELETIONS_PER_MESSAGE:]
+        self._coordinator.environment.send([name], StoreDeletions(deletions=tuple(page)))
+
+    def _list_deletions(self) -> list[Deletion]:
+        """A tombstone has no time of deletion, which only the registry needs."""
+        coordinator = self._coordinator
+        records = filter(None, (writer.confirmed for writer in coordinator.deleted.values()))
+        entries = coordinator.archive.index.entries.values()
+        return [
+            *(Deletion(0.0, r.job_id, r.submitted_at, r.owner) for r in records if r.is_deleted),
+            *(
+                Deletion(0.0, entry.job_id, parse_submission_time(entry.sort_key), entry.owner)
+                for entry in entries
+                if entry.state is None
+            ),
+        ]
