@@ -93,3 +93,20 @@ def test_a_cancelled_job_cannot_resume_into_the_space_of_a_later_one():
     submit_job(world, "a", "second", **options)
     with pytest.raises(InputError, match="of the quota"):
         commands.check_resume_limits(world.coordinator, machine)
+
+
+def test_an_update_that_needs_no_more_space_is_accepted_above_the_quota():
+    world = build_world(None)
+    checkpoint = Checkpoint(keep_every=2, keep_latest=4)
+    job_id, _ = (submit_job(world, "a", key, sizing=SIZING, checkpoint=checkpoint) for key in "12")
+    accounts.set_limits(world.coordinator, "a", Limits(storage_quota_bytes=6 * STEP_BYTES))
+
+    def check_update(keep_latest):
+        settings = replace(checkpoint, keep_latest=keep_latest)
+        job = replace(world.coordinator.jobs[job_id].job, checkpoint=settings)
+        commands.check_limits(world.coordinator, job_id, job, "a", SIZING)
+
+    check_update(1)
+    check_update(4)
+    with pytest.raises(InputError, match="of the quota"):
+        check_update(5)

@@ -145,9 +145,9 @@ def _check_quotas(
         if registry.get_charged_user(machine.record.owner) == user and key != job_id
     ]
     archived_bytes = coordinator.archive.count_stored_bytes()[user]
-    record = coordinator.jobs[job_id].record if job_id in coordinator.jobs else None
+    machine = coordinator.jobs.get(job_id)
     limits = registry.get_limits(user)
-    admission.check_limits(job, sizing, user, limits, others, archived_bytes, record)
+    admission.check_limits(job, sizing, user, limits, others, archived_bytes, machine)
 
 
 def update_job(

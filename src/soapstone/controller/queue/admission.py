@@ -82,12 +82,12 @@ def check_limits(
     limits: Limits,
     others: Sequence[JobMachine],
     archived_bytes: int,
-    record: JobRecord | None = None,
+    machine: JobMachine | None = None,
 ) -> None:
     """Raise InputError if `job` exceeds a quota of `user`.
 
     The user's other jobs are `others`, and archived ones that store `archived_bytes`. A job that
-    is updated or resumed has a `record`.
+    is updated or resumed has a `machine`. An unfinished one may keep the storage that it claims.
     """
     min_nodes = max(job.resources.min_nodes or 1, sizing.min_nodes if sizing else 1)
     if limits.node_quota is not None and min_nodes > limits.node_quota:
@@ -99,7 +99,11 @@ def check_limits(
         raise InputError(f"user {user} has the maximum of {MAX_UNFINISHED_JOBS} unfinished jobs")
     if limits.storage_quota_bytes is None or sizing is None:
         return
-    needed_bytes = count_peak_bytes(job, sizing, record)
+    needed_bytes = count_peak_bytes(job, sizing, machine.record if machine else None)
+    if machine is not None and machine.record.visible_state not in FINAL_STATES:
+        previous_sizes = machine.record.sizing or _get_sizes(machine)
+        if needed_bytes <= count_peak_bytes(machine.job, previous_sizes, machine.record):
+            return
     used_bytes = archived_bytes + sum(map(_count_claimed_bytes, others))
     if used_bytes + needed_bytes > limits.storage_quota_bytes:
         raise InputError(
