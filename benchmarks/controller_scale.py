@@ -204,7 +204,8 @@ def observe_job(client, job_id, process, is_done):
         status = client.get_status(job_id)
         latencies.append(time.monotonic() - asked_at)
         state_times.setdefault(status.reason or status.state, round(asked_at - started_at, 2))
-        if status.is_final:
+        # An emulated node that was silent for too long never joins again.
+        if status.is_final or "no reachable valid copy" in (status.reason or ""):
             raise SystemExit(f"the job is {status.state}: {status.reason}")
         if is_done(status):
             break
