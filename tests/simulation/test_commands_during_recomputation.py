@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller import commands
+from soapstone.controller.job import recomputation
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.recomputation_commands import cancel_verification, rebuild_job, verify_job
 from soapstone.protocol.api import PinRequest, VerifyRequest
@@ -13,6 +14,7 @@ from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint
 from tests.simulation.test_recomputation import (
     run_verification,
+    start_rebuild,
     wait_for_recomputed_step,
     wait_for_result,
 )
@@ -68,8 +70,8 @@ def test_a_rebuild_claims_no_step_that_it_skipped(world):
     world.agents["new0"].kill_worker()
     wait_for_recomputed_step(world, job_id, 41)
     world.restart_node("node1")
-    recomputation = wait_for_result(world, job_id).recomputation
-    assert (recomputation.first_step, recomputation.matched_step) == (81, 150)
+    result = wait_for_result(world, job_id).recomputation
+    assert (result.first_step, result.matched_step) == (81, 150)
 
 
 def test_a_rebuild_of_a_later_step_is_not_taken_for_the_running_one(world):
@@ -126,8 +128,8 @@ def test_a_restore_does_not_start_a_cancelled_verification_again(world, is_finis
     world.run_command(cancel_verification, job_id)
     world.queue.run_for(0.5)
     restore_with_join_order(world, backup, list(world.agents), gap_seconds=2)
-    recomputation = world.wait_for_status(job_id).recomputation
-    assert (recomputation.is_active, recomputation.error) == (False, "cancelled by a user")
+    result = world.wait_for_status(job_id).recomputation
+    assert (result.is_active, result.error) == (False, "cancelled by a user")
     assert all(pin.name != PROGRESS_PIN for pin in world.coordinator.jobs[job_id].record.pins)
 
 
@@ -142,3 +144,27 @@ def test_a_new_backup_url_of_a_cancelled_job_applies_during_verify(world):
     world.run_command(set_backup_url, job_id)
     step = wait_for_result(world, job_id).step
     world.run_until(lambda: f"url/{job_id}/step-{step}" in world.backups)
+
+
+def test_a_rebuild_replaces_no_earlier_verdict(world):
+    world.miscompute = lambda name, step: int(name == "node0" and step in (5, 25))
+    job_id = world.submit_job(build_job(30, checkpoint=Checkpoint(keep_every=10)))
+    world.checker.miscomputed_job_ids.add(job_id)
+    world.wait_for_status(job_id, "finished")
+    world.miscompute = lambda name, step: 0
+    reason = run_verification(world, job_id).reason
+    lose_steps(world, job_id, [30])
+    world.run_command(rebuild_job, job_id)
+    status = wait_for_result(world, job_id)
+    assert (status.state, status.wrong_step, status.reason) == ("failed", 5, reason)
+    assert "step 25" in status.recomputation.error
+    assert "verified-4" in {pin.name for pin in world.coordinator.jobs[job_id].record.pins}
+
+
+def test_abandoned_progress_stays_for_its_lifetime(world, monkeypatch):
+    monkeypatch.setattr(recomputation, "ABANDONED_PROGRESS_SECONDS", 10.0)
+    job_id, _ = start_rebuild(world, recomputed_step=40)
+    world.restart_node("node0")
+    wait_for_result(world, job_id)
+    world.queue.run_for(2)
+    assert PROGRESS_PIN in {pin.name for pin in world.coordinator.jobs[job_id].record.pins}

@@ -7,7 +7,9 @@ from soapstone.controller import commands, quarantine
 from soapstone.controller.archive import archiver
 from soapstone.controller.check_ledger import CLEAN_RECOMPUTATION_COUNT
 from soapstone.controller.job import ancestry
+from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.recomputation_commands import verify_job
+from soapstone.controller.restore import deletions
 from soapstone.outputs.follow import check_finished
 from soapstone.protocol.api import PinRequest, VerifyRequest
 from soapstone.protocol.messages import StepWork, WorkerFailed
@@ -17,7 +19,7 @@ from soapstone.spec.job import InitialState, InputFile
 from tests.simulation.test_restore import finish_job, restore_metadata
 from tests.simulation.test_suspect_steps import quarantine_node, start_job
 from tests.simulation.training import build_job
-from tests.simulation.world import World
+from tests.simulation.world import World, build_node
 
 
 @pytest.fixture
@@ -202,3 +204,76 @@ def test_a_report_that_no_controller_has_stored_returns_with_the_node(world):
     world.restart_node("node0")
     world.queue.run_for(10)
     assert not world.coordinator.queue.registry.quarantines
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_a_child_is_suspect_however_many_jobs_were_deleted_after_its_parent(
+    world, monkeypatch, is_archived
+):
+    monkeypatch.setattr(deletions, "MAX_DELETION_COUNT", 1)
+    parent_id = train_parent(world)
+    child_id = train_child(world, parent_id, 20)
+    other_id = train_child(world, parent_id, 10)
+    for job_id in (parent_id, other_id):
+        delete_job(world, job_id)
+    if is_archived:
+        archive_jobs(world, monkeypatch)
+        world.run_until(lambda: not world.coordinator.deleted)
+        world.controllers[-1].kill()
+        world.take_over()
+    quarantine_node(world)
+    world.queue.run_for(40)
+    assert wait_for_suspicion(world, child_id).inherited_suspicion.job_id == parent_id
+
+
+@pytest.mark.parametrize("is_joined_late", [False, True])
+def test_a_quarantine_suspects_no_deleted_job_that_the_node_never_computed(world, is_joined_late):
+    if not is_joined_late:
+        world.add_node(build_node("idle"))
+        world.queue.run_for(3)
+        set_drained(world.coordinator, ["idle"], True)
+    parent_id = train_parent(world, wrong_steps=())
+    child_id = train_child(world, parent_id, 20)
+    if is_joined_late:
+        world.add_node(build_node("idle"))
+        world.queue.run_for(3)
+    delete_job(world, parent_id)
+    quarantine.quarantine_node(world.coordinator, "idle", "core 3 is wrong")
+    world.queue.run_for(10)
+    assert world.get_status(child_id).suspect_steps is None
+
+
+def test_a_job_that_was_verified_before_its_deletion_is_not_suspected_again(world, monkeypatch):
+    parent_id = train_parent(world, wrong_steps=())
+    child_id = train_child(world, parent_id, 20)
+    quarantine_node(world)
+    wait_for_suspicion(world, child_id)
+    world.run_until(lambda: world.get_status(child_id).suspect_steps is None, 200)
+    delete_job(world, parent_id)
+    archive_jobs(world, monkeypatch)
+    world.controllers[-1].kill()
+    world.queue.run_for(30)
+    assert world.get_status(child_id).suspect_steps is None
+
+
+def test_a_child_of_a_backup_fails_at_a_later_verdict(world):
+    parent_id = train_parent(world)
+    parent = world.coordinator.jobs[parent_id]
+    files = (InputFile("/elsewhere/model.safetensors", 1, "0"),)
+    ancestors = ancestry.extend_ancestors(parent.record, parent.job, 20)
+    state = InitialState(files, files, files, "0", 0, ancestors)
+    child_id = world.submit_job(replace(build_child(20), initial_state=state), "child")
+    world.run_command(commands.pause_job, child_id)
+    start_verification(world, parent_id)
+    assert "first wrong step is step 14" in world.wait_for_status(child_id, "failed").reason
+
+
+def test_a_grandchild_knows_its_ancestors_after_a_loss_of_the_metadata(world):
+    root_id = train_parent(world)
+    child_id = train_child(world, root_id, 20)
+    grandchild_id = train_child(world, child_id, 23)
+    delete_job(world, child_id)
+    restore_metadata(world, {}, is_detected=True)
+    world.wait_for_status(root_id)
+    start_verification(world, root_id)
+    world.wait_for_status(grandchild_id, "failed")

@@ -85,3 +85,12 @@ def test_adopted_steps_count_towards_the_time_limit(world):
     record = world.checker.records[job_id]
     rows = world.controllers[-1].metadata.read_history(job_id, 0, record.step)
     assert record.used_seconds == pytest.approx(sum(row.step_seconds for row in rows))
+
+
+def test_no_drain_relies_on_a_deletion_that_a_failover_could_undo(world):
+    job_id = start_job(world)
+    finish_job(world, job_id)
+    set_drained(world.coordinator, ["node0"], True)
+    commands.delete_job(world.coordinator, job_id).flush()
+    assert find_drain_blocker(world.coordinator, "node0") is not None
+    world.run_until(lambda: find_drain_blocker(world.coordinator, "node0") is None)

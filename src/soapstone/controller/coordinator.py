@@ -120,8 +120,11 @@ class Coordinator:
         self.verdicts.update_job(self.jobs[job_id])
         machine = self.deleting[job_id] = self.jobs.pop(job_id)
         writer = self.deleted[job_id] = machine.writer
+        with machine.isolate_errors():
+            writer.update(deleted_steps=machine.participation.summarize_steps())
         writer.update(is_deleted=True, latest=None, pins=(), plan_id=None)
         self.verdicts.publish_verdict(writer.desired)
+        self.verdicts.update_deleted_job(writer.desired)
 
     def remove_job(self, job_id: str) -> None:
         """Drop the machine or the writer of a job that moves into the archive."""

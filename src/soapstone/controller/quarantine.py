@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from soapstone.controller.job.suspect_steps import find_suspect_steps
 from soapstone.protocol.messages import WorkerFailed
-from soapstone.protocol.registry import Quarantine, SuspectSteps, Verdict, limit_verdicts
+from soapstone.protocol.registry import Quarantine
 from soapstone.spec.errors import InputError
 
 if TYPE_CHECKING:
@@ -16,7 +16,6 @@ if TYPE_CHECKING:
 MAX_LISTED_JOB_COUNT = 8
 MAX_REASON_LENGTH = 300
 CLEAN_TIME_INTERVAL_SECONDS = 600.0
-_UNKNOWN_STEPS = (1, 2**62)
 
 
 def handle_miscomputation(coordinator: "Coordinator", name: str, report: WorkerFailed) -> None:
@@ -48,10 +47,7 @@ def quarantine_node(coordinator: "Coordinator", name: str, reason: str) -> None:
         machines = coordinator.jobs.values()
         listed = list(filter(None, (find_suspect_steps(m, name, quarantine) for m in machines)))
     quarantine = replace(quarantine, suspect_steps=tuple(listed[-MAX_LISTED_JOB_COUNT:]))
-    coordinator.queue.update_registry(
-        quarantines=registry.quarantines | {name: quarantine},
-        verdicts=limit_verdicts(_suspect_deleted_jobs(coordinator, quarantine)),
-    )
+    coordinator.queue.update_registry(quarantines=registry.quarantines | {name: quarantine})
     coordinator.verdicts.advance()
 
 
@@ -75,22 +71,3 @@ def store_clean_times(coordinator: "Coordinator") -> None:
         for name, time in current.items()
     ):
         coordinator.queue.update_registry(clean_times=stored | current)
-
-
-def _suspect_deleted_jobs(coordinator: "Coordinator", quarantine: Quarantine) -> dict[str, Verdict]:
-    """Return the verdicts with those for deleted jobs, which nothing can verify any more."""
-    registry = coordinator.queue.registry
-    deletions = [(d.job_id, d.submitted_at, d.deleted_at) for d in registry.deleted_jobs]
-    deletions += [
-        (job_id, writer.desired.submitted_at, quarantine.started_at)
-        for job_id, writer in coordinator.deleted.items()
-        if not writer.is_idle
-    ]
-    verdicts = dict(registry.verdicts)
-    for job_id, submitted_at, deleted_at in deletions:
-        if job_id not in coordinator.jobs and quarantine.may_concern(job_id, deleted_at):
-            steps = quarantine.find_suspect_steps(job_id) or SuspectSteps(job_id, *_UNKNOWN_STEPS)
-            verdict = verdicts.get(job_id, Verdict(submitted_at))
-            bounds = (steps.first_step, steps.last_step, *(verdict.suspect_steps or ()))
-            verdicts[job_id] = replace(verdict, suspect_steps=(min(bounds), max(bounds)))
-    return verdicts

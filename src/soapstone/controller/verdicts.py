@@ -3,10 +3,14 @@
 Everything here follows from the registry and the records, so a failover or a restore repeats it.
 """
 
+from collections.abc import Iterable
+from itertools import chain
 from typing import TYPE_CHECKING
 
 from msgspec.msgpack import decode
 
+from soapstone.controller.archive.entries import build_tombstone
+from soapstone.controller.deleted_suspects import suspect_deleted_jobs
 from soapstone.controller.job import ancestry
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.recomputation import find_verified_pin
@@ -33,6 +37,7 @@ class VerdictTracker:
     def __init__(self, coordinator: "Coordinator") -> None:
         self._coordinator = coordinator
         self._applied: tuple[object, ...] | None = None
+        self._examined_quarantines: tuple[object, ...] | None = None
         self._unexamined_ids: list[str] | None = None
         self._loading_ids: set[str] = set()
 
@@ -42,6 +47,7 @@ class VerdictTracker:
 
     def advance(self) -> None:
         """Update all resident jobs after a change, and continue the pass over the archive."""
+        self._examine_tombstones()
         while self._applied != (notices := self._get_notices()):
             self._applied = notices
             self._unexamined_ids = None
@@ -76,7 +82,13 @@ class VerdictTracker:
                 is_current &= self.update_job(other)
             elif not is_archive_current:
                 is_current &= coordinator.archive.load_job(ancestor.job_id)
+            if (writer := coordinator.deleted.get(ancestor.job_id)) is not None:
+                self.update_deleted_job(writer.desired)
         return is_current and self.update_job(machine)
+
+    def update_deleted_job(self, record: JobRecord) -> None:
+        """Publish the suspect steps of the quarantines that the tombstone `record` has missed."""
+        self._suspect_tombstones([build_tombstone(record)])
 
     def publish_verdict(self, record: JobRecord) -> None:
         """Copy to the registry what `record` says about its own steps."""
@@ -100,6 +112,23 @@ class VerdictTracker:
 
     def _get_notices(self) -> tuple[object, ...]:
         return self._registry.verdicts, self._registry.quarantines
+
+    def _examine_tombstones(self) -> None:
+        coordinator, registry = self._coordinator, self._registry
+        index = coordinator.archive.index
+        quarantines = registry.quarantines, registry.lifted_quarantines
+        if self._examined_quarantines != quarantines and index.is_complete:
+            self._examined_quarantines = quarantines
+            resident = (build_tombstone(writer.desired) for writer in coordinator.deleted.values())
+            archived = (entry for entry in index.entries.values() if entry.state is None)
+            self._suspect_tombstones(chain(resident, archived))
+
+    def _suspect_tombstones(self, tombstones: Iterable[ArchiveEntry]) -> None:
+        registry = self._registry
+        if not (registry.quarantines or registry.lifted_quarantines):
+            return
+        if (verdicts := suspect_deleted_jobs(registry, tombstones)) != registry.verdicts:
+            self._coordinator.queue.update_registry(verdicts=verdicts)
 
     def _examine_archive(self) -> None:
         archive = self._coordinator.archive

@@ -7,7 +7,7 @@ from functools import lru_cache
 import msgspec
 
 from soapstone.protocol.checkpoint import StateKey
-from soapstone.protocol.record import JobState
+from soapstone.protocol.record import DeletedSteps, JobState
 from soapstone.spec.job import Ancestor
 
 
@@ -52,6 +52,7 @@ class ArchiveEntry(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     ancestors: tuple[Ancestor, ...] | None = None
     examined_quarantine_ids: tuple[tuple[str, float], ...] = ()
     manifest_holders: tuple[str, ...] = ()
+    deleted_steps: DeletedSteps | None = None
 
     @property
     def has_only_manifest(self) -> bool:

@@ -108,6 +108,15 @@ class InheritedSuspicion(msgspec.Struct, frozen=True):
     is_awaiting_verification: bool
 
 
+class DeletedSteps(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The steps of a deleted job, the Unix time of the last, and their `nodes` (None: any)."""
+
+    first_step: int
+    last_step: int
+    committed_at: float
+    nodes: tuple[str, ...] | None
+
+
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The durable state of a job. Fields that end in `_id` name immutable blobs.
 
@@ -131,7 +140,8 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     `quarantine_ids`, which are node names and start times. While `is_verification_due`, the
     controller has yet to start their verification. `unrelated_quarantines` concern no step.
     The blob `participation_id` is complete up to `participation_step`. The job starts from a state
-    with `ancestors`; if one of those is wrong, `wrong_step` is `start_step`.
+    with `ancestors`; if one of those is wrong, `wrong_step` is `start_step`. A tombstone has
+    `deleted_steps` for later quarantines, unless it is of version 2 or a restore has recreated it.
 
     `request_count` and `request_ids` are the job's `RequestLog`.
     """
@@ -178,6 +188,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     participation_step: int | None = None
     ancestors: tuple[Ancestor, ...] = ()
     inherited_suspicion: InheritedSuspicion | None = None
+    deleted_steps: DeletedSteps | None = None
     request_ids: tuple[str, ...] = ()
     request_count: int = 0
 

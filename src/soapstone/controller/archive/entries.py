@@ -32,7 +32,14 @@ def is_archivable(record: JobRecord) -> bool:
 def build_tombstone(record: JobRecord) -> ArchiveEntry:
     """Return the entry of a deleted job."""
     sort_key = format_sort_key(record.submitted_at, record.job_id)
-    return ArchiveEntry(job_id=record.job_id, sort_key=sort_key, owner=record.owner, state=None)
+    return ArchiveEntry(
+        job_id=record.job_id,
+        sort_key=sort_key,
+        owner=record.owner,
+        state=None,
+        examined_quarantine_ids=record.quarantine_ids + record.unrelated_quarantines,
+        deleted_steps=record.deleted_steps,
+    )
 
 
 def build_entry(machine: JobMachine) -> ArchiveEntry:

@@ -91,10 +91,16 @@ def inherit_verdicts(machine: "JobMachine", verdicts: Mapping[str, Verdict]) -> 
 def _match_verdicts(
     ancestors: Sequence[Ancestor], verdicts: Mapping[str, Verdict]
 ) -> list[tuple[Ancestor, Verdict]]:
-    """A backup of another cluster may name a job with the same id, but not the same time."""
+    """A backup of another cluster may name a job with the same id, but not the same time.
+
+    The archive knows the time of a deleted job to a microsecond.
+    """
     return [
         (ancestor, verdict)
         for ancestor in ancestors
         if (verdict := verdicts.get(ancestor.job_id)) is not None
-        and ancestor.submitted_at in (None, verdict.submitted_at)
+        and (
+            ancestor.submitted_at is None
+            or abs(ancestor.submitted_at - verdict.submitted_at) < 1e-6
+        )
     ]

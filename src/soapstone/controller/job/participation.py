@@ -4,6 +4,10 @@ from functools import cached_property
 
 from soapstone.controller.job.writer import RecordWriter
 from soapstone.protocol.encoding import compress_value, decompress_value
+from soapstone.protocol.record import DeletedSteps
+
+# Tombstones stay in the controller's memory. One of a larger job names no node.
+MAX_TOMBSTONE_NODE_COUNT = 16
 
 # A node's first and last step. The last is None while the node computes the job's latest step.
 StepSpans = dict[str, tuple[int, int | None]]
@@ -63,6 +67,15 @@ class Participation:
             for name, (first, last) in self._spans.items()
             if first <= last_step and (last is None or first_step <= last)
         ]
+
+    def summarize_steps(self) -> DeletedSteps:
+        """Return what the job's tombstone keeps about its steps."""
+        record = self._writer.desired
+        committed_at = record.latest.checkpoint.row.committed_at if record.latest else 0.0
+        is_unknown = self.get_possible_steps(_UNKNOWN_NODE)
+        is_named = not is_unknown and len(self._spans) <= MAX_TOMBSTONE_NODE_COUNT
+        nodes = tuple(self._spans) if is_named else None
+        return DeletedSteps(record.start_step + 1, record.step, committed_at, nodes)
 
     def _get_unknown_steps(self, last_step: int) -> range:
         """Return the steps up to `last_step` that were committed after the last `add_step`."""

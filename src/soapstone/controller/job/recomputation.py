@@ -134,6 +134,7 @@ class Recomputer:
             self._update(previous=None)
         restart = self.finish()
         self._writer.update(pins=machine.record.pins + pins)
+        machine.pin_timers.renew_pin(PROGRESS_PIN, machine.context.environment.get_time())
         return restart if machine.is_active else None
 
     def handle_step(self, run: Run, step: StoredStep) -> Restart | None:
@@ -341,6 +342,8 @@ class Recomputer:
     def _declare_wrong(self, step: int, digest: str) -> Restart:
         record = self._writer.desired
         matched_step = min(self.current.matched_step, step - 1)
+        if record.wrong_step is not None and record.wrong_step <= matched_step + 1:
+            return self.finish(f"step {step} is wrong; the first wrong one is {record.wrong_step}")
         stored = next((s for s in record.list_checkpoints() if s.step <= matched_step), None)
         earlier_pin = find_verified_pin(record)  # Its verdict may have begun at a wrong step.
         self._writer.update(pins=tuple(pin for pin in record.pins if pin != earlier_pin))

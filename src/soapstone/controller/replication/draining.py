@@ -7,6 +7,7 @@ from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.membership import Membership
 from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
 from soapstone.protocol.api import DrainBlocker
+from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.lineage import get_version
 from soapstone.protocol.record import JobRecord, StoredCheckpoint
 
@@ -28,6 +29,8 @@ def _iterate_blockers(coordinator: Coordinator, name: str) -> Iterator[DrainBloc
     archive = coordinator.archive
     if not (membership.has_started() and archive.is_surveyed):
         yield DrainBlocker("the controller is counting the copies")
+    for job_id in coordinator.deleting:
+        yield DrainBlocker(f"job {job_id} is being deleted")
     if coordinator.restoration.deletion_publisher.lacks_copies:
         yield DrainBlocker("the list of deleted jobs is being copied")
     for job_id, machine in coordinator.jobs.items():
@@ -54,6 +57,10 @@ def _iterate_job_blockers(machine: JobMachine, name: str) -> Iterator[DrainBlock
     is_moving = _get_generation(machine.writer.confirmed or record) != _get_generation(record)
     if is_moving or (machine.run is not None and name in machine.run.nodes):
         yield DrainBlocker(f"job {record.job_id} leaves it at its next commit")
+    if machine.writer.confirmed and _list_pinned_keys(machine.writer.confirmed) - _list_pinned_keys(
+        record
+    ):
+        yield DrainBlocker(f"job {record.job_id} is releasing a step")
     if not survey.is_complete:
         yield DrainBlocker(f"the controller is counting the copies of job {record.job_id}")
     if not machine.replicas.rows.is_idle:
@@ -106,6 +113,10 @@ def _check_shard(
     if count_hosts(reliable) < COPY_COUNT:
         return DrainBlocker(f"{subject} does not have {COPY_COUNT} copies on other hosts yet")
     return None
+
+
+def _list_pinned_keys(record: JobRecord) -> set[StateKey]:
+    return {pin.stored.checkpoint.key for pin in record.pins}
 
 
 def _get_generation(record: JobRecord) -> int | None:
