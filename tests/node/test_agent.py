@@ -187,6 +187,16 @@ def test_the_first_step_after_a_restart_extends_the_stored_chains(controller, jo
     assert max(stored_bytes[1:]) < 0.6 * stored_bytes[0]
 
 
+def test_heartbeats_report_each_change_of_a_jobs_stored_chunks(controller, job):
+    _, sessions = start_pair(controller)
+    generation = Generation(sessions, job, 1)
+    generation.run_workers()
+    generation.collect_step()
+    sessions[0].send(messages.DeleteJob(job_id=JOB_ID))
+    sessions[0].receive(messages.Heartbeat, lambda h: h.entry_counts == {JOB_ID: 0})
+    assert not sessions[0].receive(messages.Heartbeat).entry_counts
+
+
 def test_update_waits_for_the_commit_of_the_previous_step(controller, job):
     _, sessions = start_pair(controller)
     generation = Generation(sessions, job, 1)

@@ -47,6 +47,7 @@ class Member:
     is_drained: bool = False
     has_pooled_links: bool = False
     block_ids: set[str] = field(default_factory=set)
+    entry_counts: dict[str, int] = field(default_factory=dict)
 
     @property
     def is_draining(self) -> bool:
@@ -196,6 +197,7 @@ class Membership:
         if heartbeat.disk_bytes > member.node.disk_bytes:
             self.set_profile(replace(member.node, disk_bytes=heartbeat.disk_bytes))
             self.version += 1
+        member.entry_counts |= heartbeat.entry_counts
         member.heartbeat = heartbeat
         member.heard_at = self._environment.get_time()
 

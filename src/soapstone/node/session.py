@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+from collections import Counter
 from contextlib import suppress
 from dataclasses import dataclass
 
@@ -48,6 +49,7 @@ class Session:
     def __post_init__(self) -> None:
         self._loop = asyncio.get_running_loop()
         self._has_stored_step = False
+        self._entry_counts: Counter[str] = Counter()
         self.node = self.join.node
 
     async def run_until_disconnected(self) -> None:
@@ -189,6 +191,8 @@ class Session:
         self.node = replace(self.node, disk_bytes=self.capacity.measure_bytes())
         for found in self.service.store.take_found_chunks():
             self.channel.send(found)
+        previous, counts = self._entry_counts, self.service.store.count_entries()
+        self._entry_counts = counts
         self.channel.send(
             messages.Heartbeat(
                 worker=self.supervisor.get_progress(),
@@ -198,6 +202,8 @@ class Session:
                 total_disk_bytes=disk.total_bytes,
                 disk_bytes=self.node.disk_bytes,
                 store_progress_count=disk.transferred_bytes,
+                entry_counts={k: counts[k] for k in counts | previous if counts[k] != previous[k]},
+                initial_entry_count=self.service.store.initial_entry_count,
                 store_error=self.cluster_file.refusal or disk.get_error(),
             )
         )

@@ -151,6 +151,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     the bytes that the store reads or writes for others. `store_error` is set for as long as the
     disk is full, failing or stuck; the node is then used for reads only. `total_disk_bytes` is the
     size of the file system. `disk_bytes` replaces that of the node's profile if it is higher.
+    `entry_counts` has the stored chunks of each job whose count has changed in this session. The
+    profile's idle memory includes `initial_entry_count` of them.
     """
 
     worker: WorkerProgress | None = None
@@ -160,6 +162,8 @@ class Heartbeat(Message, frozen=True, kw_only=True):
     total_disk_bytes: int = 0
     disk_bytes: int = 0
     store_progress_count: int = 0
+    entry_counts: dict[str, int] = {}
+    initial_entry_count: int = 0
     store_error: str | None = None
 
 

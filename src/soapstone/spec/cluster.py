@@ -7,6 +7,8 @@ import msgspec
 
 DEFAULT_NETWORK_CPU_SECONDS_PER_GB = 0.35
 DEFAULT_IDLE_MEMORY_BYTES = 45 * 10**6
+CATALOG_ENTRY_BYTES = 600
+"""What a store holds in memory for each chunk of each stored step."""
 
 BACKGROUND_COST_RATIO = 1.25
 """`network_cpu_seconds_per_gb` over the cost of back-to-back transfers, such as those of the link

@@ -41,6 +41,12 @@ class Catalog:
         with self.lock:
             return tuple(self.jobs)
 
+    def count_entries(self) -> Counter[str]:
+        """Return the number of stored copies, by job id."""
+        with self.lock:
+            counts = {key: sum(map(len, job.entries.values())) for key, job in self.jobs.items()}
+        return Counter(counts)
+
     def list_chunks(self) -> list[StoredChunk]:
         """Return every stored copy, valid or not."""
         with self.lock:

@@ -73,6 +73,7 @@ class ChunkStore(Catalog):
             stack.pop_all()
         with suppress(OSError):  # A disk that fails now must still serve reads.
             sync_path(directory)  # The previous process may have ended just after a rename.
+        self.initial_entry_count = self.count_entries().total()
         self._on_loss = on_loss
         for job in self.jobs.values():
             if job.partial_paths:

@@ -393,6 +393,8 @@ class JobMachine:
     def _handle_fault(self, fault: Fault) -> None:
         step = self.recomputer.current.step if self.record.is_recomputing else self.record.step
         reaction = self.policy.add_fault(fault, step + 1)
+        if fault.kind == "memory":
+            self.plans.handle_exceeded_memory(fault.suspects)
         if reaction.stop_reason is not None:
             self.fail(reaction.stop_reason, is_input_error=fault.kind == "input")
             return

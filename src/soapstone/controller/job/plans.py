@@ -10,6 +10,7 @@ import msgspec
 from soapstone.controller.environment import PlanFailure, PlanOutline, PlanRequest
 from soapstone.controller.job.context import JobContext
 from soapstone.controller.job.run import Run, StoredStep
+from soapstone.controller.job.store_memory import add_store_memory, estimate_unplanned_bytes
 from soapstone.controller.job.unfit_sets import UnfitSets
 from soapstone.controller.stragglers.adaptation import (
     MIN_RELATIVE_GAIN,
@@ -79,6 +80,7 @@ class PlanSelector:
         self._awaited: dict[bool, PlanRequest] = {}
         self._requested_at = 0.0
         self._failure: tuple[Offer, str, PlanFailure] | None = None
+        self._is_repair_due = False
         self._planner_failure_count = 0
         self._search_failure_count = 0
         self._unfit_sets = ("", UnfitSets())
@@ -123,7 +125,11 @@ class PlanSelector:
         failure = self._find_failure(cluster)
         if current is not None and not (is_urgent or failure or offer <= current.offer):
             current = None
-        if current is not None and _can_run(current, offer):
+        if (
+            current is not None
+            and _can_run(current, offer)
+            and (failure or not self._is_repair_due)
+        ):
             self._awaited.pop(False, None)  # Its result would replace the plan of the workers.
             return current.outline
         if failure is not None:
@@ -134,6 +140,10 @@ class PlanSelector:
         self._abandon_stale_repair(offer)
         self._request_plan(cluster, current.outline.plan if current else None, False)
         return None
+
+    def handle_exceeded_memory(self, names: Sequence[str]) -> None:
+        """Plan again if the stores of the nodes `names` may have grown since the last plan."""
+        self._is_repair_due = any(estimate_unplanned_bytes(self._context, name) for name in names)
 
     def select_planned_nodes(self, nodes: Sequence[Node]) -> frozenset[str]:
         """Return the names of the nodes of the valid plan if all are among `nodes`, or none."""
@@ -200,6 +210,7 @@ class PlanSelector:
         if self._awaited.get(request.is_background) is not request:
             return
         del self._awaited[request.is_background]
+        self._is_repair_due &= request.is_background
         specification_id = hash_bytes(request.specification)
         offer = build_offer(request.cluster)
         if request.is_background:
@@ -357,7 +368,7 @@ class PlanSelector:
         request = PlanRequest(
             job_id=self._context.job_id,
             specification=writer.blobs[specification_id],
-            cluster=cluster,
+            cluster=add_store_memory(self._context, cluster),
             previous=previous,
             is_background=is_background,
             speeds=self._get_speeds([node.name for node in cluster.nodes]),

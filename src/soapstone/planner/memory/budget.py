@@ -23,6 +23,7 @@ from soapstone.program.lowering import Lowering
 from soapstone.program.ownership import OwnerLimits, assign_owners, list_chunk_users
 from soapstone.program.schedule import Routes, StageTiming
 from soapstone.spec.checkpoint_steps import count_possible_checkpoints
+from soapstone.spec.cluster import CATALOG_ENTRY_BYTES
 from soapstone.spec.plan import Phase
 
 _INSTRUCTION_BYTES, _PASS_BYTES, _TASK_BYTES = 300, 2000, 300
@@ -33,8 +34,6 @@ _PEER_BYTES = 32 << 10
 """A bound on the objects of a peer's four connections (journal/scaling.md)."""
 
 _OWNED_CHUNK_BYTES = 4096
-_CATALOG_ENTRY_BYTES = 600
-"""What a store holds in memory for each chunk of each stored step."""
 
 _REPLAYER_BYTES = 12 << 20
 """The private memory of a store's replayer, besides the state of one chunk."""
@@ -127,7 +126,7 @@ class MemoryBudget:
         problem = self._problem
         stored_count = min(owned_count + partner_count, len(problem.chunk_sizes))
         step_count = 1 + problem.snapshot_interval + count_possible_checkpoints(problem.job)
-        return owned_count * _OWNED_CHUNK_BYTES + stored_count * step_count * _CATALOG_ENTRY_BYTES
+        return owned_count * _OWNED_CHUNK_BYTES + stored_count * step_count * CATALOG_ENTRY_BYTES
 
     def _estimate_least_task_bytes(self) -> NDArray[np.int64]:
         """Return about how much task memory each node needs for one micro-batch in each stage."""

@@ -1,0 +1,59 @@
+"""A plan leaves room for the stored steps of other jobs and for users' pins."""
+
+import pytest
+from msgspec.structs import replace
+
+from soapstone.controller import commands
+from soapstone.protocol import api, messages
+from soapstone.spec.cluster import CATALOG_ENTRY_BYTES, DEFAULT_IDLE_MEMORY_BYTES
+from soapstone.spec.job import Checkpoint, Resources
+from tests.simulation import training
+from tests.simulation.test_scenarios import start_job
+from tests.simulation.world import World
+
+
+@pytest.fixture
+def planned_counts(monkeypatch):
+    """For each plan request, the catalog entries that it adds to the first node."""
+    counts, plan_job = [], training.plan_job
+
+    def record_request(request, generator):
+        extra_bytes = request.cluster.nodes[0].idle_memory_bytes - DEFAULT_IDLE_MEMORY_BYTES
+        counts.append(extra_bytes // CATALOG_ENTRY_BYTES)
+        return plan_job(request, generator)
+
+    monkeypatch.setattr(training, "plan_job", record_request)
+    return counts
+
+
+def report_entries(world, entry_counts, initial_entry_count=0):
+    for name, member in world.coordinator.membership.members.items():
+        agent = world.agents[name]
+
+        def send_message(message, send=agent.send):
+            if isinstance(message, messages.Heartbeat):
+                message = replace(message, initial_entry_count=initial_entry_count)
+            send(message)
+
+        agent.send = send_message
+        agent.send(replace(member.heartbeat, entry_counts=entry_counts))
+    world.queue.run_for(2)
+
+
+def test_a_plan_counts_other_jobs_steps_beyond_those_of_the_profile(planned_counts):
+    world = World(seed=1)
+    world.queue.run_for(3)
+    report_entries(world, {"job-a": 700, "job-b": 500}, initial_entry_count=200)
+    start_job(world)
+    assert planned_counts[0] == 1000
+
+
+def test_a_job_that_exceeds_its_memory_is_planned_again_with_its_pins(planned_counts):
+    world = World(seed=1)
+    world.step_errors[40] = "memory"
+    options = {"resources": Resources(min_nodes=4), "checkpoint": Checkpoint(keep_latest=0)}
+    job_id = start_job(world, last_step=100, **options)
+    world.run_command(commands.pin_step, job_id, "mine", api.PinRequest())
+    report_entries(world, {job_id: 600})
+    world.wait_for_status(job_id, "failed", seconds=120)
+    assert (planned_counts[0], planned_counts[-1]) == (0, 300)
