@@ -15,12 +15,14 @@ state have checksums too. The files of `init_from` already had block checksums.
 while that kernel runs. The cheap check of a product compares its row sums with the product of the left operand and the
 right one's row sums. It is not exact: for a random 512 x 2,048 x 2,048 float32 product, with the check in float64,
 rounding alone moved a row sum by up to 0.002, and 34% of all one-bit flips of a result are smaller than that. The exact
-check is a second computation, which `verify` offers. Checksums of packed operands inside the matmul kernel were not
-tried.
+check is a second computation, which `verify` offers. No packed operand rests in memory: each kernel call packs
+into its threads' scratch, and overwriting all scratch before every pass changes no digest. Checksums of packed operands inside
+the running kernel were not tried, since its partial sums and output would stay unguarded.
 
 **Cost and limits.** CPU time of a step of 2 layers of width 1,024 on one busy core, best of four: 1.20 s with the
 activations' checksums and 1.16 s without. For the tests' tiny model the difference was below the noise. A rotary table
 is computed twice.
 
 **Tests.** `tests/runtime/test_bit_flips.py`, `tests/runtime/test_import_exchange.py::test_each_element_is_read_once`;
-the open part is `tests/known_issues/test_runtime.py`.
+the open part is `tests/known_issues/test_runtime.py`. With each comparison removed in turn, all of its tests failed.
+The worker's call of the initial state's comparison had no test, and now has one in `test_import_exchange.py`.

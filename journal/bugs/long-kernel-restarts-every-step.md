@@ -15,4 +15,5 @@ progress for ever.
 
 **Cost and limits.** One store per item.
 
-**Tests.** `tests/runtime/test_progress.py`.
+**Tests.** `tests/runtime/test_progress.py`. Its first version passed without the kernel's count if the kernel had to be compiled,
+because a set-up's CPU time is progress, and it bypassed the worker's list of pools. It now fails without either.

@@ -12,6 +12,8 @@ process, and stores them as snapshots of the same state, longest chains first (`
 reads those back and deletes the links. The controller takes no part, because the store holds the same states afterwards.
 
 **Cost and limits.** The recovery first fails once on the full disk, and then takes one replay of the log. The child needs the
-memory of Numba and one chunk, outside the node's limit. The disk must have room for the snapshots of one segment.
+memory of Numba and one chunk, outside the node's limit. The disk must have room for the snapshots of one segment,
+because only whole files are deleted. That stays open (`tests/known_issues/test_storage.py`): the job pauses, and loses nothing.
+Punching holes into acknowledged files would need room for one chunk only. We did not build it, since a mistake would destroy a copy.
 
 **Test.** `test_a_full_disk_replaces_chains_by_snapshots` in `tests/storage/test_compaction.py`.

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from soapstone.data.reader import SampleReader, SegmentCache
 from soapstone.failpoints import set_failpoint
 from soapstone.graph.operators.rotary import list_rotary_tables
+from soapstone.kernels.threadpool import pool
 from soapstone.planner.planning import plan_job
 from soapstone.spec.errors import CorruptionError
 from soapstone.spec.plan import Phase
@@ -182,6 +183,22 @@ def test_flip_in_cached_document_boundaries_is_detected(tmp_path, row):
     reader = SampleReader(build_tiny_job(tmp_path, packing="document").data, FlippingCache())
     with pytest.raises(CorruptionError, match="document boundaries"):
         reader.read_tokens(0)
+
+
+@pytest.mark.parametrize("precision", ["fp32", "bf16"])
+def test_no_packed_operand_rests_in_memory_between_passes(tmp_path, precision):
+    """Kernels pack their operands into the threads' scratch memory."""
+    overwritten_pools = set()
+
+    def overwrite_scratch(**_):
+        for item in pool.list_pools():
+            item._scratch_memory.fill(0xFF)
+            overwritten_pools.add(item)
+
+    job, plan = build_case(tmp_path, precision=precision, node_count=1)
+    expected = run_reference(job)
+    set_failpoint("pass.starting", overwrite_scratch)
+    assert run_engines(job, plan) == expected and overwritten_pools
 
 
 def test_overflow_from_changed_weights_does_not_count(tmp_path):

@@ -2,6 +2,7 @@
 
 from concurrent.futures import ThreadPoolExecutor, as_completed
 from contextlib import ExitStack, closing
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -14,6 +15,7 @@ from soapstone.models.export import write_model
 from soapstone.models.tensor_file import FileTensor
 from soapstone.models.weights import load_initial_state
 from soapstone.planner.planning import plan_job
+from soapstone.runtime import worker
 from soapstone.runtime.engine import Engine
 from soapstone.spec.errors import CorruptionError
 from soapstone.spec.job import InitialState
@@ -87,6 +89,23 @@ def test_each_element_is_read_once(tmp_path, monkeypatch, family, config, part_c
         for future in as_completed(threads.submit(load_and_check, engine) for engine in engines):
             future.result()
     assert sum(element_counts) == part_count * build_graph(job).parameter_count
+
+
+def test_a_worker_detects_a_flip_in_imported_weights_before_their_hash(tmp_path, monkeypatch):
+    job = build_tiny_job(tmp_path, config={"num_hidden_layers": 1})
+    files, _ = write_random_model(job, tmp_path / "model")
+    job = replace(job, model=replace(job.model, weights=files))
+    compute_digest = worker._compute_digest
+
+    def flip_and_hash(step, states):
+        states[0].weights.view(np.uint32)[0] ^= 1
+        return compute_digest(step, states)
+
+    monkeypatch.setattr(worker, "_compute_digest", flip_and_hash)
+    link = SimpleNamespace(start=SimpleNamespace(step=0, source=None), settings=None)
+    with ExitStack() as stack, pytest.raises(CorruptionError, match="the initial state"):
+        (engine,) = start_engines(stack, job, plan_job(job, build_cluster(1), "data"))
+        worker._Worker(link, None)._load_state(job, engine)
 
 
 def test_a_lost_peer_ends_the_wait_for_its_pieces(tmp_path):

@@ -1,27 +1,100 @@
-"""A worker reports progress inside a long kernel, and none in an endless set-up."""
+"""A worker reports progress inside a long kernel or transfer, and none in an endless set-up."""
 
+import threading
 import time
+from contextlib import closing
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
 from soapstone.kernels.matmul import products
 from soapstone.kernels.threadpool import pool
+from soapstone.protocol.checkpoint import StateKey
+from soapstone.runtime import worker as worker_module
 from soapstone.runtime.worker import _Worker
+from soapstone.storage.client import StateReader
+from soapstone.transport.address import get_listener_address, open_listener
+from soapstone.transport.mesh import Mesh
+from tests.support import stores
 
 
 def build_worker():
-    return _Worker(SimpleNamespace(start=SimpleNamespace(step=0), settings=None), None)
+    start = SimpleNamespace(step=0, job=b"", plan=b"", node_index=0, job_id="job", generation=1)
+    settings = SimpleNamespace(
+        bind_host="127.0.0.1",
+        advertise_host="",
+        thread_count=1,
+        cpu_ids=None,
+        secret="secret",
+        peer_timeout_seconds=60,
+    )
+    link = SimpleNamespace(start=start, settings=settings, send_report=lambda *_, **fields: None)
+    return _Worker(link, None)
 
 
-def test_progress_rises_within_the_single_item_of_a_product():
+@pytest.fixture
+def worker(monkeypatch):
+    """A worker that has been set up until its engine. CPU time, as of a compilation, is zero."""
+
+    def stop_set_up(*_):
+        raise InterruptedError
+
+    monkeypatch.setattr(time, "clock_gettime", lambda _: 0)
+    monkeypatch.setattr(worker_module, "Engine", stop_set_up)
+    for name in ("decompress_value", "decompress_broadcast"):
+        monkeypatch.setattr(worker_module, name, lambda *_: None)
+    monkeypatch.setattr(pool, "start_threads", lambda *_: None)
     worker = build_worker()
-    left, right = np.ones((4096, 64), np.float32), np.ones((64, 64), np.float32)
     with pool.use_calling_thread():
-        worker._pools = pool.list_pools()
-        start_count = worker._count_progress()
-        tree = np.array([0, 64]), np.array([0])
-        products.multiply(np.empty_like(left), left, right, *tree, transpose_right=False)
+        with pytest.raises(InterruptedError):
+            worker.train_job()
+        with closing(worker._listener):
+            yield worker
+
+
+def test_progress_rises_within_the_single_item_of_a_product(worker):
+    left, right = np.ones((4096, 64), np.float32), np.ones((64, 64), np.float32)
+    start_count = worker._count_progress()
+    tree = np.array([0, 64]), np.array([0])
+    products.multiply(np.empty_like(left), left, right, *tree, transpose_right=False)
+    assert worker._count_progress() - start_count >= 8
+
+
+def test_progress_rises_before_a_large_message_is_complete(worker):
+    payload, counts, is_complete = np.zeros(64 << 20, np.uint8).data, [], threading.Event()
+
+    def get_buffers(*_):
+        counts.append(worker._count_progress())
+        return [memoryview(bytearray(len(payload)))]
+
+    def handle_message(*_):
+        counts.append(worker._count_progress())
+        is_complete.set()
+
+    handler = SimpleNamespace(get_buffers=get_buffers, handle_message=handle_message)
+    listener = open_listener("127.0.0.1")
+    addresses = [get_listener_address(item) for item in (worker._listener, listener)]
+    worker._link.wait_for_addresses = lambda: addresses
+    handler.handle_error = lambda *_: None
+    with (
+        closing(worker._create_mesh(handler)),
+        closing(Mesh(listener, addresses, 1, "secret", "mesh job 1", handler)) as sender,
+    ):
+        sender.send(0, 0, b"header", [payload])
+        assert is_complete.wait(stores.TIMEOUT_SECONDS)
+    assert counts[1] > counts[0]
+
+
+def test_progress_rises_within_a_loaded_chunk(worker, tmp_path):
+    states, key = stores.generate_states({0: 1 << 20}), StateKey(1, 1)
+    start_count = worker._count_progress()
+    with closing(stores.ServedStore(tmp_path / "a")) as store:
+        store.apply_fence(1)
+        stores.write_states([store], key, states)
+        with StateReader(stores.build_location([store], key, states), stores.SECRET) as reader:
+            worker._reader = reader
+            reader.read_states(states)
     assert worker._count_progress() - start_count >= 8
 
 

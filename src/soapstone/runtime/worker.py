@@ -87,6 +87,7 @@ class _Worker:
         self._reader: StateReader | None = None
         self._writer: StateWriter | None = None
         self._recorder: _PeerRecorder | None = None
+        self._mesh: Mesh | None = None
         self._storer = ThreadPoolExecutor(1, "state-writer")
         self._set_up_clock = time.pthread_getcpuclockid(threading.get_ident())
         self._set_up_seconds = 0
@@ -180,7 +181,8 @@ class _Worker:
             + sum(item.count_progress() for item in self._pools)
             + get_read_count()
             + (self._engine.progress_count if self._engine else 0)
-            + (len(self._reader.digests) if self._reader else 0)
+            + (self._mesh.progress_count if self._mesh else 0)
+            + (self._reader.progress_count if self._reader else 0)
             + (self._writer.progress_count if self._writer else 0)
         )
 
@@ -188,7 +190,7 @@ class _Worker:
         start, settings = self._start, self._settings
         addresses = self._link.wait_for_addresses()
         self._recorder = _PeerRecorder(handler)
-        return Mesh(
+        self._mesh = Mesh(
             self._listener,
             addresses,
             start.node_index,
@@ -197,6 +199,7 @@ class _Worker:
             self._recorder,
             settings.peer_timeout_seconds,
         )
+        return self._mesh
 
     def _load_state(self, job: Job, engine: Engine) -> str:
         """Fill the owned chunks, and return their partial digest."""

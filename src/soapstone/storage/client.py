@@ -18,8 +18,9 @@ from soapstone.protocol.ranges import build_ranges, format_ranges, iterate_chunk
 from soapstone.storage import messages
 from soapstone.storage.errors import ChunksUnavailableError, CorruptDataError
 from soapstone.storage.replay import replay_chain
+from soapstone.storage.segment import PIECE_BYTES
 from soapstone.transport.connection import Connection, open_connection
-from soapstone.transport.frames import FrameError
+from soapstone.transport.frames import FrameError, cast_to_bytes
 
 Fill = Callable[[Any], None]
 ChunkReceiver = Callable[[int, messages.ChunkStart, Fill], str | int | None]
@@ -37,7 +38,8 @@ class StateReader:
 
     A read that no holder can serve raises ChunksUnavailableError. `digests` has the digest of
     each chunk that has been read, `link_counts` the length of its chain, and `received_bytes` what
-    each holder has sent. Replaying a chain with gradients imports Numba.
+    each holder has sent. `progress_count` rises within a chunk too.
+    Replaying a chain with gradients imports Numba.
 
     A holder is asked to replay a chain itself if it failed here, or with `checks_replay`, at once.
     """
@@ -50,6 +52,7 @@ class StateReader:
         checks_replay: bool = False,
     ) -> None:
         self._checks_replay = checks_replay
+        self.progress_count = 0
         self.digests: dict[int, str] = {}
         self.link_counts: dict[int, int] = {}
         self.received_bytes: Counter[str] = Counter()
@@ -234,7 +237,14 @@ class StateReader:
         start = connection.receive(messages.ChunkStart | messages.Failure)
         if isinstance(start, messages.Failure):
             return start.reason
-        received_hash = receiver(number, start, connection.receive_into)
+
+        def fill_buffer(buffer: Any) -> None:
+            for view in cast_to_bytes([buffer]):
+                for offset in range(0, len(view), PIECE_BYTES):
+                    connection.receive_into(view[offset : offset + PIECE_BYTES])
+                    self.progress_count += 1
+
+        received_hash = receiver(number, start, fill_buffer)
         self.received_bytes[holder] += start.byte_count
         end = connection.receive(messages.ChunkEnd | messages.Failure)
         if isinstance(end, messages.Failure):

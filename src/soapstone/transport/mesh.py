@@ -33,7 +33,8 @@ class Mesh:
     Only meshes with the same `secret` and `label` connect. A peer must listen before anything is
     sent to it, but may create its Mesh at any later time. `handler` gets one error for each failed
     peer; messages for a failed connection are dropped. A connection fails when the peer's machine
-    accepts none of its pending bytes for `timeout_seconds`.
+    accepts none of its pending bytes for `timeout_seconds`. `progress_count` rises whenever bytes
+    of an authenticated peer arrive.
     """
 
     def __init__(
@@ -55,6 +56,7 @@ class Mesh:
         self._pending: deque[OutboundStream] = deque()
         self._failed_peers: set[int] = set()
         self._is_closed = False
+        self.progress_count = 0
         self._wakeup_reader, self._wakeup_writer = socket.socketpair()
         self._poller = select.epoll()
         for stream in (listener, self._wakeup_reader):
@@ -152,6 +154,7 @@ class Mesh:
                 self._serve_outbound(stream, is_readable)
             else:
                 stream.read()
+                self.progress_count += stream.peer is not None
         except BlockingIOError:
             pass
         except Exception as error:
