@@ -11,13 +11,15 @@ recorded nothing.
 
 **Fix.** The first backup after each update and failover carries the steps that are in doubt, and its process
 looks for their `state.json`. These are the listed ones, and all due ones if the record has no `submission_hash`, as the
-first release's have not.
+first release's have not. A job that had ended before the upgrade writes no backup, so the controller has a node only check its
+steps, one job at a time, before the job is archived (`replication/backup_audit.py`). Pinning its last step for another backup was simpler,
+but would rewrite backups that their owner has deleted, and a destination that is gone would block `delete`.
 
 **Cost and limits.** Up to 1,000 existence checks for that backup; older steps are not checked. For a job of the first
-release, a backup that was deleted, or is at an earlier URL, counts as missing. **Still open:** a job that had ended
-before the upgrade writes no backup, so its skipped ones stay unreported
+release, a backup that was deleted, or is at an earlier URL, counts as missing. **Still open:** a job that the second release has
+archived is checked only once it is loaded. Its entry does not say which release accepted it, so every archived job would have to be loaded
 (`tests/known_issues/test_queue_and_copies.py`).
 
-**Tests.** `tests/simulation/test_kept_steps.py`: `test_backups_that_the_first_release_skipped_...` and
+**Tests.** `tests/simulation/test_kept_steps.py`: `test_backups_that_the_first_release_skipped_...`, `test_skipped_backups_of_...` and
 `test_existing_backups_are_not_missing_...`;
 `tests/node/test_agent_backups.py::test_a_backup_reports_the_checked_steps_without_one`.

@@ -159,6 +159,12 @@ def test_a_backup_reports_the_checked_steps_without_one(store, backup_request):
     assert (answer.error, answer.absent_steps) == (None, (1, 2))
 
 
+def test_a_check_of_backups_writes_none(store, backup_request, tmp_path):
+    request = replace(backup_request, checked_steps=(3,), is_check_only=True, job=b"")
+    assert backups.back_up_state(store.store, request, stores.SECRET, threading.Event()) == [3]
+    assert not (tmp_path / "backups").exists()
+
+
 def test_staging_leaves_the_reserved_disk_space(store, backup_request):
     request = replace(backup_request, reserved_bytes=2**60)
     with pytest.raises(StoreError, match="staging it beside the next steps"):

@@ -147,7 +147,9 @@ class Agent(Process):
                 )
                 self.send(result)
 
-        if (values := self.read_chunks(request.source)) is None:
+        if getattr(request, "is_check_only", False):
+            report_result("hung" not in request.url)
+        elif (values := self.read_chunks(request.source)) is None:
             report_result(False)
         elif isinstance(request, messages.WriteBackup) and "hung" in request.url:
             self.schedule(request.timeout_seconds, report_result, False)

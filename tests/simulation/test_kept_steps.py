@@ -113,6 +113,23 @@ def test_backups_that_the_first_release_skipped_are_reported(world):
     assert (status.missing_backup_count, status.missing_backup_steps) == (1, (5,))
 
 
+@pytest.mark.parametrize("resident_count", [0, 32])
+def test_skipped_backups_of_a_job_that_ended_under_the_first_release_are_reported(
+    monkeypatch, resident_count
+):
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=5))
+    finish_job(world, job_id)
+    skip_backup_as_first_release(world, job_id, 5)
+    monkeypatch.setattr("soapstone.controller.archive.archiver.RESIDENT_JOB_COUNT", resident_count)
+    world.queue.run_for(120)
+    assert (job_id in world.coordinator.jobs) == bool(resident_count)
+    world.run_until(lambda: world.coordinator.archive.load_job(job_id))
+    assert world.coordinator.jobs[job_id].record.missing_backups.ranges == ((5, 6, 1),)
+    assert world.get_status(job_id).missing_backup_steps == (5,)
+    assert 5 not in list_backup_steps(world, "/backups")
+
+
 def test_existing_backups_are_not_missing_after_their_url_is_set_again(world):
     job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=10))
     finish_job(world, job_id)

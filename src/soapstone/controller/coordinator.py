@@ -25,6 +25,7 @@ from soapstone.controller.node_identity import (
 )
 from soapstone.controller.quarantine import handle_miscomputation, store_clean_times
 from soapstone.controller.queue.job_queue import JobQueue
+from soapstone.controller.replication.backup_audit import BackupAudit
 from soapstone.controller.replication.retention import ORIGIN_PIN_PREFIX, select_spare_origins
 from soapstone.controller.restore.manifests import drop_lost_blobs
 from soapstone.controller.restore.restoration import PROBE_GENERATION, Restoration
@@ -74,6 +75,7 @@ class Coordinator:
         self.archive = Archiver(self)
         self.restoration = Restoration(self)
         self.verdicts = VerdictTracker(self)
+        self.backup_audit = BackupAudit(self)
         self._joined_reports: dict[str, messages.WorkerFailed] = {}
         self._rotation = JobRotation(membership)
         self._copy_ids = count()  # A restored job keeps its generation, and must not reuse an id.
@@ -112,6 +114,7 @@ class Coordinator:
             later.append(self.jobs.popitem())
         self.jobs[record.job_id] = JobMachine(context, self._name, self.jobs.get)
         self.jobs.update(reversed(later))
+        self.backup_audit.add_job(record)
         self.listing_version += not is_new
         self._rotation.wake_jobs([record.job_id])
 
@@ -215,6 +218,8 @@ class Coordinator:
         """Process a message from the connected node `name`."""
         if isinstance(message, messages.WorkerFailed) and message.kind == "miscomputation":
             handle_miscomputation(self, name, message)
+        if isinstance(message, messages.CopyFinished):
+            self.backup_audit.handle_answer(message)
         if isinstance(message, messages.Heartbeat):
             self.membership.record_heartbeat(name, message)
             self.environment.send([name], messages.Ping(unix_time=self.environment.get_unix_time()))
@@ -303,6 +308,7 @@ class Coordinator:
             handle_miscomputation(self, *self._joined_reports.popitem())
         store_clean_times(self)
         self.verdicts.advance()
+        self.backup_audit.advance()
         if self.queue.is_decision_due():
             self.queue.grant_nodes(self.jobs.values(), self.archive.count_stored_bytes())
             self._rotation.wake_jobs(key for key, grant in self.queue.grants.items() if grant.nodes)

@@ -102,7 +102,8 @@ def _serve_agent(connection: Connection) -> None:
     try:
         task = connection.receive(BackupTask)
         restrict_process(task.data_roots)
-        run_task(task, record_progress)
+        if not task.request.is_check_only:
+            run_task(task, record_progress)
         result = list_absent_steps(task.request, record_progress)
     except Exception as error:
         result = str(error) if isinstance(error, SoapstoneError) else repr(error)

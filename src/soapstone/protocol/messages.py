@@ -469,7 +469,8 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     `blocks` are the compressed blocks of the job's attachments, by id. A tokenizer that the job did
     not store is left out if it has changed since `submitted_at`.
     The node also looks for the job's backups of `checked_steps`. A backup that is staged on the
-    node's disk fails unless that leaves `reserved_bytes` free.
+    node's disk fails unless that leaves `reserved_bytes` free. If it `is_check_only`, the node only
+    looks for those backups.
     """
 
     copy_id: int
@@ -486,6 +487,7 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     blocks: dict[str, bytes] = {}
     ancestors: tuple[Ancestor, ...] = ()
     submitted_at: float = math.inf
+    is_check_only: bool = False
 
 
 class CopyFinished(JobMessage, frozen=True, kw_only=True):

@@ -252,6 +252,7 @@ class Archiver:
         deleted = [writer.desired for writer in coordinator.deleted.values() if writer.is_idle]
         records = [machine.writer.desired for machine in coordinator.jobs.values()]
         surplus_ids = find_surplus_jobs(records + deleted) - self._used_at.keys()
+        surplus_ids -= coordinator.backup_audit.pending_ids.keys()
         idle = deleted + ended
         jobs = (
             self.try_build_entry(record.job_id) for record in idle if record.job_id in surplus_ids

@@ -1,0 +1,116 @@
+"""Looks for the backups that the first release skipped, in jobs that will write no further one."""
+
+from collections import Counter
+from typing import TYPE_CHECKING, NamedTuple
+
+from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.replication.backup_schedule import (
+    correct_missing_backups,
+    list_uncertain_steps,
+)
+from soapstone.controller.replication.retention import find_backup_pin
+from soapstone.protocol.checkpoint import StateKey, StateLocation
+from soapstone.protocol.messages import CopyFinished, WriteBackup
+from soapstone.protocol.record import FINAL_STATES, JobRecord
+
+if TYPE_CHECKING:
+    from soapstone.controller.coordinator import Coordinator
+
+MAX_ATTEMPT_COUNT = 3
+
+
+class _Attempt(NamedTuple):
+    request: WriteBackup
+    backup_url: str
+    deadline: float
+
+
+class BackupAudit:
+    """Checks one job at a time. The jobs `pending_ids` must not be archived yet.
+
+    A destination that keeps failing is tried again only when its job is next loaded.
+    """
+
+    def __init__(self, coordinator: "Coordinator") -> None:
+        self.pending_ids: dict[str, None] = {}
+        self._coordinator = coordinator
+        self._attempt: _Attempt | None = None
+        self._attempt_counts: Counter[str] = Counter()
+
+    def add_job(self, record: JobRecord) -> None:
+        """Queue the job of `record` if it has ended and the first release accepted it."""
+        if record.submission_hash is None and record.state in FINAL_STATES and record.latest:
+            self.pending_ids[record.job_id] = None
+
+    def advance(self) -> None:
+        """Apply the timeout, and examine the next job."""
+        coordinator = self._coordinator
+        if self._attempt and coordinator.environment.get_time() > self._attempt.deadline:
+            self._end_attempt(self._attempt.request.job_id, is_complete=False)
+        if self._attempt or not self.pending_ids:
+            return
+        if coordinator.membership.has_started() and coordinator.membership.list_writable():
+            job_id = next(iter(self.pending_ids))
+            if (machine := coordinator.jobs.get(job_id)) is not None:
+                with machine.isolate_errors():
+                    self._start_attempt(machine)
+            if self._attempt is None:
+                self._end_attempt(job_id, is_complete=True)
+
+    def handle_answer(self, answer: CopyFinished) -> None:
+        """Record the missing backups, if `answer` is that of the current attempt."""
+        attempt = self._attempt
+        if attempt is None or answer.copy_id != attempt.request.copy_id:
+            return
+        machine = self._coordinator.jobs.get(answer.job_id)
+        if answer.error is None and machine is not None:
+            with machine.isolate_errors():
+                if _get_audited_url(machine) == attempt.backup_url:
+                    steps = attempt.request.checked_steps
+                    correct_missing_backups(machine.writer, steps, set(answer.absent_steps))
+            machine.writer.flush()
+        self._end_attempt(answer.job_id, is_complete=answer.error is None)
+
+    def _start_attempt(self, machine: JobMachine) -> None:
+        context, record = machine.context, machine.record
+        if (url := _get_audited_url(machine)) is None:
+            return
+        if not (steps := list_uncertain_steps(record, machine.job)):
+            return
+        job_id, timeout_seconds = record.job_id, context.timeouts.stall_seconds
+        request = WriteBackup(
+            job_id=job_id,
+            generation=record.generation,
+            copy_id=next(context.copy_ids),
+            source=StateLocation(job_id=job_id, key=StateKey(record.step, 0), shards=(), stores={}),
+            job=b"",
+            digest="",
+            url=f"{url.rstrip('/')}/{job_id}/step-{record.step}",
+            user=record.user,
+            checked_steps=steps,
+            timeout_seconds=timeout_seconds,
+            is_check_only=True,
+        )
+        members = context.membership.list_writable()
+        target = members[self._attempt_counts[job_id] % len(members)].node.name
+        # The node fails a check that makes no progress. This covers the loss of its answer.
+        deadline = context.environment.get_time() + 2 * timeout_seconds + len(steps)
+        self._attempt = _Attempt(request, url, deadline)
+        context.environment.send([target], request)
+
+    def _end_attempt(self, job_id: str, is_complete: bool) -> None:
+        self._attempt = None
+        del self.pending_ids[job_id]
+        self._attempt_counts[job_id] += 1
+        if is_complete or self._attempt_counts[job_id] >= MAX_ATTEMPT_COUNT:
+            del self._attempt_counts[job_id]
+        else:
+            self.pending_ids[job_id] = None
+
+
+def _get_audited_url(machine: JobMachine) -> str | None:
+    """A pending backup does the check itself, and a lost specification names no destination."""
+    record = machine.record
+    if find_backup_pin(record.pins) or not machine.writer.blobs[record.specification_id]:
+        return None
+    return machine.job.checkpoint.backup_url
