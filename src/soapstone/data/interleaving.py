@@ -5,9 +5,11 @@ import math
 from bisect import bisect_right
 from collections.abc import Sequence
 from fractions import Fraction
-from functools import cached_property
+from functools import cached_property, lru_cache
 from itertools import accumulate
 from operator import add
+
+_CACHED_TREE_COUNT = 2
 
 
 class _WeightTree:
@@ -47,7 +49,7 @@ class Interleaving:
     """Consecutive periods, each given as every source's count in it. The last one repeats."""
 
     def __init__(self, periods: Sequence[Sequence[int]]) -> None:
-        self._trees = [_WeightTree(period) for period in periods]
+        self._get_tree = lru_cache(_CACHED_TREE_COUNT)(lambda index: _WeightTree(periods[index]))
         self._start_positions = list(accumulate(map(sum, periods[:-1]), initial=0))
         self._start_counts = [[0] * len(periods[0])]
         for period in periods[:-1]:
@@ -56,7 +58,7 @@ class Interleaving:
     def get_counts(self, position: int) -> list[int]:
         """Return how many of the positions before `position` each source has."""
         index = bisect_right(self._start_positions, position) - 1
-        counts = self._trees[index].divide_count(position - self._start_positions[index])
+        counts = self._get_tree(index).divide_count(position - self._start_positions[index])
         return list(map(add, self._start_counts[index], counts))
 
 

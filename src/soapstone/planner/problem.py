@@ -11,7 +11,7 @@ from soapstone.planner.cost import durability
 from soapstone.planner.cost.hardware import Hardware
 from soapstone.planner.cost.operator_costs import OperatorCosts
 from soapstone.planner.cost.structure import GraphStructure
-from soapstone.planner.memory.batches import estimate_step_bytes
+from soapstone.planner.memory.batches import estimate_phase_bytes, estimate_step_bytes
 from soapstone.planner.workload import check_sample_length
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.job import Job
@@ -53,6 +53,7 @@ class Problem:
             sum(map(estimate_reader_bytes, datasets))
             + sum(table.size_bytes for table in list_rotary_tables(self.graph.operators))
             + estimate_step_bytes(self.job, self.largest_step)
+            + estimate_phase_bytes(self.job)
         )
 
     @cached_property

@@ -16,6 +16,9 @@ _BLOCK_BYTES = 80
 _TOKEN_BYTES = 48
 """A token of a `MicroBatch`."""
 
+_PHASE_WEIGHT_BYTES = 128
+"""A source's weight in a phase, and its counts in that phase and before it."""
+
 _COVERAGE_BYTES = 100
 _TIMING_BYTES = 300
 
@@ -24,6 +27,12 @@ def estimate_step_bytes(job: Job, size: StepSize) -> int:
     """Return the memory in which each worker describes the samples of steps of `size`."""
     block_count = size.sample_count + size.token_count / job.token_block
     return int(size.sample_count * _SAMPLE_BYTES + block_count * _BLOCK_BYTES)
+
+
+def estimate_phase_bytes(job: Job) -> int:
+    """Return the memory in which each worker divides the phases of `job` among its sources."""
+    phases = job.mixture.phases if job.mixture else ()
+    return _PHASE_WEIGHT_BYTES * sum(len(phase.weights) for phase in phases)
 
 
 def estimate_token_bytes(
