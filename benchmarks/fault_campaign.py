@@ -4,6 +4,7 @@ Run from the repository root: python -m benchmarks.fault_campaign --directory DI
 Each seed is one cluster of 3 etcd members, 3 controllers and 3 to 6 nodes, with one job at a time.
 With --shared it has 8 to 12 nodes on 3 to 6 hosts, and two or three jobs at a time. With
 --corruption it also gets flipped bits and read errors, and --faults-per-cluster counts only those.
+With --slow and without --corruption, a node has a slow disk, one a slow CPU, and one slow links.
 Without --corruption, each seed ends with the loss of two hosts' disks at once.
 The files of a seed that fails stay in DIR. The last line of standard output is one JSON object.
 """
@@ -36,6 +37,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--faults-per-cluster", type=int, default=45)
     add("--snapshot-every", type=int, nargs="+", default=[1, 1, 3, 8], help="each seed draws one")
     add("--parallel", type=int, default=6, help="clusters that run at the same time")
+    add("--slow", action="store_true", help="lasting slowdowns beside the faults")
     add = parser.add_mutually_exclusive_group().add_argument
     add("--shared", action="store_true", help="concurrent jobs, in both precisions and formats")
     add("--corruption", action="store_true", help="flipped bits, in both precisions and formats")
@@ -64,7 +66,12 @@ def run_seed(options: argparse.Namespace, seed: int) -> dict:
         with Launcher() as launcher:
             if options.shared:
                 run_shared_campaign(
-                    launcher, directory, seed, options.faults_per_cluster, is_extended=True
+                    launcher,
+                    directory,
+                    seed,
+                    options.faults_per_cluster,
+                    is_extended=True,
+                    is_slow=options.slow,
                 )
             elif options.corruption:
                 run_corruption_campaign(launcher, directory, seed, options.faults_per_cluster)
@@ -77,6 +84,7 @@ def run_seed(options: argparse.Namespace, seed: int) -> dict:
                     options.faults_per_cluster,
                     interval,
                     is_extended=True,
+                    is_slow=options.slow,
                 )
     except Exception:
         error = traceback.format_exc()

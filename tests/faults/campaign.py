@@ -3,11 +3,13 @@
 import contextlib
 import random
 import shutil
+import sys
 import time
 
 from soapstone.spec.job import Checkpoint
 from tests.faults import disks
 from tests.faults.host_loss import check_host_loss
+from tests.faults.patches import SLOWDOWNS, get_disk_fault_path
 from tests.faults.scenario import start_scenario
 from tests.support.jobs import TINY_CONFIGS, build_tiny_job
 
@@ -18,10 +20,13 @@ DURATIONS_SECONDS = (0.0, 0.05, 0.3, 1.0, 2.5, 5.0, 7.0)
 GAPS_SECONDS = (0.0, 0.02, 0.1, 0.3, 1.0)
 MAX_OVERLAP_COUNT = 3
 DATA_LOSS_PROBABILITY, PAUSE_PROBABILITY, LONG_FAULT_PROBABILITY = 0.3, 0.1, 0.04
+SLOWDOWN_MOVE_PROBABILITY = 0.15
 LONG_FAULT_SECONDS = 23.0  # Beyond the timeout of disks and connections.
 
 
-def run_campaign(launcher, directory, seed, fault_count, snapshot_interval, is_extended=False):
+def run_campaign(
+    launcher, directory, seed, fault_count, snapshot_interval, is_extended=False, is_slow=False
+):
     """Inject at least `fault_count` faults, and raise AssertionError if a promise is broken.
 
     The seed fixes the job, the cluster and the random draws. Timing differs from run to run.
@@ -47,28 +52,32 @@ def run_campaign(launcher, directory, seed, fault_count, snapshot_interval, is_e
         node_count=node_count,
         controller_count=3,
     ) as scenario:
-        campaign = Campaign(scenario, generator)
+        campaign = Campaign(scenario, generator, is_slow)
         while campaign.fault_count < fault_count:
             campaign.run_episode()
         scenario.check_promises()
         if is_extended:
             scenario.check_availability()
-            check_host_loss(scenario, generator)
+            print(f"lost steps: {check_host_loss(scenario, generator)}", file=sys.stderr)
 
 
 class Campaign:
     """An episode has up to three overlapping faults, and ends when the job has recovered.
 
     At most one fault of an episode destroys data, on one host, and only while every chunk has two
-    copies.
+    copies. If the campaign `is_slow`, each of the `SLOWDOWNS` always affects one node.
     """
 
-    def __init__(self, scenario, generator):
+    def __init__(self, scenario, generator, is_slow=False):
+        self._is_slow = is_slow
+        self._slow_paths = {}
         self.fault_count = 0
         self._scenario, self._cluster, self._random = scenario, scenario.cluster, generator
         self._busy_members, self._leaders = set(), {}
 
     def run_episode(self):
+        if self._is_slow:
+            self._move_slowdowns()
         chosen = self._random.choices(
             self._list_draws(), k=self._random.randint(1, MAX_OVERLAP_COUNT)
         )
@@ -83,6 +92,16 @@ class Campaign:
             assert (status.state, status.step) == (paused.state, paused.step), (status, paused)
         client.resume_job(job_id)
         self._scenario.wait_for_progress()
+
+    def _move_slowdowns(self):
+        for kind in SLOWDOWNS:
+            if kind in self._slow_paths:
+                if self._random.random() > SLOWDOWN_MOVE_PROBABILITY:
+                    continue
+                self._slow_paths[kind].unlink()
+            node = self._random.choice(self._cluster.nodes)
+            self._slow_paths[kind] = get_disk_fault_path(node.directory, kind)
+            self._slow_paths[kind].touch()
 
     def _list_draws(self):
         return [self._draw_process_fault] * 6 + [self._draw_disk_fault, self._draw_power_loss]

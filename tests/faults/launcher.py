@@ -51,6 +51,7 @@ def run_patched_node(options, breakpoint_directory, mutations):
     """Run a node with breakpoints and disk faults, after calling each of `mutations`."""
     patches.install_disk_faults(Path(options.directory))
     patches.install_fsync_log(Path(options.directory))
+    patches.install_slowdowns(Path(options.directory))
     _patch_member(options.name, breakpoint_directory, mutations)
     run_node(options)
 

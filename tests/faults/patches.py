@@ -8,7 +8,9 @@ import contextlib
 import errno
 import functools
 import os
+import random
 import shutil
+import socket
 import time
 from pathlib import Path
 
@@ -55,6 +57,13 @@ BREAKPOINTS = {
     "load": (StateReader, "read_states", False, None),
     "copy": (session, "copy_chunks", False, None),
     "export": (StoreServer, "_send_chain", False, _is_partial_read),
+}
+
+# Kind: the owner and name of a function, and the longest delay of a call in seconds.
+SLOWDOWNS = {
+    "slow-disk": (os, "fsync", 0.2),
+    "slow-cpu": (Executor, "run_batch", 0.6),
+    "slow-link": (socket.socket, "sendmsg", 0.01),
 }
 
 
@@ -131,6 +140,19 @@ def install_disk_faults(node_directory: Path):
     for name in ("pwrite", "preadv", "fsync", "fdatasync"):
         wrap_function(os, name, call_disk)
     wrap_function(shutil, "disk_usage", get_usage)
+
+
+def install_slowdowns(node_directory: Path):
+    """Delay the function of each of the `SLOWDOWNS` while its `get_disk_fault_path` exists."""
+
+    def call_slowly(path, max_seconds, original, *arguments, **keywords):
+        if path.exists():
+            time.sleep(random.uniform(0, max_seconds))
+        return original(*arguments, **keywords)
+
+    for kind, (owner, name, max_seconds) in SLOWDOWNS.items():
+        path = get_disk_fault_path(node_directory, kind)
+        wrap_function(owner, name, functools.partial(call_slowly, path, max_seconds))
 
 
 def limit_disks(capacity_bytes: int):

@@ -25,7 +25,7 @@ JOB_STEP_COUNT, KEPT_INTERVAL, BACKUP_INTERVAL = 90, 20, 35
 TOPOLOGIES = ((8, 2), (9, 3), (10, 2), (12, 2), (12, 3))
 
 
-def run_shared_campaign(launcher, directory, seed, fault_count, is_extended=False):
+def run_shared_campaign(launcher, directory, seed, fault_count, is_extended=False, is_slow=False):
     """Inject at least `fault_count` faults, and raise AssertionError if a promise is broken.
 
     The jobs include both precisions and both durable formats. The first one has a given plan with
@@ -40,7 +40,7 @@ def run_shared_campaign(launcher, directory, seed, fault_count, is_extended=Fals
         recorders = _build_recorders(directory, cluster, generator)
         scenario = Scenario(cluster, *map(stack.enter_context, recorders))
         scenario.wait_for_progress()
-        campaign = SharedCampaign(scenario, generator)
+        campaign = SharedCampaign(scenario, generator, is_slow)
         while campaign.fault_count < fault_count:
             campaign.run_episode()
         scenario.check_promises()
