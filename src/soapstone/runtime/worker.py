@@ -118,7 +118,7 @@ class _Worker:
                 engine.chunk_check.verify_chunks,
                 includes_gradients=self._plan.snapshot_interval > 1,
             ),
-            replaying_holder=min(start.holders, key=lambda name: name == own_name),
+            replaying_holder=min(start.holders, key=lambda name: name == own_name, default=None),
         )
         chains = select_extensible_chains(start, self._reader.link_counts if self._reader else {})
         sizes = {number: len(state.weights) for number, state in engine.states.items()}
