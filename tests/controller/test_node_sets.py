@@ -51,3 +51,14 @@ def test_no_set_below_min_nodes_is_planned():
     job = describe_job(512, 3, resources=Resources(min_nodes=2))
     with pytest.raises(InputError, match="does not fit"):
         choose_plan(Specification(job, Planning("data")), cluster, None)
+
+
+@pytest.mark.parametrize("least_count", [5, 7, 8])
+def test_the_smallest_node_count_is_confirmed_between_powers_of_two(monkeypatch, least_count):
+    def refuse_few_nodes(job, cluster, strategy):
+        if len(cluster.nodes) < least_count:
+            raise InputError("the job does not fit")
+
+    monkeypatch.setattr(sizing, "check_fit", refuse_few_nodes)
+    specification = Specification(describe_job(64, 1), Planning("fsdp"))
+    assert size_job(specification, describe_cluster(8)).min_nodes == least_count

@@ -92,6 +92,8 @@ def _find_node_range(
         return len(nodes), None, 0.0
     smaller = range(count // 2 + 1, count)
     index = bisect_left(smaller, True, key=lambda count: estimate_seconds(count) is not None)
+    if index < len(smaller) and not is_fitting(smaller[index]):
+        index = bisect_left(smaller, True, lo=index + 1, key=is_fitting)
     min_nodes, seconds = smaller.start + index, estimate_seconds(count) or 0.0
     while 2 * count <= len(nodes):
         doubled_seconds = estimate_seconds(2 * count)
