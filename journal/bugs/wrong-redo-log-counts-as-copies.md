@@ -18,6 +18,9 @@ finds in two passes (`storage/resting_chains.py`).
 **Rejected.** The first fix was the scrub's alone, which left running jobs exposed. Keeping the previous state in the store would save
 the rereading, but takes 12 bytes a parameter. A replay by the owner's worker would use the cores under suspicion.
 
+**Caused by the fix.** A worker that owns no chunk has no holders, and failed while choosing one for the replay. The random campaign
+found that; `test_a_worker_that_owns_no_chunk_needs_no_holder` shows it.
+
 **Cost.** The log is no longer cheaper than full state, except in wear and network traffic. `python -m benchmarks.durable_formats`,
 135M parameters, two runs on four cores at a load average of 80:
 

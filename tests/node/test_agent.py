@@ -71,7 +71,7 @@ class Generation:
                     node_index=index,
                     step=key.step if key else 0,
                     source=source,
-                    holders=self.stores,
+                    holders=self.stores if index in self.plan.list_owners() else {},
                 )
             )
 
@@ -195,6 +195,13 @@ def test_heartbeats_report_each_change_of_a_jobs_stored_chunks(controller, job):
     sessions[0].send(messages.DeleteJob(job_id=JOB_ID))
     sessions[0].receive(messages.Heartbeat, lambda h: h.entry_counts == {JOB_ID: 0})
     assert not sessions[0].receive(messages.Heartbeat).entry_counts
+
+
+def test_a_worker_that_owns_no_chunk_needs_no_holder(controller, job):
+    generation = Generation(start_pair(controller)[1], job, 1)
+    generation.plan = replace(generation.plan, owners=((len(generation.plan.list_owners()), 0),))
+    generation.run_workers()
+    assert sum_digests(generation.collect(messages.StepStored)) == run_reference(job)[0][1]
 
 
 def test_update_waits_for_the_commit_of_the_previous_step(controller, job):
