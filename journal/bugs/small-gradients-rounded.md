@@ -36,8 +36,8 @@ exponent falls):
 | Deviation 3e-4 | 1.5e-4 | -16, then -8 |
 | Deviation 1e-5 | 4.6e-9 | -16, then -8 |
 
-In the last row the largest gradient stops the exponent before the smallest is resolved. One exponent serves all
-parameters; one for each would need an argument in every accumulating kernel.
+In the last row the largest gradient stops the exponent before the smallest is resolved. Such steps are now
+[refined](one-gradient-scale.md).
 
 Stored jobs must keep their digests, because `verify` and `rebuild` recompute them. The new field `Job.gradient_version`
 is 1 for them and 2 for new jobs. It counts in the fingerprint, so a repeated submission and `train` take the stored

@@ -256,6 +256,7 @@ class ReferenceTrainer:
         accumulators = _allocate_parameter_arrays(graph, np.int64)
         self.gradients = [_get_chunk_view(gradients, chunk) for chunk in graph.chunks]
         self._accumulators = [_get_chunk_view(accumulators, chunk) for chunk in graph.chunks]
+        self._square_sums: dict[Chunk, int] = {}
         self._schedule = SampleSchedule(job)
         self._reader = JobReader(job, training=True)
         self._validation_reader = JobReader(job, training=False)
@@ -274,10 +275,16 @@ class ReferenceTrainer:
     def compute_gradients(self, step: int, scale: StepScale) -> StepTotals:
         """Leave the mean gradient of `step` in `gradients`."""
         totals = self._run_batches(step, scale, [self._schedule.get_step(step)], training=True)
-        chunks = zip(self.gradients, self._accumulators, strict=True)
-        square_sums = adamw.convert_gradients(chunks, totals.target_tokens, scale.exponent)
-        chunk_sums = list(zip(self.graph.chunks, square_sums, strict=True))
-        return totals.add_gradients(self.graph, chunk_sums, scale.exponent)
+        chunks = []
+        for chunk in self.graph.chunks:
+            if scale.keeps_gradient(chunk.parameter):
+                self._accumulators[chunk.number].fill(0)
+            else:
+                chunks.append(chunk)
+        arrays = ((self.gradients[c.number], self._accumulators[c.number]) for c in chunks)
+        square_sums = adamw.convert_gradients(arrays, totals.target_tokens, scale.exponent)
+        self._square_sums.update(zip(chunks, square_sums, strict=True))
+        return totals.add_gradients(self.graph, list(self._square_sums.items()), scale.exponent)
 
     def apply_update(self, metrics: StepMetrics) -> None:
         """Run AdamW on `states`, unless the step is skipped."""
@@ -339,8 +346,8 @@ class ReferenceTrainer:
                 self._walker.run_micro_batch(context, inspector)
                 results.add_results(context)
                 if context.overflow:
-                    return build_totals(target_tokens, results)
-        return build_totals(target_tokens, results)
+                    return build_totals(self.graph, target_tokens, results)
+        return build_totals(self.graph, target_tokens, results)
 
 
 def _group_samples(lengths: Sequence[int], max_rows: int) -> Iterator[slice]:

@@ -9,6 +9,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from soapstone.graph.tensor import Parameter
 from soapstone.kernels.constants import OVERFLOW_MASK
 
 Indices = NDArray[np.int64]
@@ -77,12 +78,14 @@ class PassResults:
     """The scalars that passes report.
 
     They add their blocks' fixed-point losses to `loss_sum`, and the results of their accumulating
-    kernels to `headroom_mask` (`kernels/headroom.py`).
+    kernels to `headroom_mask` (`kernels/headroom.py`). In a refinement of a step,
+    `large_parameters` have too little headroom for a further one.
     """
 
     loss_sum: int = 0
     headroom_mask: int = 0
     has_non_finite_loss: bool = False
+    large_parameters: frozenset[Parameter] = frozenset()
 
     @property
     def overflow(self) -> bool:
@@ -94,6 +97,7 @@ class PassResults:
         self.loss_sum += other.loss_sum
         self.headroom_mask |= other.headroom_mask
         self.has_non_finite_loss |= other.has_non_finite_loss
+        self.large_parameters |= other.large_parameters
 
 
 @dataclass

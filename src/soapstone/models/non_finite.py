@@ -11,7 +11,7 @@ from soapstone.graph.operator import Matrix, Pass
 from soapstone.graph.tensor import Parameter
 from soapstone.models.registry import parse_architecture
 from soapstone.models.stored_tensors import list_stored_tensors
-from soapstone.optimizer.scale import StepScale
+from soapstone.optimizer.scale import MIN_REFINED_HEADROOM, StepScale
 from soapstone.spec.errors import GradientOverflowError
 from soapstone.spec.job import Job
 from soapstone.spec.metrics import StepMetrics
@@ -34,6 +34,8 @@ class PassInspector:
         writes: Sequence[Matrix],
     ) -> None:
         """Raise GradientOverflowError if the result of `work` on `tokens` ends the step."""
+        if self._scale.final_parameters is not None and work.accumulators:
+            self._record_headroom(context, {shard.parameter for shard in work.accumulators})
         if work.weights and not work.is_gradient and not all(np.isfinite(w).all() for w in writes):
             name = _get_stored_name(self._job, work.weights[0].parameter)
             problem = f"the activations after parameter {name} are not finite"
@@ -51,6 +53,13 @@ class PassInspector:
         else:
             return
         raise self._build_error(context, problem, context.batch.get_row(tokens.start) + row)
+
+    def _record_headroom(self, context: PassContext, parameters: set[Parameter]) -> None:
+        """Attribute the headroom of the last pass to `parameters`, and keep only an overflow."""
+        if context.headroom_mask % (1 << MIN_REFINED_HEADROOM):
+            context.large_parameters |= parameters
+        if not context.overflow or all(map(self._scale.keeps_gradient, parameters)):
+            context.headroom_mask = 0
 
     def _build_error(self, context: PassContext, problem: str, row: int) -> GradientOverflowError:
         batch = context.batch

@@ -65,6 +65,17 @@ def get_mean_loss(loss_sum: int, target_tokens: int) -> float:
     return int(loss_sum) / (int(target_tokens) << FIXED_POINT_BITS)
 
 
+def get_norm(square_sum: int) -> float:
+    """Return the gradient norm, given the sum of all results of `convert_gradients`."""
+    return math.sqrt(square_sum / (1 << SQUARE_SUM_BITS))
+
+
+def compute_clipping_factor(job: Job, gradient_norm: float) -> float:
+    """Return the factor of the gradient. A `max_gradient_norm` of 0 or inf disables clipping."""
+    max_norm = job.optimizer.max_gradient_norm or math.inf
+    return min(1.0, max_norm / (gradient_norm + _CLIPPING_EPSILON))
+
+
 def build_metrics(
     job: Job, step: int, loss_sum: int, square_sum: int, target_tokens: int
 ) -> StepMetrics:
@@ -72,20 +83,19 @@ def build_metrics(
     return StepMetrics(
         step=step,
         loss=get_mean_loss(loss_sum, target_tokens),
-        gradient_norm=math.sqrt(square_sum / (1 << SQUARE_SUM_BITS)),
+        gradient_norm=get_norm(square_sum),
         learning_rate=get_learning_rate(job, step),
         target_tokens=int(target_tokens),
     )
 
 
 def build_update(job: Job, metrics: StepMetrics) -> Update:
-    """Return the coefficients of the step. A `max_gradient_norm` of 0 or inf disables clipping."""
+    """Return the coefficients of the step."""
     settings, learning_rate = job.optimizer, metrics.learning_rate
     assert metrics.gradient_norm is not None
     first_beta, second_beta = settings.betas
-    max_norm = settings.max_gradient_norm or math.inf
     vector = Coefficients(
-        gradient_scale=min(1.0, max_norm / (metrics.gradient_norm + _CLIPPING_EPSILON)),
+        gradient_scale=compute_clipping_factor(job, metrics.gradient_norm),
         first_decay=first_beta,
         first_rate=1.0 - first_beta,
         second_decay=second_beta,

@@ -52,6 +52,20 @@ def compute_resolution(job: Job, magnitude_bits: int, target_tokens: int, expone
 
     `magnitude_bits` is the least result of `find_smallest_magnitude` on any node.
     """
-    gradient = math.ldexp(1 / target_tokens, magnitude_bits - 1 + exponent - FIXED_POINT_BITS)
+    gradient = _estimate_gradient(magnitude_bits, target_tokens, exponent)
     tolerance = min(gradient / MIN_GRADIENT_RATIO, job.optimizer.epsilon / MIN_EPSILON_RATIO)
     return tolerance / estimate_rounding_error(job, target_tokens, exponent)
+
+
+def changes_updates(
+    job: Job, magnitude_bits: int, target_tokens: int, exponent: int, clipping_factor: float
+) -> bool:
+    """Return whether the rounding error is too large for both a gradient and `epsilon`."""
+    error = estimate_rounding_error(job, target_tokens, exponent)
+    gradient = _estimate_gradient(magnitude_bits, target_tokens, exponent)
+    exceeds_epsilon = error * clipping_factor > job.optimizer.epsilon / MIN_EPSILON_RATIO
+    return exceeds_epsilon and error > gradient / MIN_GRADIENT_RATIO
+
+
+def _estimate_gradient(magnitude_bits: int, target_tokens: int, exponent: int) -> float:
+    return math.ldexp(1 / target_tokens, magnitude_bits - 1 + exponent - FIXED_POINT_BITS)

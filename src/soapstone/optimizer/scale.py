@@ -7,10 +7,18 @@ has the measurements behind the constants.
 
 from typing import NamedTuple
 
+from soapstone.graph.tensor import Parameter
 from soapstone.spec.job import EXPONENT_INCREMENT
 
 MARGIN_BITS = 6
 """The exponent falls only as far as leaves more headroom than this."""
+
+REFINEMENT_BITS = 16
+"""Each refinement of a step lowers the exponent of its small gradients by this much."""
+
+MIN_REFINED_HEADROOM = REFINEMENT_BITS + 3
+MIN_REFINED_EXPONENT = -64
+"""It leaves half of float32's range to the gradients of activations."""
 
 
 class StepScale(NamedTuple):
@@ -18,16 +26,23 @@ class StepScale(NamedTuple):
 
     With `is_inspected`, each pass is checked when it ends, and a non-finite activation or loss
     raises GradientOverflowError. With `is_final` too, so does a gradient that overflows.
+    `final_parameters` is set in a refinement: these keep the gradient of an earlier computation,
+    and may overflow in this one.
     """
 
     exponent: int = 0
     is_inspected: bool = False
     is_final: bool = False
+    final_parameters: frozenset[Parameter] | None = None
 
     @property
     def factor(self) -> float:
         """The factor of the logit gradient."""
         return 2.0**-self.exponent
+
+    def keeps_gradient(self, parameter: Parameter) -> bool:
+        """Return whether this computation leaves the gradient of `parameter` as it is."""
+        return parameter in (self.final_parameters or ())
 
 
 def find_lowest_exponent(exponent: int, headroom: int, minimum: int, margin_bits: int = 0) -> int:

@@ -11,10 +11,21 @@ from msgspec.structs import replace
 
 from soapstone.graph.batch import PassResults
 from soapstone.graph.graph import Chunk, Graph
+from soapstone.graph.tensor import Parameter
 from soapstone.kernels.constants import MAX_HEADROOM_BITS
 from soapstone.optimizer import adamw
-from soapstone.optimizer.resolution import compute_resolution, find_smallest_magnitude
-from soapstone.optimizer.scale import MARGIN_BITS, StepScale, find_lowest_exponent
+from soapstone.optimizer.resolution import (
+    changes_updates,
+    compute_resolution,
+    find_smallest_magnitude,
+)
+from soapstone.optimizer.scale import (
+    MARGIN_BITS,
+    MIN_REFINED_EXPONENT,
+    REFINEMENT_BITS,
+    StepScale,
+    find_lowest_exponent,
+)
 from soapstone.optimizer.schedule import get_learning_rate
 from soapstone.spec.job import EXPONENT_INCREMENT, MAX_EXPONENT, MIN_EXPONENT, Dataset, Job
 from soapstone.spec.metrics import StepMetrics
@@ -32,7 +43,8 @@ class StepTotals(NamedTuple):
     `loss_sum` is in fixed point, and `square_sum` is scaled by 2 ** `adamw.SQUARE_SUM_BITS`. Digit
     h of `headroom_histogram` counts the nodes whose largest value has headroom h, and digit
     m of `magnitude_histogram` those for which `find_smallest_magnitude` gives m. After an overflow,
-    the loss and the gradient are meaningless.
+    the loss and the gradient are meaningless. Digit p of `large_parameter_counts` counts the nodes
+    whose `PassResults.large_parameters` have the graph's parameter p.
     """
 
     target_tokens: int = 0
@@ -41,6 +53,7 @@ class StepTotals(NamedTuple):
     headroom_histogram: int = 0
     non_finite_loss_count: int = 0
     magnitude_histogram: int = 0
+    large_parameter_counts: int = 0
 
     @property
     def headroom(self) -> int:
@@ -51,6 +64,19 @@ class StepTotals(NamedTuple):
     def has_overflow(self) -> bool:
         """Whether a loss or a gradient was not finite, or reached the fixed-point limit."""
         return self.headroom == 0
+
+    @property
+    def magnitude_bits(self) -> int:
+        """The least result of `find_smallest_magnitude` on any node."""
+        return _find_lowest_bit(self.magnitude_histogram) // _HISTOGRAM_DIGIT_BITS
+
+    def list_large_parameters(self, graph: Graph) -> list[Parameter]:
+        """Return the parameters whose digits of `large_parameter_counts` are not zero."""
+        counts, base = self.large_parameter_counts, 1 << _HISTOGRAM_DIGIT_BITS
+        numbered = enumerate(graph.parameters)
+        return [
+            item for index, item in numbered if (counts >> _HISTOGRAM_DIGIT_BITS * index) % base
+        ]
 
     def add_gradients(
         self, graph: Graph, square_sums: Sequence[tuple[Chunk, int]], exponent: int
@@ -63,7 +89,7 @@ class StepTotals(NamedTuple):
         )
 
 
-def build_totals(target_tokens: int, results: PassResults) -> StepTotals:
+def build_totals(graph: Graph, target_tokens: int, results: PassResults) -> StepTotals:
     """Return the totals of one node, without `square_sum`, from the `results` of its passes."""
     headroom = _find_lowest_bit(results.headroom_mask | 1 << MAX_HEADROOM_BITS)
     return StepTotals(
@@ -71,6 +97,11 @@ def build_totals(target_tokens: int, results: PassResults) -> StepTotals:
         loss_sum=results.loss_sum,
         headroom_histogram=1 << _HISTOGRAM_DIGIT_BITS * headroom,
         non_finite_loss_count=int(results.has_non_finite_loss),
+        large_parameter_counts=sum(
+            1 << _HISTOGRAM_DIGIT_BITS * index
+            for index, parameter in enumerate(graph.parameters if results.large_parameters else ())
+            if parameter in results.large_parameters
+        ),
     )
 
 
@@ -83,6 +114,8 @@ class StepBackend(Protocol):
 
     Each part raises GradientOverflowError for a value that no exponent can make finite.
     """
+
+    graph: Graph
 
     def has_samples(self, step: int) -> bool:
         """Return whether `step` has any sample. A resume without some files can remove all."""
@@ -107,9 +140,8 @@ def run_step(job: Job, backend: StepBackend, step: int, exponent: int) -> StepMe
         next_exponent = exponent
     else:
         exponent, totals = _compute_scaled_gradients(job, backend, step, exponent)
-        metrics = adamw.build_metrics(
-            job, step, totals.loss_sum, totals.square_sum, totals.target_tokens
-        )
+        square_sum = _refine_gradients(job, backend, step, exponent, totals).square_sum
+        metrics = adamw.build_metrics(job, step, totals.loss_sum, square_sum, totals.target_tokens)
         next_exponent = _choose_exponent(exponent, totals, _get_resolution(job, exponent, totals))
     metrics = replace(metrics, gradient_exponent=exponent, next_gradient_exponent=next_exponent)
     backend.apply_update(metrics)
@@ -125,8 +157,7 @@ def _get_resolution(job: Job, exponent: int, totals: StepTotals) -> float:
     """
     if job.gradient_version == 1:
         return 1.0
-    magnitude = _find_lowest_bit(totals.magnitude_histogram) // _HISTOGRAM_DIGIT_BITS
-    resolution = compute_resolution(job, magnitude, totals.target_tokens, exponent)
+    resolution = compute_resolution(job, totals.magnitude_bits, totals.target_tokens, exponent)
     return resolution * 2.0 ** max(exponent, 0)
 
 
@@ -155,6 +186,40 @@ def _compute_scaled_gradients(
         if exponent > start_exponent or lower_exponent >= exponent - tolerated_decrement:
             return exponent, totals
         start_exponent = lower_exponent
+
+
+def _refine_gradients(
+    job: Job, backend: StepBackend, step: int, exponent: int, totals: StepTotals
+) -> StepTotals:
+    """Compute the small gradients again at lower exponents, while rounding changes their updates.
+
+    The first computation, at `exponent`, finds the parameters that fit no lower one.
+    """
+    graph = backend.graph
+    final_parameters: frozenset[Parameter] = frozenset()
+
+    def compute_remaining_gradients() -> StepTotals:
+        return backend.compute_gradients(step, StepScale(exponent, True, True, final_parameters))
+
+    if not _needs_refinement(job, exponent, totals):
+        return totals
+    totals = compute_remaining_gradients()
+    while _needs_refinement(job, exponent, totals):
+        final_parameters = final_parameters.union(totals.list_large_parameters(graph))
+        if len(final_parameters) == len(graph.parameters):
+            break
+        exponent = max(exponent - REFINEMENT_BITS, MIN_REFINED_EXPONENT)
+        totals = compute_remaining_gradients()
+    return totals
+
+
+def _needs_refinement(job: Job, exponent: int, totals: StepTotals) -> bool:
+    if job.gradient_version == 1 or exponent == MIN_REFINED_EXPONENT:
+        return False
+    clipping_factor = adamw.compute_clipping_factor(job, adamw.get_norm(totals.square_sum))
+    return changes_updates(
+        job, totals.magnitude_bits, totals.target_tokens, exponent, clipping_factor
+    )
 
 
 def _compute_without_overflow(

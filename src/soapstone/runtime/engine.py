@@ -200,11 +200,11 @@ class Engine:
         collector = self._parameters.collector
         numbers = list(reversed(self.gradients))
         sums = ((n, collector.wait_for_chunk(step, n, batch.coverage)) for n in numbers)
-        square_sums = self.chunk_check.convert_gradients(sums, batch.target_tokens, scale.exponent)
+        square_sums = self.chunk_check.convert_gradients(sums, batch.target_tokens, scale)
         collector.check_step_end()
         offered = self._get_ready_assignment()
         chunk_sums = [(self.graph.chunks[n], s) for n, s in zip(numbers, square_sums, strict=True)]
-        totals = build_totals(batch.target_tokens, results)
+        totals = build_totals(self.graph, batch.target_tokens, results)
         totals = totals.add_gradients(self.graph, chunk_sums, scale.exponent)
         totals, votes = self._sum_over_nodes(totals, offered.number, offered.number**2)
         self._step_end_time = time.monotonic()
@@ -247,7 +247,7 @@ class Engine:
             batch = self._loaders[False].load_batch(sample_ids, *self._assignment.micro_batches)
             results.add_results(self._run_batch(step, scale, batch, training=False))
             target_tokens += batch.target_tokens
-        totals, _ = self._sum_over_nodes(build_totals(target_tokens, results))
+        totals, _ = self._sum_over_nodes(build_totals(self.graph, target_tokens, results))
         self._verify_weights(totals)
         return totals
 

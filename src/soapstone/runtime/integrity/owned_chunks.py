@@ -1,6 +1,7 @@
 """Checksums of an owner's weights, moments and mean gradients, and the check of their update."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,6 +16,7 @@ from soapstone.kernels.rowwise.adamw import (
 )
 from soapstone.kernels.threadpool.launch_stream import LaunchStream
 from soapstone.optimizer import adamw
+from soapstone.optimizer.scale import StepScale
 from soapstone.optimizer.state import ChunkState
 from soapstone.runtime.integrity.accumulators import AccumulatorCheck
 from soapstone.runtime.integrity.cores import diagnose_mismatch
@@ -46,6 +48,7 @@ class OwnedChunkCheck:
         self._arrays = {number: (*state, gradients[number]) for number, state in states.items()}
         self._numbers = list(states)
         self._rows = {number: row for row, number in enumerate(states)}
+        self._square_sums: dict[int, int] = {}
         self._checksums = np.zeros((len(states), len(_ARRAY_NAMES)), np.int64)
         self._update_checksums = np.zeros((2, len(states), UPDATE_CHECKSUM_COUNT), np.int64)
 
@@ -66,19 +69,33 @@ class OwnedChunkCheck:
                     raise self._build_error(number, column)
 
     def convert_gradients(
-        self, sums: Iterable[tuple[int, NDArray[np.int64]]], target_tokens: int, exponent: int
+        self, sums: Iterable[tuple[int, NDArray[np.int64]]], target_tokens: int, scale: StepScale
     ) -> list[int]:
-        """Run `adamw.convert_gradients` on the (number, accumulator) `sums` of all owned chunks."""
+        """Run `adamw.convert_gradients` on the (number, accumulator) `sums` of all owned chunks.
+
+        A chunk whose gradient `scale` keeps has its earlier result. Its sums are only verified.
+        """
         checksums = np.zeros((len(self._numbers), 2), np.int64)
-        chunks = (
-            (self._arrays[number][-1], accumulator.reshape(-1), checksums[self._rows[number]])
-            for number, accumulator in sums
-        )
-        square_sums = adamw.convert_gradients(chunks, target_tokens, exponent)
+        kept = {n for n in self._numbers if scale.keeps_gradient(self._chunks[n].parameter)}
+        unused = np.empty(max((self._arrays[n][-1].size for n in kept), default=0), np.float32)
+        numbers = []
+
+        def iterate_chunks() -> Iterator[tuple[NDArray[Any], ...]]:
+            for number, accumulator in sums:
+                numbers.append(number)
+                gradient = (
+                    unused[: accumulator.size] if number in kept else self._arrays[number][-1]
+                )
+                yield gradient, accumulator.reshape(-1), checksums[self._rows[number]]
+
+        square_sums = adamw.convert_gradients(iterate_chunks(), target_tokens, scale.exponent)
+        for number, square_sum in zip(numbers, square_sums, strict=True):
+            if number not in kept:
+                self._square_sums[number] = square_sum
+                self._checksums[self._rows[number], -1] = checksums[self._rows[number], 1]
         for number, integer_sum in zip(self._numbers, checksums[:, 0].tolist(), strict=True):
             self._accumulator_check.subtract_checksum(self._chunks[number].parameter, integer_sum)
-        self._checksums[:, -1] = checksums[:, 1]
-        return square_sums
+        return [self._square_sums[number] for number in numbers]
 
     def compute_expected_update(self, update: adamw.Update) -> None:
         """Compute the checksums of the update's results, without changing any chunk.

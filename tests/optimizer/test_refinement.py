@@ -1,0 +1,67 @@
+"""A gradient far below the largest one is computed again at a larger scale, in every plan."""
+
+import pytest
+import torch
+import transformers
+from msgspec.structs import replace
+
+from soapstone.jobs.resolve import resolve_job
+from soapstone.planner.planning import plan_job
+from soapstone.reference import ReferenceTrainer
+from soapstone.spec.job import Optimizer
+from tests.optimizer.test_gradient_scale import PLANS, CountingTrainer
+from tests.support import transformers_peer as peer
+from tests.support.commands import write_job_file
+from tests.support.engines import build_cluster, run_engines, run_reference
+from tests.support.jobs import FAMILY_CONFIGS
+from tests.support.large_gradients import SPIKE_CONFIG, build_padded_job
+
+pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
+
+
+def resolve_small_job(directory, family="llama", *overrides):
+    path = write_job_file(directory, family, config={"initializer_range": 1e-5}, steps=2)
+    return resolve_job(path, ["optimizer.epsilon=1e-20", *overrides])
+
+
+def build_spike_job(directory, max_gradient_norm=0.0):
+    optimizer = Optimizer(max_gradient_norm=max_gradient_norm)
+    options = {"optimizer": optimizer, "gradient_version": 2, "last_step": 2}
+    return build_padded_job(directory, SPIKE_CONFIG, 1, **options)[0]
+
+
+@pytest.mark.parametrize("build_job", [resolve_small_job, build_spike_job])
+def test_a_gradient_far_below_the_largest_one_is_resolved(tmp_path, build_job):
+    job = build_job(tmp_path)
+    trainer = ReferenceTrainer(job, 1)
+    weights = [state.weights for state in trainer.states]
+    peer.export_tensors(job, trainer.graph, weights, tmp_path / "initial")
+    model_class = transformers.AutoModelForCausalLM
+    model = model_class.from_pretrained(tmp_path / "initial", dtype=torch.float64)
+    peer.compute_peer_loss(model, peer.read_step_samples(job, 1)).backward()
+    metrics, _ = trainer.run_step(1)
+    actual = peer.export_tensors(job, trainer.graph, trainer.gradients, tmp_path / "gradients")
+    for name, parameter in model.named_parameters():
+        assert (actual[name] - parameter.grad).norm() < 1e-3 * parameter.grad.norm(), name
+    expected_norm = torch.cat([parameter.grad.ravel() for parameter in model.parameters()]).norm()
+    assert metrics.gradient_norm == pytest.approx(float(expected_norm), 1e-4)
+
+
+def test_a_clipped_spike_is_not_refined(tmp_path):
+    job = build_spike_job(tmp_path, max_gradient_norm=1.0)
+    trainers = [CountingTrainer(item) for item in (job, replace(job, gradient_version=1))]
+    assert trainers[0].run_step(1) == trainers[1].run_step(1)
+    assert trainers[0].counts == trainers[1].counts
+
+
+@pytest.mark.parametrize(("strategy", "seed"), PLANS[:6])
+def test_every_plan_refines_a_spike_as_the_reference_does(tmp_path, strategy, seed):
+    job = build_spike_job(tmp_path)
+    assert run_engines(job, plan_job(job, build_cluster(3), strategy, seed)) == run_reference(job)
+
+
+@pytest.mark.parametrize(("index", "family"), list(enumerate(FAMILY_CONFIGS)))
+def test_every_family_is_refined_as_the_reference_is(tmp_path, index, family):
+    job = resolve_small_job(tmp_path, family, f"training.precision={('fp32', 'bf16')[index % 2]}")
+    plan = plan_job(job, build_cluster(3), *PLANS[index % len(PLANS)])
+    assert run_engines(job, plan) == run_reference(job)
