@@ -12,7 +12,7 @@ A second gap had the same effect: a controller with any new or restored director
 **Fix.** An upgrade from the first release waits for the nodes like any new directory. A node's identity records that version 1 created its directory. Such a
 node is no empty disk, and its lack of manifests is no loss. The file `revision` keeps the suspicion until the metadata has it, or another controller is active.
 
-**Cost.** If two hosts that ever joined are absent at that upgrade, it needs `drain`. Jobs that never ran are then unconfirmed, and need `cancel` and `resume`.
+**Cost.** If two hosts that are not drained are absent at that upgrade, it needs `drain`.
 
 **Test.** `test_metadata_of_version_1_may_be_a_copy` in `tests/controller/metadata/test_rollback.py`, `test_high_water_mark.py` beside it, and
 `test_an_upgrade_waits_for_no_idle_node_and_for_no_single_host` in `tests/simulation/test_restore_wait.py`.

@@ -37,8 +37,13 @@ def test_a_command_says_which_nodes_it_waits_for(cluster):
         assert (status, b"node1 (disconnected)" in response) == (503, True)
     with pytest.raises(ClusterUnavailableError):
         Client(controller.address, TOKEN, 1).submit_job(build_job())
+    assert (len(controller.client.list_jobs()), controller.client.list_users()) == (1, {})
     controller.client.set_draining(["node0"], True)
-    controller.client.add_user("bob", Limits())
+    client = Client(controller.address, controller.client.add_user("bob", Limits()))
+    controller.client.set_draining(["node0"], False)
+    body = msgspec.json.encode({"token_hash": "1" * 64})
+    assert controller.send_request("PUT", "/users/bob/token", body)[0] == 503
+    assert client.get_status(job_id).state != "cancelled"
 
 
 def test_cancel_and_delete_need_no_node(cluster):

@@ -7,9 +7,11 @@ from soapstone.controller.archive import archiver
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.restore.evidence import RollbackCause
 from soapstone.protocol import messages
+from soapstone.spec.job import Resources
 from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
 from tests.simulation.test_restore import restore_metadata
 from tests.simulation.test_scenarios import hold_job, start_job
+from tests.simulation.training import build_job
 from tests.simulation.world import World, build_node
 
 HOLDERS = ["node0", "node1"]
@@ -189,3 +191,23 @@ def test_an_upgrade_waits_for_no_idle_node_and_for_no_single_host(is_from_versio
     restart_nodes(world, ["node0", "idle0", "idle1"])
     world.queue.run_for(30)
     assert (world.get_status(job_id) is not None) == is_from_version_1
+
+
+@pytest.mark.parametrize("is_drained_before", [False, True])
+def test_an_upgrade_with_retired_hosts_serves_a_job_that_never_ran(is_drained_before):
+    world = World(seed=1, node_count=4, stores_registry=True)
+    world.queue.run_for(2)
+    job_id = world.submit_job(build_job(resources=Resources(min_nodes=100)))
+    set_drained(world.coordinator, HOLDERS, is_drained_before)
+    world.queue.run_for(5)
+    kill_nodes(world, list(world.agents))
+    for agent in world.agents.values():
+        disk = agent.store.disk
+        disk.registry, disk.manifests, disk.records, disk.is_from_version_1 = None, {}, {}, True
+    restore_metadata(world, dict(world.store.entries))
+    world.coordinator.restoration.await_nodes(RollbackCause.NEW_DIRECTORY)
+    restart_nodes(world, ["node2", "node3"])
+    world.queue.run_for(30)
+    assert (world.get_status(job_id) is not None) == is_drained_before
+    set_drained(world.coordinator, HOLDERS, True)
+    assert world.wait_for_status(job_id).step == 0

@@ -37,11 +37,13 @@ from soapstone.controller.metadata.threads import CallKind, MetadataThreads, cla
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.estimates import Estimates
 from soapstone.controller.planning.planners import Planners
+from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
 from soapstone.controller.restore.acknowledgement import PendingCommand
 from soapstone.controller.restore.block_mirror import BlockMirror
 from soapstone.controller.restore.evidence import RollbackCause, StoredRollback
 from soapstone.controller.restore.host_file import HostFile
 from soapstone.controller.restore.registry_mirror import RegistryMirror
+from soapstone.controller.restore.stored_copies import expects_two_hosts
 from soapstone.controller.root_checker import RootChecker
 from soapstone.controller.shared_calls import CoalescedRead, ResumableCalls
 from soapstone.protocol import messages
@@ -206,18 +208,34 @@ class ActiveController:
         writer.flush()
         await self.wait_until(lambda: writer.is_confirmed(sequence))
 
+    def check_two_hosts(self) -> None:
+        """Refuse a command whose caller must learn its result, unless two hosts can store it."""
+        membership = self.coordinator.membership
+        host_count = count_hosts(member.node for member in membership.list_writable())
+        if (
+            host_count < COPY_COUNT
+            and expects_two_hosts(membership)
+            and not self.options.is_embedded
+        ):
+            raise MetadataUnavailableError(
+                "nothing was changed, because a restore of the metadata could undo it. The command "
+                "needs two hosts that can store it, unless `drain` has given up the "
+                f"others{membership.describe_unavailable()}"
+            )
+
     async def confirm_command(self, writer: RecordWriter, needs_two_hosts: bool = True) -> None:
         """Like `confirm_changes`, but return once they would also survive a restore."""
         command = PendingCommand(self.coordinator, self._registry_mirror, writer)
         await self.confirm_changes(writer)
-        await self._wait_for_copies(command.is_durable, needs_two_hosts)
+        subject = f"the command on job {writer.desired.job_id}"
+        await self._wait_for_copies(command.is_durable, needs_two_hosts, subject)
 
     async def confirm_registry_command(self, needs_two_hosts: bool = True) -> None:
         """Like `confirm_registry`, but return once the changes would also survive a restore."""
         sequence = self.coordinator.queue.registry.sequence
         await self.confirm_registry()
         is_stored = partial(self._registry_mirror.is_stored, sequence)
-        await self._wait_for_copies(is_stored, needs_two_hosts)
+        await self._wait_for_copies(is_stored, needs_two_hosts, "the command")
 
     async def confirm_registry(self) -> None:
         """Return once the registry's changes so far are durable, and this term has not ended."""
@@ -289,7 +307,7 @@ class ActiveController:
         self._start_job_task(request.job_id, partial(self._rebalance, request))
 
     async def _wait_for_copies(
-        self, is_stored: Callable[[bool], bool], needs_two_hosts: bool
+        self, is_stored: Callable[[bool], bool], needs_two_hosts: bool, subject: str
     ) -> None:
         """Say what is missing once all possible copies exist. The client repeats the request.
 
@@ -298,7 +316,7 @@ class ActiveController:
         await self.wait_until(partial(is_stored, False))
         if not is_stored(needs_two_hosts and not self.options.is_embedded):
             raise MetadataUnavailableError(
-                "the command has taken effect, but a restore of the metadata could undo it, so it "
+                f"{subject} has taken effect, but a restore of the metadata could undo it, so it "
                 "is not acknowledged until two hosts can store it, or `drain` has given up the "
                 f"others{self.coordinator.membership.describe_unavailable()}"
             )

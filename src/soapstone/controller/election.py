@@ -48,6 +48,13 @@ class Controller:
         self._host_file = HostFile(options.directory / "hosts.json")
         self._planners = planners
         self._has_seen_active = False
+        self._read_at = time.monotonic()
+
+    @property
+    def reaches_metadata(self) -> bool:
+        """Whether this controller is active, or has recently started or read who is."""
+        age_seconds = time.monotonic() - self._read_at
+        return self.active is not None or age_seconds < 2 * self.options.timeouts.silence_seconds
 
     async def run(self) -> None:
         """Alternate between standby and active until cancelled."""
@@ -74,7 +81,7 @@ class Controller:
         while True:
             previous_at, requested_at = requested_at, time.time()
             leadership = await asyncio.to_thread(self._metadata.read_leadership)
-            self.standby_reason = STANDBY_REASON
+            self.standby_reason, self._read_at = STANDBY_REASON, time.monotonic()
             if leadership != observed:
                 self._has_seen_active |= observed is not None
                 self._detector.is_takeover_due &= not observed or observed.term == leadership.term

@@ -40,6 +40,9 @@ def judge_controllers(results: dict[str, Probe | str]) -> list[Finding]:
     probes = {name: result for name, result in results.items() if isinstance(result, Probe)}
     failures = [f"{name} ({result})" for name, result in results.items() if name not in probes]
     findings = report_items("controllers", "error", "no answer", failures)
+    isolated = [name for name, probe in probes.items() if not probe.status.reaches_metadata]
+    title = "cannot take over, because they do not reach the metadata; see their logs"
+    findings += report_items("controllers", "error", title, isolated)
     active = [name for name, probe in probes.items() if probe.status.is_active]
     if len(active) != 1:
         findings.append(Finding("controllers", "error", f"{len(active)} are active, expected 1"))

@@ -291,7 +291,8 @@ class PinnedState(msgspec.Struct, frozen=True):
 class ControllerStatus(msgspec.Struct, frozen=True):
     """One controller. Nodes join the active one at `channel_port` of the same host.
 
-    It has found `corrupt_member_count` members of etcd to be corrupt.
+    It has found `corrupt_member_count` members of etcd to be corrupt. A standby can take over only
+    if it `reaches_metadata`.
     """
 
     name: str
@@ -299,6 +300,7 @@ class ControllerStatus(msgspec.Struct, frozen=True):
     channel_port: int
     versions: Versions
     corrupt_member_count: int = 0
+    reaches_metadata: bool = True
 
 
 class MetadataHealth(msgspec.Struct, frozen=True, kw_only=True):

@@ -49,7 +49,14 @@ def build_application(controller: Controller, channel_port: int) -> web.Applicat
         is_active = controller.active is not None
         corrupt_count = len(controller.store.corrupt_members)
         return _respond(
-            api.ControllerStatus(controller.name, is_active, channel_port, VERSIONS, corrupt_count)
+            api.ControllerStatus(
+                controller.name,
+                is_active,
+                channel_port,
+                VERSIONS,
+                corrupt_count,
+                controller.reaches_metadata,
+            )
         )
 
     application = web.Application(

@@ -145,6 +145,7 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
     try:
         if job_id not in active.coordinator.jobs:
             check_not_refused(active, request, job_id)
+            active.check_two_hosts()
         machine = commands.submit_job(active.coordinator, submission, user, sizing)
     except InputError as error:
         if job_id not in active.coordinator.jobs:

@@ -45,6 +45,13 @@ class NodeReports:
         """Whether no further node can join."""
         return len(self._coordinator.membership.members) >= self.max_node_count
 
+    @property
+    def is_first_upgrade(self) -> bool:
+        """Whether two hosts show that no release after version 1 has run, and none denies it."""
+        members = self._coordinator.membership.members.values()
+        has_registry = any(member.join.registry for member in members)
+        return not has_registry and self.can_hide_change(self.find_upgraded_nodes())
+
     def is_probing(self, job_id: str) -> bool:
         """Return whether a node may yet answer a probe for `job_id` in time."""
         now = self._coordinator.environment.get_time()

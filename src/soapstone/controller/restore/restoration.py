@@ -105,6 +105,7 @@ class Restoration:
         """Return the nodes that have not reported, if they are on enough hosts to hide a change.
 
         A drain from before the rollback exempts no node: it may be unfinished, or have been undone.
+        One from before an upgrade does.
         An empty disk hides as much as an absent node, and is named last. So does a lost manifest,
         but only other nodes are awaited for that.
         """
@@ -112,6 +113,8 @@ class Restoration:
             return []
         reports = self.reports
         names = reports.find_absent_nodes() - self.abandoned_nodes
+        if self._is_upgrade():
+            names -= self._coordinator.membership.drained
         empty_names = reports.find_empty_nodes() - self.abandoned_nodes
         if not reports.can_hide_change(names | empty_names):
             names |= reports.find_silent_nodes() - self.abandoned_nodes
@@ -212,6 +215,9 @@ class Restoration:
         tables = (coordinator.jobs, coordinator.deleted, coordinator.archive.index.entries)
         return all(job_id not in table for table in tables)
 
+    def _is_upgrade(self) -> bool:
+        return self.evidence.cause is RollbackCause.NEW_DIRECTORY and self.reports.is_first_upgrade
+
     def _has_all_jobs(self) -> bool:
         deadline = max((self._audit_deadline, *self.reports.probe_deadlines.values()))
         return not self.is_awaiting_nodes and self._environment.get_time() >= deadline
@@ -259,6 +265,10 @@ class Restoration:
     def _end_wait(self, now: float) -> None:
         """A node may leave at any time, so adopt everything while its inventories are known."""
         coordinator = self._coordinator
+        if (
+            self._is_upgrade()
+        ):  # Version 1 kept nothing on the nodes that could confirm a queued job.
+            self.evidence.cause = RollbackCause.RESTART
         self.evidence.has_missing_hosts = self._has_missing_hosts()
         if self.evidence.has_missing_hosts and self.evidence.is_strong and self._load_hidden_jobs():
             return

@@ -8,6 +8,12 @@ from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
 from soapstone.controller.timeouts import Timeouts
 
 
+def expects_two_hosts(membership: Membership) -> bool:
+    """Return whether the nodes that have joined and are not drained are on two hosts."""
+    known = membership.known
+    return count_hosts(known[name] for name in known.keys() - membership.drained) >= COPY_COUNT
+
+
 def can_add_copy(holders: Iterable[Member], list_candidates: Callable[[], list[Member]]) -> bool:
     """Return whether `holders` are on too few reliable hosts, and a candidate is on another."""
     hosts = {member.node.host for member in holders if member.is_reliable_holder}
@@ -81,10 +87,8 @@ class StoredCopies:
         }
         if len(hosts) >= COPY_COUNT:
             return True
-        if needs_two_hosts:
-            undrained = (known[name] for name in known.keys() - self._membership.drained)
-            if count_hosts(undrained) >= COPY_COUNT:
-                return False
+        if needs_two_hosts and expects_two_hosts(self._membership):
+            return False
         elapsed_seconds = self._environment.get_time() - self._membership.started_at
         has_joined = len(self._membership.members) == len(known)
         is_settled = has_joined or elapsed_seconds > self._timeouts.silence_seconds
