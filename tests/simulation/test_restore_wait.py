@@ -211,3 +211,14 @@ def test_an_upgrade_with_retired_hosts_serves_a_job_that_never_ran(is_drained_be
     assert (world.get_status(job_id) is not None) == is_drained_before
     set_drained(world.coordinator, HOLDERS, True)
     assert world.wait_for_status(job_id).step == 0
+
+
+@pytest.mark.parametrize("cause", [RollbackCause.OUTAGE, RollbackCause.ABSENCE])
+def test_an_outage_of_etcd_makes_no_job_unconfirmed(cause):
+    job = PausedJob()
+    world = job.world
+    fail_over(world)
+    world.coordinator.restoration.await_nodes(cause)
+    world.restart_node("node2")
+    world.queue.run_for(30)
+    assert (world.get_status(job.job_id) is not None) == (cause is RollbackCause.OUTAGE)

@@ -93,7 +93,8 @@ class Controller:
             if self._is_vacant(leadership.term) or is_silent or is_due:
                 await asyncio.to_thread(self._detector.prepare_store, self._has_seen_active)
                 if leadership.term and (self.store.mark.suspicion or not self._has_seen_active):
-                    arguments = (leadership.term, self.options.is_embedded)
+                    is_own_term = leadership.term.process_token == self._metadata.process_token
+                    arguments = (leadership.term, self.options.is_embedded, is_own_term)
                     await asyncio.to_thread(self._detector.prepare_cold_start, *arguments)
                 term = await asyncio.to_thread(self._metadata.begin_term, leadership, self.name)
                 if term is not None:

@@ -121,3 +121,16 @@ def test_a_failover_waits_for_the_nodes_only_after_missed_writes(directory, susp
         controller._has_seen_active, store.mark.suspicion = True, suspicion
         asyncio.run(controller._win_election())
         assert read_rollback(store) == (suspicion and StoredRollback(suspicion))
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_a_gap_in_a_controllers_own_term_is_an_outage(directory, is_restarted):
+    with open_store(directory, "first") as store:
+        options = ControllerOptions(directory=directory, secret="secret", token="token")
+        controller = Controller("first", options, Metadata(store), None)
+        term = asyncio.run(controller._win_election())
+        write_rollback(store, term, StoredRollback(RollbackCause.RESTART) if is_restarted else None)
+        controller._has_seen_active, store.mark.suspicion = True, RollbackCause.ABSENCE
+        asyncio.run(controller._win_election())
+        expected = RollbackCause.ABSENCE if is_restarted else RollbackCause.OUTAGE
+        assert read_rollback(store).cause is expected

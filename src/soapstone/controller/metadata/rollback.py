@@ -76,16 +76,21 @@ class RollbackDetector:
             self.is_takeover_due = True
             mark.accept_epoch(epoch)
 
-    def prepare_cold_start(self, term: Term, is_embedded: bool) -> None:
+    def prepare_cold_start(self, term: Term, is_embedded: bool, is_own_term: bool) -> None:
         """Before a takeover from `term`, whose controller was not seen alive, assume the worst.
 
-        If the controller `is_embedded`, a restore of its disk restores the stores too.
+        If the controller `is_embedded`, a restore of its disk restores the stores too. If `term`
+        `is_own_term`, this process has seen every write that was made in it.
         """
         suspicion = self._store.mark.suspicion
         if suspicion is None and is_embedded:
             return
         cause = suspicion or RollbackCause.RESTART
+        if cause is RollbackCause.ABSENCE and is_own_term:
+            cause = RollbackCause.OUTAGE
         stored = read_rollback(self._store)
+        if stored and {cause, stored.cause} == {RollbackCause.OUTAGE, RollbackCause.RESTART}:
+            cause = RollbackCause.ABSENCE  # It has the effects of both.
         if stored is None or cause.exceeds(stored.cause):
             if cause is not RollbackCause.RESTART:
                 _log_rollback(cause)

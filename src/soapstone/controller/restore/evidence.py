@@ -10,6 +10,7 @@ from soapstone.protocol.messages import Inventory
 class RollbackCause(Enum):
     """Why a controller distrusts the metadata, weakest first. Only `ROLLBACK` is proof."""
 
+    OUTAGE = "etcd was unavailable, so it may have lost another controller's whole term"
     RESTART = "no controller was running, so this controller's disk may have been restored"
     ABSENCE = "this controller has not seen the latest writes, so etcd may have lost some"
     REBOOT = "this controller's machine has restarted, perhaps from a disk snapshot"

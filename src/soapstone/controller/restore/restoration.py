@@ -249,10 +249,13 @@ class Restoration:
         return now >= self._wait_deadline or not awaited_names
 
     def _has_missing_hosts(self) -> bool:
-        """After an ordinary restart, a drain means that the node is not expected."""
+        """After an ordinary restart, a drain means that the node is not expected.
+
+        After an outage of etcd, jobs on dead hosts pause as they would have without it.
+        """
         reports = self.reports
         names = reports.find_absent_nodes()
-        if reports.max_node_count < inf:
+        if reports.max_node_count < inf or self.evidence.cause is RollbackCause.OUTAGE:
             return False
         if not self.evidence.is_strong:
             return reports.can_hide_change(names - self._coordinator.membership.drained)
