@@ -3,20 +3,31 @@
 Each entry says who found the bug, how it showed, its cause, its fix and its test. `AREA/NAME` is a tester's script, and a
 K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is part of this repository.
 
+- [The progress of a long rebuild was deleted at once when copies returned](abandoned-progress-expires-early.md)
 - [A node with a new address kept advertising the old one](address-change.md)
+- [An older step is shown if every machine that knew the newer one is rolled back (open)](all-witnesses-rolled-back.md)
 - [The API dropped unknown keys of a job](api-ignores-unknown-job-keys.md)
 - [An inconsistent sequence length gave status 500](api-sequence-length-gives-500.md)
 - [Archived jobs whose holders returned on one host were never repaired](archived-holders-on-one-host.md)
 - [The authority of `init` could vouch for any site](authority-without-name-constraints.md)
+- [A second full-state export deleted a user's file in `optimizer/`](backup-deletes-optimizer-files.md)
 - [A swapped link made a node write outside the data roots](backup-follows-swapped-link.md)
 - [A backup belonged to a name, or to everyone](backup-owner-by-name.md)
 - [A full-state export replaced the backup of a sibling job](backup-replaces-sibling.md)
 - [Staging a backup for a URL filled the disk of a running job](backup-staging-fills-disk.md)
+- [A new `backup_url` of an ended job wrote no backup during `verify`](backup-url-ignored-during-verify.md)
 - [`backup_url` was read in two ways](backup-url-misread.md)
 - [A backup to the old URL counted for the new one](backup-url-race.md)
 - [The nesting limit skipped `model.base_config`](base-config-nesting.md)
+- [`[^v]` in a glob selected the files that it should exclude](caret-glob-selects-opposite-files.md)
+- [A user was charged for nodes that nobody else could use](charged-for-unusable-nodes.md)
 - [A failed listing dropped a tokenizer's chat templates](chat-template-listing.md)
+- [The check of two lost hosts never saw a lost step](checker-skips-lost-steps.md)
 - [A cloned controller could take over twice](clone-takes-over-twice.md)
+- [Commands were acknowledged without copies while the nodes were away](command-acknowledged-without-copies.md)
+- [Compaction logged missing files on a healthy node](compaction-warns-of-obsolete-files.md)
+- [The comparison of etcd's members took gigabytes of a controller's memory](comparison-of-members-takes-gigabytes.md)
+- [An uplink's rate, and a congestion that most nodes measured, never expired](congested-rates-never-expire.md)
 - [Containers with their own boot id counted as separate hosts](containers-hide-their-machine.md)
 - [Second copies filled a small disk](copies-overfill-small-disks.md)
 - [A copy without a reserve wrote until the disk was full](copy-fills-disk.md)
@@ -32,26 +43,35 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [`false` did not disable a feature that the family always has](disabling-key-ignored.md)
 - [A node stayed out of service after the fault of its disk had ended](disk-faults-outlast-their-cause.md)
 - [One diverged etcd member was believed](diverged-member-believed.md)
+- [`doctor` counted standbys that could not reach etcd](doctor-counts-isolated-standby.md)
 - [`doctor` printed nothing while an older controller was active](doctor-fails-on-older-controller.md)
 - [`doctor` called the metadata intact while a member was corrupt](doctor-misses-corrupt-member.md)
+- [`doctor` skipped its checks while a job was unconfirmed](doctor-with-unconfirmed-job.md)
+- [After a restore, `drain --wait` released the last copies of a step](drain-after-restore-releases-last-copy.md)
+- [A `drain` during a restore was undone](drain-during-restore-undone.md)
 - [`drain --wait` released a node with the only copy](drain-releases-last-copy.md)
+- [`drain --wait` relied on a deletion that a failover could undo](drain-relies-on-unconfirmed-deletion.md)
 - [A stored job accepted an edited corpus](edited-corpus-accepted.md)
 - [A busy loop in a worker's set-up was never detected](endless-set-up.md)
+- [Two concurrent updates with the same result applied as one](equal-updates-lose-one-change.md)
 - [A member with an old disk outvoted the current one](etcd-gate-trusts-running-member.md)
+- [An outage of etcd made a job on dead hosts block all listings](etcd-outage-blocks-listings.md)
 - [Running jobs and updates filled etcd, and then nothing worked](etcd-quota.md)
 - [Exported configs that Transformers refused](export-config-does-not-load.md)
 - [An export deleted files that appeared beside it, and changed the others' change times](export-deletes-new-files.md)
 - [The export of a wide job ran out of file descriptors](export-exceeds-descriptor-limit.md)
 - [An export had a tokenizer's settings but not its vocabulary](export-omits-vocabulary.md)
 - [An export replaced the submitted pre-tokenizer](export-replaces-pre-tokenizer.md)
+- [An exported tokenizer did not load, or gave other ids in Transformers 4.57](exported-tokenizer-class.md)
 - [A job never used a returned node after its background planner had hung](failed-background-search-not-repeated.md)
 - [The step of a failing backup filled the disks and stopped training](failing-backup-fills-disk.md)
 - [A confirmed miscomputation was forgotten in a failover](failover-loses-quarantine.md)
 - [A failover restarted a wide job's wait](failover-restarts-wait.md)
-- [Failovers postpone the deletion of unused blocks (open)](failovers-postpone-block-deletion.md)
+- [Failovers postponed the deletion of unused blocks](failovers-postpone-block-deletion.md)
 - [`queue` blamed other jobs for a job whose data was missing](false-reason-for-avoided-nodes.md)
 - [Files trained in another format than they had](files-read-in-wrong-format.md)
 - [Four slow plans kept a recovery waiting](first-plans-block-repair.md)
+- [A restored copy of a first-release controller's directory was served at once](first-release-directory-trusted.md)
 - [A restored snapshot of the first release was served at once](first-release-snapshot-trusted.md)
 - [A leftover of the first release blocked every backup of its job](first-release-staging-blocks-backups.md)
 - [One flipped bit in an activation, token, rotary table or initial weight was committed](flips-in-resting-memory.md)
@@ -60,11 +80,12 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Gemma 3's checkpoints were refused for their tokenizer](gemma3-checkpoint-refused.md)
 - [Heads beyond the kernels' limits crashed at step 1](head-limits-not-checked.md)
 - [A restore lost history rows after the disks had been replaced](history-not-copied.md)
+- [An HTTP glob omitted a directory whose listing links elsewhere](http-glob-omits-linked-directory.md)
 - [A new file in the hub cache blocked a resume](hub-cache-addition-blocks-resume.md)
 - [A job took its config and its weights from two revisions](hub-revisions-are-mixed.md)
 - [A hub id gave the weights of stale shards](hub-stale-shards-preferred.md)
 - [`tokenize` missed Transformers' corrections for hub ids](hub-tokenizer-gives-other-ids.md)
-- [Open: a sample of millions of tokens keeps the planner busy](huge-sample-refused-slowly.md)
+- [A sample of millions of tokens kept the planner busy](huge-sample-refused-slowly.md)
 - [One huge time limit removed every estimated start](huge-time-limit-hides-estimates.md)
 - [A disk whose writes hung served no reads](hung-disk-not-served.md)
 - [A glob silently omitted files, or matched others than on a local disk](incomplete-globs.md)
@@ -76,6 +97,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [Adding a stored step to `keep_steps` did not keep it](keep-steps-ignores-stored-step.md)
 - [`keep_every` filled the disk](kept-steps-fill-disk.md)
 - [A killed export left neither the old model nor the new one](killed-export-destroys-earlier.md)
+- [A controller that had been away served restored metadata](lagging-controller-trusts-rollback.md)
 - [A large specification disconnected every node](large-specification-disconnects-nodes.md)
 - [A late repair replaced the plan of running workers](late-repair-replaces-plan.md)
 - [A saved layer list hid overrides](layer-list-hides-override.md)
@@ -86,20 +108,26 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A kernel longer than the stall timeout restarted every step](long-kernel-restarts-every-step.md)
 - [`status` and `checkpoints` did not name a lost last step](lost-last-step-not-named.md)
 - [An empty `steps.jsonl` and a further shard blocked `train`](lost-step-log-blocks-resume.md)
+- [An empty `steps.jsonl` let an edited tokenizer replace the submitted one](lost-step-log-replaces-tokenizer.md)
+- [Above the storage quota, an update that freed space was refused](lowering-keep-latest-refused.md)
 - [The first new host got a manifest of every job](manifests-on-first-new-host.md)
 - [An etcd member that had missed a restore stopped the cluster](member-that-missed-a-restore.md)
 - [A resume on merged or converted files repeated samples](merged-numpy-repeats-samples.md)
 - [Messages after the handshake were not authenticated](messages-not-authenticated.md)
 - [A finished job kept the old location of its corpus](moved-corpus-not-stored.md)
 - [A moved directory could not be verified or rebuilt](moved-directory-loses-origin.md)
+- [A further shard blocked `train` under another path of the job file](moved-project-blocks-resume.md)
 - [A new account was charged for a removed user's job](namesake-charged-for-old-job.md)
 - [A path through many backup directories took quadratic time](nested-backups-take-quadratic-time.md)
+- [`--new-epoch` was ignored for a directory with steps](new-epoch-option-ignored.md)
 - [A further shard made `train` refuse its own job](new-shard-blocks-resume.md)
 - [A cached hub model was refused without the hub](offline-hub-model-refused.md)
+- [Replacing every disk lost the deletions before the last 256](old-deletions-lost-with-replaced-disks.md)
 - [The page and the metrics showed old figures as current](old-figures-shown-as-current.md)
 - [An update from the previous release's client dropped new fields](older-client-drops-fields.md)
 - [A standby of the previous release took over migrated metadata](older-standby-takes-over.md)
 - [OLMo 2 dropped a true gradient of leading padding](olmo2-padding-gradient.md)
+- [One large gradient rounded those of all other parameters](one-gradient-scale.md)
 - [Two submissions of one user kept everyone else's waiting](one-user-takes-all-planners.md)
 - [Compression, mirrors and a maintenance page broke HTTP corpora](ordinary-http-servers-refused.md)
 - [The pin of `--resume-from` expired during a long scan](origin-pin-expires.md)
@@ -113,33 +141,50 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [`train` gave up during a healthy step](pause-timeout-ends-healthy-step.md)
 - [After a failover, jobs showed as paused for lack of copies](paused-after-failover.md)
 - [A past phase silently overrode a changed weight](phase-hides-changed-key.md)
+- [Many phases of many sources exceeded the planned memory](phases-exceed-planned-memory.md)
 - [A `--plan` that did not fit was silently changed](plan-file-rewritten.md)
+- [A quarantine missed some deleted jobs, and suspected others wrongly](quarantine-and-deleted-jobs.md)
 - [A quarantine missed the steps of archived and adopted jobs](quarantine-misses-steps.md)
+- [Another `--nodes` gave a quarantined core to another node](quarantined-cpus-move.md)
 - [The queue blocked or failed jobs that fit](queue-ignores-node-sizes.md)
 - [A queued `rebuild` lost the step that it was to start from](queued-rebuild-loses-origin.md)
-- [Large specifications made takeovers fail](queued-specifications-delay-takeover.md)
+- [Large specifications delayed takeovers, or made them fail](queued-specifications-delay-takeover.md)
 - [A storage quota stopped jobs that had been admitted under it](quota-stops-admitted-jobs.md)
+- [`rebuild` claimed steps that it had skipped](rebuild-claims-skipped-steps.md)
+- [A `rebuild` replaced an earlier verdict](rebuild-replaces-verdict.md)
 - [`rebuild` without a usable source left a finished job paused](rebuild-without-a-source.md)
 - [A restore after `rebuild` duplicated a history row](rebuilt-step-duplicates-row.md)
 - [A recomputation lost all its progress when two nodes restarted](recomputation-progress-discarded.md)
 - [Nodes followed redirects out of the data roots](redirect-leaves-data-root.md)
 - [A long redo log left no room for the recovery](redo-log-blocks-recovery.md)
+- [Exporting the same weights again blocked a job that had them as `init_from`](reexport-blocks-child-resume.md)
 - [`reference` left files of two runs](reference-mixes-outputs.md)
+- [A refusal showed every user the password in a data root](refusal-shows-root-password.md)
+- [A refused `rebuild` accepted an unconfirmed step](refused-rebuild-accepts-step.md)
+- [A delayed attempt of a refused update or submission applied later](refused-request-applies-later.md)
+- [A node's registry could count as durable before it was](registry-copy-not-synced-at-start.md)
 - [A job paused after a loss although a plan fitted the survivors](repair-misses-fitting-plan.md)
 - [A `train` whose directory was moved wrote into the next run's directory](replaced-directory-gets-old-job.md)
 - [A job of the first release exported whatever tokenizer was at its source path](replaced-tokenizer-exported.md)
+- [A job that needed all large nodes waited for every later job](required-nodes-starve-wide-job.md)
 - [A reservation did nothing for a job that was larger than it](reservation-ignored-for-larger-job.md)
 - [`verify` removed a user's pin](reserved-pin-names.md)
 - [A paused job kept one copy, to reserve space for a step that could not run](reserved-space-blocks-second-copy.md)
+- [A restart on a full disk made the node small](restart-on-full-disk-shrinks-capacity.md)
 - [A restore stepped back over a step without samples](restore-drops-empty-step.md)
 - [A second restore went unnoticed, and a late controller reported a finished one again](restore-epochs.md)
-- [Three ways around the fixes for restores (open)](restore-gaps-open.md)
+- [A restore gave a lasting pin its earlier lifetime](restore-expires-lasting-pin.md)
+- [A restore forgot the time of adopted steps](restore-forgets-used-time.md)
 - [A restore lost queued jobs, commands, history rows and deletions](restore-loses-acknowledged-data.md)
 - [A restore lost the usage since the snapshot](restore-loses-usage.md)
+- [A restore started an ended `verify` again](restore-restarts-verify.md)
+- [A restore of the metadata let a delayed request apply](restore-revives-delayed-request.md)
 - [The simulation's restores missed the bugs of restores](restore-simulation.md)
 - [A restore undid commands and verdicts, and deleted kept steps](restore-undoes-commands.md)
+- [A restore undid the `resume` or `pause` of a rebuild](restore-undoes-resume-of-rebuild.md)
 - [After a restore the visible step went back, and revoked tokens worked again](restore-wait-ends-early.md)
 - [An export's pin returned from a snapshot without its step](restored-export-pin-has-no-copy.md)
+- [`resume` bypassed the quotas](resume-bypasses-quotas.md)
 - [`resume` during a `verify` did not renew the time limit](resume-during-verify-keeps-time-limit.md)
 - [`train --resume-from` was refused for ever after an early interruption](resume-from-never-restarts.md)
 - [A repeated `submit --resume-from` was refused](resume-from-retry-refused.md)
@@ -148,12 +193,21 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A resumed job could not be rebuilt once its parent had trained on](resumed-job-cannot-be-rebuilt.md)
 - [Other spellings of a key did not follow an override](rope-alias-override-refused.md)
 - [A killed backup left a multipart upload in S3](s3-backup-leaves-uploads.md)
+- [An S3 glob omitted keys with an empty segment](s3-glob-omits-empty-segment.md)
+- [Another cluster's directory was adopted if the secret was the same](same-secret-directory-adopted.md)
+- [A run on 1,000 emulated nodes did not end](scale-benchmark-never-ends.md)
 - [The search lost to a baseline, or refused a job that one fits](search-loses-to-baseline.md)
 - [A second change of `sequence_length` left "nothing to train"](second-length-change-refused.md)
+- [A second `rebuild` was acknowledged and ignored](second-rebuild-ignored.md)
 - [Commands trusted any `cluster.json`](shared-directory-cluster.md)
+- [A resume on a shuffled corpus repeated samples](shuffled-corpus-repeats-samples.md)
+- [The smallest node count was confirmed only at powers of two](sizing-trusts-estimate-between-counts.md)
 - [`submit` accepted a job that then failed with "does not fit"](sizing-trusts-estimate.md)
+- [A failed job stayed failed if it gained `skip_steps` during `verify`](skip-steps-during-verify.md)
 - [Backups that the first release had skipped were not reported as missing](skipped-backups-not-reported.md)
+- [A transfer longer than the stall timeout restarted every step](slow-activation-restarts-every-step.md)
 - [A slow disk was never avoided, and a congested link's rate never expired](slow-disk-and-old-link-rates.md)
+- [A job with one or two workers stayed on a slow disk](slow-disk-with-few-workers.md)
 - [A slow etcd member was never abandoned](slow-etcd-member-kept.md)
 - [Slow disks kept a restored cluster unavailable](slow-manifests-delay-restore.md)
 - [A slow etcd member was called corrupt](slow-member-called-corrupt.md)
@@ -161,26 +215,35 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [SQLite's WAL mode on a network file system: no bug](sqlite-wal-on-network-file-systems.md)
 - [`generation_config.json` kept the old EOS](stale-generation-token-ids.md)
 - [A stale inventory hid a corrupt chunk](stale-inventory.md)
+- [A kill left an earlier command's `summary.json`](stale-summary-after-kill.md)
 - [`steps.jsonl` and `job.json` were never compared with the job](step-log-keeps-other-history.md)
 - [A store's handshake had no deadline](store-handshake-deadline.md)
+- [Plans omitted the stores' memory for other jobs and for pins](store-memory-not-planned.md)
 - [`submit --resume-from JOB_ID` refused the documented longer context](submit-refuses-rope-change.md)
 - ["Jobs at risk" omitted jobs without a copy](summary-omits-lost-jobs.md)
 - [A running TensorBoard showed the replaced run](tensorboard-shows-replaced-run.md)
 - [`tokenize` hung after Ctrl-C or a killed process](tokenize-hangs-when-interrupted.md)
+- [`tokenize` wrote a linked file's documents twice](tokenize-repeats-linked-files.md)
 - [`tokenize --output train` replaced the index of `train.bin`](tokenize-replaces-other-index.md)
 - [A tokenizer that Transformers 5 had saved did not load in 4.57](tokenizer-export-fails-in-4-57.md)
 - [`tokenize` differed from Transformers within long runs](tokens-depend-on-distant-text.md)
 - [`train` took any job of its cluster for its own](train-directory-has-no-job-id.md)
 - [A job trained on over suspect steps that it could not recompute](training-over-suspect-steps.md)
+- [`submit` and `user token` took effect without giving their result](unacknowledged-command-loses-result.md)
 - [Responses came from an old term, from undurable state, or went to a revoked token](unconfirmed-reads.md)
 - [Peers without the secret could hold any number of a store's threads](unlimited-store-handshakes.md)
 - [One unreadable job stopped a node, and an unreadable record reset its generation](unreadable-job-directory.md)
+- [Replacing every disk lost the manifest of an archived job that never ran](unstarted-job-lost-with-replaced-disks.md)
 - [`update` paused a `--plan` job that had lost a node](update-pauses-given-plan.md)
+- [An upgrade with two retired hosts blocked every job that had never run](upgrade-blocks-unstarted-jobs.md)
 - [The guide's upgrade restarted a cancelled job](upgrade-resumes-cancelled-job.md)
+- [A node left its controller while it uploaded a large specification](upload-silences-controller.md)
 - [Every user could read the credentials in every job's URLs](url-credentials-readable.md)
 - [Validation files trained, and training files did not](validation-files-trained.md)
+- [A verdict removed a user's pin named `verified-N`](verdict-removes-users-pin.md)
 - [`verify` claimed steps that it had skipped](verify-claims-skipped-steps.md)
 - [`verify` exited with 0 for steps that it had not compared](verify-passes-unchecked-steps.md)
 - [The guide's `wait_for_cluster` never ended on a warning](wait-for-cluster-never-ends.md)
 - [A wiped etcd member started under its old identity](wiped-etcd-member-starts.md)
-- [A wrong redo log counts as two copies (partly open)](wrong-redo-log-counts-as-copies.md)
+- [A wrong redo log counted as two copies](wrong-redo-log-counts-as-copies.md)
+- [During a `verify`, a wrong step lost its warning](wrong-step-exported-during-verify.md)
