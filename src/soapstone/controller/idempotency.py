@@ -12,12 +12,16 @@ from soapstone.spec.input_files import iterate_input_files
 from soapstone.spec.job import Job
 
 
-def hash_submission(submission: Submission) -> str:
-    """Return a hash of the job and its origin, without the locations of its files."""
+def hash_submission(submission: Submission, stored: Job | None = None) -> str:
+    """Return a hash of the job and its origin, without the locations of its files.
+
+    A file counts by its version unless it has a hash, also in `stored`, which has the same files.
+    """
     job = submission.specification.job
+    pairs = zip(iterate_input_files(job), iterate_input_files(stored or job), strict=False)
     values = (
         compute_job_fingerprint(job),
-        [file.content_hash or file.version for _, file in iterate_input_files(job)],
+        [(old.content_hash and file.content_hash) or file.version for (_, file), (_, old) in pairs],
         job.model.tokenizer_hashes or job.model.tokenizer,
         job.model.generation_config,
         job.name,
@@ -38,7 +42,11 @@ def check_repetition(submission: Submission, record: JobRecord, job: Job) -> Non
     fingerprint = compute_job_fingerprint(repeated)
     if (fingerprint, submission.origin) != (compute_job_fingerprint(job), record.origin):
         difference = "another model, data, starting point or training settings"
-    elif record.submission_hash not in (None, hash_submission(submission)):
+    elif record.submission_hash not in (
+        None,
+        hash_submission(submission),
+        hash_submission(submission, job),
+    ):
         difference = (
             "other files or skip_steps, or another tokenizer, name, [resources] or [checkpoint]"
         )

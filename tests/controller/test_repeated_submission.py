@@ -1,0 +1,26 @@
+"""A submission without hashes, as the previous release made it, can be repeated with them."""
+
+import os
+from unittest.mock import Mock
+
+import pytest
+
+from soapstone.controller.idempotency import check_repetition, hash_submission
+from soapstone.data import dataset, fingerprints
+from soapstone.jobs.resolve import resolve_job
+from soapstone.protocol.api import Specification, Submission
+from soapstone.spec.errors import InputError
+from tests.support.commands import write_job_file
+
+
+def test_a_job_without_hashes_is_compared_by_versions(tmp_path, monkeypatch):
+    monkeypatch.setattr(dataset, "FULL_SCAN_BYTES", 0)
+    monkeypatch.setattr(fingerprints, "MAX_HASHED_BYTES", 0)
+    path = write_job_file(tmp_path)
+    stored = resolve_job(path, ["data.full_hash=false"])
+    submission_hash = hash_submission(Submission(Specification(stored), "key"))
+    record = Mock(origin=None, submission_hash=submission_hash)
+    check_repetition(Submission(Specification(resolve_job(path)), "key"), record, stored)
+    os.utime(tmp_path / "tokens.bin", (1, 1))
+    with pytest.raises(InputError, match="other files"):
+        check_repetition(Submission(Specification(resolve_job(path)), "key"), record, stored)
