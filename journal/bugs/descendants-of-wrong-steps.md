@@ -26,7 +26,6 @@ state by its digest needs the parent's history, which `delete` removes. A job id
 from the same key, so an ancestor also has its submission time.
 
 **Cost.** `--resume-from JOB --step N` of a wrong step was allowed, and is now refused. A record grows by about 35 bytes for each ancestor. Each term
-decodes every archived status once, 500 in an advance. The registry keeps 2,000 verdicts. A model directory that `init_from` reads has no ancestors.
+decodes every archived status once, 500 in an advance. A model directory that `init_from` reads has no ancestors.
 
 **Test.** `tests/simulation/test_descendants.py`.
-`tests/known_issues/test_stated_limits.py` shows the limit of 2,000 verdicts. The registry is one metadata value that every node mirrors, so it must be bounded.

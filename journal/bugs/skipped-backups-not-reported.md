@@ -16,9 +16,8 @@ steps, one job at a time, before the job is archived (`replication/backup_audit.
 but would rewrite backups that their owner has deleted, and a destination that is gone would block `delete`.
 
 **Cost and limits.** Up to 1,000 existence checks for that backup; older steps are not checked. For a job of the first
-release, a backup that was deleted, or is at an earlier URL, counts as missing. **Still open:** a job that the second release has
-archived is checked only once it is loaded. Its entry does not say which release accepted it, so every archived job would have to be loaded
-(`tests/known_issues/test_queue_and_copies.py`).
+release, a backup that was deleted, or is at an earlier URL, counts as missing. An archive entry of the second release does not say which
+release accepted its job. So each such job with a stored step is loaded once, 32 every 10 s, and archived again in version 3: over four hours for 50,000.
 
 **Tests.** `tests/simulation/test_kept_steps.py`: `test_backups_that_the_first_release_skipped_...`, `test_skipped_backups_of_...` and
 `test_existing_backups_are_not_missing_...`;

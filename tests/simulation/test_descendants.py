@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from soapstone.controller import commands, quarantine
+from soapstone.controller import commands, quarantine, verdicts
 from soapstone.controller.archive import archiver
 from soapstone.controller.check_ledger import CLEAN_RECOMPUTATION_COUNT
 from soapstone.controller.job import ancestry
@@ -11,6 +11,7 @@ from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.recomputation_commands import verify_job
 from soapstone.controller.restore import deletions
 from soapstone.outputs.follow import check_finished
+from soapstone.protocol import registry
 from soapstone.protocol.api import PinRequest, VerifyRequest
 from soapstone.protocol.messages import StepWork, WorkerFailed
 from soapstone.protocol.record import Origin
@@ -67,6 +68,23 @@ def archive_jobs(world, monkeypatch):
     world.run_until(lambda: not world.coordinator.jobs)
 
 
+def check_export_refusal(world, job_id):
+    machine = load_job(world, job_id)
+    with pytest.raises(InputError, match="needs an explicit --step"):
+        commands.pin_step(machine, "export", PinRequest())
+
+
+def build_backup_child(ancestors):
+    files = (InputFile("/elsewhere/model.safetensors", 1, "0"),)
+    state = InitialState(files, files, files, "0", 0, ancestors)
+    return replace(build_child(ancestors[-1].step), initial_state=state)
+
+
+def list_step_ancestors(world, job_id, step):
+    machine = load_job(world, job_id)
+    return ancestry.extend_ancestors(machine.record, machine.job, step)
+
+
 def wait_for_suspicion(world, job_id):
     world.run_until(lambda: getattr(world.get_status(job_id), "suspect_steps", None))
     return world.get_status(job_id)
@@ -79,6 +97,7 @@ def test_an_archived_child_fails(world, monkeypatch):
     start_verification(world, parent_id)
     assert "first wrong step is step 14" in world.wait_for_status(wrong_id, "failed").reason
     assert world.get_status(good_id).state == "finished"
+    check_export_refusal(world, wrong_id)
 
 
 def test_a_grandchild_fails_although_its_parent_was_deleted(world):
@@ -88,24 +107,26 @@ def test_a_grandchild_fails_although_its_parent_was_deleted(world):
     delete_job(world, child_id)
     start_verification(world, root_id)
     world.wait_for_status(grandchild_id, "failed")
-    with pytest.raises(InputError, match="needs an explicit --step"):
-        world.run_command(commands.pin_step, grandchild_id, "export", PinRequest())
+    check_export_refusal(world, grandchild_id)
 
 
 def test_a_child_fails_if_the_controller_dies_at_the_verdict(world):
     parent_id = train_parent(world)
     child_id = train_child(world, parent_id, 20)
-    check_transaction = world.store.on_change
+    check_transaction, child_states = world.store.on_change, []
 
     def kill_at_verdict(puts):
         check_transaction(puts)
         if world.checker.records[parent_id].wrong_step is not None:
             world.store.on_change = check_transaction
+            child_states.append(world.checker.records[child_id].state)
             world.controllers[-1].kill()
 
     world.store.on_change = kill_at_verdict
     start_verification(world, parent_id)
     world.wait_for_status(child_id, "failed")
+    assert child_states == ["finished"]
+    check_export_refusal(world, child_id)
 
 
 @pytest.mark.parametrize("source", ["job id", "backup", "backup of version 2"])
@@ -243,6 +264,17 @@ def test_a_quarantine_suspects_no_deleted_job_that_the_node_never_computed(world
     assert world.get_status(child_id).suspect_steps is None
 
 
+def test_a_lifted_quarantine_suspects_no_deleted_job_that_was_submitted_after_it(world):
+    world.queue.run_for(3)
+    quarantine_node(world)
+    world.queue.run_for(3)
+    quarantine.lift_quarantine(world.coordinator, "node0")
+    parent_id = train_parent(world, wrong_steps=())
+    child_id = train_child(world, parent_id, 20)
+    delete_job(world, parent_id)
+    assert world.get_status(child_id).suspect_steps is None
+
+
 def test_a_job_that_was_verified_before_its_deletion_is_not_suspected_again(world, monkeypatch):
     parent_id = train_parent(world, wrong_steps=())
     child_id = train_child(world, parent_id, 20)
@@ -258,11 +290,9 @@ def test_a_job_that_was_verified_before_its_deletion_is_not_suspected_again(worl
 
 def test_a_child_of_a_backup_fails_at_a_later_verdict(world):
     parent_id = train_parent(world)
-    parent = world.coordinator.jobs[parent_id]
-    files = (InputFile("/elsewhere/model.safetensors", 1, "0"),)
-    ancestors = ancestry.extend_ancestors(parent.record, parent.job, 20)
-    state = InitialState(files, files, files, "0", 0, ancestors)
-    child_id = world.submit_job(replace(build_child(20), initial_state=state), "child")
+    child_id = world.submit_job(
+        build_backup_child(list_step_ancestors(world, parent_id, 20)), "child"
+    )
     world.run_command(commands.pause_job, child_id)
     start_verification(world, parent_id)
     assert "first wrong step is step 14" in world.wait_for_status(child_id, "failed").reason
@@ -277,3 +307,132 @@ def test_a_grandchild_knows_its_ancestors_after_a_loss_of_the_metadata(world):
     world.wait_for_status(root_id)
     start_verification(world, root_id)
     world.wait_for_status(grandchild_id, "failed")
+    check_export_refusal(world, grandchild_id)
+
+
+def test_an_export_does_not_overtake_the_pass_over_the_archive(world, monkeypatch):
+    parent_id = train_parent(world)
+    child_id = train_child(world, parent_id, 20)
+    archive_jobs(world, monkeypatch)
+    monkeypatch.setattr(verdicts, "ENTRIES_PER_ADVANCE", 0)
+    quarantine_node(world)
+    machine = load_job(world, child_id)
+    world.run_until(lambda: world.coordinator.verdicts.update_with_ancestors(machine))
+    assert machine.record.inherited_suspicion.job_id == parent_id
+    check_export_refusal(world, child_id)
+
+
+@pytest.mark.parametrize("max_deletion_count", [1, 256], ids=["log", "registry"])
+@pytest.mark.parametrize("is_lost", [False, True], ids=["snapshot", "lost"])
+@pytest.mark.parametrize("max_verdict_count", [0, 2000])
+def test_the_verdict_on_a_deleted_job_survives_a_restore(
+    world, monkeypatch, max_verdict_count, is_lost, max_deletion_count
+):
+    monkeypatch.setattr(registry, "MAX_VERDICT_COUNT", max_verdict_count)
+    monkeypatch.setattr(deletions, "MAX_DELETION_COUNT", max_deletion_count)
+    parent_id = train_parent(world)
+    other_id = train_child(world, parent_id, 10)
+    job = build_backup_child(list_step_ancestors(world, parent_id, 20))
+    backup = {} if is_lost else dict(world.store.entries)
+    start_verification(world, parent_id)
+    world.wait_for_status(parent_id, "failed")
+    for job_id in (parent_id, other_id):
+        delete_job(world, job_id)
+    restore_metadata(world, backup, is_detected=True)
+    world.run_until(lambda: world.coordinator.restoration.is_complete)
+    with pytest.raises(InputError, match="first wrong step is step 14"):
+        world.submit_job(job, "child")
+
+
+@pytest.mark.parametrize("is_quarantined_before", [False, True])
+def test_a_restore_of_an_early_snapshot_hides_no_suspect_step_of_a_deleted_job(
+    world, is_quarantined_before
+):
+    world.queue.run_for(3)
+    set_drained(world.coordinator, ["node0"], True)
+    parent_id = start_job(world, min_step=5)
+    backup = dict(world.store.entries)
+    set_drained(world.coordinator, ["node0"], False)
+    world.run_command(commands.pause_job, parent_id)
+    world.queue.run_for(5)
+    world.run_command(commands.resume_job, parent_id)
+    world.wait_for_status(parent_id, min_step=22)
+    world.run_command(commands.cancel_job, parent_id)
+    world.queue.run_for(5)
+    child_id = train_child(world, parent_id, 20)
+    if is_quarantined_before:
+        quarantine_node(world)
+    delete_job(world, parent_id)
+    restore_metadata(world, backup, is_detected=True)
+    finish_job(world, child_id)
+    quarantine_node(world)
+    world.queue.run_for(40)
+    assert wait_for_suspicion(world, child_id).inherited_suspicion.job_id == parent_id
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_a_verdict_that_the_registry_has_no_space_for_applies(
+    world, monkeypatch, is_deleted, is_archived
+):
+    monkeypatch.setattr(registry, "MAX_VERDICT_COUNT", 0)
+    parent_id = train_parent(world)
+    child_id = train_child(world, parent_id, 20)
+    job = build_backup_child(list_step_ancestors(world, parent_id, 20))
+    start_verification(world, parent_id)
+    world.wait_for_status(child_id, "failed")
+    if is_deleted:
+        delete_job(world, parent_id)
+    if is_archived:
+        archive_jobs(world, monkeypatch)
+        world.run_until(lambda: not world.coordinator.deleted)
+    world.controllers[-1].kill()
+    world.take_over()
+    world.queue.run_for(30)
+    assert not world.coordinator.queue.registry.verdicts
+    with pytest.raises(InputError, match="first wrong step is step 14"):
+        world.submit_job(job, "child")
+
+
+def test_a_wrong_step_is_refused_after_many_newer_verdicts(world):
+    parent_id = train_parent(world)
+    job = build_backup_child(list_step_ancestors(world, parent_id, 20))
+    start_verification(world, parent_id)
+    world.wait_for_status(parent_id, "failed")
+    delete_job(world, parent_id)
+    queue = world.coordinator.queue
+    verdict = registry.Verdict(world.queue.now, 1)
+    newer = {f"job-{index}": verdict for index in range(registry.MAX_VERDICT_COUNT)}
+    queue.update_registry(verdicts=registry.limit_verdicts(queue.registry.verdicts | newer))
+    world.queue.run_for(2)
+    world.controllers[-1].kill()
+    world.take_over()
+    world.queue.run_for(2)
+    with pytest.raises(InputError, match="first wrong step is step 14"):
+        world.submit_job(job, "child")
+
+
+def test_a_wrong_step_of_a_job_that_the_second_release_deleted_is_refused(world, monkeypatch):
+    parent_id = train_parent(world)
+    job = build_backup_child(list_step_ancestors(world, parent_id, 20))
+    build_tombstone = archiver.build_tombstone
+    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
+    with monkeypatch.context() as patch:
+        patch.setattr(registry, "MAX_VERDICT_COUNT", 0)
+        patch.setattr(
+            archiver,
+            "build_tombstone",
+            lambda record: replace(build_tombstone(record), ancestors=None, wrong_step=None),
+        )
+        start_verification(world, parent_id)
+        world.wait_for_status(parent_id, "failed")
+        load_job(world, parent_id)
+        delete_job(world, parent_id)
+        world.run_until(lambda: not world.coordinator.deleted)
+        world.queue.run_for(2)
+        world.controllers[-1].kill()
+    world.take_over()
+    world.queue.run_for(30)
+    with pytest.raises(InputError, match="first wrong step is step 14"):
+        world.submit_job(job, "child")
+    assert not world.coordinator.archive.index.entries[parent_id].is_of_version_2

@@ -7,6 +7,8 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.controller import commands
+from soapstone.controller.archive import archiver
+from soapstone.controller.archive.entries import build_entry
 from soapstone.controller.recomputation_commands import rebuild_job
 from soapstone.controller.replication.retention import MAX_SPARE_ORIGIN_COUNT
 from soapstone.protocol import messages
@@ -128,6 +130,27 @@ def test_skipped_backups_of_a_job_that_ended_under_the_first_release_are_reporte
     assert world.coordinator.jobs[job_id].record.missing_backups.ranges == ((5, 6, 1),)
     assert world.get_status(job_id).missing_backup_steps == (5,)
     assert 5 not in list_backup_steps(world, "/backups")
+
+
+def test_skipped_backups_of_a_job_that_the_second_release_archived_are_reported(monkeypatch):
+    world = World(seed=1, node_count=2)
+    job_id = start_job(world, checkpoint=Checkpoint(backup_url="/backups", backup_every=5))
+    finish_job(world, job_id)
+    world.run_until(lambda: world.get_status(job_id).pending_backup_step is None)
+    del world.backups[f"/backups/{job_id}/step-5"]
+    world.coordinator.jobs[job_id].writer.update(submission_hash=None)
+    monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", 0)
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            archiver, "build_entry", lambda job: replace(build_entry(job), ancestors=None)
+        )
+        world.run_until(lambda: job_id not in world.coordinator.jobs, 120)
+        world.queue.run_for(1)
+        world.controllers[-1].kill()
+    world.take_over()
+    world.queue.run_for(120)
+    assert world.get_status(job_id).missing_backup_steps == (5,)
+    assert not world.coordinator.archive.index.entries[job_id].is_of_version_2
 
 
 def test_existing_backups_are_not_missing_after_their_url_is_set_again(world):

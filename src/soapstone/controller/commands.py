@@ -329,7 +329,7 @@ def _check_ancestors(
         parent = find_job(coordinator, origin.job_id)
         coordinator.verdicts.update_job(parent)
         ancestors = ancestry.extend_ancestors(parent.record, parent.job, origin.step)
-    if reason := ancestry.describe_wrong_ancestor(ancestors, coordinator.queue.registry.verdicts):
+    if reason := ancestry.describe_wrong_ancestor(ancestors, coordinator.verdicts.by_job_id):
         raise InputError(f"--resume-from: the job would have wrong weights, because {reason}")
     return ancestors
 

@@ -1,21 +1,21 @@
-"""Finds the deleted jobs whose steps a quarantine makes suspect, for their descendants' sake."""
+"""Finds the deleted jobs whose steps are wrong or suspect, for their descendants' sake."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 
 from msgspec.structs import replace
 
 from soapstone.protocol.archive import ArchiveEntry, parse_submission_time
 from soapstone.protocol.record import DeletedSteps
-from soapstone.protocol.registry import Quarantine, Registry, Verdict, limit_verdicts
+from soapstone.protocol.registry import Registry, Verdict
 
 _UNKNOWN_STEPS = (1, 2**62)
 
 
 def suspect_deleted_jobs(
-    registry: Registry, tombstones: Iterable[ArchiveEntry]
+    registry: Registry, verdicts: Mapping[str, Verdict], tombstones: Iterable[ArchiveEntry]
 ) -> dict[str, Verdict]:
-    """Return the verdicts of `registry` with those for `tombstones`, which nothing can verify."""
-    verdicts = dict(registry.verdicts)
+    """Return the verdicts on `tombstones` that differ from `verdicts`. Nothing can verify these."""
+    changes = {}
     quarantines = registry.list_quarantines(0.0)
     deletion_times = {item.job_id: item.deleted_at for item in registry.deleted_jobs}
     oldest_time = min(deletion_times.values(), default=0.0)
@@ -28,18 +28,23 @@ def suspect_deleted_jobs(
             *_UNKNOWN_STEPS, deletion_times.get(entry.job_id, oldest_time), None
         )
         is_possible = steps.committed_at >= min_time or entry.job_id in listed_ids
-        if is_possible and (bounds := list(_iterate_bounds(entry, steps, quarantines))):
-            verdict = verdicts.get(entry.job_id, Verdict(parse_submission_time(entry.sort_key)))
-            bounds += verdict.suspect_steps or ()
-            verdicts[entry.job_id] = replace(verdict, suspect_steps=(min(bounds), max(bounds)))
-    return verdicts if verdicts == registry.verdicts else limit_verdicts(verdicts)
+        bounds = list(_iterate_bounds(entry, steps, registry)) if is_possible else []
+        if bounds or entry.wrong_step or entry.suspect_steps:
+            known = verdicts.get(entry.job_id, Verdict(parse_submission_time(entry.sort_key)))
+            bounds += (*(entry.suspect_steps or ()), *(known.suspect_steps or ()))
+            verdict = replace(
+                known,
+                wrong_step=entry.wrong_step or known.wrong_step,
+                suspect_steps=(min(bounds), max(bounds)) if bounds else None,
+            )
+            if verdict != known:
+                changes[entry.job_id] = verdict
+    return changes
 
 
-def _iterate_bounds(
-    entry: ArchiveEntry, steps: DeletedSteps, quarantines: list[tuple[str, Quarantine]]
-) -> Iterator[int]:
+def _iterate_bounds(entry: ArchiveEntry, steps: DeletedSteps, registry: Registry) -> Iterator[int]:
     """Yield the first and last suspect step of each quarantine that the job has not examined."""
-    for name, quarantine in quarantines:
+    for name, quarantine in registry.list_quarantines(parse_submission_time(entry.sort_key)):
         is_examined = (name, quarantine.started_at) in entry.examined_quarantine_ids
         is_examined |= entry.deleted_steps is None and steps.committed_at > quarantine.started_at
         if is_examined or not quarantine.may_concern(entry.job_id, steps.committed_at):

@@ -3,7 +3,7 @@
 Everything here follows from the registry and the records, so a failover or a restore repeats it.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from itertools import chain
 from typing import TYPE_CHECKING
 
@@ -28,10 +28,10 @@ MAX_LOADING_JOB_COUNT = 64
 
 
 class VerdictTracker:
-    """Keeps the registry's `verdicts` equal to the records', and applies them to descendants.
+    """Keeps the verdicts `by_job_id` equal to the records', and applies them to descendants.
 
     After each change, and once in each term, it passes over the archive, and loads the jobs whose
-    entries are outdated.
+    entries are outdated. That pass also finds the verdicts that the registry has no space for.
     """
 
     def __init__(self, coordinator: "Coordinator") -> None:
@@ -40,6 +40,15 @@ class VerdictTracker:
         self._examined_quarantines: tuple[object, ...] | None = None
         self._unexamined_ids: list[str] | None = None
         self._loading_ids: set[str] = set()
+        self._verdicts: dict[str, Verdict] = {}
+        self._registry_verdicts: dict[str, Verdict] | None = None
+
+    @property
+    def by_job_id(self) -> Mapping[str, Verdict]:
+        """The registry's verdicts, which a node's copy may have changed, and all others so far."""
+        if self._registry_verdicts is not (stored := self._registry.verdicts):
+            self._registry_verdicts, self._verdicts = stored, self._verdicts | stored
+        return self._verdicts
 
     @property
     def _registry(self) -> Registry:
@@ -66,7 +75,7 @@ class VerdictTracker:
             record_suspect_steps(
                 machine, self._registry.list_quarantines(machine.record.submitted_at)
             )
-            ancestry.inherit_verdicts(machine, self._registry.verdicts)
+            ancestry.inherit_verdicts(machine, self.by_job_id)
         machine.writer.flush()
         self.publish_verdict(machine.record)
         return True
@@ -87,13 +96,16 @@ class VerdictTracker:
         return is_current and self.update_job(machine)
 
     def update_deleted_job(self, record: JobRecord) -> None:
-        """Publish the suspect steps of the quarantines that the tombstone `record` has missed."""
+        """Publish the verdict of the tombstone `record`, with the quarantines that it missed."""
         self._suspect_tombstones([build_tombstone(record)])
 
+    def reexamine_tombstones(self) -> None:
+        """Have the next `advance` publish the verdicts of tombstones that a restore has added."""
+        self._examined_quarantines = None
+
     def publish_verdict(self, record: JobRecord) -> None:
-        """Copy to the registry what `record` says about its own steps."""
-        verdicts = self._registry.verdicts
-        known = verdicts.get(record.job_id)
+        """Store what `record` says about its own steps."""
+        known = self.by_job_id.get(record.job_id)
         if known is None and record.wrong_step is None and record.suspect_steps is None:
             return
         is_awaited = record.is_awaiting_verification and not record.is_deleted
@@ -105,13 +117,16 @@ class VerdictTracker:
             record.suspect_steps,
             is_awaited,
         )
-        if verdict == known:
-            return
-        if (updated := limit_verdicts(verdicts | {record.job_id: verdict})) != verdicts:
-            self._coordinator.queue.update_registry(verdicts=updated)
+        if verdict != known:
+            self._store_verdicts({record.job_id: verdict})
+
+    def _store_verdicts(self, changes: dict[str, Verdict]) -> None:
+        self._verdicts = {**self.by_job_id, **changes}
+        if (limited := limit_verdicts(self._verdicts)) != self._registry.verdicts:
+            self._coordinator.queue.update_registry(verdicts=limited)
 
     def _get_notices(self) -> tuple[object, ...]:
-        return self._registry.verdicts, self._registry.quarantines
+        return self.by_job_id, self._registry.quarantines
 
     def _examine_tombstones(self) -> None:
         coordinator, registry = self._coordinator, self._registry
@@ -124,11 +139,8 @@ class VerdictTracker:
             self._suspect_tombstones(chain(resident, archived))
 
     def _suspect_tombstones(self, tombstones: Iterable[ArchiveEntry]) -> None:
-        registry = self._registry
-        if not (registry.quarantines or registry.lifted_quarantines):
-            return
-        if (verdicts := suspect_deleted_jobs(registry, tombstones)) != registry.verdicts:
-            self._coordinator.queue.update_registry(verdicts=verdicts)
+        if changes := suspect_deleted_jobs(self._registry, self.by_job_id, tombstones):
+            self._store_verdicts(changes)
 
     def _examine_archive(self) -> None:
         archive = self._coordinator.archive
@@ -138,6 +150,8 @@ class VerdictTracker:
             self._unexamined_ids = list(archive.index.entries)
         for job_id in list(self._loading_ids):
             if archive.load_job(job_id):
+                if (writer := self._coordinator.deleted.get(job_id)) is not None:
+                    self.update_deleted_job(writer.desired)
                 machine = self._coordinator.jobs.get(job_id)
                 if machine is None or self.update_job(machine):
                     self._loading_ids.remove(job_id)
@@ -145,14 +159,16 @@ class VerdictTracker:
             if len(self._loading_ids) >= MAX_LOADING_JOB_COUNT:
                 return
             entry = archive.index.entries.get(self._unexamined_ids.pop())
-            if entry is not None and entry.state is not None and self._is_outdated(entry):
+            if entry is not None and self._is_outdated(entry):
                 self._loading_ids.add(entry.job_id)
 
     def _is_outdated(self, entry: ArchiveEntry) -> bool:
-        registry = self._registry
+        if entry.state is None:
+            return entry.is_of_version_2  # Only its record has the verdict.
+        registry, verdicts = self._registry, self.by_job_id
         status = decode(entry.status, type=JobStatus)
         has_verdict = status.wrong_step or (status.suspect_steps and not status.inherited_suspicion)
-        if has_verdict and entry.job_id not in registry.verdicts:
+        if has_verdict and entry.job_id not in verdicts:
             return True
         if status.latest is not None and any(
             (name, quarantine.started_at) not in entry.examined_quarantine_ids
@@ -160,11 +176,11 @@ class VerdictTracker:
             for name, quarantine in registry.list_quarantines(status.submitted_at)
         ):
             return True
-        if not registry.verdicts or status.start_step == 0:
+        if not verdicts or status.start_step == 0:
             return False
         if entry.ancestors is None:
             return True
-        if ancestry.describe_wrong_ancestor(entry.ancestors, registry.verdicts) is not None:
+        if ancestry.describe_wrong_ancestor(entry.ancestors, verdicts) is not None:
             return status.wrong_step != status.start_step
         known = status.inherited_suspicion
-        return ancestry.find_inherited_suspicion(entry.ancestors, registry.verdicts, known) != known
+        return ancestry.find_inherited_suspicion(entry.ancestors, verdicts, known) != known

@@ -37,6 +37,7 @@ class ArchiveEntry(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     stored states, newest first. `status` is the job's `JobStatus` in MessagePack.
     `ancestors` is None in an entry of version 2. A job without `groups` has its manifest on
     `manifest_holders`. That of any other job is copied with its chunks.
+    Only a tombstone has `deleted_steps`, `wrong_step` and `suspect_steps`.
     """
 
     job_id: str
@@ -53,6 +54,13 @@ class ArchiveEntry(msgspec.Struct, frozen=True, kw_only=True, gc=False):
     examined_quarantine_ids: tuple[tuple[str, float], ...] = ()
     manifest_holders: tuple[str, ...] = ()
     deleted_steps: DeletedSteps | None = None
+    wrong_step: int | None = None
+    suspect_steps: tuple[int, int] | None = None
+
+    @property
+    def is_of_version_2(self) -> bool:
+        """Whether the entry lacks the later fields. Archiving its job again adds them."""
+        return self.ancestors is None
 
     @property
     def has_only_manifest(self) -> bool:

@@ -1,5 +1,6 @@
 """The registry: the one durable value with everything about a cluster that is not a job."""
 
+import heapq
 from typing import Annotated
 
 import msgspec
@@ -104,20 +105,25 @@ class Verdict(msgspec.Struct, frozen=True, array_like=True):
 def limit_verdicts(verdicts: dict[str, Verdict]) -> dict[str, Verdict]:
     """Return `MAX_VERDICT_COUNT` of `verdicts`, preferring wrong, suspect and then newer jobs."""
 
-    def rank_job(job_id: str) -> tuple[bool, bool, float]:
+    def rank_job(job_id: str) -> tuple[bool, bool, float, str]:
         verdict = verdicts[job_id]
-        return bool(verdict.wrong_step), bool(verdict.suspect_steps), verdict.submitted_at
+        return bool(verdict.wrong_step), bool(verdict.suspect_steps), verdict.submitted_at, job_id
 
-    return {key: verdicts[key] for key in sorted(verdicts, key=rank_job)[-MAX_VERDICT_COUNT:]}
+    return {key: verdicts[key] for key in heapq.nlargest(MAX_VERDICT_COUNT, verdicts, rank_job)}
 
 
 class Deletion(msgspec.Struct, frozen=True, order=True, array_like=True):
-    """A deleted job. `submitted_at` tells it from one with its id after a loss of the metadata."""
+    """A deleted job. `submitted_at` tells it from one with its id after a loss of the metadata.
+
+    `wrong_step` and `suspect_steps` are those of its last record, which no store keeps.
+    """
 
     deleted_at: float
     job_id: str
     submitted_at: float
     owner: str
+    wrong_step: int | None = None
+    suspect_steps: tuple[int, int] | None = None
 
     @property
     def key(self) -> str:
@@ -137,7 +143,7 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     `deleted_jobs` has the last deletions, oldest first. `setting_versions` is like
     `account_versions`, for the keys "drain/NODE", "quarantine/NODE" and "reservation/NAME".
     `lifted_quarantines` has each node's last one, `clean_times` is that of the `CheckLedger`, and
-    `verdicts` are by job id.
+    `verdicts` are by job id. Those beyond its limit are only in the records and tombstones.
     `request_count` and `request_ids` are the registry's `RequestLog`. `refused_submissions` has the
     reasons of the last refusals, by a hash of the job id and the request id.
     """

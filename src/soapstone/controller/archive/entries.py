@@ -37,8 +37,11 @@ def build_tombstone(record: JobRecord) -> ArchiveEntry:
         sort_key=sort_key,
         owner=record.owner,
         state=None,
+        ancestors=(),
         examined_quarantine_ids=record.quarantine_ids + record.unrelated_quarantines,
         deleted_steps=record.deleted_steps,
+        wrong_step=record.wrong_step,
+        suspect_steps=record.suspect_steps,
     )
 
 

@@ -200,6 +200,8 @@ def _build_deleted_record(entry: ArchiveEntry) -> JobRecord:
         account_id=int(account_id) if account_id else None,
         state="cancelled",
         is_deleted=True,
+        wrong_step=entry.wrong_step,
+        suspect_steps=entry.suspect_steps,
     )
 
 

@@ -17,6 +17,8 @@ if TYPE_CHECKING:
     from soapstone.controller.coordinator import Coordinator
 
 MAX_ATTEMPT_COUNT = 3
+JOBS_PER_LOAD = 32
+LOAD_INTERVAL_SECONDS = 10.0
 
 
 class _Attempt(NamedTuple):
@@ -28,7 +30,8 @@ class _Attempt(NamedTuple):
 class BackupAudit:
     """Checks one job at a time. The jobs `pending_ids` must not be archived yet.
 
-    A destination that keeps failing is tried again only when its job is next loaded.
+    A destination that keeps failing is tried again only when its job is next loaded. An entry of
+    version 2 does not say which release accepted its job, so each is loaded once, and replaced.
     """
 
     def __init__(self, coordinator: "Coordinator") -> None:
@@ -36,6 +39,8 @@ class BackupAudit:
         self._coordinator = coordinator
         self._attempt: _Attempt | None = None
         self._attempt_counts: Counter[str] = Counter()
+        self._unloaded_ids: list[str] | None = None
+        self._next_load_at: float | None = None
 
     def add_job(self, record: JobRecord) -> None:
         """Queue the job of `record` if it has ended and the first release accepted it."""
@@ -47,6 +52,8 @@ class BackupAudit:
         coordinator = self._coordinator
         if self._attempt and coordinator.environment.get_time() > self._attempt.deadline:
             self._end_attempt(self._attempt.request.job_id, is_complete=False)
+        if not self.pending_ids:
+            self._load_archived_jobs()
         if self._attempt or not self.pending_ids:
             return
         if coordinator.membership.has_started() and coordinator.membership.list_writable():
@@ -70,6 +77,22 @@ class BackupAudit:
                     correct_missing_backups(machine.writer, steps, set(answer.absent_steps))
             machine.writer.flush()
         self._end_attempt(answer.job_id, is_complete=answer.error is None)
+
+    def _load_archived_jobs(self) -> None:
+        coordinator = self._coordinator
+        archive, now = coordinator.archive, coordinator.environment.get_time()
+        if self._next_load_at is None:  # The takeover's own work comes first.
+            self._next_load_at = now + LOAD_INTERVAL_SECONDS
+        if now < self._next_load_at or not archive.index.is_complete:
+            return
+        self._next_load_at = now + LOAD_INTERVAL_SECONDS
+        if self._unloaded_ids is None:
+            entries = archive.index.entries.values()
+            self._unloaded_ids = [e.job_id for e in entries if e.is_of_version_2 and e.keys]
+        if coordinator.membership.list_writable():
+            for job_id in self._unloaded_ids[:JOBS_PER_LOAD]:
+                archive.load_job(job_id)
+            del self._unloaded_ids[:JOBS_PER_LOAD]
 
     def _start_attempt(self, machine: JobMachine) -> None:
         context, record = machine.context, machine.record

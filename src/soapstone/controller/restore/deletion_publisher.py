@@ -2,6 +2,7 @@
 
 from typing import TYPE_CHECKING
 
+from soapstone.controller.restore.deletions import build_deletion
 from soapstone.controller.restore.manifest_publisher import MANIFEST_COPY_COUNT
 from soapstone.controller.restore.stored_copies import StoredCopies
 from soapstone.protocol.archive import parse_submission_time
@@ -81,9 +82,9 @@ class DeletionPublisher:
         records = filter(None, (writer.confirmed for writer in coordinator.deleted.values()))
         entries = coordinator.archive.index.entries.values()
         return [
-            *(Deletion(0.0, r.job_id, r.submitted_at, r.owner) for r in records if r.is_deleted),
+            *(build_deletion(0.0, r.submitted_at, r) for r in records if r.is_deleted),
             *(
-                Deletion(0.0, entry.job_id, parse_submission_time(entry.sort_key), entry.owner)
+                build_deletion(0.0, parse_submission_time(entry.sort_key), entry)
                 for entry in entries
                 if entry.state is None
             ),

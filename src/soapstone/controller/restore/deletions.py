@@ -3,7 +3,8 @@
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
-from soapstone.protocol.archive import format_sort_key
+from soapstone.controller.job.machine import JobMachine
+from soapstone.protocol.archive import ArchiveEntry, format_sort_key
 from soapstone.protocol.messages import DeletionsRead, ReadDeletions
 from soapstone.protocol.record import JobRecord
 from soapstone.protocol.registry import Deletion
@@ -12,7 +13,7 @@ if TYPE_CHECKING:
     from soapstone.controller.coordinator import Coordinator
 
 MAX_DELETION_COUNT = 256
-"""Every `Join` carries this many, in 9 KB. Earlier ones are only in the stores' logs."""
+"""Every `Join` carries this many, in 10 KB. Earlier ones are only in the stores' logs."""
 MAX_CONCURRENT_READS = 4
 
 
@@ -40,9 +41,7 @@ class Deletions:
         known = self._coordinator.queue.registry.deleted_jobs
         now = self._coordinator.environment.get_unix_time()
         deleted_at = max(now, known[-1].deleted_at + 1e-6) if known else now
-        self._extend_registry(
-            [Deletion(deleted_at, record.job_id, record.submitted_at, record.owner)]
-        )
+        self._extend_registry([build_deletion(deleted_at, record.submitted_at, record)])
 
     def adopt_deletions(self, deletions: Iterable[Deletion]) -> None:
         """Add the `deletions` of a node's registry, and repeat those that were forgotten."""
@@ -106,13 +105,41 @@ class Deletions:
             return False
         if (machine := coordinator.jobs.get(job_id)) is not None:
             if format_sort_key(machine.record.submitted_at, job_id) == deletion.key:
-                machine.restart("cancelled", None)
-                coordinator.delete_job(job_id)
-                machine.writer.flush()
+                self._repeat_deletion(machine, deletion)
             return True
         if has_all_jobs and job_id not in coordinator.restoration.unknown_job_ids:
             coordinator.restoration.add_job(_build_tombstone(deletion), {})
+            coordinator.verdicts.reexamine_tombstones()
         return has_all_jobs
+
+    def _repeat_deletion(self, machine: JobMachine, deletion: Deletion) -> None:
+        """The restored record may lack later steps and verdicts, so the tombstone takes neither."""
+        verdicts, writer = self._coordinator.verdicts, machine.writer
+        known = verdicts.by_job_id.get(deletion.job_id)
+        machine.restart("cancelled", None)
+        self._coordinator.delete_job(deletion.job_id)
+        writer.update(
+            deleted_steps=None,
+            wrong_step=deletion.wrong_step,
+            suspect_steps=deletion.suspect_steps or (known.suspect_steps if known else None),
+        )
+        verdicts.publish_verdict(writer.desired)
+        verdicts.update_deleted_job(writer.desired)
+        writer.flush()
+
+
+def build_deletion(
+    deleted_at: float, submitted_at: float, tombstone: JobRecord | ArchiveEntry
+) -> Deletion:
+    """Return what the stores keep of `tombstone`."""
+    return Deletion(
+        deleted_at,
+        tombstone.job_id,
+        submitted_at,
+        tombstone.owner,
+        tombstone.wrong_step,
+        tombstone.suspect_steps,
+    )
 
 
 def _build_tombstone(deletion: Deletion) -> JobRecord:
@@ -128,4 +155,6 @@ def _build_tombstone(deletion: Deletion) -> JobRecord:
         account_id=int(account_id) if account_id else None,
         state="cancelled",
         is_deleted=True,
+        wrong_step=deletion.wrong_step,
+        suspect_steps=deletion.suspect_steps,
     )

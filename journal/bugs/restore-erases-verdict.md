@@ -1,0 +1,18 @@
+# A restore erased the verdict on a job that was deleted after the snapshot
+
+**Found by.** An independent model tester, core (`core3/restore_erases_verdict_of_deleted_job`), and a reading of the code at the same time.
+
+**Symptom.** `verify` proved a step wrong, the job was deleted, and an older snapshot was restored. A resume from the job's backup was then accepted, and
+exported wrong weights. Suspect steps were lost in the same way, and a later quarantine missed the steps after the snapshot.
+
+**Cause.** The stores had deleted the job's manifest, so its record stayed as in the snapshot. The repeated deletion published that record's
+empty verdict over the right one from the nodes' registry, and summarized the steps that it knew.
+
+**Fix.** A deletion carries the job's `wrong_step` and `suspect_steps`, in the registry and in the stores' logs. A repeated deletion takes them from there,
+and leaves the job's steps and nodes unknown.
+
+**Cost.** After a repeated deletion, a later quarantine of any node without a clean check since then makes the job's descendants suspect. Version 3 of the
+metadata and the messages has two more fields.
+
+**Test.** `test_the_verdict_on_a_deleted_job_survives_a_restore` and `test_a_restore_of_an_early_snapshot_hides_no_suspect_step_of_a_deleted_job` in
+`tests/simulation/test_descendants.py`.
