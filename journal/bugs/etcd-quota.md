@@ -16,8 +16,10 @@ member that has space to free, and disarms the alarm.
 **Cost.** One read of etcd's metrics every 2 s. A job loses the step in progress when it pauses. A defragmentation blocks its member.
 An etcd that other programs fill to 98% still needs the operator.
 
-The script's set-up no longer fills etcd, so it exits with 2. It fills until the file has 92% of the quota. In one run the file went from 52% to 99.5%
-between two of its writes, just after compaction began. In another it was back at 56% when the script looked, and the job trained on. The likely
-cause is that a compaction copies the pages that its 300 KB values share with old revisions. If so, the pause alone would not have been enough.
+The script mostly exits with 2, because its set-up no longer fills etcd. It stops filling when the file has 92% of the quota. The first
+compaction, at 50%, copies the pages that its 300 KB values share with old revisions, and so doubles the file for a moment. In three runs
+the script then stopped with 73 to 74% in use, and the job rightly trained on. When the file passed the quota instead, the controller
+ended the alarm, and the script exited with 0. `test_full_etcd.py` replaces it: it fills until the job pauses, runs the commands, raises
+the alarm, and runs them again.
 
 **Tests.** `tests/faults/test_full_etcd.py`, the last two of `tests/controller/test_job_sizes.py`, and the NOSPACE test of `tests/controller/metadata/test_size_limits.py`.

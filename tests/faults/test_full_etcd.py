@@ -3,6 +3,8 @@
 import contextlib
 import itertools
 
+from msgspec.structs import replace
+
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.metadata.store import Transaction
 from soapstone.local import etcd
@@ -11,6 +13,13 @@ from tests.faults.scenario import ENDLESS_STEP_COUNT, RECOVERY_LIMIT_SECONDS
 from tests.support.commands import wait_until
 from tests.support.etcd import call_until_available
 from tests.support.jobs import build_tiny_job
+
+
+def raise_space_alarm(store):
+    """A compaction copies pages, so a member's file can reach the quota before its content does."""
+    member_id = store._post_request("/maintenance/status", {})["header"]["member_id"]
+    alarm = {"action": "ACTIVATE", "memberID": member_id, "alarm": "NOSPACE"}
+    store._post_request("/maintenance/alarm", alarm)
 
 
 def test_a_job_pauses_near_the_quota_and_continues_below_it(launcher, tmp_path, monkeypatch):
@@ -29,12 +38,17 @@ def test_a_job_pauses_near_the_quota_and_continues_below_it(launcher, tmp_path, 
         contextlib.closing(EtcdStore(cluster.etcd_options)) as store,
     ):
         client = cluster.client
+        finished_id = client.submit_job(replace(job, last_step=5))
+        wait_until(lambda: client.get_status(finished_id).is_final, RECOVERY_LIMIT_SECONDS)
         job_id, other_id = (client.submit_job(job) for _ in range(2))
         client.pause_job(other_id)
         wait_until(lambda: client.get_status(job_id).step, RECOVERY_LIMIT_SECONDS)
         wait_until(fill_until_paused, RECOVERY_LIMIT_SECONDS)
         assert client.cancel_job(other_id).state == "cancelled"
         client.delete_job(other_id)
-        step = client.get_status(job_id).step
+        call_until_available(raise_space_alarm, store)
+        step = client.cancel_job(job_id).step
+        client.delete_job(finished_id)
+        client.resume_job(job_id)
         call_until_available(store.apply, Transaction(deleted_prefixes=("filler/",)))
         wait_until(lambda: client.get_status(job_id).step > step, RECOVERY_LIMIT_SECONDS)
