@@ -60,7 +60,9 @@ class ClosedLoop:
         self._start_seconds = start_seconds
         self._planning, self._requests = planning or Planning(), []
         writer = SimpleNamespace(
-            desired=SimpleNamespace(plan_id=None, specification_id=hash_bytes(b"")),
+            desired=SimpleNamespace(
+                plan_id=None, specification_id=hash_bytes(b""), step=0, pins=()
+            ),
             blobs={hash_bytes(b""): b""},
             add_blob=hash_bytes,
             update=lambda **_: None,
@@ -128,7 +130,7 @@ class ClosedLoop:
                 job_id="job", generation=1, work=work, work_seconds=seconds / 2
             )
             heartbeat = messages.Heartbeat(worker=progress)
-            self.membership.members[name] = SimpleNamespace(heartbeat=heartbeat)
+            self.membership.members[name] = SimpleNamespace(heartbeat=heartbeat, entry_counts={})
         self.plans.observe_progress(self._run, self.cluster, self._planning)
         self._answer_requests()
 
