@@ -7,7 +7,8 @@
 **Cause.** The certificate had no name constraints.
 
 **Fix.** It permits private IPv4 networks, and the controllers' addresses and names. A constraint without any DNS name permits all of them, so the list always has `invalid`. A rerun of
-`init` that needs another name, or finds an unconstrained certificate, issues a new one for the same key. Host certificates stay valid under both.
+`init` that needs another name, or finds an unconstrained certificate, issues a new one for the same key. Certificates for the earlier names
+[stay valid under both](added-dns-name-breaks-renewal.md).
 
 **Rejected.** Refusing a rerun with a new name, which the guide allows.
 

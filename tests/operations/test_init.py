@@ -5,6 +5,7 @@ import subprocess
 
 import pytest
 
+from soapstone.transport.certificates import split_named_certificates
 from tests.support.commands import get_refusal, read_tree, run_command
 
 CONTROLLERS = ("--controller", "10.0.0.1", "--controller", "10.0.0.2", "--controller", "10.0.0.3")
@@ -25,11 +26,15 @@ def test_units_pass_systemd_and_certificates_pass_openssl(tmp_path):
     verify = ["openssl", "verify", "-x509_strict", "-CAfile", tmp_path / "ca.crt"]
     for options, is_valid in [
         (["-purpose", "sslserver", "-verify_ip", "10.0.0.2"], True),
-        (["-purpose", "sslclient", "-verify_hostname", "soapstone.example.org"], True),
+        (["-purpose", "sslclient", "-verify_ip", "10.0.0.2"], True),
         (["-verify_ip", "10.0.0.1"], False),
     ]:
         result = subprocess.run([*verify, *options, bundle / "host.crt"], capture_output=True)
         assert (result.returncode == 0) == is_valid
+    name = "soapstone.example.org"
+    named = split_named_certificates((bundle / "host.crt").read_bytes())[name]
+    options = ["-purpose", "sslserver", "-verify_hostname", name]
+    subprocess.run([*verify, *options], input=named, check=True)
 
 
 def test_secrets_are_private_reach_only_their_users_and_survive_a_rerun(tmp_path):
@@ -77,12 +82,15 @@ def test_a_lost_secret_is_not_replaced_silently(tmp_path):
 
 
 def test_a_rerun_with_another_name_extends_the_authority(tmp_path):
-    def verify_host(authority_path):
-        host_path = next(tmp_path.glob("site/controller-*/host.crt"))
-        command = ["openssl", "verify", "-CAfile", authority_path, host_path]
-        return subprocess.run(command, capture_output=True).returncode == 0
+    def verify_certificate(content, authority_path):
+        command = ["openssl", "verify", "-CAfile", authority_path]
+        return subprocess.run(command, input=content, capture_output=True).returncode == 0
 
     run_init(tmp_path / "site")
-    (tmp_path / "old.crt").write_bytes((tmp_path / "site/ca.crt").read_bytes())
+    old_path, new_path = tmp_path / "old.crt", tmp_path / "site/ca.crt"
+    old_path.write_bytes(new_path.read_bytes())
     run_init(tmp_path / "site", "--dns-name", "added.example")
-    assert verify_host(tmp_path / "site/ca.crt") and not verify_host(tmp_path / "old.crt")
+    host = next(tmp_path.glob("site/controller-*/host.crt")).read_bytes()
+    assert verify_certificate(host, new_path) and verify_certificate(host, old_path)
+    named = split_named_certificates(host)["added.example"]
+    assert verify_certificate(named, new_path) and not verify_certificate(named, old_path)

@@ -5,6 +5,8 @@ import os
 import random
 import shlex
 import shutil
+import socket
+import ssl
 import subprocess
 
 import pytest
@@ -30,15 +32,19 @@ class Servers:
         executable = directory / "soapstone"
         executable.write_text(f'#!/bin/sh\nexec {shlex.join(COMMAND)} "$@"\n')
         executable.chmod(0o755)
-        run_command(
-            *("init", "--output", directory / "site", "--data-root", directory),
-            *(f"--controller={address}" for address in self.addresses),
-            *("--executable", executable, "--etcd-executable", shutil.which("etcd")),
-            *("--config-directory", "/SERVER/config", "--state-directory", "/SERVER/state"),
-        )
+        self.run_init()
         script = f". {directory}/site/operator.sh && env | grep -E '^(SOAPSTONE|ETCDCTL)_'"
         lines = subprocess.check_output(script, shell=True, text=True).splitlines()
         self.environment = dict(line.split("=", 1) for line in lines)
+
+    def run_init(self, *options):
+        directory = self.directory
+        run_command(
+            *("init", "--output", directory / "site", "--data-root", directory, *options),
+            *(f"--controller={address}" for address in self.addresses),
+            *("--executable", directory / "soapstone", "--etcd-executable", shutil.which("etcd")),
+            *("--config-directory", "/SERVER/config", "--state-directory", "/SERVER/state"),
+        )
 
     def install_files(self, address):
         root, site = self.directory / address, self.directory / "site"
@@ -134,3 +140,28 @@ def test_first_job_lost_disks_and_a_wiped_etcd_member(servers, tmp_path):
     assert "two copies of it (jobs: 1)" in servers.wait_for_problems(set())["replication"]
     run_command("logs", job_id, "--output", tmp_path / "again", environment=servers.environment)
     check_equals_reference(tmp_path / "again", reference)
+
+
+def test_a_renewal_with_an_added_name_works_with_the_installed_authority(servers, tmp_path):
+    def connect_by_name(name, ca_path):
+        context = ssl.create_default_context(cafile=ca_path)
+        with socket.create_connection((servers.addresses[0], 7480), 60) as connection:
+            context.wrap_socket(connection, server_hostname=name).close()
+
+    servers.run_init("--dns-name=Old.example")
+    for address in servers.addresses:
+        servers.install_files(address)
+    old_ca_path = shutil.copy(tmp_path / "site/ca.crt", tmp_path / "old.crt")
+    servers.environment |= dict.fromkeys(("SOAPSTONE_CA_FILE", "ETCDCTL_CACERT"), str(old_ca_path))
+    servers.run_init("--dns-name=Old.example", "--dns-name=added.example")
+    for address in servers.addresses:
+        for path in tmp_path.glob(f"site/controller-{address}/host.*"):
+            shutil.copy(path, tmp_path / address / "config")
+        for role in ("etcd", "controller"):
+            servers.start_service(address, role)
+    servers.run_etcdctl("member", "list")
+    servers.wait_for_problems({"nodes"})
+    connect_by_name("old.EXAMPLE", old_ca_path)
+    connect_by_name("added.example", tmp_path / "site/ca.crt")
+    with pytest.raises(ssl.SSLCertVerificationError, match="mismatch"):
+        connect_by_name("other.example", tmp_path / "site/ca.crt")

@@ -31,6 +31,7 @@ from soapstone.protocol.messages import CHANNEL_LABEL, ToController
 from soapstone.spec.errors import InputError
 from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.channel import serve_channels
+from soapstone.transport.tls import build_server_context
 
 # At Python's 700, a decision's temporary objects survive long enough to cause full collections.
 GC_ALLOCATION_THRESHOLD = 20_000
@@ -130,13 +131,11 @@ def _is_loopback(host: str) -> bool:
 def _build_tls_context(options: ControllerOptions) -> ssl.SSLContext | None:
     if options.certificate_file is None:
         return None
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
     try:
-        context.load_cert_chain(options.certificate_file, options.key_file)
+        return build_server_context(options.certificate_file, options.key_file)
     except OSError as error:
         files = f"{options.certificate_file} and {options.key_file}"
         raise InputError(f"cannot load the TLS certificate and key {files}: {error}") from error
-    return context
 
 
 def _listen(host: str, port: int) -> socket.socket:

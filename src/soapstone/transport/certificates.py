@@ -47,15 +47,45 @@ def extend_authority(
 def issue_certificate(authority: KeyPair, address: str, dns_names: Sequence[str]) -> KeyPair:
     """Return a server and client certificate for the controller and etcd member at `address`.
 
-    It covers loopback too, over which etcd's JSON gateway may call its own member.
+    It covers loopback too, over which etcd's JSON gateway may call its own member. Each of
+    `dns_names` gets a further certificate for the same key, because a client refuses a whole
+    certificate if its copy of the authority does not permit one of the names.
     """
     key = ec.generate_private_key(ec.SECP256R1())
-    authority_key = _load_key(authority)
     addresses = [x509.IPAddress(ipaddress.ip_address(text)) for text in (address, "127.0.0.1")]
-    builder = _start_certificate(f"Soapstone {address}", key, is_authority=False)
+    subject = f"Soapstone {address}"
+    pairs = [_sign_host(authority, key, subject, addresses)]
+    pairs += [_sign_host(authority, key, subject, [x509.DNSName(name)]) for name in dns_names]
+    return KeyPair(b"".join(pair.certificate for pair in pairs), pairs[0].key)
+
+
+def split_named_certificates(content: bytes) -> dict[str, bytes]:
+    """Return the further certificates that `issue_certificate` put in `content`, by DNS name."""
+    try:
+        first, *others = x509.load_pem_x509_certificates(content)
+    except ValueError:  # OpenSSL accepts more formats, which only other issuers write.
+        return {}
+    return {
+        name.lower(): certificate.public_bytes(serialization.Encoding.PEM)
+        for certificate in others
+        if certificate.subject == first.subject
+        for extension in certificate.extensions
+        if isinstance(extension.value, x509.SubjectAlternativeName)
+        for name in extension.value.get_values_for_type(x509.DNSName)
+    }
+
+
+def _sign_host(
+    authority: KeyPair,
+    key: ec.EllipticCurvePrivateKey,
+    subject: str,
+    names: Sequence[x509.GeneralName],
+) -> KeyPair:
+    authority_key = _load_key(authority)
+    builder = _start_certificate(subject, key, is_authority=False)
     builder = builder.issuer_name(x509.load_pem_x509_certificate(authority.certificate).subject)
     for extension in (
-        x509.SubjectAlternativeName([*addresses, *map(x509.DNSName, dns_names)]),
+        x509.SubjectAlternativeName(names),
         x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]),
         x509.AuthorityKeyIdentifier.from_issuer_public_key(authority_key.public_key()),
     ):
