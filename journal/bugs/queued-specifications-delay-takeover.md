@@ -22,6 +22,9 @@ A list of at least 64 KiB is an independently compressed segment of the specific
 (`controller/metadata/file_lists.py`), and a controller reads, holds and decodes it once. The script's takeover takes 7 s, like
 its control, instead of 21 s on the same four cores.
 
+Jobs with different lists share nothing. So a standby reads and decodes large specifications while it waits
+(`controller/prefetch.py`).
+
 ## Failed attempts
 
 Bounded and concurrent requests alone gave no failed takeover, but took 15 to 21 s. The archive's form of sharing does not
@@ -32,9 +35,12 @@ help, because it compresses each whole specification again when it is read.
 A submission with such a list takes three more reads and one more write, and these submissions are written one at a time.
 The list of a deleted job is freed up to 2 s later. A corrupt list affects all its jobs, until one of them returns from a node.
 
-Still open: the time grows with the total size of the distinct lists, of the validation lists, and of the jobs that an earlier release
-stored.
+A standby needs as much memory for large specifications as the active controller, and reads all unarchived records in up to 5% of its time.
+
+Still open: a controller that has just started reads all distinct lists before it serves, which took 25 s for 100 lists of 25,000 files.
+Serving jobs before their lists are loaded was not tried: any path that missed the wait would see a job without files.
 
 ## Test
 
-`tests/controller/metadata/test_blob_reads.py` and `test_file_lists.py`.
+`tests/controller/metadata/test_blob_reads.py` and `test_file_lists.py`, and `tests/controller/test_prefetch.py`. The open part is in
+`tests/known_issues/test_requests.py`.

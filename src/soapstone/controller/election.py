@@ -13,6 +13,7 @@ from soapstone.controller.metadata.rollback import RollbackDetector
 from soapstone.controller.metadata.store import DeposedError, MetadataUnavailableError
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.planners import Planners
+from soapstone.controller.prefetch import SpecificationPrefetcher
 from soapstone.controller.restore.host_file import HostFile
 from soapstone.transport.channel import Channel
 
@@ -61,7 +62,7 @@ class Controller:
         while True:
             try:
                 await asyncio.to_thread(self._detector.prepare_store, self._has_seen_active)
-                await self._serve_term(await self._win_election())
+                await self._serve_term(await self._stand_by())
             except (DeposedError, MetadataUnavailableError) as error:
                 logger.warning("standing by: %s", error)
                 self.standby_reason = f"{STANDBY_REASON}: {error}"
@@ -71,6 +72,13 @@ class Controller:
         """Run a node's session. A standby closes the channel, and the node tries again."""
         if self.active is not None:
             await self.active.serve_node(channel)
+
+    async def _stand_by(self) -> Term:
+        prefetch = asyncio.create_task(SpecificationPrefetcher(self._metadata).prefetch_forever())
+        try:
+            return await self._win_election()
+        finally:
+            prefetch.cancel()
 
     async def _win_election(self) -> Term:
         """Take over once the pulse has stopped, or at once from this controller's own last term."""

@@ -78,12 +78,24 @@ def decode_segments(segments: Segments) -> Specification:
 
 
 class BlobTable(MutableMapping[str, bytes]):
-    """Blobs by id. Tables share equal lists of files, so reading such a blob copies it."""
+    """Blobs by id. Tables share equal lists of files, so reading such a blob copies it.
+
+    `decoded` has specifications that were decoded ahead of their use.
+    """
 
     def __init__(self, blobs: Mapping[str, bytes | Segments]) -> None:
         self._values: dict[str, bytes | Segments] = {}
-        for blob_id, value in (blobs._values if isinstance(blobs, BlobTable) else blobs).items():
-            self[blob_id] = value
+        self.decoded: dict[str, Specification] = {}
+        self.add_blobs(blobs)
+
+    def add_blobs(self, blobs: Mapping[str, bytes | Segments]) -> None:
+        """Add `blobs`, without a copy if they are another table."""
+        if isinstance(blobs, BlobTable):
+            self._values |= blobs._values
+            self.decoded |= blobs.decoded
+        else:
+            for blob_id, value in blobs.items():
+                self[blob_id] = value
 
     def get_segments(self, blob_id: str) -> Segments | None:
         """Return the segments of a blob that has any, without a copy."""
@@ -99,12 +111,13 @@ class BlobTable(MutableMapping[str, bytes]):
         return b"".join(value) if isinstance(value, Segments) else value
 
     def __setitem__(self, blob_id: str, value: bytes | Segments) -> None:
-        if isinstance(value, bytes) and (segments := split_segments(value)):
+        if segments := split_segments(value) if isinstance(value, bytes) else value:
             value = segments._replace(file_list=_intern_segment(segments.file_list))
         self._values[blob_id] = value
 
     def __delitem__(self, blob_id: str) -> None:
         del self._values[blob_id]
+        self.decoded.pop(blob_id, None)
 
     def __iter__(self) -> Iterator[str]:
         return iter(self._values)

@@ -26,6 +26,8 @@ def preload_specifications(blobs: Iterable[tuple[BlobTable, str]]) -> None:
     """
     large_blobs = {}
     for table, blob_id in blobs:
+        if blob_id in table.decoded:
+            continue
         blob = table.get_segments(blob_id) or table.get(blob_id, b"")
         if (
             len(content := blob if isinstance(blob, bytes) else blob.file_list)
@@ -35,6 +37,11 @@ def preload_specifications(blobs: Iterable[tuple[BlobTable, str]]) -> None:
     with ThreadPoolExecutor(MAX_PRELOADED_COUNT) as executor:
         for blob in large_blobs.values():
             executor.submit(_decode_blob, blob)
+
+
+def decode_blob(table: BlobTable, blob_id: str) -> Specification:
+    """Return the specification `blob_id` of `table`."""
+    return table.decoded.get(blob_id) or _decode_blob(table.get_segments(blob_id) or table[blob_id])
 
 
 @lru_cache(maxsize=MAX_PRELOADED_COUNT)
@@ -57,8 +64,7 @@ class SpecificationCache:
         """Return the specification that the record refers to."""
         blob_id = self._writer.desired.specification_id
         if self._decoded is None or self._decoded[0] != blob_id:
-            blobs = self._writer.blobs
-            self._decoded = (blob_id, _decode_blob(blobs.get_segments(blob_id) or blobs[blob_id]))
+            self._decoded = (blob_id, decode_blob(self._writer.blobs, blob_id))
         specification = self._decoded[1]
         latest = self._writer.desired.latest
         if self._skips_checked_for != (blob_id, latest) and latest is not None:

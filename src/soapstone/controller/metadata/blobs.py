@@ -9,7 +9,7 @@
 
 import logging
 import zlib
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import lru_cache
 
@@ -61,17 +61,30 @@ def _read_file_lists(store: MetadataStore, file_list_ids: Iterable[str]) -> dict
     return {ids[prefix]: data for prefix, data in lists if hash_bytes(data) == ids[prefix]}
 
 
-def read_blobs(store: MetadataStore, records: Sequence[JobRecord]) -> list[BlobTable]:
-    """Return the blobs of each of `records`, by id.
+def read_blobs(
+    store: MetadataStore, records: Sequence[JobRecord], known: Mapping[str, BlobTable] | None = None
+) -> list[BlobTable]:
+    """Return the blobs of each of `records`, by id. `known` has a table for each blob to skip.
 
     A missing or corrupt blob is empty, so that decoding it fails only its own job.
     """
-    blob_ids = {
-        get_blob_prefix(record.job_id, blob_id): blob_id
-        for record in records
-        if not record.is_deleted
-        for blob_id in record.get_blob_ids()
-    }
+    known = known or {}
+    unknown = [(r.job_id, {key for key in r.get_blob_ids() if key not in known}) for r in records]
+    tables = _read_tables(store, unknown)
+    for record, table in zip(records, tables, strict=True):
+        for blob_id in filter(known.__contains__, record.get_blob_ids()):
+            table.add_blobs(known[blob_id])
+    return tables
+
+
+def read_specifications(store: MetadataStore, records: Sequence[JobRecord]) -> list[BlobTable]:
+    """Like `read_blobs`, but return only the specification of each of `records`."""
+    return _read_tables(store, [(record.job_id, {record.specification_id}) for record in records])
+
+
+def _read_tables(store: MetadataStore, jobs: list[tuple[str, set[str]]]) -> list[BlobTable]:
+    """Each of `jobs` is a job id and ids of its blobs."""
+    blob_ids = {get_blob_prefix(job_id, key): key for job_id, keys in jobs for key in keys}
     incomplete: dict[str, Segments] = {}
     blobs: dict[str, bytes | Segments] = {}
     for prefix, data in _read_split_blobs(store, list(blob_ids)):
@@ -103,9 +116,7 @@ def read_blobs(store: MetadataStore, records: Sequence[JobRecord]) -> list[BlobT
         logger.warning("blob %s of job %s was replaced or is corrupt", blob_id, job_id)
         return b""
 
-    return [
-        BlobTable({key: assemble_blob(r.job_id, key) for key in r.get_blob_ids()}) for r in records
-    ]
+    return [BlobTable({key: assemble_blob(job_id, key) for key in keys}) for job_id, keys in jobs]
 
 
 def _read_split_blobs(store: MetadataStore, prefixes: list[str]) -> Iterator[tuple[str, bytes]]:

@@ -72,10 +72,14 @@ class Leadership(msgspec.Struct, frozen=True):
 
 
 class Metadata:
-    """Typed access to a store. Every method may be repeated after `MetadataUnavailableError`."""
+    """Typed access to a store. Every method may be repeated after `MetadataUnavailableError`.
+
+    `prefetched` has a table for each blob that the next `load_jobs` need not read.
+    """
 
     def __init__(self, store: MetadataStore) -> None:
         self.store = store
+        self.prefetched: dict[str, BlobTable] = {}
         self.file_lists = FileListStore(store)
         self.process_token = secrets.token_hex(8)
         self._pulse_counts = count()
@@ -212,7 +216,9 @@ class Metadata:
             self._stored_records[record.job_id] = (record, value)
         records = [record for record, _ in self._stored_records.values()]
         records.sort(key=lambda record: record.submitted_at)
-        return list(zip(records, read_blobs(self.store, records), strict=True))
+        tables = read_blobs(self.store, records, self.prefetched)
+        self.prefetched = {}
+        return list(zip(records, tables, strict=True))
 
     def release_file_lists(self, term: Term) -> bool:
         """Release the lists of token files that one job has dropped. Return False if none has."""
