@@ -122,6 +122,8 @@ class EmulatedAgent:
             case messages.StoreManifest():
                 version = get_version(message.record.lineage)
                 self._reply(message, messages.ManifestStored, version=version, is_durable=True)
+            case messages.SetGrants(version=version):
+                self.channel.send(messages.GrantsSet(version=version))
             case messages.StoreRegistry(sequence=sequence):
                 self.channel.send(messages.RegistryStored(sequence=sequence, is_durable=True))
             case messages.PrepareCommit():

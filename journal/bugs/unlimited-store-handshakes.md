@@ -10,6 +10,6 @@
 
 **Rejected.** Refusing new connections at the limit, because silent peers would then block every commit.
 
-**Limit.** Authenticated connections, including those with a read credential, are not limited.
+Connections with a read credential have [their own limit](unlimited-user-connections.md).
 
 **Test.** The first of `tests/storage/test_resource_limits.py`.

@@ -20,9 +20,8 @@ Operators are exempt, and so is an owner who reads its own specification or back
 
 ## Cost
 
-An owner who is no operator also sees `REDACTED` in its own reasons. A secret in a URL's path is not recognized. Two
-other parts of K40 were not attempted: an export credential outlives its token by up to an hour, and data roots are
-shared by all users.
+An owner who is no operator also sees `REDACTED` in its own reasons. A secret in a URL's path is not recognized. Data
+roots are still shared by all users.
 
 ## Test
 

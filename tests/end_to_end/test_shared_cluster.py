@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from soapstone.client import Client, parse_address, send_request
 from soapstone.jobs.resolve import resolve_job
+from soapstone.models.build import build_graph
 from soapstone.protocol import api
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.protocol.credentials import derive_credential
@@ -19,6 +20,8 @@ from soapstone.protocol.registry import Limits, Reservation
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
 from soapstone.storage import messages
+from soapstone.storage.client import StateReader
+from soapstone.storage.errors import ChunksUnavailableError
 from soapstone.transport.connection import open_connection
 from soapstone.transport.handshake import AuthenticationError
 from tests.support.commands import (
@@ -155,6 +158,28 @@ def test_nodes_refuse_links_that_appear_after_submission(cluster):
     assert not list((directory / "private").iterdir())
 
 
+@pytest.mark.parametrize("change", ["token", "removal", "role"])
+def test_an_export_credential_ends_with_its_token_or_role(cluster, change):
+    operator, name = cluster.operator, f"admin-{change}"
+    client = Client(cluster.address, operator.add_user(name, Limits(is_operator=True)), 120)
+    pinned, other = (c.pin_step(cluster.job_id, name) for c in (client, cluster.alice))
+
+    def read_chunk(credential):
+        with StateReader(pinned.location, credential) as reader:
+            reader.read_part(build_graph(cluster.job).chunks[0], "weights")
+
+    read_chunk(pinned.credential)
+    if change == "role":
+        operator.set_limits(name, Limits())
+    else:
+        (operator.replace_token if change == "token" else operator.remove_user)(name)
+    with pytest.raises(ChunksUnavailableError, match="revoked"):
+        read_chunk(pinned.credential)
+    read_chunk(other.credential)
+    operator.unpin_step(cluster.job_id, name)
+    operator.remove_user(name)
+
+
 def test_an_export_credential_only_reads_one_job_until_it_expires(cluster):
     pinned = cluster.alice.pin_step(cluster.job_id, "pin")
     secret = (cluster.directory / "cluster/state/secret").read_text()
@@ -174,7 +199,7 @@ def test_an_export_credential_only_reads_one_job_until_it_expires(cluster):
     assert "not for job job-other" in send_to_store(valid, build_read("job-other", valid))
     write = messages.WriteSegment(cluster.job_id, StateKey(9, key.generation), ())
     assert "only reading" in send_to_store(valid, write)
-    expired = derive_credential(secret, cluster.job_id, int(time.time()) - 10)
+    expired = derive_credential(secret, cluster.job_id, int(time.time()) - 10, valid.ticket[:16])
     assert "expired" in send_to_store(expired, build_read(cluster.job_id, expired))
     for expires_at in (0, valid.expires_at + 1):
         with pytest.raises(AuthenticationError):

@@ -1,32 +1,20 @@
-"""Open limits of export credentials."""
-
-from contextlib import closing, suppress
+"""The open limit of a controller's start."""
 
 import pytest
 
-from soapstone.client import Client
-from soapstone.storage import messages
-from soapstone.transport.connection import open_connection
-from tests.end_to_end.test_shared_cluster import start_cluster, wait_for_end
+from soapstone.controller.metadata.high_water_mark import HighWaterMark
+from tests.controller.metadata.test_file_lists import build_sweep_job
+from tests.controller.test_prefetch import RecordingStore
+from tests.support.threaded_controller import ThreadedController
 
 
-@pytest.mark.process
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stores learn of no revocation")
-def test_an_export_credential_ends_with_its_token(tmp_path):
-    with start_cluster(tmp_path) as cluster:
-        client = Client(cluster.address, cluster.operator.add_user("ada"), 120)
-        job_id = client.submit_job(cluster.job)
-        wait_for_end(client, job_id)
-        pinned = client.pin_step(job_id, "pin")
-        cluster.operator.remove_user("ada")
-        credential, location = pinned.credential, pinned.location
-        shard = location.shards[0]
-        address = location.stores[shard.holders[0]]
-        arguments = (credential.key, messages.STORE_LABEL, 60, credential.expires_at)
-        with suppress(ConnectionError), closing(open_connection(address, *arguments)) as connection:
-            numbers = (shard.chunks[0][0],)
-            connection.send(
-                messages.ReadChunks(job_id, location.key, numbers, ticket=credential.ticket)
-            )
-            reply = connection.receive(messages.ChunkStart | messages.Failure)
-            assert isinstance(reply, messages.Failure)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a term begins with all lists loaded")
+def test_a_restarted_controller_serves_before_it_has_read_the_lists_of_waiting_jobs(tmp_path):
+    with ThreadedController(tmp_path) as controller:
+        for corpus in "abc":
+            controller.client.submit_job(build_sweep_job(0, corpus))
+    store = RecordingStore(
+        tmp_path / "metadata.sqlite", HighWaterMark(tmp_path / "revision", "controller")
+    )
+    with ThreadedController(tmp_path, store):
+        assert len([key for key in store.read_keys if key.startswith("file-lists/")]) < 3

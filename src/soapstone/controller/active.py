@@ -37,6 +37,7 @@ from soapstone.controller.metadata.threads import CallKind, MetadataThreads, cla
 from soapstone.controller.options import ControllerOptions
 from soapstone.controller.planning.estimates import Estimates
 from soapstone.controller.planning.planners import Planners
+from soapstone.controller.read_grants import ReadGrants
 from soapstone.controller.replication.placement import COPY_COUNT, count_hosts
 from soapstone.controller.restore.acknowledgement import PendingCommand
 from soapstone.controller.restore.block_mirror import BlockMirror
@@ -127,6 +128,7 @@ class ActiveController:
         if options.is_embedded:
             self.coordinator.restoration.reports.max_node_count = options.expected_node_count
         self._registry_mirror = RegistryMirror(self.coordinator, options.token)
+        self.read_grants = ReadGrants(self.coordinator, options.secret, options.token)
         self.block_mirror = BlockMirror(self.coordinator, self.attachments, self._threads)
         self.listing = JobListing(self.coordinator)
         self.listing_cache = ListingCache(self.coordinator, self.listing)
@@ -192,6 +194,7 @@ class ActiveController:
             self._channels[name] = channel
             join = self.coordinator.handle_join(join)
             self._registry_mirror.handle_join(join)
+            self.read_grants.handle_join(name)
         logger.info("node %s joined", name)
         self._has_event.set()
         try:
@@ -340,6 +343,8 @@ class ActiveController:
                 return
             with self._guard_coordinator():
                 self.coordinator.handle_message(name, message)
+            if isinstance(message, messages.GrantsSet):
+                self.read_grants.handle_answer(name, message)
             if isinstance(message, messages.BlockRead):
                 self.block_mirror.handle_answer(name, message)
             if isinstance(message, messages.RegistryStored):
@@ -378,6 +383,7 @@ class ActiveController:
             started_at = time.monotonic()
             self._registry_mirror.advance()
             self.coordinator.advance()
+            self.read_grants.publish_grants()
             self._wake_waiters()
             busy_seconds = time.monotonic() - started_at
             await asyncio.sleep(

@@ -238,7 +238,10 @@ class Coordinator:
         elif isinstance(message, messages.Inventory) and message.generation == PROBE_GENERATION:
             self.restoration.handle_inventory(name, message)
         elif (
-            not isinstance(message, messages.Join | messages.BlockRead | messages.RegistryStored)
+            not isinstance(
+                message,
+                messages.Join | messages.BlockRead | messages.RegistryStored | messages.GrantsSet,
+            )
             and message.job_id in self.jobs
         ):
             job = self.jobs[message.job_id]

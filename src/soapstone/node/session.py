@@ -78,6 +78,7 @@ class Session:
                 self._dispatch_message(await self._receive_message(welcome.timeout_seconds))
         finally:
             heartbeats.cancel()
+            self.service.set_grants(())  # No revocation would reach this node.
             self.supervisor.stop_worker()
             self.service.cancel_copies()
             self.backups.cancel_backups()
@@ -105,6 +106,9 @@ class Session:
 
     def _dispatch_message(self, message: messages.ToAgent) -> None:
         match message:
+            case messages.SetGrants():
+                self.service.set_grants(message.grant_ids)
+                self.channel.send(messages.GrantsSet(version=message.version))
             case messages.MeasureLinks():
                 self._loop.run_in_executor(None, self._measure_links, message)
             case _ if self.cluster_file.refusal is not None:

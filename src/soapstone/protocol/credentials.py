@@ -5,13 +5,15 @@ import hmac
 import msgspec
 
 CREDENTIAL_SECONDS = 3600
+GRANT_ID_LENGTH = 16
 
 
 class ReadCredential(msgspec.Struct, frozen=True):
     """Until `expires_at`, `key` opens a read-only connection to any store.
 
-    `ticket` names the one job that the connection may read. `expires_at` is in Unix seconds of the
-    controller's clock, which stores follow instead of their own.
+    `ticket` names the one job that the connection may read, and the grant that it depends on.
+    `expires_at` is in Unix seconds of the controller's clock, which stores follow instead of their
+    own.
     """
 
     expires_at: int
@@ -19,9 +21,14 @@ class ReadCredential(msgspec.Struct, frozen=True):
     ticket: str
 
 
-def derive_credential(secret: str, job_id: str, expires_at: int) -> ReadCredential:
+def derive_grant_id(secret: str, owner: str, token_hash: str, is_operator: bool) -> str:
+    """Return an id that changes when the account `owner` gets another token or role."""
+    return _derive_key(secret, f"read grant {owner} {token_hash} {is_operator}")[:GRANT_ID_LENGTH]
+
+
+def derive_credential(secret: str, job_id: str, expires_at: int, grant_id: str) -> ReadCredential:
     """Return the credential for `job_id`. The controller and every store derive the same one."""
-    ticket = _derive_key(secret, f"read ticket {expires_at} {job_id}")
+    ticket = grant_id + _derive_key(secret, f"read ticket {expires_at} {job_id} {grant_id}")
     return ReadCredential(expires_at, derive_connection_key(secret, expires_at), ticket)
 
 

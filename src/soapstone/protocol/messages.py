@@ -173,6 +173,19 @@ class Ping(Message, frozen=True, kw_only=True):
     unix_time: float
 
 
+class SetGrants(Message, frozen=True, kw_only=True):
+    """Until the session ends, accept only the read credentials of `grant_ids`."""
+
+    version: int
+    grant_ids: tuple[str, ...]
+
+
+class GrantsSet(Message, frozen=True, kw_only=True):
+    """Answers the `SetGrants` with `version`."""
+
+    version: int
+
+
 class MeasureLinks(Message, frozen=True, kw_only=True):
     """Download from the stores at `addresses` for `seconds`, and answer if that succeeds.
 
@@ -692,6 +705,7 @@ ToAgent = (
     Welcome
     | Refusal
     | Ping
+    | SetGrants
     | MeasureLinks
     | ProbeStores
     | Fence
@@ -718,6 +732,7 @@ ToAgent = (
 ToController = (
     Join
     | Heartbeat
+    | GrantsSet
     | LinksMeasured
     | StoreReached
     | Inventory

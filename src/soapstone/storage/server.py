@@ -14,6 +14,7 @@ from msgspec.structs import astuple
 from soapstone.optimizer.state import ChunkState, sum_digests
 from soapstone.protocol.credentials import (
     CREDENTIAL_SECONDS,
+    GRANT_ID_LENGTH,
     derive_connection_key,
     derive_credential,
 )
@@ -25,12 +26,14 @@ from soapstone.storage.replay_check import check_chains
 from soapstone.storage.replayer import ChildFactory, Replayer, start_interpreter
 from soapstone.storage.segment import PIECE_BYTES, ChunkEntry
 from soapstone.storage.store import ChunkStore
+from soapstone.storage.user_connections import UserConnections
 from soapstone.transport.connection import Connection
 from soapstone.transport.handshake import HANDSHAKE_TIMEOUT_SECONDS
 
 logger = logging.getLogger(__name__)
 
 MAX_HANDSHAKE_COUNT = 2048
+MAX_USER_REQUEST_BYTES = 1 << 20
 
 _ACCEPT_RETRY_SECONDS = 0.1
 # Longer than a client's timeout, so that a client which waits for another store blames that one.
@@ -45,7 +48,10 @@ _Request = (
 
 
 class StoreServer:
-    """Accepts connections on `listener`, which it takes ownership of, until `close`."""
+    """Accepts connections on `listener`, which it takes ownership of, until `close`.
+
+    A read credential is valid only while `grant_ids` has its grant.
+    """
 
     def __init__(
         self,
@@ -57,7 +63,9 @@ class StoreServer:
         self._store, self._listener, self._secret = store, listener, secret
         self._replayer = Replayer(store, start_replayer)
         self._timeout_seconds = _TIMEOUT_FACTOR * store.disk.timeout_seconds
+        self.grant_ids: frozenset[str] = frozenset()
         self._connections: set[Connection] = set()
+        self._user_connections = UserConnections()
         self._unauthenticated: dict[Connection, None] = {}  # Oldest first.
         self._handshake_lock = threading.Lock()
         self._replay_locks: dict[tuple[str, bool], threading.Lock] = {}
@@ -96,13 +104,15 @@ class StoreServer:
         with closing(connection), suppress(OSError):
             connection.socket.settimeout(HANDSHAKE_TIMEOUT_SECONDS)
             connection.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-            identity = self._authenticate_client(connection)
+            if identity := self._authenticate_client(connection):
+                self._user_connections.add_connection(connection)
             try:
                 while not self._is_closed:
                     self._serve_request(connection, identity)
             except StoreError as error:
                 connection.send(messages.Failure(str(error)))
         self._connections.discard(connection)
+        self._user_connections.remove_connection(connection)
         self._replayer.remove_writer(connection)
 
     def _authenticate_client(self, connection: Connection) -> int:
@@ -123,21 +133,29 @@ class StoreServer:
         """Nodes have no identity. A user's is the expiry of a `ReadCredential`."""
         return derive_connection_key(self._secret, identity) if identity else self._secret
 
-    def _check_credential(self, request: _Request, expires_at: int) -> None:
+    def _check_credential(self, request: _Request, expires_at: int) -> str:
+        """Return the id of the grant that allows `request`, or raise StoreError."""
         if not isinstance(request, messages.ReadChunks):
             raise StoreError("a read credential allows only reading chunks")
-        expected = derive_credential(self._secret, request.job_id, expires_at).ticket
+        grant_id = (request.ticket or "")[:GRANT_ID_LENGTH]
+        expected = derive_credential(self._secret, request.job_id, expires_at, grant_id).ticket
         if not hmac.compare_digest((request.ticket or "").encode(), expected.encode()):
             raise StoreError(f"the read credential is not for job {request.job_id}")
         if time.monotonic() + self._clock_offset_seconds > expires_at:
             raise StoreError("the read credential has expired")
+        if grant_id not in self.grant_ids:
+            raise StoreError(
+                "the token of the read credential was revoked, or the node has no controller"
+            )
+        return grant_id
 
     def _serve_request(self, connection: Connection, identity: int) -> None:
         # A node's step may take any time.
         connection.socket.settimeout(CREDENTIAL_SECONDS if identity else None)
-        request = connection.receive(_Request)
+        request = connection.receive(_Request, MAX_USER_REQUEST_BYTES if identity else None)
         if identity:
-            self._check_credential(request, identity)
+            grant_id = self._check_credential(request, identity)
+            self._user_connections.record_request(connection, grant_id)
         connection.socket.settimeout(self._timeout_seconds)
         if isinstance(request, messages.WriteSegment):
             self._receive_segment(connection, request)
@@ -153,6 +171,8 @@ class StoreServer:
                 check_chains(self._store, request, lambda: connection.send(messages.ChainChecked()))
             return
         for number in request.numbers:
+            if identity:  # A reader can make one request last for any time.
+                self._check_credential(request, identity)
             if chain := self._store.find_chain(request.job_id, request.key, number):
                 self._send_chain(connection, chain, request.part, is_for_user=bool(identity))
             else:

@@ -148,6 +148,11 @@ class StoreService:
         if self._server is not None:
             self._server.set_controller_time(unix_time)
 
+    def set_grants(self, grant_ids: tuple[str, ...]) -> None:
+        """Let the server accept only the read credentials of `grant_ids`."""
+        if self._server is not None:
+            self._server.grant_ids = frozenset(grant_ids)
+
     def submit_request(self, request: OrderedRequest, reply: Reply) -> None:
         """Queue `request` behind the earlier ones. `reply` is called on another thread."""
         if isinstance(request, Retain):

@@ -41,10 +41,14 @@ class Connection:
         while views:
             frames.advance_buffers(views, self.socket.sendmsg(views[: frames.MAX_IO_VECTORS]))
 
-    def receive(self, message_type: Any) -> Any:
-        """Return the next message, decoded as `message_type`."""
+    def receive(self, message_type: Any, max_bytes: int | None = None) -> Any:
+        """Return the next message, decoded as `message_type`. Refuse one above `max_bytes`."""
         encoded_prefix = self._read_part("prefix", frames.PREFIX_BYTES)
         prefix = frames.decode_prefix(encoded_prefix)
+        if max_bytes is not None and prefix.body_bytes > max_bytes:
+            raise frames.FrameError(
+                f"a message has {prefix.body_bytes} bytes; the limit is {max_bytes}"
+            )
         body = self._read_part("body", prefix.body_bytes)
         frames.verify_checksum("body", [body], prefix.body_checksum)
         if self.authenticators:

@@ -13,6 +13,7 @@ from soapstone.controller.active import ActiveController
 from soapstone.controller.http.authorization import check_authorization, may_accept_step
 from soapstone.controller.http.redaction import redact_error
 from soapstone.controller.job.machine import JobMachine
+from soapstone.protocol.api import API_PREFIX
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.request_order import (
     REQUEST_COUNT_HEADER,
@@ -68,6 +69,9 @@ async def apply_registry_command(
             lambda key: queue.update_registry(**append_request(queue.registry, key)),
         )
     await active.confirm_registry_command(needs_two_hosts)
+    if request.path.startswith(f"{API_PREFIX}/users/"):
+        version = active.read_grants.publish_grants()
+        await active.wait_until(lambda: active.read_grants.is_applied(version))
 
 
 def record_refusal(

@@ -17,7 +17,12 @@ from soapstone.controller.http.admission import (
     check_metadata_space,
     check_update_space,
 )
-from soapstone.controller.http.authorization import authenticate_user, check_owner, may_accept_step
+from soapstone.controller.http.authorization import (
+    authenticate_user,
+    check_authorization,
+    check_owner,
+    may_accept_step,
+)
 from soapstone.controller.http.listing_routes import find_listed_job
 from soapstone.controller.http.older_clients import restore_omitted_fields
 from soapstone.controller.http.ordering import (
@@ -313,9 +318,12 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
             f"{survey.describe_missing(stored)}; if none returns, `rebuild` recomputes the step"
         )
     location = survey.build_location(checkpoint.key, survey.get_placement(checkpoint))
-    authenticate_user(active, request)  # A token that was revoked meanwhile gets no credential.
+    check_authorization(active, request)  # The token or its role may have changed meanwhile.
+    grant_id = active.read_grants.get_grant_id(authenticate_user(active, request))
     expires_at = int(time.time()) + CREDENTIAL_SECONDS
-    credential = derive_credential(active.options.secret, machine.record.job_id, expires_at)
+    credential = derive_credential(
+        active.options.secret, machine.record.job_id, expires_at, grant_id
+    )
     ancestors = extend_ancestors(machine.record, machine.job, stored.step)
     warning = describe_doubt(machine.record, stored.step)
     return api.PinnedState(checkpoint, location, credential, ancestors, warning)
