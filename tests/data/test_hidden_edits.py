@@ -20,7 +20,7 @@ from tests.support.file_server import serve_directory
 
 TOKEN_COUNT = 1 << 21
 EDITED_SAMPLE = 40_000
-HASHED_KINDS = ["small", "medium", "large"]
+HASHED_KINDS = ["small", "medium", "large", "large with full_hash"]
 
 
 @pytest.fixture(params=[*HASHED_KINDS, "large without full_hash"])
@@ -31,9 +31,9 @@ def job_path(request, tmp_path, monkeypatch):
     if request.param.startswith("large"):
         monkeypatch.setattr(fingerprints, "MAX_HASHED_BYTES", 0)
         monkeypatch.setattr(block_checksums, "MAX_SMALL_BLOCK_COUNT", 0)
-    path = write_job_file(
-        tmp_path, data={"full_hash": False} if "full_hash" in request.param else {}
-    )
+    # Up to MAX_HASHED_BYTES, a corpus is hashed even with full_hash = false.
+    data = {} if request.param == "large" else {"full_hash": "with full_hash" in request.param}
+    path = write_job_file(tmp_path, data=data)
     np.full(TOKEN_COUNT, 2, np.uint16).tofile(tmp_path / "tokens.bin")
     os.utime(tmp_path / "tokens.bin", (1, 1))
     shutil.copy2(tmp_path / "tokens.bin", tmp_path / "copy.bin")
@@ -119,7 +119,7 @@ def test_blocks_detect_an_edit_that_no_metadata_shows(job_path, monkeypatch, exp
         reader.read_tokens(EDITED_SAMPLE)
 
 
-@pytest.mark.parametrize("job_path", ["large"], indirect=True)
+@pytest.mark.parametrize("job_path", ["large", "large with full_hash"], indirect=True)
 def test_a_large_corpus_is_verified_only_where_it_is_read_and_once_for_each_read(
     job_path, monkeypatch
 ):

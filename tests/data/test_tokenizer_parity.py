@@ -118,7 +118,11 @@ def test_an_export_keeps_the_generation_config_and_all_chat_templates(tmp_path):
         "tokenizer_class": "PreTrainedTokenizerFast",
         "model_input_names": ["input_ids", "attention_mask"],
     }
-    job = replace(job, model=read_model(init_from=str(directory)))
-    second_directory = write_constant_model(job, tmp_path / "second")
-    assert read_relative_tree(second_directory) == read_relative_tree(directory)
     assert AutoTokenizer.from_pretrained(directory).chat_template == tokenizer.chat_template
+    # With those keys, every byte is kept, also in a layout that no export writes.
+    (base / "tokenizer_config.json").write_text(json.dumps(settings[0], indent=7))
+    record = {"soapstone_files.json": (directory / "soapstone_files.json").read_bytes()}
+    for source in (base, directory):
+        job = replace(job, model=read_model(init_from=str(source)))
+        copy = write_constant_model(job, tmp_path / f"{source.name}-copy")
+        assert read_relative_tree(copy) == read_relative_tree(source) | record

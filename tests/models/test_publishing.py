@@ -71,18 +71,26 @@ def test_a_kill_at_any_point_leaves_one_whole_backup(job, tmp_path, other_name):
         write_constant_backup(job, directory, 1)
         assert list(directory.parent.iterdir()) == [directory]
         is_killed = run_until_killed(lambda: write_constant_backup(job, directory, 2), index)
-        assert read_visible_tree(directory) in expected
+        visible_tree = read_visible_tree(directory, expected)
         step = read_backup(directory).step
+        assert visible_tree == expected[step - 1]
         assert read_relative_tree(directory) == expected[step - 1]
         if not is_killed:
             break
     assert index >= 2 and step == 2
 
 
-def read_visible_tree(directory):
-    """Omit only the targets of the links through which the export loads after a kill."""
+def read_visible_tree(directory, expected):
+    """Omit only link targets that are exact files of the old and the new tree of `expected`."""
+    targets = {
+        f".export.switch/{side}/{name}": content
+        for side, tree in zip(("old", "new"), expected, strict=True)
+        for name, content in tree.items()
+    }
     tree = read_relative_tree(directory)
-    return {k: v for k, v in tree.items() if not k.startswith(".export.switch/")}
+    if (directory / ".export.switch/link").is_symlink():  # The kill preceded its rename.
+        tree.pop(".export.switch/link", None)
+    return {name: content for name, content in tree.items() if targets.get(name) != content}
 
 
 @pytest.mark.process
@@ -110,7 +118,7 @@ def test_a_kill_leaves_a_whole_export_of_any_layout(
         if is_working_directory:
             monkeypatch.chdir(directory)
         is_killed = run_until_killed(partial(write_new, directory, 2), index)
-        outcomes.append(expected.index(read_visible_tree(directory)))
+        outcomes.append(expected.index(read_visible_tree(directory, expected)))
         complete_interrupted_export(directory)
         assert read_relative_tree(directory) == expected[outcomes[-1]]
         assert not any(path.is_symlink() for path in directory.rglob("*"))
