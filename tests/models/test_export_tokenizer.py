@@ -4,6 +4,7 @@ import json
 from pathlib import Path
 
 import pytest
+import transformers
 from tokenizers import Tokenizer
 from transformers import AutoTokenizer, GenerationConfig
 
@@ -115,6 +116,36 @@ def test_an_export_stores_a_pipeline_that_transformers_5_has_rebuilt(name):
     base = write_tokenizer(write_checkpoint(), "sentencepiece", tokenizer_class=name)
     exported = Tokenizer.from_file(str(export_model(resolve_fine_tuning()) / "tokenizer.json"))
     assert exported.encode(TEXT).ids == AutoTokenizer.from_pretrained(base).encode(TEXT)
+
+
+@pytest.mark.parametrize(
+    ("name", "options", "settings", "is_rewritten"),
+    [
+        ("LlamaTokenizer", {"add_bos_token": True}, {}, False),
+        ("LlamaTokenizer", {"add_bos_token": False}, {}, True),
+        ("LlamaTokenizer", {"add_bos_token": True, "add_eos_token": True}, {}, True),
+        ("LlamaTokenizer", {"add_bos_token": True, "add_prefix_space": True}, {}, True),
+        ("GemmaTokenizer", {"add_bos_token": False}, {}, True),
+        ("GPTNeoXTokenizer", {"add_bos_token": False}, {}, False),
+        ("GPTNeoXTokenizer", {"add_bos_token": False}, {"add_bos_token": True}, True),
+    ],
+)
+def test_no_class_of_transformers_4_changes_the_enclosing_ids(
+    name, options, settings, is_rewritten
+):
+    """In 4.57 these classes replace the post-processor, which the generic class keeps."""
+    tokens = ["<unk>", "<s>", "</s>", "\u2581", "a", "b", "ab"]
+    vocabulary = {token: index for index, token in enumerate(tokens)}
+    options = options | {"bos_token": "<s>", "eos_token": "</s>"}
+    getattr(transformers, name)(vocabulary, [("a", "b")], **options).save_pretrained("source")
+    path = Path("source/tokenizer_config.json")
+    path.write_text(json.dumps(json.loads(path.read_text()) | settings))
+    directory = export_model(resolve_job(write_job_file(Path()), ["model.tokenizer=source"]))
+    exported_class = json.loads((directory / path.name).read_text())["tokenizer_class"]
+    assert exported_class == ("PreTrainedTokenizerFast" if is_rewritten else name)
+    expected = AutoTokenizer.from_pretrained("source").encode("ab")
+    assert Tokenizer.from_file(str(directory / "tokenizer.json")).encode("ab").ids == expected
+    assert AutoTokenizer.from_pretrained(directory).encode("ab") == expected
 
 
 @pytest.mark.parametrize(

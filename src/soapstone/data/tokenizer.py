@@ -24,6 +24,7 @@ from soapstone.data.tokenizer_files import (
 from soapstone.data.tokenizer_process import (
     LoadedTokenizer,
     build_generic_files,
+    find_template_ids,
     load_with_transformers,
 )
 from soapstone.spec.errors import InputError, prefix_errors, warn_user
@@ -206,16 +207,12 @@ def _find_enclosing_ids(
     tokenizer: Any, loaded: LoadedTokenizer
 ) -> tuple[tuple[int, ...], tuple[int, ...]]:
     """Return the ids that the post-processor adds before and after a text, and EOS after them."""
-    from tokenizers import Tokenizer, models
-
-    probe = tokenizer.post_process(Tokenizer(models.WordLevel({"a": 0}, "a")).encode("a"))
-    index = probe.special_tokens_mask.index(0)
-    end_ids = probe.ids[index + 1 :]
+    start_ids, end_ids = find_template_ids(tokenizer)
     candidates = (loaded.eos_token_id, *map(tokenizer.token_to_id, _CONVENTIONAL_EOS_TOKENS))
     eos_token_id = next((token_id for token_id in candidates if token_id is not None), None)
-    if eos_token_id is not None and end_ids[-1:] != [eos_token_id]:
-        end_ids.append(eos_token_id)
-    return tuple(probe.ids[:index]), tuple(end_ids)
+    if eos_token_id is not None and end_ids[-1:] != (eos_token_id,):
+        end_ids += (eos_token_id,)
+    return start_ids, end_ids
 
 
 def _check_eos_token(directory: str, files: Files) -> None:

@@ -42,6 +42,18 @@ _OVERRIDING_FAMILIES = ("qwen2",)
 _INPUT_SETTINGS: dict[str, Any] = {"model_input_names": ["input_ids", "attention_mask"]}
 """The generic class of Transformers 4 also returns `token_type_ids`, which `generate` refuses."""
 
+_DEFAULT_ADD_BOS_TOKEN = {
+    "CodeLlamaTokenizer": True,
+    "CohereTokenizer": True,
+    "GemmaTokenizer": True,
+    "GPTNeoXTokenizer": False,
+    "LlamaTokenizer": True,
+}
+"""In Transformers 4, these classes rebuild the post-processor from the settings."""
+
+_CONVERTING_CLASSES = ("LlamaTokenizer", "T5Tokenizer")
+"""With `add_prefix_space`, these ignore `tokenizer.json` in version 4, and need SentencePiece."""
+
 _PROBE_TOKEN_COUNT = 2000
 
 
@@ -173,7 +185,12 @@ def _load_for_export(
     unchanged = {name: content for name, content in files.items() if name != CONFIG_NAME}
     portable_settings = _convert_for_transformers_4(settings, files, loaded.pipeline)
     # Transformers 4 runs `tokenizer.json`, whichever pipeline version 5 builds from it.
-    is_portable = not (described.differs_from_file or _differs_at_added_tokens(loaded, files))
+    family = json.loads(export_config)["model_type"]
+    is_portable = not (
+        described.differs_from_file
+        or _differs_at_added_tokens(loaded, files)
+        or _differs_in_class_of_version_4(loaded, files, portable_settings, family)
+    )
     if portable_settings != settings:
         settings = portable_settings
         portable = unchanged | {SETTINGS_NAME: json.dumps(settings, indent=2).encode()}
@@ -188,7 +205,6 @@ def _load_for_export(
         described = replace(described, is_ambiguous=not _differs_from_file(beside_config, files))
     settings |= loaded.special_tokens
     settings.pop("added_tokens_decoder", None)
-    family = json.loads(export_config)["model_type"]
     replaced_names = (GENERIC_MODULE_NAME, *LEGACY_TOKEN_FILES)
     rewritten = {name: content for name, content in unchanged.items() if name not in replaced_names}
     rewritten |= build_generic_files(loaded.pipeline, settings, family)
@@ -237,6 +253,45 @@ def _needs_generic_class(settings: dict[str, Any], files: Files) -> bool:
     if name in (_GENERIC_CLASS, "MistralCommonBackend"):
         return True
     return tokenizer_class_from_name(name.removesuffix("Fast")) in (None, PreTrainedTokenizerFast)
+
+
+def _differs_in_class_of_version_4(
+    loaded: LoadedTokenizer, files: Files, settings: dict[str, Any], family: str
+) -> bool:
+    """Return whether Transformers 4 may select another pipeline or other enclosing ids.
+
+    `settings` are those of an export of `files` beside the config of `family`.
+    """
+    from tokenizers import Tokenizer
+    from transformers.models.auto.tokenization_auto import TOKENIZER_MAPPING_NAMES
+
+    name = settings.get("tokenizer_class")
+    if not name and family != json.loads(files.get(CONFIG_NAME, b"{}")).get("model_type"):
+        return True
+    name = (name or TOKENIZER_MAPPING_NAMES.get(family) or "").removesuffix("Fast")
+    if name in _CONVERTING_CLASSES and settings.get("add_prefix_space") is not None:
+        return True
+    expected = find_template_ids(Tokenizer.from_str(loaded.pipeline))
+    if name in _DEFAULT_ADD_BOS_TOKEN:
+        adds_bos = settings.get("add_bos_token", _DEFAULT_ADD_BOS_TOKEN[name])
+        start_ids = (loaded.bos_token_id,) if adds_bos else ()
+        end_ids = (loaded.eos_token_id,) if settings.get("add_eos_token") else ()
+        return (start_ids, end_ids) != expected
+    try:
+        return find_template_ids(Tokenizer.from_buffer(files[PIPELINE_NAME])) != expected
+    except Exception:  # There is no such file, or it cannot run without its class.
+        return any(expected)
+
+
+def find_template_ids(tokenizer: Any) -> tuple[tuple[int, ...], tuple[int, ...]]:
+    """Return the ids that the post-processor of `tokenizer` adds before and after a text."""
+    from tokenizers import Tokenizer, models
+
+    tokenizer.no_truncation()
+    tokenizer.no_padding()
+    probe = tokenizer.post_process(Tokenizer(models.WordLevel({"a": 0}, "a")).encode("a"))
+    index = probe.special_tokens_mask.index(0)
+    return tuple(probe.ids[:index]), tuple(probe.ids[index + 1 :])
 
 
 def _count_trailing_added_tokens(loaded: LoadedTokenizer) -> int:
