@@ -14,9 +14,14 @@ without such a place is not cut. `bytes` is cut anywhere.
 After the fix, nine texts (prose, digits, equal letters, dashes, spaces, repeated words, DNA, Japanese and hexadecimal) had Transformers' ids with the
 tokenizers of GPT-2, SmolLM2, T5 and a multilingual MiniLM.
 
-**Cost.** Text without a cut is tokenized by one process, in memory: 700,000 letters of DNA took 3.0 s instead of 1.2 s, on a busy machine. A custom
-regular expression that looks over 128 characters past the end of a word could still differ.
+That left a tokenizer's own regular expression, such as one that takes a whole quotation as a word, which no window of fixed size
+excludes. Never cutting with such a tokenizer would put a text file of any size into one process's memory, and those of Llama 3 and Qwen2
+have one. So `data/regex_barriers.py` derives from the pattern which characters a match attempt can consume in a row. Between any
+other two, matching starts afresh. A cut needs such a barrier on each side within the window, for each pattern, in the text as that
+stage of the pipeline receives it. Syntax that is not analyzed has no barriers. Prose, Japanese, hexadecimal and lines of DNA were cut as
+often as before with the tokenizers of GPT-2, T5, XLM-R and BERT, and with the pattern of Llama 3.
 
-**Test.** `tests/data/test_distant_text.py`.
-`tests/known_issues/test_stated_limits.py` shows the remainder with an expression that takes a whole quotation as one word. No window of
-fixed size excludes that, and never cutting would put a text file of any size into one process's memory.
+**Cost.** Text without a cut is tokenized by one process, in memory: 700,000 letters of DNA took 3.0 s instead of 1.2 s, on a busy machine.
+A pattern without barriers now leaves every document uncut.
+
+**Test.** `tests/data/test_distant_text.py`, which also checks the barriers of 1,000 random patterns against the library's matches.

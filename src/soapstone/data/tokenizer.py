@@ -191,7 +191,7 @@ def load_encoder(
         vocabulary_size,
         start_ids,
         end_ids,
-        TokenBoundaries(tokenizer, encode).is_boundary,
+        TokenBoundaries(tokenizer, loaded.pipeline, encode).is_boundary,
     )
 
 
