@@ -22,17 +22,18 @@ and its directory was not renamed since. Modification times would miss `mv` and 
 job's earlier export or its origin's backup, or has no tokenizer and says so. A resume of the same job no longer stores
 the files.
 
-For a URL, the server's modification time counts, and the job's earlier export comes first
-(`tests/models/test_unrecorded_tokenizer.py`). Taking an unknown time for a change would cost unchanged jobs their only
-tokenizer.
+The same holds for each parent directory. For a bucket, the time of the upload counts, and the job's earlier export comes
+first. A web server's `Last-Modified` was tried too, but it can be absent, and `cp -p` keeps it. So a web server is no source,
+and the warning tells the user to copy the files (`tests/models/test_unrecorded_tokenizer.py`).
 
-Still undetected: a web server that reports no newer time, a renamed parent directory, and an earlier export that 61a24c2 had already
-filled from a replaced source.
+Still undetected: a renamed directory whose entries changed afterwards, which overwrites the only trace of the rename, and an
+earlier export that 61a24c2 had already filled from a replaced source. Distrusting every directory with a newer entry would
+exclude all sources, because outputs are written beside them. `tests/known_issues/test_models.py` shows the first.
 
 ## Cost
 
-A source that was only copied, restored or had its mode changed no longer reaches exports, and the user has to copy it
-in.
+A source on a web server, or one that was only copied, restored or had its or a parent's mode changed, no longer reaches
+exports, and the user has to copy it in.
 
 ## Test
 

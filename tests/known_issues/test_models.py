@@ -3,31 +3,28 @@
 import json
 
 import pytest
-from msgspec.structs import replace
 
 from soapstone.jobs.resolve import resolve_job
-from soapstone.models.attachments import collect_tokenizer
 from soapstone.reference import ReferenceTrainer
+from tests.models.test_unrecorded_tokenizer import collect_from_url, prepare_projects
 from tests.optimizer.test_gradient_scale import check_first_gradient
 from tests.support import transformers_peer as peer
 from tests.support.checkpoints import write_constant_model
 from tests.support.commands import write_job_file
-from tests.support.file_server import serve_directory
 from tests.support.jobs import build_tiny_job
 from tests.support.large_gradients import PAD_TOKEN_ID, write_padded_tokens
 
 pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the first release recorded only the tokenizer's URL"
-)
-def test_a_first_release_job_exports_no_replaced_tokenizer_from_a_server_without_times(tmp_path):
-    job = build_tiny_job(tmp_path)
-    (tmp_path / "tokenizer.model").write_text("written after submission")
-    with serve_directory(tmp_path) as server:
-        job = replace(job, model=replace(job.model, tokenizer=server.url))
-        assert collect_tokenizer(job, submitted_at=0) == {}
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a new entry hides the rename")
+def test_a_first_release_job_exports_no_tokenizer_from_a_renamed_directory(tmp_path):
+    submitted_at = prepare_projects(tmp_path)
+    (tmp_path / "project").rename(tmp_path / "old")
+    (tmp_path / "other").rename(tmp_path / "project")
+    (tmp_path / "project/notes.txt").touch()
+    source = str(tmp_path / "project/tokenizer")
+    assert collect_from_url(tmp_path, source, submitted_at=submitted_at) == {}
 
 
 @pytest.mark.xfail(

@@ -1,4 +1,4 @@
-"""A job of the first release exports no tokenizer that has replaced its own at a URL."""
+"""A job of the first release exports no tokenizer that has replaced its own."""
 
 import time
 from email.utils import formatdate
@@ -8,7 +8,9 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.models.attachments import collect_tokenizer
+from soapstone.spec.errors import InputWarning
 from tests.data.test_remote import s3_server  # noqa: F401
+from tests.jobs.test_model_sources import wait_for_next_file_time
 from tests.support.file_server import serve_directory
 from tests.support.jobs import build_tiny_job
 
@@ -33,13 +35,36 @@ def test_an_object_that_is_newer_than_the_job_is_not_exported(tmp_path, request,
     assert collect_from_url(tmp_path, url, submitted_at=time.time() + 600) == FILES
 
 
-def test_a_served_file_counts_only_if_it_is_old_and_the_job_has_no_export(tmp_path):
+def test_a_web_server_is_no_source_whatever_time_it_reports(tmp_path):
     (tmp_path / "tokenizer.model").write_bytes(FILES["tokenizer.model"])
     (tmp_path / "export").mkdir()
     (tmp_path / "export/tokenizer.model").write_bytes(b"exported")
     with serve_directory(tmp_path) as server:
+        with pytest.warns(InputWarning, match="copy its files into the export"):
+            assert collect_from_url(tmp_path, server.url, submitted_at=1001) == {}
         server.get_headers = lambda: {"Last-Modified": formatdate(1000, usegmt=True)}
         assert collect_from_url(tmp_path, server.url, submitted_at=999) == {}
-        assert collect_from_url(tmp_path, server.url, submitted_at=1001) == FILES
+        assert collect_from_url(tmp_path, server.url, submitted_at=1001) == {}
         files = collect_from_url(tmp_path, server.url, earlier_exports=[str(tmp_path / "export")])
         assert files == {"tokenizer.model": b"exported"}
+
+
+def prepare_projects(directory):
+    """Write a tokenizer into `project` and into `other`, and return a later Unix time."""
+    for name, content in (("project", FILES["tokenizer.model"]), ("other", b"other")):
+        (directory / name / "tokenizer").mkdir(parents=True)
+        (directory / name / "tokenizer/tokenizer.model").write_bytes(content)
+    return wait_for_next_file_time(directory / "clock")
+
+
+@pytest.mark.parametrize("is_linked", [False, True])
+def test_a_replaced_parent_directory_is_detected(tmp_path, is_linked):
+    submitted_at = prepare_projects(tmp_path)
+    source = str(tmp_path / "project/tokenizer")
+    assert collect_from_url(tmp_path, source, submitted_at=submitted_at) == FILES
+    (tmp_path / "project").rename(tmp_path / "old")
+    if is_linked:
+        (tmp_path / "project").symlink_to("other")
+    else:
+        (tmp_path / "other").rename(tmp_path / "project")
+    assert collect_from_url(tmp_path, source, submitted_at=submitted_at) == {}

@@ -32,8 +32,9 @@ def run_samples(
             raise InputError(
                 f"--step {step}: {reference} trains steps {job.start_step + 1} to {job.last_step}"
             )
-        pipeline = collect_tokenizer(job, client.read_attachment_block).get(PIPELINE_NAME)
-    decode_tokens = _build_decoder(pipeline)
+        submitted_at = client.get_status(job_id).submitted_at
+        files = collect_tokenizer(job, client.read_attachment_block, submitted_at=submitted_at)
+    decode_tokens = _build_decoder(files.get(PIPELINE_NAME))
     schedule = SampleSchedule(job)
     reader = JobReader(job, training=True)
     samples = schedule.get_step(step)

@@ -10,7 +10,6 @@ import re
 import stat
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
-from email.utils import parsedate_to_datetime
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -467,14 +466,9 @@ def _read_remote_status(filesystem: Any, path: str) -> FileStatus | None:
 
 
 def read_modification_time(url: str) -> float | None:
-    """Return the Unix time at which the remote file `url` was written, if its server reports it."""
-    with _open_filesystem(url) as (filesystem, path):
-        if is_http_url(url):
-            text = filesystem.info(path).get("Last-Modified")
-            with suppress(ValueError):
-                return parsedate_to_datetime(text).timestamp() if text else None
-        with suppress(NotImplementedError):
-            return float(filesystem.modified(path).timestamp())
+    """Return the Unix time at which the object `url` was written, if its server reports it."""
+    with _open_filesystem(url) as (filesystem, path), suppress(NotImplementedError):
+        return float(filesystem.modified(path).timestamp())
     return None
 
 

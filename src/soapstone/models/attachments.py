@@ -18,7 +18,7 @@ from soapstone.data.tokenizer_files import (
     read_tokenizer_files,
 )
 from soapstone.models.export_layout import GENERATION_CONFIG_NAME
-from soapstone.models.unrecorded_tokenizer import has_changed_since
+from soapstone.models.unrecorded_tokenizer import may_have_changed
 from soapstone.spec.attachments import decompress_block, list_block_ids, split_files
 from soapstone.spec.errors import InputError, SoapstoneError, warn_user
 from soapstone.spec.job import Job, Model
@@ -107,7 +107,7 @@ def collect_tokenizer(
     """Return the tokenizer files of an export. If they are lost, warn and return none.
 
     `earlier_exports` of the job may have the last copy of a tokenizer that was never stored. The
-    source of such a tokenizer is not used if it has changed since the Unix time `submitted_at`.
+    source of such a tokenizer is not used if it may have changed since `submitted_at` (Unix time).
     """
     model = job.model
     if model.tokenizer is None:
@@ -119,15 +119,16 @@ def collect_tokenizer(
     else:
         directories = [*earlier_exports, *_list_origin_backups(job)]
         with suppress(SoapstoneError):
-            if not has_changed_since(model.tokenizer, submitted_at):
-                # A server may hide a change, so its files count least.
+            if not may_have_changed(model.tokenizer, submitted_at):
+                # A bucket's clock may differ from the controller's, so its files count least.
                 directories.insert(len(directories) * is_url(model.tokenizer), model.tokenizer)
         found = (_read_unrecorded_tokenizer(job, item, may_convert) for item in directories)
         files = next(filter(None, found), {})
     if not files:
         warn_user(
             "the export has no tokenizer: the job has no stored copy, and model.tokenizer = "
-            f"{model.tokenizer!r} has changed since submission"
+            f"{model.tokenizer!r} may have changed since submission. If it has not, copy its "
+            "files into the export"
         )
     return files
 
