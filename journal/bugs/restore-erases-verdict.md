@@ -15,4 +15,4 @@ and leaves the job's steps and nodes unknown.
 metadata and the messages has two more fields.
 
 **Test.** `test_the_verdict_on_a_deleted_job_survives_a_restore` and `test_a_restore_of_an_early_snapshot_hides_no_suspect_step_of_a_deleted_job` in
-`tests/simulation/test_descendants.py`.
+`tests/simulation/test_descendants.py`. `test_random_restores_undo_no_verdict` finds it in 2 of its 30 seeds.

@@ -1,15 +1,18 @@
 """The API shows no job whose step absent nodes may have passed, until an operator accepts it."""
 
+import threading
+
 import pytest
 
 from soapstone.client import Client
 from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.restore.evidence import RollbackCause
 from soapstone.controller.restore.host_file import HostFile
 from soapstone.operations.doctor import examine_cluster
 from soapstone.protocol.registry import Limits
 from tests.simulation.training import build_job
 from tests.support.commands import wait_until
-from tests.support.threaded_controller import ThreadedController
+from tests.support.threaded_controller import GatedStore, ThreadedController
 
 
 @pytest.fixture
@@ -29,6 +32,19 @@ def test_nodes_that_only_the_controllers_directory_knows_are_awaited(restored):
     controller, job_id, _ = restored
     assert controller.client.get_metadata_health().awaited_nodes == ("node0", "node1")
     assert controller.send_request("GET", f"/jobs/{job_id}")[0] == 503
+
+
+def test_a_controller_that_missed_writes_suspects_the_majority_until_all_members_agree(tmp_path):
+    with ThreadedController(tmp_path):
+        HostFile(tmp_path / "hosts.json").add_hosts({"node0": "host0", "node1": "host1"})
+    store, are_members_equal = GatedStore(tmp_path / "metadata.sqlite"), threading.Event()
+    store.mark.suspicion = RollbackCause.ABSENCE
+    store.is_on_all_replicas = lambda key: are_members_equal.is_set()
+    with ThreadedController(tmp_path, store) as controller:
+        evidence = controller.controller.active.coordinator.restoration.evidence
+        wait_until(lambda: evidence.may_be_stale_majority, 60)
+        are_members_equal.set()
+        wait_until(lambda: not evidence.may_be_stale_majority, 60)
 
 
 def drain_absent_nodes(controller):

@@ -15,7 +15,7 @@ from soapstone.controller.queue import accounts
 from soapstone.controller.recomputation_commands import verify_job
 from soapstone.controller.restore.acknowledgement import PendingCommand
 from soapstone.controller.status import is_served
-from soapstone.protocol import api, messages
+from soapstone.protocol import api, messages, registry
 from soapstone.protocol.identity import hash_token
 from soapstone.protocol.record import FINAL_STATES, Origin
 from soapstone.protocol.registry import Account
@@ -71,6 +71,7 @@ class RestoreSchedule:
         self.random = random.Random(seed)
         self.jobs = {}
         self.deleted_ids = set()
+        self.wrong_ids = set()
         self.tokens = {}
         self.backups = [{}]
         self.world.checker.check_job_deletion = self._check_job_deletion
@@ -159,6 +160,9 @@ class RestoreSchedule:
         self.tokens[name] = token_hash
 
     def command_find_wrong_step(self, machine):
+        self._verify_wrong_job(self._submit_wrong_job())
+
+    def _submit_wrong_job(self):
         world = self.world
         machine = self.submit_job()
         job_id = machine.record.job_id
@@ -167,13 +171,18 @@ class RestoreSchedule:
         world.wait_for_status(job_id, min_step=WRONG_STEP + 1, seconds=TIMEOUT_SECONDS)
         self.command_pause(machine)
         world.miscomputed_steps.clear()
-        self.backups.append(dict(world.store.entries))
+        return machine
+
+    def _verify_wrong_job(self, machine):
+        job_id = machine.record.job_id
+        self.backups.append(dict(self.world.store.entries))
         self.command_verify(machine)
         self._wait_until(lambda: machine.record.wrong_step, "a verdict")
         self._acknowledge_command(machine.writer)
         self.jobs[job_id] = replace_expected(
             self.jobs[job_id], stop_state="failed", wrong_step=WRONG_STEP
         )
+        self.wrong_ids.add(job_id)
 
     def _apply_command(self, command, machine, *arguments, **changes):
         job_id = machine.record.job_id
@@ -269,6 +278,12 @@ class RestoreSchedule:
             is_deleted = not self._load_job(job_id) and job_id in self.world.coordinator.deleted
             require(is_deleted, f"undone: job {job_id} has no tombstone")
         self._wait_until(lambda: self.world.coordinator.restoration.is_complete, "service")
+        if len(self.world.coordinator.queue.registry.verdicts) >= registry.MAX_VERDICT_COUNT:
+            self._wait_until(lambda: self.world.coordinator.archive.index.is_complete, "index")
+            self.world.queue.run_for(1)  # The pass over the archive finds the other verdicts.
+        for job_id in sorted(self.wrong_ids):
+            verdict = self.world.coordinator.verdicts.by_job_id.get(job_id)
+            require(verdict and verdict.wrong_step, f"undone: the verdict on job {job_id}")
         stored = self.world.coordinator.queue.registry.accounts
         tokens = {name: account.token_hash for name, account in stored.items()}
         require(tokens == self.tokens, f"undone: the tokens are {tokens}, not {self.tokens}")
@@ -290,3 +305,21 @@ class RestoreSchedule:
             for stored in record.list_checkpoints():
                 copy_count = world.checker.count_copies(job_id, stored.checkpoint.key)
                 require(copy_count >= 2, f"lost: step {stored.step} has {copy_count} copies")
+
+
+class DescendantSchedule(RestoreSchedule):
+    """Also resumes from steps that then prove wrong, and deletes the jobs that computed them."""
+
+    def command_fail_descendant(self, machine):
+        parent = self._submit_wrong_job()
+        child = self.submit_job(parent)
+        child_id, start_step = child.record.job_id, child.record.start_step
+        self.world.checker.miscomputed_job_ids.add(child_id)
+        self.world.wait_for_status(child_id, min_step=start_step + 1, seconds=TIMEOUT_SECONDS)
+        self.command_pause(child)
+        self._verify_wrong_job(self._load_job(parent.record.job_id))
+        self.jobs[child_id] = ExpectedJob(child.record.name, "failed", start_step)
+        self._wait_until(lambda: self._load_job(child_id).record.wrong_step, "a failed child")
+        self._acknowledge_command(self._load_job(child_id).writer)
+        if self.random.random() < 0.5:
+            self.command_delete(self._load_job(parent.record.job_id))

@@ -11,6 +11,7 @@ from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.recomputation_commands import rebuild_job, verify_job
 from soapstone.protocol import api
 from soapstone.protocol.record import Origin
+from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
 from tests.simulation.test_late_nodes import kill_nodes, kill_nodes_at_commit, restart_nodes
 from tests.simulation.test_restore import finish_job, list_pins, restore_metadata
@@ -101,6 +102,10 @@ def test_the_release_of_an_origin_pin_undoes_no_verdict(world):
     restore_with_join_order(world, backup, list(world.agents))
     status = world.wait_for_status(job_id)
     assert (status.state, status.wrong_step) == ("failed", 5)
+    with pytest.raises(InputError, match="needs an explicit --step"):
+        world.run_command(commands.pin_step, job_id, "export", api.PinRequest())
+    with pytest.raises(InputError, match="cannot continue"):
+        world.run_command(commands.resume_job, job_id)
 
 
 def test_a_child_does_not_fail_for_the_origin_that_it_no_longer_needs(world):

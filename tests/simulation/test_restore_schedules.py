@@ -10,19 +10,20 @@ from soapstone.controller.restore import deletions
 from soapstone.controller.restore.acknowledgement import PendingCommand
 from soapstone.controller.restore.missing_rows import MissingRows
 from soapstone.controller.restore.node_reports import NodeReports
+from soapstone.protocol import registry
 from soapstone.protocol.lineage import get_version
 from soapstone.protocol.record import JobRecord
 from tests.simulation.events import ViolationError
-from tests.simulation.restore_schedule import RestoreSchedule
+from tests.simulation.restore_schedule import DescendantSchedule, RestoreSchedule
 
 SCHEDULE_COUNT = 200
 BATCH_SIZE = 10
 
 
-def run_schedule(seed, monkeypatch):
+def run_schedule(seed, monkeypatch, schedule_type=RestoreSchedule):
     monkeypatch.setattr(archiver, "RESIDENT_JOB_COUNT", seed % 2)
     monkeypatch.setattr(deletions, "MAX_DELETION_COUNT", 1 if seed % 5 < 2 else 256)
-    RestoreSchedule(seed).run()
+    schedule_type(seed).run()
 
 
 @pytest.mark.parametrize("first_seed", range(0, SCHEDULE_COUNT, BATCH_SIZE))
@@ -33,6 +34,12 @@ def test_random_restores_undo_nothing(first_seed, monkeypatch):
         except Exception as error:
             error.add_note(f"run_schedule({seed}, monkeypatch) repeats this failure")
             raise
+
+
+@pytest.mark.parametrize("seed", range(30))
+def test_random_restores_undo_no_verdict(seed, monkeypatch):
+    monkeypatch.setattr(registry, "MAX_VERDICT_COUNT", 1 if seed % 7 < 3 else 2000)
+    run_schedule(seed, monkeypatch, DescendantSchedule)
 
 
 def add_versions_before_the_inventories(monkeypatch):

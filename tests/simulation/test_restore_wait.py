@@ -173,6 +173,32 @@ def test_dead_nodes_delay_a_controller_that_missed_writes_for_a_limited_time():
     assert world.coordinator.restoration.is_complete
 
 
+@pytest.mark.parametrize("cause", [RollbackCause.OUTAGE, RollbackCause.REBOOT])
+def test_late_holders_are_awaited_while_the_majority_may_be_stale(cause):
+    job = PausedJob(has_ended=True)
+    world = job.world
+    restore_metadata(world, job.backup)
+    world.coordinator.restoration.await_nodes(cause)
+    world.coordinator.restoration.evidence.may_be_stale_majority = True
+    world.restart_node("node2")
+    job.check_refusal()
+    assert world.coordinator.restoration.list_awaited_nodes() == HOLDERS
+    job.check_return("node0")
+
+
+def test_retired_nodes_are_not_awaited_for_an_absent_etcd_member():
+    world = World(seed=1, node_count=3, stores_registry=True)
+    world.queue.run_for(2)
+    set_drained(world.coordinator, HOLDERS, True)
+    world.queue.run_for(3)
+    kill_nodes(world, HOLDERS)
+    fail_over(world)
+    world.coordinator.restoration.await_nodes(RollbackCause.ABSENCE)
+    world.coordinator.restoration.evidence.may_be_stale_majority = True
+    world.queue.run_for(4 * world.timeouts.silence_seconds)
+    assert world.coordinator.restoration.is_complete
+
+
 @pytest.mark.parametrize("is_from_version_1", [False, True])
 def test_an_upgrade_waits_for_no_idle_node_and_for_no_single_host(is_from_version_1):
     world = World(seed=1, node_count=2, stores_registry=True)

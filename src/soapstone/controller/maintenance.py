@@ -64,6 +64,7 @@ class MetadataMaintenance:
     def list_loops(self) -> list[Coroutine[Any, Any, None]]:
         """Return the coroutines to run until the term ends."""
         return [
+            self._compare_replicas(),
             self._store_nodes_forever(),
             self._compact_forever(),
             self._check_space_forever(),
@@ -72,6 +73,16 @@ class MetadataMaintenance:
             self._delete_unused_blocks_forever(),
             self._pack_history_forever(),
         ]
+
+    async def _compare_replicas(self) -> None:
+        """A member with writes that the majority lacks differs in the term or its revision."""
+        restoration, store = self._coordinator.restoration, self._metadata.store
+        while restoration.is_awaiting_nodes and not restoration.evidence.is_strong:
+            restoration.evidence.may_be_stale_majority = True
+            if await asyncio.to_thread(store.is_on_all_replicas, "term"):
+                break
+            await asyncio.sleep(self._coordinator.timeouts.heartbeat_seconds)
+        restoration.evidence.may_be_stale_majority = False
 
     async def _store_nodes_forever(self) -> None:
         while True:

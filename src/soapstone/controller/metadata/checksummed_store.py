@@ -74,6 +74,10 @@ class ChecksummedStore(ABC):
     def apply_stored(self, transaction: Transaction) -> tuple[Outcome, int]:
         """Apply `transaction`, and return its outcome and the store's revision."""
 
+    def is_on_all_replicas(self, key: str) -> bool:
+        """Return whether every replica answers with the same value and revision of `key`."""
+        return True
+
     @abstractmethod
     def compact(self) -> None: ...
 

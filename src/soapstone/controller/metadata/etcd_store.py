@@ -83,6 +83,17 @@ class EtcdStore(ChecksummedStore):
     def apply_stored(self, transaction: Transaction) -> tuple[Outcome, int]:
         return self._access_keys(lambda member: self._apply_confirmed(member, transaction))
 
+    def is_on_all_replicas(self, key: str) -> bool:
+        try:
+            first, *others = (member.read_ranges([select_key(key)]) for member in self.members)
+        except MemberError:
+            return False
+        return all(
+            (other.entries, other.modification_revisions)
+            == (first.entries, first.modification_revisions)
+            for other in others
+        )
+
     def compact(self) -> None:
         """Discard the revisions before the previous call, in the whole etcd cluster."""
         _, revision = self.read_stored([select_key("version")])

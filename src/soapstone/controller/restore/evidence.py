@@ -46,13 +46,15 @@ class RollbackEvidence:
     a commit have not reported. `is_resolved` becomes true once every job has been verified.
     `reported_hosts` has the hosts of the nodes that other nodes or the controller's directory know.
     `corrupt_nodes` has, by job id, the nodes that have answered without a manifest during the wait,
-    or None once another has answered with one.
+    or None once another has answered with one. The metadata `may_be_stale_majority` until every
+    etcd member has been seen to agree with it.
     """
 
     cause: RollbackCause | None = None
     may_lack_commit: bool = False
     is_awaiting_nodes: bool = False
     has_missing_hosts: bool = False
+    may_be_stale_majority: bool = False
     is_resolved: bool = True
     reported_hosts: dict[str, str] = field(default_factory=dict)
     reporting_nodes: set[str] = field(default_factory=set)
