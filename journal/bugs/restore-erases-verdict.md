@@ -1,4 +1,4 @@
-# A restore erased the verdict on a job that was deleted after the snapshot
+# A restore erased the verdict on a job that no store could report
 
 **Found by.** An independent model tester, core (`core3/restore_erases_verdict_of_deleted_job`), and a reading of the code at the same time.
 
@@ -11,8 +11,11 @@ empty verdict over the right one from the nodes' registry, and summarized the st
 **Fix.** A deletion carries the job's `wrong_step` and `suspect_steps`, in the registry and in the stores' logs. A repeated deletion takes them from there,
 and leaves the job's steps and nodes unknown.
 
+The same tester then showed it for a job whose holders were all drained (`core3/restore_erases_verdict_without_holders`), so the first fix was too narrow.
+No record now lifts a known wrong step, and a job whose record lacks one is failed with it.
+
 **Cost.** After a repeated deletion, a later quarantine of any node without a clean check since then makes the job's descendants suspect. Version 3 of the
 metadata and the messages has two more fields.
 
 **Test.** `test_the_verdict_on_a_deleted_job_survives_a_restore` and `test_a_restore_of_an_early_snapshot_hides_no_suspect_step_of_a_deleted_job` in
-`tests/simulation/test_descendants.py`. `test_random_restores_undo_no_verdict` finds it in 2 of its 30 seeds.
+`tests/simulation/test_descendants.py`. The second case is `test_a_restore_without_the_holders_of_a_job_keeps_its_verdict`. `test_random_restores_undo_no_verdict` finds it in 2 of its 30 seeds.

@@ -17,6 +17,7 @@ from soapstone.protocol.messages import StepWork, WorkerFailed
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import InitialState, InputFile
+from tests.simulation.test_late_nodes import kill_nodes
 from tests.simulation.test_restore import finish_job, restore_metadata
 from tests.simulation.test_suspect_steps import quarantine_node, start_job
 from tests.simulation.training import build_job
@@ -436,3 +437,28 @@ def test_a_wrong_step_of_a_job_that_the_second_release_deleted_is_refused(world,
     with pytest.raises(InputError, match="first wrong step is step 14"):
         world.submit_job(job, "child")
     assert not world.coordinator.archive.index.entries[parent_id].is_of_version_2
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_a_restore_without_the_holders_of_a_job_keeps_its_verdict(world, monkeypatch, is_archived):
+    parent_id = train_parent(world)
+    job = build_backup_child(list_step_ancestors(world, parent_id, 20))
+    if is_archived:
+        archive_jobs(world, monkeypatch)
+        world.queue.run_for(1)
+    backup = dict(world.store.entries)
+    start_verification(world, parent_id)
+    world.wait_for_status(parent_id, "failed")
+    world.queue.run_for(3)
+    holders = list(world.agents)
+    kill_nodes(world, holders)
+    world.add_node(build_node("other"))
+    world.queue.run_for(3)
+    world.agents["other"].store.disk.manifests.clear()
+    world.agents["other"].store.disk.records.clear()
+    restore_metadata(world, backup, is_detected=True)
+    set_drained(world.coordinator, holders, True)
+    assert world.wait_for_status(parent_id, "failed").wrong_step == 14
+    check_export_refusal(world, parent_id)
+    with pytest.raises(InputError, match="first wrong step is step 14"):
+        world.submit_job(job, "child")

@@ -18,6 +18,7 @@ from tests.simulation.test_recomputation import (
     start_child,
     wait_for_recomputed_step,
 )
+from tests.simulation.test_restore import restore_metadata
 from tests.simulation.test_scenarios import finish_job, hold_job
 from tests.simulation.training import build_job
 from tests.simulation.world import World
@@ -124,6 +125,19 @@ def test_steps_that_cannot_be_recomputed_stay_suspect(world):
     assert (status.step, status.suspect_steps, status.wrong_step) == (25, (1, 20), None)
     assert "steps 11 to 20 may be wrong" in status.reason  # The others are the deleted parent's.
     world.run_command(commands.resume_job, job_id)
+    assert finish_job(world, job_id).suspect_steps == (1, 20)
+
+
+def test_a_restore_keeps_the_resume_over_steps_that_cannot_be_recomputed(world):
+    parent_id, job_id = start_child(world)
+    commands.delete_job(world.coordinator, parent_id).flush()
+    world.wait_for_status(job_id, min_step=25)
+    quarantine_node(world)
+    world.wait_for_status(job_id, "failed")
+    backup = dict(world.store.entries)
+    world.run_command(commands.resume_job, job_id)
+    world.wait_for_status(job_id, min_step=26)
+    restore_metadata(world, backup, is_detected=True)
     assert finish_job(world, job_id).suspect_steps == (1, 20)
 
 

@@ -76,6 +76,7 @@ class VerdictTracker:
                 machine, self._registry.list_quarantines(machine.record.submitted_at)
             )
             ancestry.inherit_verdicts(machine, self.by_job_id)
+            ancestry.adopt_own_verdict(machine, self.by_job_id)
         machine.writer.flush()
         self.publish_verdict(machine.record)
         return True
@@ -104,15 +105,18 @@ class VerdictTracker:
         self._examined_quarantines = None
 
     def publish_verdict(self, record: JobRecord) -> None:
-        """Store what `record` says about its own steps."""
+        """Store what `record` says about its own steps. A restored one lifts no wrong step."""
         known = self.by_job_id.get(record.job_id)
         if known is None and record.wrong_step is None and record.suspect_steps is None:
             return
         is_awaited = record.is_awaiting_verification and not record.is_deleted
         verified_pin = find_verified_pin(record)
+        known_step = ancestry.find_own_wrong_step(
+            record.job_id, record.submitted_at, self._verdicts
+        )
         verdict = Verdict(
             record.submitted_at,
-            record.wrong_step,
+            min(filter(None, (record.wrong_step, known_step)), default=None),
             verified_pin.stored.step if verified_pin else None,
             record.suspect_steps,
             is_awaited,
@@ -169,6 +173,9 @@ class VerdictTracker:
         status = decode(entry.status, type=JobStatus)
         has_verdict = status.wrong_step or (status.suspect_steps and not status.inherited_suspicion)
         if has_verdict and entry.job_id not in verdicts:
+            return True
+        known_step = ancestry.find_own_wrong_step(entry.job_id, status.submitted_at, verdicts)
+        if known_step not in (None, status.wrong_step):
             return True
         if status.latest is not None and any(
             (name, quarantine.started_at) not in entry.examined_quarantine_ids

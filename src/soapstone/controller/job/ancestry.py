@@ -4,6 +4,7 @@ See journal/bugs/descendants-of-wrong-steps.md.
 """
 
 from collections.abc import Mapping, Sequence
+from math import inf
 from typing import TYPE_CHECKING
 
 from soapstone.data.roots import list_backups
@@ -86,6 +87,27 @@ def inherit_verdicts(machine: "JobMachine", verdicts: Mapping[str, Verdict]) -> 
         wrong_step=record.start_step, suspect_steps=None, inherited_suspicion=None, is_held=False
     )
     machine.restart("failed", reason)
+
+
+def find_own_wrong_step(
+    job_id: str, submitted_at: float, verdicts: Mapping[str, Verdict]
+) -> int | None:
+    """Return the first wrong step that `verdicts` have for the job itself."""
+    matches = _match_verdicts([Ancestor(job_id, 0, submitted_at)], verdicts)
+    return next((verdict.wrong_step for _, verdict in matches), None)
+
+
+def adopt_own_verdict(machine: "JobMachine", verdicts: Mapping[str, Verdict]) -> None:
+    """Fail a job whose record a restore has left without its verdict, as have all its manifests.
+
+    A recomputation may be about to find the step again, and to pin the one before it.
+    """
+    record = machine.record
+    wrong_step = find_own_wrong_step(record.job_id, record.submitted_at, verdicts)
+    if wrong_step and wrong_step < (record.wrong_step or inf) and not record.is_recomputing:
+        machine.writer.update(wrong_step=wrong_step, is_held=False, is_input_error=False)
+        reason = f"the first wrong step is step {wrong_step}, as a lost verification had shown"
+        machine.restart("failed", reason)
 
 
 def _match_verdicts(

@@ -158,10 +158,11 @@ def _merge_suspicions(earlier: JobRecord, later: JobRecord) -> dict[str, Any]:
     """Return the suspect steps of `later`, and those of a quarantine that only `earlier` knows."""
     added_ids = [item for item in earlier.quarantine_ids if item not in later.quarantine_ids]
     steps = [*(later.suspect_steps or ()), *((added_ids and earlier.suspect_steps) or ())]
+    is_pending = later.is_verification_due or later.is_recomputing or bool(added_ids)
     return {
         "suspect_steps": (min(steps), max(steps)) if steps else None,
         "quarantine_ids": (*later.quarantine_ids, *added_ids),
-        "is_verification_due": bool(steps),
+        "is_verification_due": bool(steps) and is_pending,
     }
 
 
