@@ -1,6 +1,7 @@
 """A store replays its redo logs: to free a full disk, and to check those that stay."""
 
 import errno
+import shutil
 from contextlib import closing
 
 import numpy as np
@@ -15,7 +16,10 @@ from tests.support.stores import (
     SECRET,
     TIMEOUT_SECONDS,
     LoggedTraining,
+    assert_readable,
     build_retain,
+    flip_bit,
+    generate_states,
     wait_until,
     write_states,
 )
@@ -39,6 +43,85 @@ def test_a_full_disk_replaces_chains_by_snapshots(open_store, states):
     assert served.get_holdings() == {keys[1]: sorted(states), keys[3]: sorted(states)}
     for key in (keys[1], keys[3]):
         training.assert_readable([served], key)
+
+
+class SmallDisk:
+    """A store with chains of 8 links, and room for the snapshot of one of its four chunks."""
+
+    def __init__(self, served, monkeypatch, pinned_steps=()):
+        self.served = served
+        self.training = LoggedTraining(generate_states(dict.fromkeys(range(4), 10_000)))
+        self.training.write_chains([served], 8)
+        pinned = tuple(StateKey(step, 1) for step in pinned_steps)
+        self.retain = build_retain(1, StateKey(8, 1), pinned)
+        served.store.apply_retain(self.retain)
+        self.initial_bytes = self.count_used_bytes()
+        self.total_bytes, usage = self.initial_bytes + 2 * 12 * 10_000, shutil.disk_usage("/")
+        monkeypatch.setattr(
+            shutil,
+            "disk_usage",
+            lambda _: usage._replace(free=self.total_bytes - self.count_used_bytes()),
+        )
+
+    def count_used_bytes(self):
+        return sum(path.stat().st_blocks * 512 for path in self.served.list_files("*"))
+
+    def run_rounds(self, round_count):
+        for _ in range(round_count):
+            compaction.compact_logs(self.served.store, self.retain)
+            assert self.count_used_bytes() <= self.total_bytes
+            self.served.store.apply_retain(self.retain)
+
+    def assert_readable(self):
+        for key in (self.retain.confirmed.key, *self.retain.pinned):
+            self.training.assert_readable([self.served], key)
+
+
+@pytest.mark.parametrize("pinned_steps", [(), (1,), (4,)])
+def test_a_log_is_compacted_with_room_for_one_chunk(open_store, monkeypatch, pinned_steps):
+    disk = SmallDisk(open_store("a", 1), monkeypatch, pinned_steps)
+    for _ in range(10):
+        disk.run_rounds(1)
+        assert not disk.served.losses
+        disk.served = open_store("a")
+        disk.assert_readable()
+        for key, numbers in disk.served.get_holdings().items():
+            assert key.step not in (8, *pinned_steps) or len(numbers) == 4
+            history = disk.training.history[key.step]
+            assert_readable([disk.served], key, {number: history[number] for number in numbers})
+    assert all(chunk.entry.has_snapshot for chunk in disk.served.store.list_chunks())
+    assert disk.served.store.count_valid_bytes() == 4 * 12 * 10_000 * (1 + len(pinned_steps))
+
+
+def test_no_link_is_freed_for_a_corrupt_snapshot(open_store, monkeypatch):
+    disk = SmallDisk(open_store("a", 1), monkeypatch)
+    disk.run_rounds(1)
+    (snapshot,) = disk.served.store.find_chain("job-1", disk.retain.confirmed.key, 0)
+    flip_bit(disk.served.store.get_path(snapshot), 3)
+    disk.run_rounds(2)
+    disk.assert_readable()
+
+
+def test_no_link_is_freed_before_the_store_has_applied_the_commit(open_store, monkeypatch):
+    disk = SmallDisk(open_store("a", 1), monkeypatch)
+    disk.total_bytes += 4 * 4 * 10_000
+    retain = build_retain(1, disk.training.write_step([disk.served]))
+    for _ in range(2):
+        compaction.compact_logs(disk.served.store, retain)
+    disk.assert_readable()
+
+
+@pytest.mark.parametrize("can_punch_holes", [False, True])
+def test_no_snapshot_is_written_that_frees_less_than_it_takes(
+    open_store, monkeypatch, can_punch_holes
+):
+    if not can_punch_holes:
+        monkeypatch.setattr("soapstone.storage.disk._PUNCH_HOLE_MODE", 1 << 20)
+    disk = SmallDisk(open_store("a", 1), monkeypatch)
+    if can_punch_holes:
+        disk.retain = build_retain(1, StateKey(2, 1), (StateKey(1, 1),))
+    disk.run_rounds(2)
+    assert disk.count_used_bytes() == disk.initial_bytes
 
 
 def test_a_commit_during_a_compaction_is_no_failure(open_store, states, monkeypatch, caplog):

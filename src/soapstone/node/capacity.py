@@ -50,7 +50,7 @@ class DiskCapacity:
         return self._capacity_bytes
 
     def _compute_bytes(self) -> int:
-        stored_bytes = sum(chunk.entry.byte_count for chunk in self._store.list_chunks())
+        stored_bytes = self._store.count_valid_bytes()
         return int(self._fraction * (self._store.disk.free_bytes + stored_bytes))
 
     def _read_earlier_bytes(self) -> int:

@@ -47,6 +47,12 @@ class Catalog:
             counts = {key: sum(map(len, job.entries.values())) for key, job in self.jobs.items()}
         return Counter(counts)
 
+    def count_valid_bytes(self) -> int:
+        """Return the size of the valid copies. The others may have become holes in their files."""
+        with self.lock:
+            chunks = filter(self.is_valid, self._iterate_chunks(self.jobs))
+            return sum(chunk.entry.byte_count for chunk in chunks)
+
     def list_chunks(self) -> list[StoredChunk]:
         """Return every stored copy, valid or not."""
         with self.lock:

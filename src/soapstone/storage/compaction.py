@@ -3,18 +3,22 @@
 After the loss of nodes, the first step of the new plan may not fit beside the old plan's log, and
 only a commit would otherwise delete that log. The store's inventory of retained states is the same
 before and after.
+
+If no segment's snapshots fit, chunks are replaced a few at a time, and their links become holes.
 """
 
 import logging
 import shutil
 import threading
-from collections.abc import Iterable
-from contextlib import ExitStack
+from collections.abc import Iterable, Iterator
+from contextlib import ExitStack, suppress
+from itertools import accumulate, takewhile
 from typing import NamedTuple
 
 from soapstone.protocol.messages import Retain
 from soapstone.storage.catalog import StoredChunk
 from soapstone.storage.chain import Link, PieceStream, verify_links
+from soapstone.storage.disk import can_punch_holes, punch_hole
 from soapstone.storage.errors import ReplayError, StoreError
 from soapstone.storage.ledger import SegmentId
 from soapstone.storage.replay_check import connect_to_replayer, replay_in_child
@@ -34,10 +38,14 @@ class _LoggedSegment(NamedTuple):
     chains: list[list[StoredChunk]]
 
     def list_uncompacted(self) -> list[list[StoredChunk]]:
-        return [chain for chain in self.chains if len(chain) > 1 or len(chain[0].entry.links) > 1]
+        return [chain for chain in self.chains if not _is_snapshot(chain)]
 
     def count_links(self) -> int:
         return max(sum(len(chunk.entry.links) for chunk in chain) for chain in self.chains)
+
+
+def _is_snapshot(chain: list[StoredChunk]) -> bool:
+    return len(chain) == len(chain[0].entry.links) == 1
 
 
 def _delete_compacted_segments(store: ChunkStore, retain: Retain) -> bool:
@@ -56,25 +64,90 @@ def _delete_compacted_segments(store: ChunkStore, retain: Retain) -> bool:
     return has_deleted
 
 
+def _free_replaced_links(store: ChunkStore, retain: Retain) -> None:
+    """Free the links of the chunks that have a snapshot, in the segments that others still need."""
+    for logged in _list_logged_segments(store, retain):
+        for chain in filter(_is_snapshot, logged.chains):
+            _free_unneeded_copies(store, retain, chain[0].entry.number)
+
+
+def _free_unneeded_copies(store: ChunkStore, retain: Retain, number: int) -> None:
+    """Punch out the copies of chunk `number` that no retained state needs.
+
+    No index changes, since a torn one would lose its whole segment. A hole is like a corrupt copy.
+    """
+    with store.lock:
+        job = store.jobs.get(retain.job_id)
+        if job is None or (needed := job.ledger.find_needed_copies(retain, number)) is None:
+            return
+        copies = {
+            segment_id: StoredChunk(retain.job_id, segment_id, entries[number])
+            for segment_id, entries in job.entries.items()
+            if number in job.ledger.valid_chunks[segment_id]
+        }
+    unneeded = sorted(copies.keys() - needed)
+    if not (unneeded and all(store.reader.verify_chunk(copies[item]) for item in needed)):
+        return
+    with store.lock:
+        is_same_job = store.jobs.get(retain.job_id) is job
+        if not is_same_job or job.ledger.find_needed_copies(retain, number) != needed:
+            return
+        for segment_id in unneeded:
+            job.ledger.set_validity(segment_id, number, False)
+    for segment_id in unneeded:
+        entry = copies[segment_id].entry
+        with store.disk.track_call(), suppress(FileNotFoundError):
+            job.record_corruption(segment_id, number)
+            punch_hole(job.get_path(segment_id), entry.offset, entry.byte_count)
+
+
+def _select_fitting_chains(store: ChunkStore, retain: Retain) -> Iterator[_LoggedSegment]:
+    """Yield the chains whose snapshots fit next: whole segments, or else a part of one."""
+    segments = _list_logged_segments(store, retain)
+    fitting_part, has_whole_segment = None, False
+    for logged in sorted(segments, key=_LoggedSegment.count_links, reverse=True):
+        chains = logged.list_uncompacted()
+        if chains and _count_fitting_snapshots(store, chains) == len(chains):
+            has_whole_segment = True
+            yield logged._replace(chains=chains)
+        elif fitting_part is None:
+            chains = [chain for chain in chains if _is_snapshot_smaller(chain, retain)]
+            if count := _count_fitting_snapshots(store, chains):
+                fitting_part = logged._replace(chains=chains[:count])
+    if fitting_part and not has_whole_segment:
+        with store.disk.track_call():
+            can_free_links = can_punch_holes(store.get_path(fitting_part.chains[0][-1]))
+        if can_free_links:
+            yield fitting_part
+
+
+def _count_fitting_snapshots(store: ChunkStore, chains: list[list[StoredChunk]]) -> int:
+    with store.disk.track_write():
+        max_bytes = MAX_FREE_SPACE_FRACTION * shutil.disk_usage(store.disk.directory).free
+    totals = accumulate(chain[0].entry.links[0].byte_count for chain in chains)
+    return sum(total_bytes <= max_bytes for total_bytes in totals)
+
+
+def _is_snapshot_smaller(chain: list[StoredChunk], retain: Retain) -> bool:
+    """Compare a snapshot with the links of `chain` that no earlier retained state needs."""
+    earlier = takewhile(lambda chunk: retain.is_obsolete(chunk.segment_id.key), chain[-2::-1])
+    freed_bytes = sum(chunk.entry.byte_count for chunk in (chain[-1], *earlier))
+    return chain[0].entry.links[0].byte_count < freed_bytes
+
+
 def _write_snapshots(store: ChunkStore, retain: Retain) -> None:
     """Write as many snapshots as fit, for the longest chains first."""
     with ExitStack() as stack:
         child = None
-        segments = _list_logged_segments(store, retain)
-        for logged in sorted(segments, key=_LoggedSegment.count_links, reverse=True):
-            chains = logged.list_uncompacted()
-            byte_count = sum(chain[0].entry.links[0].byte_count for chain in chains)
-            with store.disk.track_write():
-                free_bytes = shutil.disk_usage(store.disk.directory).free
-            if 0 < byte_count <= MAX_FREE_SPACE_FRACTION * free_bytes:
-                child = child or stack.enter_context(connect_to_replayer())
-                try:
-                    _write_segment(store, retain, child, logged.segment_id, chains)
-                except StoreError:
-                    remaining = _list_logged_segments(store, retain)
-                    if logged.segment_id in (item.segment_id for item in remaining):
-                        raise
-                    return  # A commit or a new generation has made the snapshots unnecessary.
+        for logged in _select_fitting_chains(store, retain):
+            child = child or stack.enter_context(connect_to_replayer())
+            try:
+                _write_segment(store, retain, child, logged.segment_id, logged.chains)
+            except StoreError:
+                remaining = _list_logged_segments(store, retain)
+                if logged.segment_id in (item.segment_id for item in remaining):
+                    raise
+                return  # A commit or a new generation has made the snapshots unnecessary.
 
 
 def _list_logged_segments(store: ChunkStore, retain: Retain) -> list[_LoggedSegment]:
@@ -126,6 +199,7 @@ def compact_logs(store: ChunkStore, retain: Retain) -> bool:
     try:
         has_deleted = _delete_compacted_segments(store, retain)
         if not has_deleted:
+            _free_replaced_links(store, retain)
             _write_snapshots(store, retain)
     except (StoreError, OSError) as error:
         logger.warning("the redo log of job %s is not compacted: %s", retain.job_id, error)

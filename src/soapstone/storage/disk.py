@@ -1,5 +1,6 @@
 """Direct I/O, its aligned buffers, and the health of the disk."""
 
+import ctypes
 import errno
 import fcntl
 import math
@@ -23,6 +24,7 @@ MAX_READ_BUFFER_COUNT = 4
 # A segment that did not fit withholds the disk from all jobs, so what it requires is bounded.
 MAX_REQUIRED_FRACTION = 0.5
 REQUIRED_SPACE_SECONDS = 600.0
+_PUNCH_HOLE_MODE = 3  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
 
 
 def round_up_to_block(byte_count: int) -> int:
@@ -43,6 +45,28 @@ def write_all(descriptor: int, data: bytes | memoryview, offset: int) -> None:
     written_bytes = 0
     while written_bytes < len(data):
         written_bytes += os.pwrite(descriptor, data[written_bytes:], offset + written_bytes)
+
+
+def punch_hole(path: Path, offset: int, byte_count: int) -> None:
+    """Free the whole blocks within a range of `path`, or raise OSError. They read as zeros."""
+    start = round_up_to_block(offset)
+    hole_bytes = (offset + byte_count - start) // BLOCK_BYTES * BLOCK_BYTES
+    if hole_bytes <= 0:
+        return
+    fallocate = ctypes.CDLL(None, use_errno=True).fallocate
+    with path.open("r+b") as file:
+        extent = ctypes.c_int64(start), ctypes.c_int64(hole_bytes)
+        if fallocate(file.fileno(), _PUNCH_HOLE_MODE, *extent) != 0:
+            raise OSError(ctypes.get_errno(), os.strerror(ctypes.get_errno()), str(path))
+
+
+def can_punch_holes(path: Path) -> bool:
+    """Return whether `punch_hole` works on `path`. It tries that beyond the end of the file."""
+    try:
+        punch_hole(path, round_up_to_block(path.stat().st_size) + BUFFER_BYTES, BLOCK_BYTES)
+    except OSError:
+        return False
+    return True
 
 
 def allocate_buffer(byte_count: int) -> memoryview:

@@ -148,6 +148,20 @@ class Ledger:
         listed = {s: self._listed_chunks[s] & numbers for s in self._segments.get(holding.key, ())}
         return {segment_id: chunks for segment_id, chunks in listed.items() if chunks}
 
+    def find_needed_copies(self, retain: Retain, chunk_number: int) -> set[SegmentId] | None:
+        """Return the segments in a chunk's chains to all states that `retain` keeps.
+
+        Return None if `retain` is not applied, or if damage may make any other copy necessary.
+        """
+        is_applied = self.record.confirmed == retain.confirmed
+        if self._unreadable_segments or not (
+            is_applied and self.accepts_generation(retain.generation)
+        ):
+            return None
+        keys = {s.key for s, numbers in self._listed_chunks.items() if chunk_number in numbers}
+        chains = [self.find_chain(key, chunk_number) for key in keys if not retain.is_obsolete(key)]
+        return set().union(*chains) if chains and all(chains) else None
+
     def find_chain(self, key: StateKey, chunk_number: int) -> list[SegmentId]:
         """Return the segments that reproduce a chunk's state `key`, oldest first, or none."""
         chain: list[SegmentId] = []
