@@ -1,5 +1,6 @@
 """Large gradients train at a scale that depends on the job alone."""
 
+import itertools
 import math
 import threading
 from collections import Counter
@@ -11,6 +12,7 @@ import transformers
 from msgspec.structs import replace
 
 from soapstone.failpoints import set_failpoint
+from soapstone.graph.operators.embedding import Embedding
 from soapstone.jobs.resolve import resolve_job
 from soapstone.kernels.rowwise import embedding
 from soapstone.kernels.threadpool.pool import submit_launch
@@ -18,6 +20,7 @@ from soapstone.optimizer.scale import StepScale
 from soapstone.planner.planning import plan_job
 from soapstone.reference import ReferenceTrainer
 from soapstone.runtime.integrity import recomputation, slices
+from soapstone.runtime.integrity.activations import ActivationCheck
 from soapstone.spec.errors import CorruptionError, GradientOverflowError
 from tests.support import transformers_peer as peer
 from tests.support.commands import write_job_file
@@ -82,6 +85,23 @@ def misread_embedding_gradient(monkeypatch, value):
 
     set_failpoint("embedding.gradient", handle_pass)
     monkeypatch.setattr(embedding, "accumulate_rows", accumulate_copy)
+
+
+def sample_other_passes(monkeypatch, attempt_count):
+    """Recompute all passes but the embedding's, whatever the time. Return the list of slices."""
+    check_type, sampled_slices = recomputation.RecomputationCheck, []
+    prepare_slices = check_type._prepare_slices
+
+    def prepare_other_slices(check, call, operator, count):
+        is_faulty = isinstance(operator, Embedding)
+        prepared = [] if is_faulty else prepare_slices(check, call, operator, count)
+        sampled_slices.extend(prepared)
+        return prepared
+
+    monkeypatch.setattr(check_type, "_draw_attempt_count", lambda _: attempt_count)
+    monkeypatch.setattr(check_type, "_prepare_slices", prepare_other_slices)
+    monkeypatch.setattr(slices.PassSlice, "estimate_seconds", lambda *_: 0.0)  # Whole passes.
+    return sampled_slices
 
 
 def check_first_gradient(job, directory, dtype=torch.float32):
@@ -200,32 +220,51 @@ def test_an_overflow_ends_the_computation_when_it_happens(tmp_path, node_count):
     assert sum(count for scale, count in row_counts if scale == 1) < results[0][0].target_tokens / 2
 
 
-@pytest.mark.parametrize("strategy", [None, "data", "pipeline", "tensor"])
 @pytest.mark.parametrize(
-    ("failpoint", "value"),
+    ("strategy", "is_sampled"),
+    [(None, False), *itertools.product(["data", "pipeline", "tensor"], [False, True])],
+)
+@pytest.mark.parametrize(
+    ("failpoint", "value", "is_misread"),
     [
-        ("embedding.gradient", 2.0**30),
-        ("embedding.gradient", math.nan),
-        ("embedding.output", math.nan),
+        ("embedding.gradient", 2.0**30, False),
+        ("embedding.gradient", math.nan, False),
+        ("embedding.output", math.nan, False),
+        ("embedding.gradient", 2.0**30, True),
+        ("embedding.gradient", math.nan, True),
     ],
 )
 def test_a_false_overflow_changes_no_digest(
-    tmp_path, caplog, monkeypatch, strategy, failpoint, value
+    tmp_path, caplog, monkeypatch, strategy, is_sampled, failpoint, value, is_misread
 ):
+    """The next two tests have the cases in which another check reports the fault first."""
     job = build_tiny_job(tmp_path, last_step=2)
     expected = run_reference(job)
-    # Sampling depends on time, and would sometimes detect the fault before the overflow check.
-    sampling = "soapstone.runtime.integrity.recomputation._Recomputation.verify_results"
-    monkeypatch.setattr(sampling, lambda _: None)
-    if failpoint == "embedding.gradient":  # A change in memory would fail its checksum first.
+    sampled_slices = sample_other_passes(monkeypatch, attempt_count=int(is_sampled))
+    if is_misread:
         misread_embedding_gradient(monkeypatch, value)
     else:
         corrupt_values(failpoint, value)
+        if failpoint == "embedding.gradient":
+            monkeypatch.setattr(ActivationCheck, "verify_batch", lambda _: None)
     if strategy:
         assert run_engines(job, plan_job(job, build_cluster(3), strategy)) == expected
     else:
         assert run_reference(job) == expected
     assert strategy == "tensor" or "the overflow of step 1 is not confirmed" in caplog.text
+    assert bool(sampled_slices) == is_sampled
+
+
+@pytest.mark.parametrize("strategy", ["data", "pipeline", "tensor"])
+@pytest.mark.parametrize("value", [2.0**30, math.nan])
+def test_a_false_overflow_that_fails_a_checksum_is_a_corruption(
+    tmp_path, monkeypatch, strategy, value
+):
+    job = build_tiny_job(tmp_path, last_step=2)
+    sample_other_passes(monkeypatch, attempt_count=1)
+    corrupt_values("embedding.gradient", value)
+    with pytest.raises(CorruptionError, match="an activation"):
+        run_engines(job, plan_job(job, build_cluster(3), strategy))
 
 
 @pytest.mark.parametrize("strategy", ["data", "pipeline"])
