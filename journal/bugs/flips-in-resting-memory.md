@@ -26,3 +26,4 @@ is computed twice.
 **Tests.** `tests/runtime/test_bit_flips.py`, `tests/runtime/test_import_exchange.py::test_each_element_is_read_once`;
 the open part is `tests/known_issues/test_runtime.py`. With each comparison removed in turn, all of its tests failed.
 The worker's call of the initial state's comparison had no test, and now has one in `test_import_exchange.py`.
+Nor had the second computation of a rotary table, which now has one too.

@@ -17,3 +17,4 @@ progress for ever.
 
 **Tests.** `tests/runtime/test_progress.py`. Its first version passed without the kernel's count if the kernel had to be compiled,
 because a set-up's CPU time is progress, and it bypassed the worker's list of pools. It now fails without either.
+No test failed without the count of items, or without that of a holder's replay; each now has one.

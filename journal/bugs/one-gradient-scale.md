@@ -22,7 +22,7 @@ on three nodes.
 **What remains.** The elements of one parameter share an exponent, and only matrices start a refinement. Denormals are
 flushed to zero, on which all stored digests depend: with a padding row of deviation 1e-37 at the start of each sample, a
 Llama of 30 layers did not overflow, but its gradient differed from PyTorch's by 7%. `tests/known_issues/test_models.py`
-shows both.
+shows both, and [the attempt to keep denormals](denormals-flushed.md) has its own entry.
 
 **Cost.** A refined step takes one more computation, and one for each 16 bits, with a wait after every pass. Other steps,
 and jobs of earlier releases, keep their digests. Each node briefly needs memory for one more chunk.

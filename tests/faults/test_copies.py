@@ -1,6 +1,7 @@
 """Disks that fail reads, logs that fail replay, and a directory of another cluster."""
 
 import functools
+import re
 
 from soapstone.protocol.identity import CLUSTER_FILE_NAME
 from soapstone.spec.job import Checkpoint
@@ -77,7 +78,14 @@ def test_a_step_whose_log_fails_replay_is_not_committed(launcher, tmp_path):
         status = cluster.client.get_status(job_id)
     assert status.recovery_count >= 1
     assert status.latest.digest == run_reference(job)[-1][1]
-    assert any("replays to another state" in path.read_text() for path in tmp_path.rglob("*.log"))
+    reports = [
+        (node.name, holder)
+        for node in cluster.nodes
+        for holder in re.findall(
+            r"replays to another state on node (\w+)", node.log_path.read_text()
+        )
+    ]
+    assert reports and all(owner != holder for owner, holder in reports)
 
 
 def test_a_job_whose_logs_fail_replay_pauses_until_a_rebuild(launcher, tmp_path):

@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from soapstone.data.reader import SampleReader, SegmentCache
 from soapstone.failpoints import set_failpoint
+from soapstone.graph.operators import rotary
 from soapstone.graph.operators.rotary import list_rotary_tables
 from soapstone.kernels.threadpool import pool
 from soapstone.planner.planning import plan_job
@@ -170,6 +171,23 @@ def test_flip_in_a_rotary_table_is_detected(tmp_path):
 
     with pytest.raises(CorruptionError, match="a rotary table"):
         run_engines(*build_case(tmp_path, node_count=1), before_step=flip_table)
+
+
+@pytest.mark.parametrize("flipped_index", [0, 1])
+def test_flip_in_a_rotary_table_before_its_hash_is_detected(tmp_path, monkeypatch, flipped_index):
+    compute_table, indices = rotary._compute_table, itertools.count()
+
+    def compute_and_flip(table):
+        values = compute_table(table)
+        if next(indices) == flipped_index:
+            flip_random_bit([values], random.Random(0), bit=0)
+        return values
+
+    case = build_case(tmp_path, node_count=1)
+    rotary._load_table.cache_clear()
+    monkeypatch.setattr(rotary, "_compute_table", compute_and_flip)
+    with pytest.raises(CorruptionError, match="a rotary table"):
+        run_engines(*case)
 
 
 @pytest.mark.parametrize("row", [0, 1])

@@ -9,11 +9,14 @@ import numpy as np
 import pytest
 
 from soapstone.kernels.matmul import products
+from soapstone.kernels.rowwise.adamw import Coefficients, apply_adamw
 from soapstone.kernels.threadpool import pool
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.runtime import worker as worker_module
 from soapstone.runtime.worker import _Worker
+from soapstone.storage import replayer
 from soapstone.storage.client import StateReader
+from soapstone.storage.writer import StateWriter
 from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.mesh import Mesh
 from tests.support import stores
@@ -61,6 +64,13 @@ def test_progress_rises_within_the_single_item_of_a_product(worker):
     assert worker._count_progress() - start_count >= 8
 
 
+def test_progress_rises_with_each_item_of_a_kernel(worker):
+    values = np.ones((4, 1 << 20), np.float32)
+    start_count = worker._count_progress()
+    apply_adamw(*values, Coefficients(*[0.5] * len(Coefficients._fields)))
+    assert worker._count_progress() - start_count >= 8
+
+
 def test_progress_rises_before_a_large_message_is_complete(worker):
     payload, counts, is_complete = np.zeros(64 << 20, np.uint8).data, [], threading.Event()
 
@@ -96,6 +106,22 @@ def test_progress_rises_within_a_loaded_chunk(worker, tmp_path):
             worker._reader = reader
             reader.read_states(states)
     assert worker._count_progress() - start_count >= 8
+
+
+def test_progress_rises_while_a_holder_replays_the_log(worker, tmp_path, monkeypatch):
+    monkeypatch.setattr(replayer, "KEEPALIVE_SECONDS", 0.0)
+    states, key = stores.generate_states(dict.fromkeys(range(8), 1)), StateKey(1, 1)
+    monkeypatch.setattr(replayer.Replayer, "_replay_chain", lambda *_: "")
+    monkeypatch.setattr(replayer, "_get_digest", lambda _: "")
+    with closing(stores.ServedStore(tmp_path / "a")) as store:
+        store.apply_fence(1)
+        holders = {store.name: store.address}
+        with closing(StateWriter(stores.JOB_ID, states, holders, stores.SECRET)) as writer:
+            worker._writer = writer
+            writer.write_state(key, {})
+            start_count = worker._count_progress()
+            writer._replay_chains(store.name, key, list(states))
+    assert worker._count_progress() - start_count >= len(states)
 
 
 def test_cpu_time_of_an_endless_set_up_stops_counting(monkeypatch):
