@@ -314,6 +314,25 @@ def test_lost_session_kills_the_worker_and_joins_again(controller, job):
     assert processes[0].wait(TIMEOUT_SECONDS) == 1
 
 
+@pytest.mark.parametrize("is_own_cluster", [False, True])
+def test_a_refused_directory_is_offered_again(controller, is_own_cluster):
+    controller.start_nodes("a", store_only=True)
+    refusal = messages.Refusal(reason="another cluster", is_permanent=False, is_foreign=True)
+    cluster_id = controller.accept_session(refusal).join.cluster_id
+    welcome = messages.Welcome(heartbeat_seconds=0.05, timeout_seconds=3600, cluster_id=cluster_id)
+    session = controller.accept_session(welcome if is_own_cluster else None)
+    assert session.join.cluster_id is None
+    if is_own_cluster:
+        with pytest.raises(ConnectionError):
+            session.receive(messages.Heartbeat)
+    else:
+        assert session.receive(messages.Heartbeat).store_error == refusal.reason
+        session.connection.close()
+    session = controller.accept_session(welcome)
+    assert session.join.cluster_id == cluster_id
+    assert session.receive(messages.Heartbeat).store_error is None
+
+
 def test_stuck_disk_does_not_stop_heartbeats_or_shutdown(controller):
     prelude = "import os, time; os.fdatasync = lambda _: time.sleep(3600)"
     process = controller.start_nodes("a", prelude=prelude, store_only=True, io_timeout_seconds=1)

@@ -54,13 +54,23 @@ class Session:
 
     async def run_until_disconnected(self) -> None:
         """Raise OSError when the connection fails, and SoapstoneError at a permanent refusal."""
-        join = self.join
-        if self.cluster_file.refusal is not None:
-            join = replace(join, job_ids=(), block_ids=(), registry=None, cluster_id=None)
+        if self.cluster_file.refusal is None:
+            await self._run_session(self.join)
+            return
+        try:
+            await self._run_session(
+                replace(self.join, job_ids=(), block_ids=(), registry=None, cluster_id=None)
+            )
+        finally:
+            self.cluster_file.refusal = None  # The next controller may be the directory's own.
+
+    async def _run_session(self, join: messages.Join) -> None:
         self.channel.send(join)
         welcome = await self._receive_message(JOIN_TIMEOUT_SECONDS)
         if not isinstance(welcome, messages.Welcome):
             raise ConnectionError(f"expected Welcome, received {type(welcome).__name__}")
+        if join.cluster_id is None and welcome.cluster_id == self.join.cluster_id:
+            raise ConnectionError("the controller that refused the directory has been replaced")
         logger.info(
             "node %s joined the controller at %s", self.join.node.name, self.channel.peer_host
         )

@@ -25,8 +25,8 @@ class ClusterIdentity(msgspec.Struct, frozen=True):
 class ClusterFile:
     """The cluster file in `directory`, whose node runs with `secret`.
 
-    Without a valid file, `identity` is a new one. `refusal` is set once the controller has found
-    that the directory is another cluster's.
+    Without a valid file, `identity` is a new one. `refusal` is set for one session after a
+    controller has found that the directory is another cluster's.
     """
 
     def __init__(self, directory: Path, secret: str) -> None:
