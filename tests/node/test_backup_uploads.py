@@ -2,6 +2,7 @@
 
 import json
 import threading
+from contextlib import closing
 from types import SimpleNamespace
 
 import fsspec
@@ -11,8 +12,10 @@ from moto.server import ThreadedMotoServer
 from soapstone.jobs.backup import MANIFEST_NAME
 from soapstone.node import backups
 from soapstone.node.backup_destination import publish_backup
+from soapstone.protocol.messages import AbortUploads
 from soapstone.storage.disk import Disk
-from tests.support.stores import SECRET, TIMEOUT_SECONDS
+from tests.support.scripted_controller import ScriptedController
+from tests.support.stores import SECRET, TIMEOUT_SECONDS, wait_until
 
 KEYS = ["job/step-1/weights", "job/step-2/weights", "job/step-20/weights", "job2/step-1/weights"]
 BACKUP = SimpleNamespace(url="s3://uploads/job/step-2")
@@ -63,3 +66,10 @@ def test_the_next_start_aborts_the_uploads_of_an_unfinished_backup(s3, tmp_path,
     (record_path,) = backups.list_destination_records(store.disk)
     backups.clean_destination(record_path, TIMEOUT_SECONDS)
     assert list_keys(s3) == [KEYS[0], *KEYS[2:]] and not record_path.exists()
+
+
+def test_a_node_aborts_the_uploads_of_another_one_on_request(s3, tmp_path):
+    with closing(ScriptedController(tmp_path)) as controller:
+        controller.start_nodes("a", store_only=True)
+        controller.accept_session().send(AbortUploads(url=BACKUP.url))
+        wait_until(lambda: list_keys(s3) == [KEYS[0], *KEYS[2:]])

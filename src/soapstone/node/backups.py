@@ -85,6 +85,12 @@ def clean_destination(record_path: Path, timeout_seconds: float) -> None:
         record_path.unlink()
 
 
+def abort_uploads(disk: Disk, url: str) -> None:
+    """Abort the incomplete uploads of the backup at `url`, or after a failure at the next start."""
+    if has_multipart_uploads(url):
+        clean_destination(_write_record(disk, hash_bytes(url.encode()), url), disk.timeout_seconds)
+
+
 def _write_record(disk: Disk, name: str, destination: str) -> Path:
     record_path = disk.directory / _DESTINATIONS_DIRECTORY_NAME / name
     content = os.fsencode("\0".join((destination, *get_process_roots())))

@@ -503,6 +503,12 @@ class WriteBackup(JobMessage, frozen=True, kw_only=True):
     is_check_only: bool = False
 
 
+class AbortUploads(Message, frozen=True, kw_only=True):
+    """Abort the incomplete uploads of the abandoned backup at `url`. There is no answer."""
+
+    url: str
+
+
 class CopyFinished(JobMessage, frozen=True, kw_only=True):
     """Answers `CopyChunks` or `WriteBackup`. Without an `error`, all chunks are durable.
 
@@ -723,6 +729,7 @@ ToAgent = (
     | StoreRows
     | CopyChunks
     | WriteBackup
+    | AbortUploads
     | DiscardChunks
     | DeleteJob
     | StartWorker

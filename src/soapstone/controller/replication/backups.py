@@ -14,7 +14,7 @@ from soapstone.controller.replication.retention import list_backup_pins
 from soapstone.controller.replication.survey import Survey
 from soapstone.data.roots import is_url
 from soapstone.protocol.encoding import compress_value
-from soapstone.protocol.messages import CopyFinished, WriteBackup
+from soapstone.protocol.messages import AbortUploads, CopyFinished, WriteBackup
 from soapstone.protocol.record import FINAL_STATES, Pin
 from soapstone.spec.job import Job
 
@@ -37,14 +37,17 @@ class Backups:
         self._checked_steps: tuple[int, ...] = ()
         self._attempted_settings_version: int | None = None
         self._checked_settings_version: int | None = None
-        self._url = ""
+        self._url = self._last_writer = ""
+        self._backup_url: str | None = None
         self._attempted_backup_url: str | None = None
         self._failure_count = 0
         self._retry_at = 0.0
+        self._unfinished_uploads: set[tuple[str, int]] = set()  # Each has a backup_url and a step.
 
     def advance(self, job: Job, survey: Survey) -> None:
         """Start the oldest pending backup whose step is available, unless one is being written."""
         context, url = self._context, job.checkpoint.backup_url
+        self._backup_url = url
         if url != self._attempted_backup_url:  # Attempts at an earlier URL no longer count.
             self._active = self.error = None
             self._failure_count = 0
@@ -66,6 +69,25 @@ class Backups:
             available = (pin for pin in pins if survey.is_available(pin.stored.checkpoint))
             self._start_backup(job, url, next(available, pins[0]), survey)
 
+    def abort_abandoned_uploads(self) -> None:
+        """Have a node clean the URL of each attempted backup that is no longer pending there.
+
+        The node that wrote it may be dead, and never start again.
+        """
+        context = self._context
+        if not (self._unfinished_uploads and context.membership.members):
+            return
+        record = context.writer.desired
+        pins = list_backup_pins(record.pins)
+        if self._active is not None and not record.is_deleted:
+            pins = [*pins, self._active[2]]
+        pending = {(self._backup_url, pin.stored.step) for pin in pins}
+        for url, step in sorted(self._unfinished_uploads - pending):
+            names = (member.node.name for member in self._list_writers())
+            target = min(names, key=lambda name: name == self._last_writer)
+            context.environment.send([target], AbortUploads(url=self._build_step_url(url, step)))
+        self._unfinished_uploads &= pending
+
     def handle_copy_finished(self, message: CopyFinished) -> None:
         """Keep the result for `advance`, which knows whether `backup_url` has changed since."""
         if self._active is not None and message.copy_id == self._active[0]:
@@ -86,6 +108,7 @@ class Backups:
             correct_missing_backups(writer, self._checked_steps, set(result.absent_steps))
             self._checked_settings_version = self._attempted_settings_version
             self._remove_pin(self._active[2])
+            self._unfinished_uploads -= {(self._backup_url, self._active[2].stored.step)}
             self._active, self.error, self._failure_count = None, None, 0
         else:
             self._note_failure(f"{self._url}: {result.error}")
@@ -110,6 +133,8 @@ class Backups:
         if record is None or pin not in record.pins:
             return
         self._attempted_backup_url = url
+        if is_url(url):  # Also without an attempt, since an earlier controller may have made one.
+            self._unfinished_uploads.add((url, pin.stored.step))
         if not survey.is_available(checkpoint):
             self.error = survey.describe_missing(pin.stored)
             self._retry_at = context.environment.get_time() + context.timeouts.retry_seconds
@@ -140,7 +165,7 @@ class Backups:
             job=compress_value(job),
             digest=checkpoint.row.digest,
             gradient_exponent=checkpoint.row.metrics.next_gradient_exponent,
-            url=f"{url.rstrip('/')}/{context.job_id}/step-{pin.stored.step}",
+            url=self._build_step_url(url, pin.stored.step),
             user=record.user,
             ancestors=extend_ancestors(record, job, pin.stored.step),
             account_id=record.account_id,
@@ -149,10 +174,13 @@ class Backups:
             timeout_seconds=timeout_seconds,
             submitted_at=record.submitted_at,
         )
-        self._url = message.url
+        self._url, self._last_writer = message.url, target
         transfer = Transfer(context, target, 2 * timeout_seconds)  # The node reports first.
         self._active = (message.copy_id, transfer, pin)
         context.environment.send([target], message)
+
+    def _build_step_url(self, backup_url: str, step: int) -> str:
+        return f"{backup_url.rstrip('/')}/{self._context.job_id}/step-{step}"
 
     def _list_writers(self) -> list[Member]:
         """Return the nodes to try, idle ones first. A backup to a path needs no local disk."""
