@@ -28,10 +28,15 @@ def write_atomically(path: Path, content: bytes, mode: int = 0o666) -> None:
     temporary_path = path.with_name(f".{path.name}.partial")
     temporary_path.unlink(missing_ok=True)
     descriptor = os.open(temporary_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, mode)
-    with os.fdopen(descriptor, "wb") as file:
-        file.write(content)
-        file.flush()
-        os.fsync(descriptor)
+    try:
+        with os.fdopen(descriptor, "wb") as file:
+            file.write(content)
+            file.flush()
+            os.fsync(descriptor)
+    except OSError:
+        with suppress(OSError):
+            temporary_path.unlink()  # It may have taken the last free space.
+        raise
     temporary_path.replace(path)
     sync_path(path.parent)
 

@@ -1,5 +1,6 @@
 """What a store keeps for a restore of the metadata is acknowledged only once it is on the disk."""
 
+import errno
 import queue
 import threading
 
@@ -9,11 +10,12 @@ from msgspec.structs import replace
 from soapstone.protocol import messages
 from soapstone.protocol.checkpoint import Checkpoint, HistoryRow, StateKey
 from soapstone.protocol.identity import hash_bytes
-from soapstone.protocol.record import JobRecord
+from soapstone.protocol.record import JobRecord, Manifest
 from soapstone.protocol.registry import Deletion
 from soapstone.spec.metrics import StepMetrics
 from soapstone.storage.service import StoreService
 from soapstone.storage.store import ChunkStore
+from tests.support.stores import fail_call
 
 JOB = {"job_id": "job", "generation": 1}
 
@@ -44,15 +46,35 @@ def build_checkpoint(step):
     return Checkpoint(key=StateKey(step, 1), chunk_count=1, job_hash="hash", row=row)
 
 
-def test_a_manifest_is_acknowledged_only_with_its_specification(service):
-    record = JobRecord(
+def build_record(specification):
+    return JobRecord(
         job_id="job",
         name="name",
         submitted_at=0.0,
         start_step=0,
         last_step=1,
-        specification_id=hash_bytes(b"specification"),
+        specification_id=hash_bytes(specification),
     )
+
+
+@pytest.mark.parametrize("fsync_count", [0, 2], ids=["specification", "manifest"])
+def test_a_full_disk_keeps_the_previous_manifest(service, tmp_path, monkeypatch, fsync_count):
+    old, new = (
+        messages.StoreManifest(**JOB, record=build_record(content), specification=content)
+        for content in (b"old", b"new")
+    )
+    assert call_service(service, old).is_durable
+    with monkeypatch.context() as patch:
+        fail_call(patch, "fsync", errno.ENOSPC, fsync_count)
+        assert not call_service(service, new).is_durable
+    assert not list(tmp_path.rglob("*.partial"))
+    monkeypatch.setattr(JobRecord, "is_ancestor_of", lambda *_: False)
+    inventory = call_service(service, messages.Fence(**JOB, lineage=()))
+    assert inventory.manifest == Manifest(old.record, b"old")
+
+
+def test_a_manifest_is_acknowledged_only_with_its_specification(service):
+    record = build_record(b"specification")
     request = messages.StoreManifest(**JOB, record=record, specification=None)
     complete = replace(request, specification=b"specification")
     requests = [request, replace(complete, generation=2), complete, request]
