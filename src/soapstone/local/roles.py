@@ -100,7 +100,12 @@ def run_local_nodes(nodes: Sequence[LocalNode], report: Callable[[NodeEvent], ob
 def _run_role(role: Role) -> int:
     """Import only what `role` needs, run it, and return the exit status."""
     if isinstance(role, ProgramRole):
-        return subprocess.call(role.command, cwd=role.working_directory, stdin=subprocess.DEVNULL)
+        status = subprocess.call(role.command, cwd=role.working_directory, stdin=subprocess.DEVNULL)
+        if status < 0:  # The launcher names the signal that ends this process.
+            if -status != signal.SIGKILL:
+                signal.signal(-status, signal.SIG_DFL)
+            signal.raise_signal(-status)
+        return status
     if isinstance(role, ControllerRole):
         from soapstone.controller.server import run_controller
 
