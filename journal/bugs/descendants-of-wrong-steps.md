@@ -26,7 +26,7 @@ state by its digest needs the parent's history, which `delete` removes. A job id
 from the same key, so an ancestor also has its submission time.
 
 **Cost.** `--resume-from JOB --step N` of a wrong step was allowed, and is now refused. A record grows by about 35 bytes for each ancestor. Each term
-decodes every archived status once, 500 in an advance. A model directory that `init_from` reads has no ancestors.
+decodes every archived status once, 500 in an advance. [Model exports](init-from-ignores-verdict.md) have ancestors too.
 
 **Test.** `tests/simulation/test_descendants.py`, `tests/controller/test_export_verdicts.py` for the pin route, and `tests/end_to_end/test_wrong_ancestors.py`
 for real backups and exports. They replace the scripts, which made a wrong step by editing the corpus; that is now refused.

@@ -18,6 +18,7 @@ def test_an_update_keeps_the_fields_that_it_omits(tmp_path):
     job = build_job(
         gradient_version=2,
         data=replace(build_job().data, patterns_hash="hash"),
+        model=replace(build_job().model, ancestors=(Ancestor("job-0", 1),)),
         initial_state=InitialState((), (), (), "0", ancestors=(Ancestor("job-1", 1),)),
     )
     with ThreadedController(tmp_path) as controller:
@@ -25,7 +26,7 @@ def test_an_update_keeps_the_fields_that_it_omits(tmp_path):
         path = f"/jobs/{job_id}/specification"
         sent = json.loads(controller.send_request("GET", path)[1])["job"] | {"name": "new"}
         del sent["gradient_version"], sent["data"]["patterns_hash"]
-        del sent["initial_state"]["ancestors"]
+        del sent["initial_state"]["ancestors"], sent["model"]["ancestors"]
         assert controller.send_request("PUT", path, json.dumps({"job": sent}).encode())[0] == 200
         assert controller.client.get_job(job_id) == replace(job, name="new")
         body = json.dumps({"job": sent | {"gradient_version": 1}}).encode()

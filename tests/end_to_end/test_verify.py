@@ -69,6 +69,11 @@ def test_verify_names_the_step_that_a_quarantined_node_miscomputed(tmp_path):
     assert read_status(output)["quarantines"] == {}
     resumed = tmp_path / "resumed"
     assert "needs an explicit --step" in get_refusal(*train, resumed, "--resume-from", output)
+    wrong_origin = ("--resume-from", output, "--step", status["step"])
+    for command in (train, ("reference", job_path, "--output")):
+        assert (
+            "are wrong, because" in run_command(*command, resumed, *wrong_origin, status=2).stderr
+        )
     run_command(*train, resumed, "--resume-from", output, "--step", 6)
     assert read_results(resumed) == read_results(run_reference(job_path))[6:]
 

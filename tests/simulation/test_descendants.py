@@ -147,6 +147,41 @@ def test_a_new_job_from_a_wrong_step_is_refused(world, source):
         world.submit_job(job, "child", origin)
 
 
+def build_fine_tuning(world, parent_id, step):
+    job = build_job(3)
+    ancestors = list_step_ancestors(world, parent_id, step)
+    return replace(job, model=replace(job.model, ancestors=ancestors))
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_an_init_from_of_a_wrong_step_fails_or_is_refused(world, monkeypatch, is_archived):
+    parent_id = train_parent(world)
+    good, wrong = (build_fine_tuning(world, parent_id, step) for step in (10, 20))
+    good_id, wrong_id = world.submit_job(good, "good"), world.submit_job(wrong, "wrong")
+    for job_id in (good_id, wrong_id):
+        finish_job(world, job_id)
+    if is_archived:
+        archive_jobs(world, monkeypatch)
+    start_verification(world, parent_id)
+    status = world.wait_for_status(wrong_id, "failed")
+    assert status.wrong_step == 1 and "first wrong step is step 14" in status.reason
+    assert world.get_status(good_id).state == "finished"
+    check_export_refusal(world, wrong_id)
+    with pytest.raises(InputError, match=r"model\.init_from: .* first wrong step is step 14"):
+        world.submit_job(wrong, "later")
+    archive_jobs(world, monkeypatch)
+
+
+def test_an_init_from_of_a_suspect_step_is_suspect(world):
+    parent_id = start_job(world)
+    commands.cancel_job(world.coordinator.jobs[parent_id])
+    step = world.wait_for_status(parent_id, "cancelled").step
+    job = build_fine_tuning(world, parent_id, step)
+    quarantine_node(world)
+    child_id = world.submit_job(job, "child")
+    assert wait_for_suspicion(world, child_id).inherited_suspicion.job_id == parent_id
+
+
 def test_a_child_is_suspect_until_its_cancelled_parent_is_verified(world):
     parent_id = start_job(world)
     world.run_command(commands.cancel_job, parent_id)

@@ -72,6 +72,14 @@ class OriginOptions:
                 open_job(self.reference, self.address, self.ca_file) as (client, job_id),
                 PinnedStep(client, job_id, self.step, Path(self.reference)) as pinned,
             ):
+                # A cluster checks a submission itself.
+                wrong_step = None if is_submission else client.get_status(job_id).wrong_step
+                if wrong_step is not None and wrong_step <= pinned.step:
+                    raise InputError(
+                        f"--resume-from {self.reference}: the weights of step {pinned.step} are "
+                        f"wrong, because its first wrong step is step {wrong_step}; pass an "
+                        "earlier --step"
+                    )
                 yield pinned
 
     def find_submitted_origin(self, idempotency_key: str | None) -> SubmittedOrigin | None:

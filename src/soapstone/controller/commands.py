@@ -330,7 +330,8 @@ def _check_ancestors(
         coordinator.verdicts.update_job(parent)
         ancestors = ancestry.extend_ancestors(parent.record, parent.job, origin.step)
     if reason := ancestry.describe_wrong_ancestor(ancestors, coordinator.verdicts.by_job_id):
-        raise InputError(f"--resume-from: the job would have wrong weights, because {reason}")
+        key = "--resume-from" if job.start_step else "model.init_from"
+        raise InputError(f"{key}: the job would have wrong weights, because {reason}")
     return ancestors
 
 

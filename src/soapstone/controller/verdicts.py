@@ -17,7 +17,7 @@ from soapstone.controller.job.recomputation import find_verified_pin
 from soapstone.controller.job.suspect_steps import record_suspect_steps
 from soapstone.protocol.api import JobStatus
 from soapstone.protocol.archive import ArchiveEntry
-from soapstone.protocol.record import JobRecord
+from soapstone.protocol.record import JobRecord, get_origin_step
 from soapstone.protocol.registry import Registry, Verdict, limit_verdicts
 
 if TYPE_CHECKING:
@@ -183,11 +183,11 @@ class VerdictTracker:
             for name, quarantine in registry.list_quarantines(status.submitted_at)
         ):
             return True
-        if not verdicts or status.start_step == 0:
+        if not verdicts or not (status.start_step or entry.ancestors):
             return False
         if entry.ancestors is None:
             return True
         if ancestry.describe_wrong_ancestor(entry.ancestors, verdicts) is not None:
-            return status.wrong_step != status.start_step
+            return status.wrong_step != get_origin_step(status.start_step)
         known = status.inherited_suspicion
         return ancestry.find_inherited_suspicion(entry.ancestors, verdicts, known) != known

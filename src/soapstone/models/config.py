@@ -27,6 +27,7 @@ from soapstone.data.tokenizer_files import (
     read_tokenizer_files,
     resolve_tokenizer,
 )
+from soapstone.models.ancestor_file import read_ancestors
 from soapstone.models.architecture import Architecture
 from soapstone.models.attachments import prepare_model_tokenizer, read_generation_config
 from soapstone.models.export_layout import GENERATION_CONFIG_NAME, WEIGHTS_INDEX_NAME, WEIGHTS_NAME
@@ -95,7 +96,7 @@ def freeze_model(sources: dict[str, str], full_hash: bool, overrides: Mapping[st
     generation_config = read_generation_config(directory)
     weights = tuple(freeze_file(url, check).frozen for url in urls)
     model = Model(config, weights, generation_config=generation_config, sources=sources)
-    model = override_model(model, overrides)
+    model = override_model(replace(model, ancestors=read_ancestors(directory)), overrides)
     check_checkpoint(parse_architecture(model.config), weights)
     return model
 

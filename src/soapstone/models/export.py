@@ -8,6 +8,7 @@ from typing import Any
 
 from soapstone.data.tokenizer_files import CONFIG_NAME, Files, write_files
 from soapstone.graph.graph import Graph
+from soapstone.models.ancestor_file import write_ancestors
 from soapstone.models.attachments import collect_tokenizer, find_generation_config
 from soapstone.models.config_keys import NEUTRAL_VALUES, has_loadable_type
 from soapstone.models.export_layout import (
@@ -22,7 +23,7 @@ from soapstone.models.registry import parse_architecture
 from soapstone.models.stored_tensors import StoredTensor, list_stored_tensors
 from soapstone.models.tensor_writer import TensorWriter, WeightReader
 from soapstone.spec.errors import InputError
-from soapstone.spec.job import Job
+from soapstone.spec.job import Ancestor, Job
 
 MAX_SHARD_BYTES = 5 * 10**9
 
@@ -43,6 +44,7 @@ def write_model(
     max_shard_bytes: int = MAX_SHARD_BYTES,
     thread_count: int = 1,
     tokenizer_files: Files | None = None,
+    ancestors: tuple[Ancestor, ...] = (),
 ) -> None:
     """Write the config, tokenizer and weights. `read_weights` is called once for each chunk.
 
@@ -52,6 +54,7 @@ def write_model(
     if dtype not in _DTYPE_CODES:
         raise InputError(f"dtype = {dtype!r} is not one of {', '.join(_DTYPE_CODES)}")
     with stage_directory(Path(directory), check_model_target) as staging:
+        write_ancestors(ancestors, staging)
         write_small_files(job, staging, tokenizer_files)
         write_tensors(job, graph, read_weights, staging, dtype, max_shard_bytes, thread_count)
 

@@ -8,6 +8,7 @@ from soapstone.spec.errors import InputError
 
 GENERATION_CONFIG_NAME = "generation_config.json"
 FILE_RECORD_NAME = "soapstone_files.json"
+ANCESTORS_NAME = "soapstone_ancestors.json"
 WEIGHTS_NAME = "model.safetensors"
 WEIGHTS_INDEX_NAME = "model.safetensors.index.json"
 MANIFEST_NAME = "state.json"
@@ -22,6 +23,7 @@ MARKER_NAMES = (CONFIG_NAME, MANIFEST_NAME)
 
 _WEIGHT_PATTERNS = (WEIGHTS_NAME, "model-*-of-*.safetensors")
 _MODEL_PATTERNS = (
+    ANCESTORS_NAME,
     CONFIG_NAME,
     FILE_RECORD_NAME,
     GENERATION_CONFIG_NAME,

@@ -113,6 +113,7 @@ class PinnedStep:
             dtype,
             thread_count=THREAD_COUNT,
             tokenizer_files=self._collect_tokenizer(directory),
+            ancestors=self._pinned.ancestors,
         )
 
     def write_backup(self, directory: Path) -> None:

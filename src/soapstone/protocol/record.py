@@ -117,6 +117,11 @@ class DeletedSteps(msgspec.Struct, frozen=True, array_like=True, gc=False):
     nodes: tuple[str, ...] | None
 
 
+def get_origin_step(start_step: int) -> int:
+    """Return the `wrong_step` of a job whose initial weights are wrong. No job has a step 0."""
+    return max(start_step, 1)
+
+
 class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     """The durable state of a job. Fields that end in `_id` name immutable blobs.
 
@@ -140,7 +145,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     `quarantine_ids`, which are node names and start times. While `is_verification_due`, the
     controller has yet to start their verification. `unrelated_quarantines` concern no step.
     The blob `participation_id` is complete up to `participation_step`. The job starts from a state
-    with `ancestors`; if one of those is wrong, `wrong_step` is `start_step`. A tombstone has
+    with `ancestors`; if one of those is wrong, `wrong_step` is `get_origin_step`. A tombstone has
     `deleted_steps` for later quarantines, unless it is of version 2 or a restore has recreated it.
 
     `request_count` and `request_ids` are the job's `RequestLog`.
@@ -227,7 +232,7 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def has_wrong_origin(self) -> bool:
         """Whether the state that the job has started from has proved wrong."""
-        return self.wrong_step == self.start_step
+        return self.wrong_step == get_origin_step(self.start_step)
 
     @property
     def is_awaiting_verification(self) -> bool:

@@ -29,6 +29,7 @@ _IGNORED_FIELDS: dict[type, set[str]] = {
         "generation_config",
         "sources",
         "base_config",
+        "ancestors",
     },
     Dataset: {"checked_at_ns", "patterns_hash"},
     InitialState: {"ancestors"},

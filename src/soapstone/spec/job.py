@@ -279,13 +279,25 @@ class Attachment(msgspec.Struct, frozen=True):
     block_ids: tuple[BlockId, ...]
 
 
+MAX_ANCESTOR_COUNT = 1000
+
+
+class Ancestor(msgspec.Struct, frozen=True, array_like=True):
+    """A `step` of the job `job_id` that a state is or descends from."""
+
+    job_id: Annotated[str, msgspec.Meta(max_length=64)]
+    step: int
+    submitted_at: float | None = None
+
+
 class Model(msgspec.Struct, frozen=True):
     """A Hugging Face config, and the safetensors files to start from (none: random weights).
 
     `tokenizer` is `bytes` or the directory that `attachments` were made from, whose files had
     `tokenizer_hashes`; jobs of metadata version 1 have only the directory. `sources` has the path,
     URL or hub id that each key of `[model]` named. `generation_config` is the text of that file.
-    `base_config` is the config before `[model.overrides]`, if the job has any.
+    `base_config` is the config before `[model.overrides]`, if the job has any. `ancestors` end
+    with the job that exported `weights`.
     """
 
     config: dict[str, Any]
@@ -296,17 +308,7 @@ class Model(msgspec.Struct, frozen=True):
     generation_config: str | None = None
     sources: dict[str, str] = {}
     base_config: dict[str, Any] | None = None
-
-
-MAX_ANCESTOR_COUNT = 1000
-
-
-class Ancestor(msgspec.Struct, frozen=True, array_like=True):
-    """A `step` of the job `job_id` that a state is or descends from."""
-
-    job_id: Annotated[str, msgspec.Meta(max_length=64)]
-    step: int
-    submitted_at: float | None = None
+    ancestors: Annotated[tuple[Ancestor, ...], msgspec.Meta(max_length=MAX_ANCESTOR_COUNT)] = ()
 
 
 class InitialState(msgspec.Struct, frozen=True):

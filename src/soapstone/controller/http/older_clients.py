@@ -12,6 +12,7 @@ _ADDED_FIELDS = (
     ("gradient_version",),
     ("data", "patterns_hash"),
     ("mixture", "earlier_interrupted_count"),
+    ("model", "ancestors"),
     ("initial_state", "ancestors"),
 )
 """The paths in `Job` of the fields that version 3 of the messages has added."""

@@ -8,7 +8,7 @@ from math import inf
 from typing import TYPE_CHECKING
 
 from soapstone.data.roots import list_backups
-from soapstone.protocol.record import InheritedSuspicion, JobRecord
+from soapstone.protocol.record import InheritedSuspicion, JobRecord, get_origin_step
 from soapstone.protocol.registry import Verdict
 from soapstone.spec.job import MAX_ANCESTOR_COUNT, Ancestor, Job
 
@@ -17,9 +17,12 @@ if TYPE_CHECKING:
 
 
 def list_backup_ancestors(job: Job) -> tuple[Ancestor, ...]:
-    """Return the ancestors that the backup of `job` names. Up to version 2, only its path does."""
+    """Return the ancestors that the backup of `job` names, or else its `model.init_from`.
+
+    Up to version 2, only the path of a backup does.
+    """
     if (state := job.initial_state) is None:
-        return ()
+        return job.model.ancestors
     backups = [backup for file in state.weights[:1] for backup in list_backups(file.url)]
     return state.ancestors or tuple(Ancestor(item.job_id, job.start_step) for item in backups[-1:])
 
@@ -74,9 +77,9 @@ def find_inherited_suspicion(
 def inherit_verdicts(machine: "JobMachine", verdicts: Mapping[str, Verdict]) -> None:
     """Fail the job if it descends from a wrong step, and mark it while a step is suspect."""
     record = machine.record
-    if not verdicts or record.start_step == 0 or record.has_wrong_origin:
-        return
     ancestors = list_ancestors(record, machine.job)
+    if not verdicts or not ancestors or record.has_wrong_origin:
+        return
     if (reason := describe_wrong_ancestor(ancestors, verdicts)) is None:
         suspicion = find_inherited_suspicion(ancestors, verdicts, record.inherited_suspicion)
         machine.writer.update(inherited_suspicion=suspicion)
@@ -84,7 +87,10 @@ def inherit_verdicts(machine: "JobMachine", verdicts: Mapping[str, Verdict]) -> 
     if record.is_recomputing:
         machine.recomputer.finish(reason)
     machine.writer.update(
-        wrong_step=record.start_step, suspect_steps=None, inherited_suspicion=None, is_held=False
+        wrong_step=get_origin_step(record.start_step),
+        suspect_steps=None,
+        inherited_suspicion=None,
+        is_held=False,
     )
     machine.restart("failed", reason)
 
