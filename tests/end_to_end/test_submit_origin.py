@@ -31,11 +31,18 @@ def test_a_repeated_submission_keeps_its_origin(tmp_path, monkeypatch):
         assert run_command(*submit).stdout.strip() == job_id
         assert "use a new key" in run_command(*submit, "--set", "seed=2", status=2).stderr
 
-        for stopped_id in (job_id, source_id):
+        epoch_submit = (*submit[:-1], "new epoch")
+        epoch_id = run_command(*epoch_submit, "--new-epoch").stdout.strip()
+        client.cancel_job(job_id)
+        wait_until(lambda: (status := client.get_status(epoch_id)).step > status.start_step)
+        for stopped_id in (epoch_id, source_id):
             client.cancel_job(stopped_id)
         client.delete_job(source_id)
         (tmp_path / source_id).rmdir()
         assert run_command(*submit).stdout.strip() == job_id
         assert "use a new key" in run_command(*submit, "--set", "seed=2", status=2).stderr
+        assert "use a new key" in run_command(*submit, "--new-epoch", status=2).stderr
+        assert run_command(*epoch_submit, "--new-epoch").stdout.strip() == epoch_id
+        assert "use a new key" in run_command(*epoch_submit, status=2).stderr
         other_source = [item if item != source_id else "job-0123456789ab" for item in submit]
         assert "use a new key" in run_command(*other_source, status=2).stderr

@@ -68,7 +68,7 @@ def run_submit(
             if isinstance(source, Backup):
                 job = replace(job, initial_state=source.state)
             elif source is not None:
-                origin = Origin(source.job_id, source.step)
+                origin = Origin(source.job_id, source.step, starts_new_epoch)
                 job = replace(job, origin_digest=source.digest)
             client = create_client(address, ca_file)
             arguments = {"JOB": job_path, "--plan": plan_path}

@@ -100,8 +100,6 @@ class OriginOptions:
         try:
             return origin._replace(job=client.get_job(self.reference), is_deleted=False)
         except InputError:
-            if self.starts_new_epoch and starts_within_epoch(submitted):
-                raise
             return origin  # The controller compares the origins of the two submissions.
 
     def record_origin(self, directory: OutputDirectory) -> None:

@@ -35,11 +35,15 @@ class Pin(msgspec.Struct, frozen=True):
     lifetime_seconds: float | None = None
 
 
-class Origin(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """A kept step of another job, from whose full state a new job starts."""
+class Origin(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """A kept step of another job, from whose full state a new job starts.
+
+    `starts_new_epoch` only tells submissions with one idempotency key apart.
+    """
 
     job_id: str
     step: int
+    starts_new_epoch: bool = False
 
 
 class Sizing(msgspec.Struct, frozen=True, tag=True):
