@@ -8,8 +8,8 @@ import threading
 import time
 import uuid
 import zlib
-from collections.abc import Callable, Mapping, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple, TypeVar
 from urllib.parse import SplitResult, quote, urlsplit
@@ -175,8 +175,10 @@ class Client:
                 "the job was resolved; resolve it again"
             )
         specification = api.Specification(job, api.Planning(strategy, search_seed, plan))
-        submission = api.Submission(specification, idempotency_key or uuid.uuid4().hex, origin)
-        return self._call("POST", "/jobs", api.JobStatus, submission).job_id
+        key = idempotency_key or uuid.uuid4().hex
+        submission = api.Submission(specification, key, origin)
+        with _report_if_unanswered(f"repeat it with the idempotency key {key} to get the job"):
+            return self._call("POST", "/jobs", api.JobStatus, submission).job_id
 
     def find_submission(self, idempotency_key: str) -> api.JobStatus | None:
         """Return the status of the job that this account has submitted with the key, if any."""
@@ -343,7 +345,8 @@ class Client:
         """Create an account and return its token. Only the token's hash is sent."""
         token = secrets.token_hex(TOKEN_BYTES)
         account = Account(hash_token(token), limits or Limits())
-        self._call("PUT", _join_path("users", name), type(None), account)
+        with _report_if_unanswered(f"the token of user {name} is {token}"):
+            self._call("PUT", _join_path("users", name), type(None), account)
         return token
 
     def set_limits(self, name: str, limits: Limits) -> None:
@@ -358,7 +361,8 @@ class Client:
         """Revoke an account's token, and return its new one."""
         token = secrets.token_hex(TOKEN_BYTES)
         change = api.TokenChange(hash_token(token))
-        self._call("PUT", _join_path("users", name, "token"), type(None), change, token)
+        with _report_if_unanswered(f"the token of user {name} is {token}"):
+            self._call("PUT", _join_path("users", name, "token"), type(None), change, token)
         return token
 
     def remove_user(self, name: str) -> None:
@@ -491,6 +495,17 @@ class Client:
             if time.monotonic() >= deadline:
                 raise ClusterUnavailableError(f"{summary} ({'; '.join(failures)})")
             time.sleep(RETRY_SECONDS)
+
+
+@contextmanager
+def _report_if_unanswered(result: str) -> Iterator[None]:
+    """Add `result`, which only this client knows, to the error of a request that may apply."""
+    try:
+        yield
+    except ClusterUnavailableError as error:
+        if isinstance(error, UntrustedClusterError):
+            raise
+        raise ClusterUnavailableError(f"{error}. If the request has applied, {result}") from None
 
 
 def _get_job_path(job_id: str, *segments: str) -> str:

@@ -1,9 +1,12 @@
 """While the nodes are away, only commands that release something or repair are acknowledged."""
 
+import re
+
 import msgspec
 import pytest
 from msgspec.structs import replace
 
+from soapstone import client as client_module
 from soapstone.client import Client, ClusterUnavailableError
 from soapstone.protocol.registry import Limits
 from tests.simulation.training import build_job
@@ -50,3 +53,39 @@ def test_cancel_and_delete_need_no_node(cluster):
     controller, job_id = cluster
     assert controller.client.cancel_job(job_id).state == "cancelled"
     controller.client.delete_job(job_id)
+
+
+@pytest.fixture
+def late_failure(cluster, monkeypatch):
+    """A host fails just after the check, and the client's timeout ends at the first such answer."""
+
+    def fetch_response(*arguments):
+        response = original(*arguments)
+        if b"has taken effect" in response.body:
+            raise ClusterUnavailableError(response.body.decode())
+        return response
+
+    original = client_module._fetch_response
+    monkeypatch.setattr(client_module, "_fetch_response", fetch_response)
+    cluster[0].controller.active.check_two_hosts = lambda: None
+    return cluster[0]
+
+
+@pytest.mark.parametrize("method", ["add_user", "replace_token"])
+def test_an_unacknowledged_command_reports_its_new_token(late_failure, method):
+    client = late_failure.client
+    if method == "replace_token":
+        client.set_draining(["node0"], True)
+        client.add_user("ada")
+        client.set_draining(["node0"], False)
+    with pytest.raises(ClusterUnavailableError) as error:
+        getattr(client, method)("ada")
+    (token,) = re.findall("[0-9a-f]{64}", str(error.value))
+    assert Client(late_failure.address, token, 120).list_users() == {"ada": Limits()}
+
+
+def test_an_unacknowledged_submission_reports_its_key(late_failure):
+    with pytest.raises(ClusterUnavailableError) as error:
+        late_failure.client.submit_job(build_job())
+    (key,) = re.findall("idempotency key ([0-9a-f]+)", str(error.value))
+    assert late_failure.client.find_submission(key).job_id in str(error.value)
