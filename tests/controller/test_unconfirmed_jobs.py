@@ -2,16 +2,23 @@
 
 import threading
 
+import msgspec
 import pytest
+import requests
 
 from soapstone.client import Client
 from soapstone.controller.metadata.layout import Metadata
+from soapstone.controller.metadata.rollback import RESTORED_KEY, read_rollback
 from soapstone.controller.restore.evidence import RollbackCause
 from soapstone.controller.restore.host_file import HostFile
 from soapstone.operations.doctor import examine_cluster
+from soapstone.protocol import api
+from soapstone.protocol.identity import derive_job_id
 from soapstone.protocol.registry import Limits
+from soapstone.protocol.request_order import REQUEST_COUNT_HEADER, REQUEST_ID_HEADER
 from tests.simulation.training import build_job
 from tests.support.commands import wait_until
+from tests.support.controllers import TOKEN
 from tests.support.threaded_controller import GatedStore, ThreadedController
 
 
@@ -77,3 +84,70 @@ def test_only_an_operators_command_accepts_an_unconfirmed_step(restored):
         assert (status, job_id.encode() in body) == (503, True)
     assert controller.client.cancel_job(job_id).state == "cancelled"
     assert Client(controller.address, token).get_status(job_id).state == "cancelled"
+
+
+def submit_queued_job(controller):
+    """Return the id of a job that is stored, whether or not its submission was answered."""
+    body = msgspec.json.encode(api.Submission(api.Specification(build_job()), "key"))
+    controller.send_request("POST", "/jobs", body)
+    return derive_job_id("key", "operator")
+
+
+def test_a_job_that_is_submitted_after_a_restore_is_confirmed(restored):
+    controller, job_id, _ = restored
+    drain_absent_nodes(controller)
+    new_id = submit_queued_job(controller)
+    assert controller.client.get_metadata_health().unconfirmed_job_ids == (job_id,)
+    assert controller.client.get_status(new_id).state == "queued"
+
+
+@pytest.mark.parametrize("is_restored_again", [False, True])
+def test_accepted_steps_outlast_a_restart_but_no_further_restore(tmp_path, is_restored_again):
+    with ThreadedController(tmp_path) as controller:
+        job_ids = [controller.client.submit_job(build_job()) for _ in range(2)]
+        controller.store.mark.raise_revision(10**6)
+        HostFile(tmp_path / "hosts.json").add_hosts({"node0": "host0", "node1": "host1"})
+    with ThreadedController(tmp_path) as controller:
+        drain_absent_nodes(controller)
+        job_ids.append(submit_queued_job(controller))
+        controller.client.cancel_job(job_ids[0])
+    store = GatedStore(tmp_path / "metadata.sqlite")
+    if is_restored_again:
+        store.mark.suspicion = RollbackCause.NEW_CLUSTER
+    with ThreadedController(tmp_path, store) as controller:
+        drain_absent_nodes(controller)
+        expected_ids = job_ids if is_restored_again else job_ids[1:2]
+        assert controller.client.get_metadata_health().unconfirmed_job_ids == tuple(expected_ids)
+
+
+@pytest.mark.parametrize("command", ["submit", "cancel"])
+def test_a_command_waits_until_its_accepted_step_is_stored(restored, command):
+    controller, job_id, _ = restored
+    drain_absent_nodes(controller)
+    wait_until(lambda: read_rollback(controller.store).abandoned_nodes)
+    controller.store.blocked_prefix = RESTORED_KEY
+    if command == "submit":
+        assert Metadata(controller.store).read_record(submit_queued_job(controller)) is None
+    else:
+        assert controller.send_request("POST", f"/jobs/{job_id}/cancel")[0] == 503
+
+
+def test_a_duplicate_of_a_cancel_from_before_the_restore_accepts_no_step(tmp_path):
+    def send_cancel(count):
+        headers = {"Authorization": f"Bearer {TOKEN}", REQUEST_ID_HEADER: "first"}
+        url = f"http://{controller.address}{api.API_PREFIX}/jobs/{job_id}/cancel"
+        return session.post(url, headers=headers | {REQUEST_COUNT_HEADER: str(count)})
+
+    with requests.Session() as session:
+        session.trust_env = False
+        with ThreadedController(tmp_path) as controller:
+            job_id = controller.client.submit_job(build_job())
+            count = send_cancel(0).json()["request_count"]
+            assert send_cancel(count).status_code == 200
+            controller.client.resume_job(job_id)
+            controller.store.mark.raise_revision(10**6)
+            HostFile(tmp_path / "hosts.json").add_hosts({"node0": "host0", "node1": "host1"})
+        with ThreadedController(tmp_path) as controller:
+            drain_absent_nodes(controller)
+            assert send_cancel(count).status_code == 503
+            assert controller.client.get_metadata_health().unconfirmed_job_ids == (job_id,)

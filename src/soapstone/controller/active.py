@@ -4,8 +4,8 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Iterable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Iterable, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 from functools import partial
 from typing import Any
 
@@ -226,12 +226,30 @@ class ActiveController:
                 f"others{membership.describe_unavailable()}"
             )
 
-    async def confirm_command(self, writer: RecordWriter, needs_two_hosts: bool = True) -> None:
+    async def confirm_command(
+        self, writer: RecordWriter, needs_two_hosts: bool = True, subject: str | None = None
+    ) -> None:
         """Like `confirm_changes`, but return once they would also survive a restore."""
         command = PendingCommand(self.coordinator, self._registry_mirror, writer)
         await self.confirm_changes(writer)
-        subject = f"the command on job {writer.desired.job_id}"
+        await self.wait_until(partial(self._is_accepted_step_stored, writer.desired.job_id))
+        subject = subject or f"the command on job {writer.desired.job_id}"
         await self._wait_for_copies(command.is_durable, needs_two_hosts, subject)
+
+    @asynccontextmanager
+    async def accept_new_job(self, job_id: str, start_step: int) -> AsyncIterator[None]:
+        """The body may create `job_id`, which no term then takes for a job of the old metadata."""
+        evidence, jobs = self.coordinator.restoration.evidence, self.coordinator.jobs
+        try:
+            while evidence.is_strong and not self._is_rollback_over() and job_id not in jobs:
+                evidence.accepted_steps[job_id] = start_step
+                if self._is_accepted_step_stored(job_id):
+                    break
+                await self.wait_for_advance()
+            yield
+        finally:
+            if job_id not in jobs:
+                evidence.accepted_steps.pop(job_id, None)
 
     async def confirm_registry_command(self, needs_two_hosts: bool = True) -> None:
         """Like `confirm_registry`, but return once the changes would also survive a restore."""
@@ -308,6 +326,14 @@ class ActiveController:
 
     def request_rebalance(self, request: RebalanceRequest) -> None:
         self._start_job_task(request.job_id, partial(self._rebalance, request))
+
+    def _is_accepted_step_stored(self, job_id: str) -> bool:
+        step = self.coordinator.restoration.evidence.accepted_steps.get(job_id)
+        stored_steps = self._stored_rollback.accepted_steps if self._stored_rollback else ()
+        return step is None or (job_id, step) in stored_steps or self._is_rollback_over()
+
+    def _is_rollback_over(self) -> bool:
+        return self.coordinator.restoration.evidence.is_resolved and self._stored_rollback is None
 
     async def _wait_for_copies(
         self, is_stored: Callable[[bool], bool], needs_two_hosts: bool, subject: str

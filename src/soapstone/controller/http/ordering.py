@@ -13,6 +13,7 @@ from soapstone.controller.active import ActiveController
 from soapstone.controller.http.authorization import check_authorization, may_accept_step
 from soapstone.controller.http.redaction import redact_error
 from soapstone.controller.job.machine import JobMachine
+from soapstone.controller.metadata.store import MetadataUnavailableError
 from soapstone.protocol.api import API_PREFIX
 from soapstone.protocol.identity import hash_bytes
 from soapstone.protocol.request_order import (
@@ -49,6 +50,11 @@ def apply_job_command(
     if check_request(active, request, writer.desired):
         _run_command(
             request, command, lambda key: writer.update(**append_request(writer.desired, key))
+        )
+    elif machine.replicas.is_unconfirmed:
+        raise MetadataUnavailableError(
+            "this request has applied before, so it does not accept the recorded step of the "
+            f"unconfirmed job {machine.record.job_id}; a new `cancel` or `rebuild` does"
         )
     if machine.replicas.is_unconfirmed and may_accept_step(active, request):
         active.coordinator.restoration.accept_step(machine.record.job_id)

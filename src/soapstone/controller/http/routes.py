@@ -146,12 +146,13 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
             if job_id not in active.coordinator.jobs:  # Otherwise another attempt has applied.
                 record_refusal(active, request, job_id, error)
                 raise
-    authenticate_user(active, request)  # The token may have been revoked meanwhile.
     try:
-        if job_id not in active.coordinator.jobs:
-            check_not_refused(active, request, job_id)
-            active.check_two_hosts()
-        machine = commands.submit_job(active.coordinator, submission, user, sizing)
+        async with active.accept_new_job(job_id, submission.specification.job.start_step):
+            authenticate_user(active, request)  # The token may have been revoked meanwhile.
+            if job_id not in active.coordinator.jobs:
+                check_not_refused(active, request, job_id)
+                active.check_two_hosts()
+            machine = commands.submit_job(active.coordinator, submission, user, sizing)
     except InputError as error:
         if job_id not in active.coordinator.jobs:
             record_refusal(active, request, job_id, error)
@@ -159,7 +160,8 @@ async def submit_job(active: ActiveController, request: web.Request) -> api.JobS
         raise
     active.coordinator.membership.may_start_workers = True
     if submission.origin is not None and submission.origin.job_id in active.coordinator.jobs:
-        await active.confirm_command(active.coordinator.jobs[submission.origin.job_id].writer)
+        parent = active.coordinator.jobs[submission.origin.job_id]
+        await active.confirm_command(parent.writer, subject=f"the submission of job {job_id}")
     await active.confirm_changes(machine.writer)
     await active.wait_until(lambda: status.is_served(machine))
     return await confirm_and_report(active, machine)

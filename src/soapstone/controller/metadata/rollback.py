@@ -4,6 +4,7 @@ The key `epoch` rises with each rollback that a controller has noticed. Revision
 the snapshot's, so only those of one epoch can be compared.
 """
 
+import json
 import logging
 import time
 
@@ -31,8 +32,10 @@ def read_rollback(store: MetadataStore) -> StoredRollback | None:
     if (value := store.read_value(RESTORED_KEY)) is None:
         is_corrupt = store.list_corrupt_keys(RESTORED_KEY)
         return StoredRollback(RollbackCause.ROLLBACK) if is_corrupt else None
-    cause, *names = value.decode().split("\0")
-    return StoredRollback(RollbackCause[cause], frozenset(names))
+    head, _, steps = value.decode().partition("\0\0")
+    cause, *names = head.split("\0")
+    accepted_steps = frozenset(json.loads(steps or "{}").items())
+    return StoredRollback(RollbackCause[cause], frozenset(names), accepted_steps)
 
 
 def write_rollback(store: MetadataStore, term: Term, rollback: StoredRollback | None) -> None:
@@ -42,6 +45,8 @@ def write_rollback(store: MetadataStore, term: Term, rollback: StoredRollback | 
         store.apply(Transaction(conditions, deleted_keys=(RESTORED_KEY,)))
     else:
         value = "\0".join((rollback.cause.name, *sorted(rollback.abandoned_nodes)))
+        if rollback.accepted_steps:
+            value += "\0\0" + json.dumps(dict(rollback.accepted_steps))
         store.apply(Transaction(conditions, {RESTORED_KEY: value.encode()}))
 
 
@@ -95,6 +100,8 @@ class RollbackDetector:
             if cause is not RollbackCause.RESTART:
                 _log_rollback(cause)
             write_rollback(self._store, term, StoredRollback(cause))
+        elif cause.is_strong and stored.accepted_steps:  # They may be those of a snapshot.
+            write_rollback(self._store, term, stored._replace(accepted_steps=frozenset()))
 
 
 def _log_rollback(cause: RollbackCause) -> None:

@@ -31,8 +31,8 @@ class Replicas:
 
     `is_verified` becomes true once the stores have shown that the record is not behind them.
     While `is_adopting`, it was behind and is being corrected. `reported_step` is the last step that
-    any store has shown, and the record's own once an operator has accepted that. Each of
-    `partial_manifests` lacks its specification, and is adopted if no store has an intact copy.
+    any store has shown. Each of `partial_manifests` lacks its specification, and is adopted if no
+    store has an intact copy.
     """
 
     survey: Survey
@@ -79,7 +79,8 @@ class Replicas:
             return False
         is_likely = record.latest is not None and record.state not in FINAL_STATES
         is_possible = record.step < record.last_step and (is_likely or evidence.is_strong)
-        return is_possible and self.reported_step < record.step
+        accepted_step = evidence.accepted_steps.get(record.job_id, -1)
+        return is_possible and max(self.reported_step, accepted_step) < record.step
 
     @property
     def is_generation_confirmed(self) -> bool:

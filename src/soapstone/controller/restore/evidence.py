@@ -31,10 +31,11 @@ class RollbackCause(Enum):
 
 
 class StoredRollback(NamedTuple):
-    """Why the metadata may be old, and the nodes that an operator has given up since."""
+    """Why the metadata may be old, and the nodes given up and the steps accepted since."""
 
     cause: RollbackCause
     abandoned_nodes: frozenset[str] = frozenset()
+    accepted_steps: frozenset[tuple[str, int]] = frozenset()
 
 
 @dataclass
@@ -48,6 +49,7 @@ class RollbackEvidence:
     `corrupt_nodes` has, by job id, the nodes that have answered without a manifest during the wait,
     or None once another has answered with one. The metadata `may_be_stale_majority` until every
     etcd member has been seen to agree with it.
+    `accepted_steps` has, by job id, the step that an operator has accepted or a new job starts at.
     """
 
     cause: RollbackCause | None = None
@@ -57,6 +59,7 @@ class RollbackEvidence:
     may_be_stale_majority: bool = False
     is_resolved: bool = True
     reported_hosts: dict[str, str] = field(default_factory=dict)
+    accepted_steps: dict[str, int] = field(default_factory=dict)
     reporting_nodes: set[str] = field(default_factory=set)
     corrupt_nodes: dict[str, set[str] | None] = field(default_factory=dict)
 

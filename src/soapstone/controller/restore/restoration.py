@@ -74,13 +74,15 @@ class Restoration:
     def resume_rollback(self, rollback: StoredRollback) -> None:
         """Begin the term with the `rollback` that the metadata records."""
         self.abandoned_nodes |= rollback.abandoned_nodes
+        self.evidence.accepted_steps |= rollback.accepted_steps
         self.await_nodes(rollback.cause)
 
     def get_unresolved_rollback(self) -> StoredRollback | None:
         """Return what a successor needs to continue the wait, or None if it need not wait."""
         if self.evidence.cause is None or self.evidence.is_resolved:
             return None
-        return StoredRollback(self.evidence.cause, frozenset(self.abandoned_nodes))
+        accepted_steps = frozenset(self.evidence.accepted_steps.items())
+        return StoredRollback(self.evidence.cause, frozenset(self.abandoned_nodes), accepted_steps)
 
     def get_node_hosts(self) -> dict[str, str]:
         """Return the host of every node that has joined, also if the metadata has forgotten it."""
@@ -136,8 +138,7 @@ class Restoration:
 
     def accept_step(self, job_id: str) -> None:
         """Let the unconfirmed job `job_id` continue from its recorded step."""
-        machine = self._coordinator.jobs[job_id]
-        machine.replicas.reported_step = machine.record.step
+        self.evidence.accepted_steps[job_id] = self._coordinator.jobs[job_id].record.step
 
     def advance(self) -> None:
         """Ask the stores while nodes are awaited, and stop waiting once enough have reported."""
@@ -167,6 +168,7 @@ class Restoration:
             has_started = coordinator.membership.has_started()
             evidence.is_resolved = is_verified and has_started and self.is_complete
             evidence.has_missing_hosts = not evidence.is_resolved and self._has_missing_hosts()
+            self._drop_passed_steps()
 
     def add_job(self, record: JobRecord, blobs: dict[str, bytes]) -> None:
         """Create a forgotten job or tombstone. No request is served until it is written."""
@@ -214,6 +216,12 @@ class Restoration:
         coordinator = self._coordinator
         tables = (coordinator.jobs, coordinator.deleted, coordinator.archive.index.entries)
         return all(job_id not in table for table in tables)
+
+    def _drop_passed_steps(self) -> None:
+        steps, jobs = self.evidence.accepted_steps, self._coordinator.jobs
+        for job_id in steps.keys() & jobs.keys():
+            if (record := jobs[job_id].writer.confirmed) and record.step > steps[job_id]:
+                del steps[job_id]
 
     def _is_upgrade(self) -> bool:
         return self.evidence.cause is RollbackCause.NEW_DIRECTORY and self.reports.is_first_upgrade
