@@ -13,3 +13,22 @@ one step.
 **Cost and limits.** A job with fast steps stops adding checkpoints somewhat earlier.
 
 **Tests.** `tests/simulation/test_kept_step_space.py`, `tests/planner/test_job_memory.py`.
+
+## After a stall
+
+**Found by.** Reruns of the same script, of which about one in nine failed under load.
+
+**How it showed.** That failure did not repeat in 51 runs on overloaded cores. But freezing all processes for 5.5 s between
+steps 12 and 22 raised the peak from at most 157 MiB to between 185 and 199 MiB of the disk's 200, in eight runs. They still
+finished, so this cause is likely and not proven. With the fix, eight such runs peaked at 157 to 171 MiB.
+
+**Cause.** A kept step counted as reported 5 s after its commit, whether or not a heartbeat had followed. The heartbeat in turn had
+the figure of a thread that measures once a second, and stalls too.
+
+**Fix.** The 5 s count back from the holders' oldest heartbeat. A store also measures the free space before it acknowledges a
+segment.
+
+**Cost and limits.** One `statvfs` for each segment.
+
+**Tests.** `test_kept_steps_stay_unreported_until_a_heartbeat_follows_a_stall` in `tests/simulation/test_kept_step_space.py`, and
+`test_free_space_counts_a_segment_before_it_is_acknowledged` in `tests/storage/test_faults.py`.

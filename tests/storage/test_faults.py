@@ -108,6 +108,14 @@ def test_full_disk_stays_failed_until_the_segment_would_fit(open_store, states, 
         assert (store.store.disk.get_error() is not None) == is_failed
 
 
+def test_free_space_counts_a_segment_before_it_is_acknowledged(open_store, states, monkeypatch):
+    store = open_store("a", 1)
+    monkeypatch.setattr(store.store.disk, "check_health", lambda: None)
+    monkeypatch.setattr(shutil, "disk_usage", lambda path: SimpleNamespace(free=1 << 20))
+    write_states([store], KEY, states)
+    assert store.store.disk.free_bytes == 1 << 20
+
+
 def test_unsynced_record_neither_fences_nor_deletes(open_store, states, monkeypatch):
     store = open_store("a", 1)
     for step in (1, 2):

@@ -34,13 +34,17 @@ def abbreviate_list(items: list[str]) -> str:
 
 @dataclass
 class Member:
-    """One session of a node. `job_ids` are the jobs that its store may have state for."""
+    """One session of a node. `job_ids` are the jobs that its store may have state for.
+
+    `heartbeat` arrived at `heartbeat_at`. `heard_at` is later by the controller's own stalls.
+    """
 
     join: Join
     joined_at: float
     heard_at: float
     job_ids: set[str]
     heartbeat: Heartbeat = field(default_factory=Heartbeat)
+    heartbeat_at: float = 0.0
     links_due_at: float | None = None
     remeasurement_count: int = 0
     remeasured_at: float | None = None
@@ -149,7 +153,7 @@ class Membership:
         self._last_join_at = now
         heartbeat = Heartbeat(free_disk_bytes=join.node.disk_bytes)
         self.members[join.node.name] = Member(
-            join, now, now, set(join.job_ids), heartbeat, block_ids=set(join.block_ids)
+            join, now, now, set(join.job_ids), heartbeat, now, block_ids=set(join.block_ids)
         )
         self.members[join.node.name].is_drained = join.node.name in self.drained
         self.known[join.node.name] = join.node
@@ -199,7 +203,7 @@ class Membership:
             self.version += 1
         member.entry_counts |= heartbeat.entry_counts
         member.heartbeat = heartbeat
-        member.heard_at = self._environment.get_time()
+        member.heard_at = member.heartbeat_at = self._environment.get_time()
 
     def find_silent_members(self) -> list[str]:
         """Return the members whose heartbeats have stopped.

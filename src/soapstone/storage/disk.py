@@ -166,7 +166,11 @@ class Disk:
             shutil.rmtree(path, ignore_errors=True)
             with suppress(OSError):
                 path.unlink()
-        with suppress(OSError):
+        self.measure_free_bytes()
+
+    def measure_free_bytes(self) -> None:
+        """Update `free_bytes`, unless the system call fails."""
+        with self.track_call(), suppress(OSError):
             self.free_bytes = shutil.disk_usage(self.directory).free
 
     @contextmanager

@@ -210,6 +210,7 @@ class ChunkStore(Catalog):
             is_acknowledged = False
             try:
                 yield writer
+                self.disk.measure_free_bytes()  # A heartbeat after the commit must count the step.
                 with self.lock:
                     self._get_fenced_job(job_id, generation).add_segment(segment_id, writer.index)
                 self._last_written_job_id = job_id

@@ -109,12 +109,15 @@ def _find_move(machine: "JobMachine", run: Run, step_count: int) -> Restart | No
 
 
 def _has_disk(context: JobContext, run: Run) -> bool:
+    """Steps count as unreported from `silence_seconds` before the holders' oldest heartbeat."""
     holders = [context.membership.members[name] for name in run.holdings]
     now = context.environment.get_unix_time()
+    heartbeat_age = context.environment.get_time() - min(item.heartbeat_at for item in holders)
+    max_age = heartbeat_age + context.timeouts.silence_seconds
     recent_steps = {
         pin.stored.step
         for pin in context.writer.desired.pins
-        if abs(now - pin.stored.checkpoint.row.committed_at) < context.timeouts.silence_seconds
+        if abs(now - pin.stored.checkpoint.row.committed_at) < max_age
     }
     return retention.has_disk_for_checkpoint(holders, run.outline.state_bytes, len(recent_steps))
 
