@@ -210,3 +210,16 @@ def test_a_job_is_not_deleted_before_its_last_backup(world):
         commands.delete_job(world.coordinator, job_id)
     commands.delete_job(world.coordinator, job_id, is_forced=True).flush()
     world.run_until(lambda: not list_stored_steps(world, job_id))
+
+
+def test_lost_steps_are_named_while_a_new_store_is_being_fenced(world):
+    job_id = start_job(world, checkpoint=Checkpoint(keep_every=10))
+    finish_job(world, job_id)
+    for name in list(world.agents):
+        world.agents[name].kill()
+    world.run_until(lambda: world.get_status(job_id).copy_count == 0)
+    expected = describe_lost_steps(world.get_status(job_id))
+    world.restart_node("node0", is_wiped=True)
+    world.agents["node0"].store.fence = lambda _: messages.Heartbeat()
+    world.run_until(lambda: world.coordinator.jobs[job_id].replicas.survey.unanswered)
+    assert describe_lost_steps(world.get_status(job_id)) == expected

@@ -92,7 +92,7 @@ def build_job_status(record: JobRecord, machine: JobMachine) -> api.JobStatus:
         moved_bytes=machine.moved_bytes,
         peak_memory_bytes=max(record.peak_memory_bytes, run.peak_memory_bytes if run else 0),
         copy_count=survey.count_copies(latest.checkpoint)
-        if latest and survey.is_complete
+        if latest and survey.are_copies_counted
         else None,
     )
 
@@ -114,7 +114,7 @@ def select_quarantines(
 def count_kept_copies(machine: JobMachine) -> dict[int, int]:
     """Return the copy count of each earlier stored step that is known to have too few copies."""
     survey = machine.replicas.survey
-    if not (survey.is_complete and machine.context.membership.has_started()):
+    if not (survey.are_copies_counted and machine.context.membership.has_started()):
         return {}
     earlier = reversed(machine.record.list_checkpoints()[1:])
     counts = {stored.step: survey.count_copies(stored.checkpoint) for stored in earlier}

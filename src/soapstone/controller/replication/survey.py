@@ -41,6 +41,7 @@ class Survey:
         self._context = context
         self._fence_sent_at: dict[str, float] = {}
         self._awaited: set[str] = set()
+        self._new_stores: set[str] = set()  # They lacked the job when they were first asked.
         self._membership_version: int | None = None
         self._holdings: dict[StateKey, dict[str, ChunkRanges]] = defaultdict(dict)
         self._placements: dict[StateKey, Placement] = {}
@@ -49,6 +50,11 @@ class Survey:
     def is_complete(self) -> bool:
         """Whether every node that may hold chunks has answered, or has timed out."""
         return self.is_current and not self._awaited
+
+    @property
+    def are_copies_counted(self) -> bool:
+        """Like `is_complete`, but without waiting for stores that have never had the job."""
+        return self.is_current and self._awaited <= self._new_stores
 
     @property
     def is_current(self) -> bool:
@@ -72,6 +78,8 @@ class Survey:
         """Fence those of the nodes `names` that are not yet, and return whether all are fenced."""
         unfenced = [name for name in names if name not in self.fenced]
         unasked = [name for name in unfenced if name not in self._fence_sent_at]
+        members, job_id = self._context.membership.members, self._context.job_id
+        self._new_stores.update(name for name in unasked if job_id not in members[name].job_ids)
         self._awaited.update(unasked)
         self.unanswered.update(unasked)
         self._send_fences(unasked)
@@ -102,6 +110,7 @@ class Survey:
         self.fenced.discard(name)
         self.unanswered.discard(name)
         self._awaited.discard(name)
+        self._new_stores.discard(name)
         self._fence_sent_at.pop(name, None)
         self._remove_holdings(name)
 
