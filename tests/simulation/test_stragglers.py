@@ -98,6 +98,16 @@ def test_a_job_replaces_a_slow_holder_that_runs_no_worker():
     assert slow_names.isdisjoint(job.run.nodes)
 
 
+def test_a_job_returns_to_a_slow_holder_instead_of_writing_to_a_drained_one():
+    world, job, slow_names = start_small_job(1)
+    slow_names.update(job.run.partners.values())
+    world.queue.run_for(70)
+    drained_names = world.agents.keys() - {*job.run.outline.nodes, *slow_names}
+    world.coordinator.queue.update_registry(drained_nodes=tuple(sorted(drained_names)))
+    world.queue.run_for(15)
+    assert set(job.run.partners.values()) == slow_names
+
+
 def test_a_job_stays_if_all_disks_are_equally_slow():
     world, job, slow_names = start_small_job(1)
     run = job.run

@@ -34,13 +34,22 @@ class Avoidance:
         self._blamed_in_step: set[str] = set()
         self._system_errors: dict[str, str] = {}
         self._ends_at: dict[str, float] = {}
+        self._slow_names: set[str] = set()  # Those of `_ends_at` that are not avoided for a fault.
 
     def list_avoided(self) -> list[str]:
-        """Return the avoided nodes, the most recently blamed one first."""
+        """Return the avoided nodes, the most recently blamed one first.
+
+        Slow disks are used again while the copies need their hosts or racks, as after a drain.
+        """
         now = self._context.environment.get_time()
         suspects = self.probes.list_suspects()
         periods = reversed(self._ends_at.items())
-        return [name for name, ends_at in periods if now < ends_at or name in suspects]
+        names = [name for name, ends_at in periods if now < ends_at or name in suspects]
+        if self._slow_names.isdisjoint(names):
+            return names
+        if keeps_redundancy(self._context.membership.list_usable(), names):
+            return names
+        return [name for name in names if name not in self._slow_names]
 
     def probe_links(self, workers: Sequence[str]) -> None:
         """Probe the suspects whose time is over, against `workers` or else the trusted nodes."""
@@ -59,6 +68,7 @@ class Avoidance:
         for name in self._select_blamed(fault):
             self._step_counts[name] += name not in self._blamed_in_step
             self._blamed_in_step.add(name)
+            self._slow_names.discard(name)
             self._ends_at[name] = self._ends_at.pop(name, 0.0)
             if fault.kind in NETWORK_FAULT_KINDS:
                 self.probes.add_suspect(name, filter(None, (fault.peer, *fault.suspects)))
@@ -76,8 +86,10 @@ class Avoidance:
     def add_slow_disks(self, names: Sequence[str]) -> None:
         """Avoid the nodes `names`, unless the copies would then lose a host or a rack."""
         usable = self._context.membership.list_usable()
-        if not keeps_redundancy(usable, [*names, *self.list_avoided()]):
+        avoided_names = self.list_avoided()
+        if not keeps_redundancy(usable, [*names, *avoided_names]):
             return
+        self._slow_names.update(name for name in names if name not in avoided_names)
         now = self._context.environment.get_time()
         for name in names:
             doubling_count = min(self._step_counts[name], MAX_EXCLUSION_DOUBLINGS)
@@ -100,6 +112,7 @@ class Avoidance:
         self.end_step()
         self._step_counts.clear()
         self._ends_at.clear()
+        self._slow_names.clear()
         self.probes.clear()
 
     def _select_blamed(self, fault: Fault) -> list[str]:
