@@ -1,14 +1,18 @@
 """A holder replays every extended chain before its owner reports the step."""
 
+import os
 import socket
 import threading
 from contextlib import closing, contextmanager
+from multiprocessing.connection import wait
 
 import numpy as np
 import pytest
 
 from soapstone.protocol.checkpoint import StateKey
 from soapstone.spec.errors import CorruptionError
+from soapstone.storage import replayer
+from soapstone.storage.client import StateReader
 from soapstone.storage.errors import StoreWriteError
 from soapstone.storage.replayer import serve_replays
 from soapstone.storage.server import StoreServer
@@ -16,7 +20,15 @@ from soapstone.storage.writer import AppliedGradient
 from soapstone.transport.address import get_listener_address, open_listener
 from soapstone.transport.connection import Connection
 from tests.support.commands import wait_until
-from tests.support.stores import SECRET, LoggedTraining, flip_bit, write_states
+from tests.support.stores import (
+    SECRET,
+    TIMEOUT_SECONDS,
+    LoggedTraining,
+    build_location,
+    flip_bit,
+    generate_states,
+    write_states,
+)
 
 
 @pytest.fixture
@@ -97,3 +109,44 @@ def test_a_child_that_hangs_fails_its_holder(stores, states):
     stores[1].store.disk.timeout_seconds = 0.3
     with pytest.raises(StoreWriteError, match="replays redo logs hangs"):
         training.write_step(stores, replaying_holder="b")
+
+
+def test_a_replay_outlasts_the_timeout_while_its_reads_progress(stores, monkeypatch):
+    """Each read takes one interval of the store's wait, and the timeout is ten intervals."""
+    use_replayer(stores[1], serve_replays)
+    training = LoggedTraining(generate_states({0: 1}))
+    training.write_chains(stores, 30)
+    read_permits, is_reading, preadv = threading.Semaphore(0), threading.Event(), os.preadv
+
+    def read_slowly(*arguments):
+        is_reading.set()
+        read_permits.acquire(timeout=TIMEOUT_SECONDS)
+        return preadv(*arguments)
+
+    def wait_for_one_read(sockets, _):
+        while not (ready := wait(sockets, 0.001)) and not is_reading.is_set():
+            pass
+        if not ready:
+            is_reading.clear()
+            read_permits.release()
+        return ready
+
+    monkeypatch.setattr("soapstone.storage.keepalive.KEEPALIVE_SECONDS", 0.0)
+    monkeypatch.setattr(os, "preadv", read_slowly)
+    monkeypatch.setattr(replayer, "wait", wait_for_one_read)
+    monkeypatch.setattr(replayer, "KEEPALIVE_SECONDS", stores[1].store.disk.timeout_seconds / 10)
+    key = training.write_step(stores, replaying_holder="b")
+    assert count_links(stores[1], key, 0) == 31
+
+
+def test_a_reader_hears_from_a_store_that_checks_a_long_chain(stores, monkeypatch):
+    monkeypatch.setattr("soapstone.storage.keepalive.KEEPALIVE_SECONDS", 0.0)
+    states = generate_states({0: 1})
+    key = LoggedTraining(states).write_chains(stores, 30)
+    counts = []
+    for checks_replay in (False, True):
+        location = build_location(stores, key, states)
+        with StateReader(location, SECRET, TIMEOUT_SECONDS, checks_replay) as reader:
+            reader.read_states(states)
+        counts.append(reader.progress_count)
+    assert counts[1] - counts[0] >= 30

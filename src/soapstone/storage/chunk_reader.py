@@ -78,10 +78,12 @@ class ChunkReader:
             raise
         self._record_verification(chunk, None)
 
-    def verify_chunk(self, chunk: StoredChunk) -> bool:
+    def verify_chunk(
+        self, chunk: StoredChunk, use_piece: Callable[[memoryview], None] = lambda piece: None
+    ) -> bool:
         """Read `chunk` from the disk, and return whether it matches its hash."""
         try:
-            self.read_chunk(chunk, lambda piece: None)
+            self.read_chunk(chunk, use_piece)
         except StoreError:
             return False
         return True

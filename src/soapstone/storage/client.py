@@ -223,7 +223,8 @@ class StateReader:
             messages.CheckChains(location.job_id, location.key, tuple(numbers), ticket=self._ticket)
         )
         for _ in numbers:
-            connection.receive(messages.ChainChecked)
+            while connection.receive(messages.ChainChecked).is_pending:
+                self.progress_count += 1
 
     def _receive_chunk(
         self,

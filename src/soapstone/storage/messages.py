@@ -12,7 +12,7 @@ Reading::
     ReadChunks  ->
                 <- for each chunk: Failure, or ChunkStart, its bytes, and ChunkEnd or Failure
     CheckChains ->                       only if a replay gave another digest
-                <- for each chunk: ChainChecked
+                <- for each chunk: ChainChecked, after any number of pending ones
 """
 
 from typing import Annotated
@@ -91,8 +91,10 @@ class CheckChains(ReadChunks, frozen=True):
 class ChainChecked(StoreMessage, frozen=True):
     """The store has replayed one chain, and has reported any loss to the controller.
 
-    Before `ChainsReplayed` it only shows that the store is still working.
+    If it `is_pending`, or precedes `ChainsReplayed`, it only shows that the store is still working.
     """
+
+    is_pending: bool = False
 
 
 class ReplayChains(StoreMessage, frozen=True):

@@ -12,24 +12,26 @@ import numpy as np
 from soapstone.optimizer.state import ChunkState, format_digest, hash_chunk
 from soapstone.storage.catalog import StoredChunk
 from soapstone.storage.chain import Link
-from soapstone.storage.messages import CheckChains
+from soapstone.storage.keepalive import Keepalive
+from soapstone.storage.messages import ChainChecked, CheckChains
 from soapstone.storage.replay import replay_links
 from soapstone.storage.store import ChunkStore
 from soapstone.transport.child_process import connect_to_child, connect_to_parent
 from soapstone.transport.connection import Connection
 
 
-def check_chains(store: ChunkStore, request: CheckChains, on_checked: Callable[[], None]) -> None:
+def check_chains(store: ChunkStore, request: CheckChains, reader: Connection) -> None:
     """Drop the first entry of each chain that twice replays to the same wrong digest.
 
-    `on_checked` is called after each chain. The check continues if it raises OSError.
+    `reader` gets an answer after each chain. The check continues if its connection fails.
     """
+    on_read = Keepalive(reader, ChainChecked(is_pending=True)).send_if_due
     with connect_to_replayer() as child:
         for number in request.numbers:
             if chain := store.find_chain(request.job_id, request.key, number):
-                check_chain(store, child, chain)
+                check_chain(store, child, chain, on_read)
             with suppress(OSError):
-                on_checked()
+                reader.send(ChainChecked())
 
 
 def connect_to_replayer() -> AbstractContextManager[Connection]:
@@ -37,24 +39,38 @@ def connect_to_replayer() -> AbstractContextManager[Connection]:
     return connect_to_child(__name__)
 
 
-def check_chain(store: ChunkStore, child: Connection, chain: Sequence[StoredChunk]) -> None:
+def check_chain(
+    store: ChunkStore,
+    child: Connection,
+    chain: Sequence[StoredChunk],
+    on_read: Callable[[], None] = lambda: None,
+) -> None:
     """Drop the first entry of `chain` that twice replays to the same wrong digest, if any."""
-    digests = replay_in_child(store, child, chain)
+    digests = replay_in_child(store, child, chain, on_read)
     stored = [(chunk, link.digest) for chunk in chain for link in chunk.entry.links]
     pairs = zip(stored, digests, strict=True)
     wrong = [chunk for (chunk, expected), actual in pairs if actual != expected]
-    if wrong and digests == replay_in_child(store, child, chain):
+    if wrong and digests == replay_in_child(store, child, chain, on_read):
         store.reader.reject_chunk(wrong[0])
 
 
 def replay_in_child(
-    store: ChunkStore, child: Connection, chain: Sequence[StoredChunk], returns_state: bool = False
+    store: ChunkStore,
+    child: Connection,
+    chain: Sequence[StoredChunk],
+    on_read: Callable[[], None] = lambda: None,
+    returns_state: bool = False,
 ) -> list[str]:
     """Return the digest after each link of `chain`. If it `returns_state`, those bytes follow."""
+
+    def send_piece(piece: memoryview) -> None:
+        child.send_buffers([piece])
+        on_read()
+
     links = [link for chunk in chain for link in chunk.entry.links]
     child.send((chain[-1].entry.number, chain[-1].segment_id.key.step, links, returns_state))
     for chunk in chain:
-        store.reader.read_chunk(chunk, lambda piece: child.send_buffers([piece]))
+        store.reader.read_chunk(chunk, send_piece)
     digests: list[str] = child.receive(list[str])
     return digests
 

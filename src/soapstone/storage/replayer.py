@@ -6,7 +6,6 @@ The replay runs in a child process, which reads the segments itself. The agent c
 import itertools
 import math
 import threading
-import time
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
@@ -23,6 +22,7 @@ from soapstone.storage.catalog import StoredChunk
 from soapstone.storage.chain import Link, PieceStream
 from soapstone.storage.disk import Disk, allocate_buffer
 from soapstone.storage.errors import StoreError
+from soapstone.storage.keepalive import KEEPALIVE_SECONDS, Keepalive
 from soapstone.storage.replay import load_replay_kernel, replay_chain
 from soapstone.storage.segment import read_file_range
 from soapstone.storage.store import ChunkStore
@@ -30,7 +30,6 @@ from soapstone.transport.child_process import connect_to_child, connect_to_paren
 from soapstone.transport.connection import Connection
 from soapstone.transport.frames import cast_to_bytes
 
-KEEPALIVE_SECONDS = 0.1
 MAX_START_SECONDS = 120.0
 READ_BUFFER_BYTES = 1 << 20
 
@@ -63,15 +62,7 @@ class Replayer:
     def serve_request(self, writer: Connection, request: messages.ReplayChains) -> None:
         """Answer `request`, or raise StoreError. Call `remove_writer` when `writer` has ended."""
         self._writers.add(writer)
-        next_keepalive_at = time.monotonic() + KEEPALIVE_SECONDS
-
-        def send_keepalive() -> None:
-            nonlocal next_keepalive_at
-            if time.monotonic() >= next_keepalive_at:
-                next_keepalive_at = time.monotonic() + KEEPALIVE_SECONDS
-                with suppress(OSError):  # The next call of `check_generation` or `send` ends it.
-                    writer.send(messages.ChainChecked())
-
+        send_keepalive = Keepalive(writer, messages.ChainChecked()).send_if_due
         broken: list[int] = []
         wrong: list[int] = []
         for index, number in enumerate(request.numbers):
@@ -80,7 +71,8 @@ class Replayer:
             send_keepalive()
             if chain and self._replay_chain(chain, send_keepalive) == _get_digest(chain):
                 continue
-            if not (chain and all(map(self._store.reader.verify_chunk, chain))):
+            verify_chunk = partial(self._store.reader.verify_chunk, use_piece=send_keepalive)
+            if not (chain and all(map(verify_chunk, chain))):
                 broken.append(number)
             elif (digest := self._replay_chain(chain, send_keepalive)) is None:
                 broken += request.numbers[index:]  # Snapshots need no child process.
@@ -139,15 +131,22 @@ def _get_digest(chain: Sequence[StoredChunk]) -> str:
 def _receive_reply(
     child: Connection, timeout_seconds: float, on_wait: Callable[[], None]
 ) -> str | None:
-    """Intervals are counted, so that a node that was frozen does not blame its child."""
-    for index in itertools.count():
+    """The timeout is for silence: the child sends True while its reads make progress.
+
+    Intervals are counted, so that a node that was frozen does not blame its child.
+    """
+    silent_count = 0
+    while True:
         if wait([child.socket], KEEPALIVE_SECONDS):
-            break
-        if index * KEEPALIVE_SECONDS > timeout_seconds:
+            reply: str | bool | None = child.receive(str | bool | None)
+            if not isinstance(reply, bool):
+                return reply
+            silent_count = 0
+        elif silent_count * KEEPALIVE_SECONDS > timeout_seconds:
             raise TimeoutError(f"no reply for {timeout_seconds:g} s")
+        else:
+            silent_count += 1
         on_wait()
-    reply: str | None = child.receive(str | None)
-    return reply
 
 
 def serve_replays(connection: Connection) -> None:
@@ -165,7 +164,8 @@ def serve_replays(connection: Connection) -> None:
                 values = np.empty(value_count, np.float32)
             state = ChunkState(*values[:value_count].reshape(len(ChunkState._fields), -1))
             digest = None
-            with suppress(StoreError), _open_extents(disk, chain, read_buffer) as fill:
+            on_read = Keepalive(connection, True).send_if_due
+            with suppress(StoreError), _open_extents(disk, chain, read_buffer, on_read) as fill:
                 replay_chain(state, chain.links, fill)
                 digest = format_digest(hash_chunk(chain.number, chain.step, state))
             connection.send(digest)
@@ -173,7 +173,7 @@ def serve_replays(connection: Connection) -> None:
 
 @contextmanager
 def _open_extents(
-    disk: Disk, chain: _StoredChain, read_buffer: memoryview
+    disk: Disk, chain: _StoredChain, read_buffer: memoryview, on_read: Callable[[], None]
 ) -> Iterator[Callable[[Any], None]]:
     """Yield a function that fills a buffer with the next bytes of `chain`."""
     readers = [
@@ -188,6 +188,7 @@ def _open_extents(
             for piece in stream.take_bytes(len(target)):
                 target[offset : offset + len(piece)] = piece
                 offset += len(piece)
+                on_read()
 
     try:
         yield fill_buffer

@@ -168,7 +168,7 @@ class StoreServer:
             return
         if isinstance(request, messages.CheckChains):
             with self._replay_locks.setdefault((request.job_id, bool(identity)), threading.Lock()):
-                check_chains(self._store, request, lambda: connection.send(messages.ChainChecked()))
+                check_chains(self._store, request, connection)
             return
         for number in request.numbers:
             if identity:  # A reader can make one request last for any time.
