@@ -62,3 +62,15 @@ def test_the_smallest_node_count_is_confirmed_between_powers_of_two(monkeypatch,
     monkeypatch.setattr(sizing, "check_fit", refuse_few_nodes)
     specification = Specification(describe_job(64, 1), Planning("fsdp"))
     assert size_job(specification, describe_cluster(8)).min_nodes == least_count
+
+
+@pytest.mark.parametrize("strategy", ["search", "data"])
+def test_a_job_is_refused_if_it_fits_only_below_min_nodes(strategy):
+    def build_specification(min_nodes):
+        job = describe_job(512, 3, resources=Resources(min_nodes=min_nodes))
+        return Specification(job, Planning(strategy))
+
+    cluster = describe_cluster(3, memory_bytes=[2 * GIB, 2 * GIB, 50 * MIB])
+    size_job(build_specification(2), cluster)
+    with pytest.raises(InputError, match="does not fit"):
+        size_job(build_specification(3), cluster)

@@ -1,6 +1,7 @@
 """Estimates the node counts that a job can use. This runs in the planner's process."""
 
 from bisect import bisect_left
+from contextlib import suppress
 from functools import cache, partial
 
 from soapstone.models.build import build_graph
@@ -37,6 +38,8 @@ def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
     parameter_count = build_graph(job).parameter_count
     if planning.plan is None:
         min_nodes, max_nodes, node_seconds = _find_node_range(job, cluster, planning.strategy)
+        if (job.resources.min_nodes or 1) > min_nodes:
+            _check_required_nodes(job, cluster, planning.strategy)
         counts = {max(min_nodes, count) for count in list_node_counts(len(nodes))}
         offers = (Hardware(cluster.select_nodes(nodes[:count])) for count in counts)
         interval = job.checkpoint.snapshot_every or max(
@@ -53,6 +56,15 @@ def _size_on_nodes(specification: Specification, cluster: Cluster) -> Sizing:
         step_node_seconds=node_seconds,
         log_bytes=get_log_bytes_per_element(interval) * parameter_count,
     )
+
+
+def _check_required_nodes(job: Job, cluster: Cluster, strategy: StrategyName) -> None:
+    """Raise InputError unless the job fits on `resources.min_nodes` of the nodes, or on more."""
+    nodes, min_count = cluster.nodes, job.resources.min_nodes or 1
+    for count in sorted({max(min_count, count) for count in list_node_counts(len(nodes))})[:-1]:
+        with suppress(InputError):
+            return check_fit(job, cluster.select_nodes(nodes[:count]), strategy)
+    check_fit(job, cluster, strategy)
 
 
 def _find_node_range(
