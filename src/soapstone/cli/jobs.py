@@ -60,7 +60,9 @@ def run_submit(
             ) or origin_stack.enter_context(origin_options.open_origin(is_submission=True))
             start = None if source is None else (source.job, source.step)
             is_deleted = isinstance(source, SubmittedOrigin) and source.is_deleted
-            previous = start[0] if start and is_deleted else None
+            previous = (
+                start[0] if start and is_deleted else origin_options.find_older_job(idempotency_key)
+            )
             job = resolve_job(
                 job_path, overrides or (), previous, start, starts_new_epoch=starts_new_epoch
             )
@@ -83,7 +85,7 @@ def run_submit(
                 plan=planning.plan,
                 origin=origin,
             )
-            if source is not None and not is_deleted:
+            if source is not None and previous is None:
                 print(describe_resume(job, source.job), file=sys.stderr)
         print(describe_source_usage(job), end="", file=sys.stderr)
         print(job_id, flush=True)

@@ -102,6 +102,19 @@ class OriginOptions:
         except InputError:
             return origin  # The controller compares the origins of the two submissions.
 
+    def find_older_job(self, idempotency_key: str | None) -> Job | None:
+        """Return the resumed job that has `idempotency_key`, if an earlier release resolved it.
+
+        This release may derive another sample order from the same source. No earlier one had
+        `--new-epoch`.
+        """
+        if idempotency_key is None or self.reference is None or self.starts_new_epoch:
+            return None
+        client = create_client(self.address, self.ca_file)
+        status = client.find_submission(idempotency_key)
+        job = client.get_job(status.job_id) if status and status.start_step > 0 else None
+        return job if job and job.gradient_version == 1 else None
+
     def record_origin(self, directory: OutputDirectory) -> None:
         """Note in the locked `directory` what its new job starts from."""
         directory.create_state_directory()
