@@ -20,6 +20,6 @@ The script mostly exits with 2, because its set-up no longer fills etcd. It stop
 compaction, at 50%, copies the pages that its 300 KB values share with old revisions, and so doubles the file for a moment. In three runs
 the script then stopped with 73 to 74% in use, and the job rightly trained on. When the file passed the quota instead, the controller
 ended the alarm, and the script exited with 0. `test_full_etcd.py` replaces it: it fills until the job pauses, runs the commands, raises
-the alarm, and runs them again.
+the alarm, and runs them again, with 25 s for each.
 
 **Tests.** `tests/faults/test_full_etcd.py`, the last two of `tests/controller/test_job_sizes.py`, and the NOSPACE test of `tests/controller/metadata/test_size_limits.py`.

@@ -5,14 +5,17 @@ import itertools
 
 from msgspec.structs import replace
 
+from soapstone.client import Client
 from soapstone.controller.metadata.etcd_store import EtcdStore
 from soapstone.controller.metadata.store import Transaction
 from soapstone.local import etcd
-from tests.faults.cluster import Cluster
+from tests.faults.cluster import TOKEN, Cluster
 from tests.faults.scenario import ENDLESS_STEP_COUNT, RECOVERY_LIMIT_SECONDS
 from tests.support.commands import wait_until
 from tests.support.etcd import call_until_available
 from tests.support.jobs import build_tiny_job
+
+ALARM_TIMEOUT_SECONDS = 25
 
 
 def raise_space_alarm(store):
@@ -47,8 +50,10 @@ def test_a_job_pauses_near_the_quota_and_continues_below_it(launcher, tmp_path, 
         assert client.cancel_job(other_id).state == "cancelled"
         client.delete_job(other_id)
         call_until_available(raise_space_alarm, store)
-        step = client.cancel_job(job_id).step
-        client.delete_job(finished_id)
+        alarm_client = Client(cluster.address, TOKEN, ALARM_TIMEOUT_SECONDS)
+        alarm_client.get_status(job_id)
+        step = alarm_client.cancel_job(job_id).step
+        alarm_client.delete_job(finished_id)
         client.resume_job(job_id)
         call_until_available(store.apply, Transaction(deleted_prefixes=("filler/",)))
         wait_until(lambda: client.get_status(job_id).step > step, RECOVERY_LIMIT_SECONDS)
