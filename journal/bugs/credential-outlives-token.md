@@ -22,7 +22,7 @@ chunk, and has none while its node has no controller or the controller waits aft
 ## Cost
 
 An export reads nothing during a failover, and fails if no controller returns within the client's timeout. A frozen node delays a
-command on a user by up to 5 s.
+command on a user by up to 5 s. A node that the controller has given up can accept the credential until its own timeout of 5 s ends.
 
 ## Test
 
