@@ -13,6 +13,9 @@ that the client asks for (`transport/tls.py`).
 
 **Rejected.** Copying `ca.crt` during the renewal. Every node and every user would need it before the first restart.
 
+**Failed attempt.** The first fix passed each certificate through a temporary file, so a controller did not start on a full root file system
+(an independent model tester, `access4/full_temporary_directory`). It now uses a pipe (`tests/transport/test_tls.py`).
+
 **Cost.** etcd presents only the first certificate, so after a renewal it must be reached by address, as the files of `init` do.
 A controller of an earlier release serves no name from such a file.
 

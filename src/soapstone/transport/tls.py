@@ -1,7 +1,7 @@
 """A server's TLS context, which has a certificate for each DNS name of the server."""
 
+import os
 import ssl
-import tempfile
 from pathlib import Path
 
 
@@ -15,9 +15,11 @@ def build_server_context(certificate_file: Path, key_file: Path | None) -> ssl.S
     default_context = _load_context(certificate_file, key_file)
     contexts = {}
     for name, certificate in split_named_certificates(certificate_file.read_bytes()).items():
-        with tempfile.NamedTemporaryFile(buffering=0) as file:  # `ssl` reads only files.
-            file.write(certificate)
-            contexts[name] = _load_context(Path(file.name), key_file)
+        read_descriptor, write_descriptor = os.pipe()  # `ssl` needs a path, and disks may be full.
+        with os.fdopen(read_descriptor, "rb"):
+            with os.fdopen(write_descriptor, "wb") as file:
+                file.write(certificate)
+            contexts[name] = _load_context(Path(f"/proc/self/fd/{read_descriptor}"), key_file)
 
     def select_context(connection: ssl.SSLObject, name: str | None, _: ssl.SSLContext) -> None:
         if context := contexts.get((name or "").lower()):
