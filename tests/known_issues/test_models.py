@@ -5,7 +5,9 @@ import json
 import pytest
 
 from soapstone.jobs.resolve import resolve_job
+from soapstone.optimizer.adamw import build_update
 from soapstone.reference import ReferenceTrainer
+from soapstone.spec.metrics import StepMetrics
 from tests.models.test_unrecorded_tokenizer import collect_from_url, prepare_projects
 from tests.optimizer.test_gradient_scale import check_first_gradient
 from tests.support import transformers_peer as peer
@@ -64,3 +66,9 @@ def test_a_huge_gradient_of_one_row_leaves_the_other_rows_resolved(tmp_path):
 def test_a_padding_row_with_denormals_has_the_gradient_of_pytorch(tmp_path):
     config = {"pad_token_id": PAD_TOKEN_ID, "num_hidden_layers": 30, "initializer_range": 0.1}
     check_first_gradient(resolve_job_with_tiny_row(tmp_path, 1e-38, config)[0], tmp_path)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="kernels flush denormals to zero")
+def test_a_tiny_epsilon_is_applied(tmp_path):
+    job = resolve_job(write_job_file(tmp_path), ["optimizer.epsilon=1e-20"])
+    assert build_update(job, StepMetrics(1, 1.0, 1.0, 1e-3, 1)).vector.epsilon == 1e-20

@@ -1,5 +1,6 @@
 """A gradient far below the largest one is computed again at a larger scale, in every plan."""
 
+import numpy as np
 import pytest
 import torch
 import transformers
@@ -14,7 +15,12 @@ from tests.support import transformers_peer as peer
 from tests.support.commands import write_job_file
 from tests.support.engines import build_cluster, run_engines, run_reference
 from tests.support.jobs import FAMILY_CONFIGS
-from tests.support.large_gradients import SPIKE_CONFIG, build_padded_job
+from tests.support.large_gradients import (
+    PAD_TOKEN_ID,
+    SPIKE_CONFIG,
+    build_padded_job,
+    write_padded_tokens,
+)
 
 pytestmark = pytest.mark.filterwarnings("ignore::soapstone.spec.errors.InputWarning")
 
@@ -65,3 +71,38 @@ def test_every_family_is_refined_as_the_reference_is(tmp_path, index, family):
     job = resolve_small_job(tmp_path, family, f"training.precision={('fp32', 'bf16')[index % 2]}")
     plan = plan_job(job, build_cluster(3), *PLANS[index % len(PLANS)])
     assert run_engines(job, plan) == run_reference(job)
+
+
+@pytest.mark.parametrize(("strategy", "seed"), PLANS[:4])
+def test_a_refinement_that_overflows_ends_at_the_previous_exponent(tmp_path, strategy, seed):
+    config = {"pad_token_id": PAD_TOKEN_ID, "initializer_range": 1e-6}
+    path = write_job_file(tmp_path, "qwen2", config=config, steps=2)
+    write_padded_tokens(tmp_path / "tokens.bin", range(240))
+    job = resolve_job(path, ["optimizer.epsilon=1e-30", "optimizer.max_gradient_norm=0"])
+    assert run_engines(job, plan_job(job, build_cluster(3), strategy, seed)) == run_reference(job)
+
+
+def test_an_overflow_that_does_not_recur_changes_no_refinement(tmp_path):
+    class FaultyTrainer(ReferenceTrainer):
+        fault_count = 0
+
+        def compute_gradients(self, step, scale):
+            totals = super().compute_gradients(step, scale)
+            if scale.final_parameters and not self.fault_count:
+                self.fault_count += 1
+                return totals._replace(failed_refinement_count=1)
+            return totals
+
+    job = build_spike_job(tmp_path)
+    trainer = FaultyTrainer(job, 1)
+    assert trainer.run_step(1) == ReferenceTrainer(job, 1).run_step(1)
+    assert trainer.fault_count == 1
+
+
+def test_a_gradient_whose_square_underflows_gets_no_huge_update(tmp_path):
+    job = resolve_small_job(tmp_path, "llama", "optimizer.epsilon=1e-30")
+    trainer = ReferenceTrainer(job, 1)
+    before = np.concatenate([state.weights for state in trainer.states])
+    metrics, _ = trainer.run_step(1)
+    after = np.concatenate([state.weights for state in trainer.states])
+    assert np.abs(after - before).max() < 1.01 * metrics.learning_rate

@@ -79,13 +79,15 @@ class PassResults:
 
     They add their blocks' fixed-point losses to `loss_sum`, and the results of their accumulating
     kernels to `headroom_mask` (`kernels/headroom.py`). In a refinement of a step,
-    `large_parameters` have too little headroom for a further one.
+    `large_parameters` have too little headroom for a further one, and with `has_failed_refinement`
+    a gradient that was to be refined has overflowed.
     """
 
     loss_sum: int = 0
     headroom_mask: int = 0
     has_non_finite_loss: bool = False
     large_parameters: frozenset[Parameter] = frozenset()
+    has_failed_refinement: bool = False
 
     @property
     def overflow(self) -> bool:
@@ -98,6 +100,7 @@ class PassResults:
         self.headroom_mask |= other.headroom_mask
         self.has_non_finite_loss |= other.has_non_finite_loss
         self.large_parameters |= other.large_parameters
+        self.has_failed_refinement |= other.has_failed_refinement
 
 
 @dataclass

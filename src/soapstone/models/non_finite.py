@@ -55,10 +55,13 @@ class PassInspector:
         raise self._build_error(context, problem, context.batch.get_row(tokens.start) + row)
 
     def _record_headroom(self, context: PassContext, parameters: set[Parameter]) -> None:
-        """Attribute the headroom of the last pass to `parameters`, and keep only an overflow."""
+        """Attribute the headroom of the last pass to `parameters`. Keep only a final overflow."""
         if context.headroom_mask % (1 << MIN_REFINED_HEADROOM):
             context.large_parameters |= parameters
         if not context.overflow or all(map(self._scale.keeps_gradient, parameters)):
+            context.headroom_mask = 0
+        elif not self._scale.is_final:
+            context.has_failed_refinement = True
             context.headroom_mask = 0
 
     def _build_error(self, context: PassContext, problem: str, row: int) -> GradientOverflowError:

@@ -103,11 +103,21 @@ def build_update(job: Job, metrics: StepMetrics) -> Update:
         weight_scale=1.0,
         step_size=learning_rate / _get_bias_correction(first_beta, metrics.step),
         root_scale=1.0 / math.sqrt(_get_bias_correction(second_beta, metrics.step)),
-        # A smaller epsilon would be flushed to zero, and a zero gradient would then give NaN.
-        epsilon=max(settings.epsilon, _MIN_NORMAL_FLOAT32),
+        epsilon=max(settings.epsilon, _get_min_epsilon(job)),
     )
     matrix = vector._replace(weight_scale=1.0 - learning_rate * settings.weight_decay)
     return Update(matrix, vector)
+
+
+def _get_min_epsilon(job: Job) -> float:
+    """Return the gradient below which a term of the second moment is flushed to zero.
+
+    With a smaller epsilon, the update of such a gradient would exceed the learning rate. Version 1
+    rounds such gradients to zero, so it needs only an epsilon that is not flushed itself.
+    """
+    if job.gradient_version == 1:
+        return _MIN_NORMAL_FLOAT32
+    return math.sqrt(_MIN_NORMAL_FLOAT32 / (1.0 - job.optimizer.betas[1]))
 
 
 def _get_bias_correction(beta: float, step: int) -> float:

@@ -44,7 +44,8 @@ class StepTotals(NamedTuple):
     h of `headroom_histogram` counts the nodes whose largest value has headroom h, and digit
     m of `magnitude_histogram` those for which `find_smallest_magnitude` gives m. After an overflow,
     the loss and the gradient are meaningless. Digit p of `large_parameter_counts` counts the nodes
-    whose `PassResults.large_parameters` have the graph's parameter p.
+    whose `PassResults.large_parameters` have the graph's parameter p. `failed_refinement_count`
+    counts those with `PassResults.has_failed_refinement`.
     """
 
     target_tokens: int = 0
@@ -54,6 +55,7 @@ class StepTotals(NamedTuple):
     non_finite_loss_count: int = 0
     magnitude_histogram: int = 0
     large_parameter_counts: int = 0
+    failed_refinement_count: int = 0
 
     @property
     def headroom(self) -> int:
@@ -102,6 +104,7 @@ def build_totals(graph: Graph, target_tokens: int, results: PassResults) -> Step
             for index, parameter in enumerate(graph.parameters if results.large_parameters else ())
             if parameter in results.large_parameters
         ),
+        failed_refinement_count=int(results.has_failed_refinement),
     )
 
 
@@ -193,23 +196,31 @@ def _refine_gradients(
 ) -> StepTotals:
     """Compute the small gradients again at lower exponents, while rounding changes their updates.
 
-    The first computation, at `exponent`, finds the parameters that fit no lower one.
+    The first computation, at `exponent`, finds the parameters that fit no lower one. Headroom
+    does not show that an activation's gradient will leave the range of float32, so an overflow
+    that recurs ends the refinement at the previous exponent.
     """
     graph = backend.graph
     final_parameters: frozenset[Parameter] = frozenset()
 
-    def compute_remaining_gradients() -> StepTotals:
-        return backend.compute_gradients(step, StepScale(exponent, True, True, final_parameters))
+    def compute_remaining_gradients(exponent: int, is_final: bool = False) -> StepTotals:
+        scale = StepScale(exponent, True, is_final, final_parameters)
+        return backend.compute_gradients(step, scale)
 
     if not _needs_refinement(job, exponent, totals):
         return totals
-    totals = compute_remaining_gradients()
+    totals = compute_remaining_gradients(exponent, is_final=True)
     while _needs_refinement(job, exponent, totals):
         final_parameters = final_parameters.union(totals.list_large_parameters(graph))
         if len(final_parameters) == len(graph.parameters):
             break
-        exponent = max(exponent - REFINEMENT_BITS, MIN_REFINED_EXPONENT)
-        totals = compute_remaining_gradients()
+        lower_exponent = max(exponent - REFINEMENT_BITS, MIN_REFINED_EXPONENT)
+        totals = compute_remaining_gradients(lower_exponent)
+        if totals.failed_refinement_count:  # A flipped bit must not change the result.
+            totals = compute_remaining_gradients(lower_exponent)
+        if totals.failed_refinement_count:
+            return compute_remaining_gradients(exponent, is_final=True)
+        exponent = lower_exponent
     return totals
 
 
