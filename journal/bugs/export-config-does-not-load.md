@@ -27,6 +27,11 @@ different losses. The export now states the first, and omits such nulls.
 `olmo2` with `yarn` or `llama3` scaling still does not load in 4.57, whose config class accepts only `linear` and
 `dynamic`. Hiding the table from it would load another model without a message.
 
+Exporting it as `olmo3` with only `full_attention` layers was tried. In 4.57.6 that had the loss of `olmo2` in version 5, but version 5
+then computed another one: 9.070 for 9.088 with `yarn`, and 9.116 for 9.130 with `llama3`. A config for each version, through
+`configuration_files`, would make both ignore a user's edits of `config.json`. Refusing the job would stop one that is right in version 5,
+while 4.57 already refuses the export by the key's name.
+
 ## Cost
 
 None.

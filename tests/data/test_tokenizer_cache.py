@@ -18,7 +18,9 @@ def requests(tmp_path, monkeypatch):
 
     def run_child(request):
         recorded.append(request)
-        return msgspec.msgpack.encode(LoadedTokenizer("", len(recorded), None, None, {}, False))
+        return msgspec.msgpack.encode(
+            LoadedTokenizer("", len(recorded), None, None, {}, False, "right")
+        )
 
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path))
     monkeypatch.setattr(tokenizer_process, "_run_child", run_child)

@@ -5,6 +5,7 @@ import json
 import pytest
 import transformers
 
+from soapstone.models.config import read_model
 from soapstone.models.registry import parse_architecture
 from tests.support.checkpoints import write_constant_model
 from tests.support.jobs import build_tiny_job
@@ -31,6 +32,20 @@ def export_config(directory, family, config):
 def test_an_accepted_config_loads_in_transformers(tmp_path, family, config):
     export_config(tmp_path, family, config)
     transformers.AutoConfig.from_pretrained(tmp_path / "model")
+
+
+@pytest.mark.parametrize(
+    ("config", "expected"),
+    [
+        ({}, None),
+        ({"scale_attn_weights": False}, "eager"),
+        ({"scale_attn_by_inverse_layer_idx": True}, "eager"),
+    ],
+)
+def test_gpt2_selects_the_attention_that_applies_its_scaling(tmp_path, config, expected):
+    assert export_config(tmp_path, "gpt2", config).get("_attn_implementation") == expected
+    transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "model")
+    read_model(init_from=str(tmp_path / "model"))
 
 
 def test_a_saved_private_key_does_not_change_the_window_pattern(tmp_path):

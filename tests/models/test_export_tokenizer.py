@@ -1,5 +1,6 @@
 """An export has the whole tokenizer, in a form that Transformers 4.57 reads, and its token ids."""
 
+import hashlib
 import json
 from pathlib import Path
 
@@ -8,6 +9,7 @@ import transformers
 from tokenizers import Tokenizer
 from transformers import AutoTokenizer, GenerationConfig
 
+from soapstone.data.tokenizer import build_bytes_files
 from soapstone.jobs.resolve import resolve_job
 from soapstone.spec.errors import InputError, InputWarning
 from tests.support.checkpoints import write_constant_model
@@ -146,6 +148,15 @@ def test_no_class_of_transformers_4_changes_the_enclosing_ids(
     expected = AutoTokenizer.from_pretrained("source").encode("ab")
     assert Tokenizer.from_file(str(directory / "tokenizer.json")).encode("ab").ids == expected
     assert AutoTokenizer.from_pretrained(directory).encode("ab") == expected
+    sides = {AutoTokenizer.from_pretrained(item).padding_side for item in ("source", directory)}
+    assert len(sides) == 1
+
+
+@pytest.mark.parametrize(("family", "expected"), [("llama", "740c0faa"), ("qwen2", "1beceb5a")])
+def test_the_bytes_tokenizer_has_the_files_of_the_second_release(family, expected):
+    """A stored job whose `init_from` is exported again compares these hashes."""
+    files = build_bytes_files(family)
+    assert hashlib.sha256(files["tokenizer_config.json"]).hexdigest().startswith(expected)
 
 
 @pytest.mark.parametrize(

@@ -71,6 +71,7 @@ class LoadedTokenizer(msgspec.Struct, frozen=True):
     eos_token_id: int | None
     special_tokens: dict[str, Any]
     splits_special_tokens: bool
+    padding_side: str
     export_files: Files | None = None
     trailing_added_count: int = 0
     differs_from_file: bool = False
@@ -120,7 +121,8 @@ def _run_child(request: bytes) -> bytes:
 def build_generic_files(pipeline: str, settings: dict[str, Any], family: str) -> Files:
     """Return the files with which AutoTokenizer runs `pipeline` unchanged beside a `family`."""
     files = {PIPELINE_NAME: pipeline.encode()}
-    settings = _INPUT_SETTINGS | settings | {"tokenizer_class": _GENERIC_CLASS}
+    # Stored jobs have the hashes of earlier exports of `bytes`, so the order of the keys is fixed.
+    settings = settings | (_INPUT_SETTINGS | settings) | {"tokenizer_class": _GENERIC_CLASS}
     settings.pop("auto_map", None)
     if family in _OVERRIDING_FAMILIES:  # Only `trust_remote_code=True` imports the module.
         reference = f"{GENERIC_MODULE_NAME.removesuffix('.py')}.GenericTokenizerFast"
@@ -154,6 +156,7 @@ def _load_files(files: Files, hub_id: str | None = None) -> LoadedTokenizer:
         tokenizer.eos_token_id,
         tokenizer.special_tokens_map,
         bool(tokenizer.split_special_tokens),
+        tokenizer.padding_side,
     )
 
 
@@ -203,7 +206,7 @@ def _load_for_export(
         return replace(described, export_files=None if portable is unchanged else portable)
     if described.differs_from_file and CONFIG_NAME not in files and beside_config is not None:
         described = replace(described, is_ambiguous=not _differs_from_file(beside_config, files))
-    settings |= loaded.special_tokens
+    settings |= loaded.special_tokens | {"padding_side": loaded.padding_side}
     settings.pop("added_tokens_decoder", None)
     replaced_names = (GENERIC_MODULE_NAME, *LEGACY_TOKEN_FILES)
     rewritten = {name: content for name, content in unchanged.items() if name not in replaced_names}

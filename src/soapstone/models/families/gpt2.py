@@ -1,7 +1,8 @@
 """GPT-2."""
 
 import math
-from typing import ClassVar
+from collections.abc import Mapping
+from typing import Any, ClassVar
 
 from soapstone.graph.operators.add import Add
 from soapstone.graph.tensor import Tensor
@@ -54,6 +55,11 @@ class Gpt2(Architecture):
         self.attention_dropout = keys.get_probability("attn_pdrop", 0.1)
         self.embedding_dropout = keys.get_probability("embd_pdrop", 0.1)
         self.residual_dropout = keys.get_probability("resid_pdrop", 0.1)
+
+    def get_export_keys(self, config: Mapping[str, Any]) -> dict[str, Any]:
+        # In Transformers 4, only the eager attention applies the two scaling keys.
+        is_default = self.attention_scale == 1 / math.sqrt(self.head_size)
+        return {} if is_default and not self.scales_by_layer else {"_attn_implementation": "eager"}
 
     def list_fixed_features(self) -> tuple[str, ...]:
         return ("attention_bias", "mlp_bias")
