@@ -167,6 +167,8 @@ def test_a_key_may_have_an_empty_segment(tmp_path, s3_server):  # noqa: F811
         fsspec.filesystem("s3").call_s3("put_object", Bucket="corpus", Key=key, Body=b"ab")
     assert expand_pattern("s3://corpus/**/*.bin") == sorted(f"s3://corpus/{key}" for key in keys)
     assert expand_pattern("s3://corpus/a/*") == ["s3://corpus/a/f.bin"]
+    assert expand_pattern("s3://corpus/a//[a-df].bin") == ["s3://corpus/a//a.bin"]
+    assert expand_pattern("s3://corpus/*//b/*.bin") == ["s3://corpus/a//b/d.bin"]
 
 
 @pytest.mark.parametrize(

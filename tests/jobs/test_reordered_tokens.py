@@ -88,6 +88,17 @@ def test_a_job_of_an_earlier_release_is_compared_with_its_files(corpus, tmp_path
     check_new_epoch_is_required(corpus, "e", (stored, 5))
 
 
+@pytest.mark.parametrize("id_count", [2, 4])
+def test_shuffled_documents_of_few_ids_are_recognized(corpus, tmp_path, id_count):
+    old, other = ([2 + item % id_count for item in draw_documents(seed)] for seed in (0, 1))
+    write_shards(tmp_path, "a", old)
+    origin = corpus.resolve_job({"": "a"}), 5
+    write_shards(tmp_path, "e", old[::-1])
+    check_new_epoch_is_required(corpus, "e", origin)
+    write_shards(tmp_path, "e", other)
+    corpus.resolve_job({"": "e"}, origin=origin)
+
+
 def test_other_data_may_share_padding_and_some_documents(corpus, tmp_path):
     padding = [np.zeros(40_000, np.uint16)]
     write_shards(tmp_path, "a", draw_documents(0) + padding)

@@ -70,12 +70,17 @@ def test_a_deleted_match_is_named(job_path):
 
 @pytest.mark.parametrize("pattern", ["shard-*.bin", "../data/shard-*.bin"])
 @pytest.mark.parametrize("new_name", ["project/jobs/..", "moved", "new [1]/moved"])
-def test_a_further_match_is_not_used_under_another_path(tmp_path, pattern, new_name):
+@pytest.mark.parametrize("has_patterns_hash", [True, False])
+def test_a_further_match_is_not_used_under_another_path(
+    tmp_path, pattern, new_name, has_patterns_hash
+):
     for name in ("project/jobs", "project/data", "new [1]"):
         (tmp_path / name).mkdir(parents=True)
     path = write_job_file(tmp_path / "project/jobs", data={"paths": [pattern, "tokens.bin"]})
     add_files(path.parent, pattern.replace("*", "1"))
     job = resolve_job(path)
+    if not has_patterns_hash:
+        job = replace(job, data=replace(job.data, patterns_hash=None))
     add_files(path.parent, pattern.replace("*", "0"))
     if ".." not in new_name:
         (tmp_path / "project").rename(tmp_path / new_name)

@@ -26,7 +26,8 @@ _MULTIPLIERS = (
 
 _EXCERPT_TOKENS = 1 << len(_MULTIPLIERS)
 _MIN_DISTINCT_TOKENS = 8
-"""Unrelated files have equal runs of padding."""
+_NGRAM_TOKENS = 8
+_MIN_DISTINCT_NGRAMS = 32
 
 _FILTER_BITS = 20
 _HASHED_BLOCK_TOKENS = 1 << 15
@@ -88,7 +89,16 @@ def _hash_excerpts(file: TokenFile, count: int) -> bytes:
     return b"".join(
         _hash_windows(tokens).astype(HASH_DTYPE).tobytes()
         for tokens in excerpts
-        if len(set(tokens.tolist())) >= _MIN_DISTINCT_TOKENS
+        if _is_distinctive(tokens.tolist())
+    )
+
+
+def _is_distinctive(tokens: list[int]) -> bool:
+    """Unrelated files have equal runs of padding. DNA has few ids too, but in many orders."""
+    starts = range(len(tokens) - _NGRAM_TOKENS + 1)
+    return (
+        len(set(tokens)) >= _MIN_DISTINCT_TOKENS
+        or len({tuple(tokens[n : n + _NGRAM_TOKENS]) for n in starts}) >= _MIN_DISTINCT_NGRAMS
     )
 
 

@@ -260,7 +260,8 @@ def list_matches(pattern: str) -> list[str]:
     It raises InputError if a directory that may hold a match cannot be listed.
     """
     pattern = pattern.removeprefix("file://")
-    root, segments = split_pattern(pattern if is_url(pattern) else str(Path(pattern).absolute()))
+    absolute = pattern if is_url(pattern) else str(Path(pattern).absolute())
+    root, segments = split_pattern(absolute, is_url(pattern) and not is_http_url(pattern))
     if is_http_url(root):
         segments = [
             _PERCENT_ESCAPE.sub(lambda match: glob.escape(unquote(match[0])), segment)

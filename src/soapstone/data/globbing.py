@@ -25,14 +25,20 @@ ListDirectories = Callable[[list[str]], Iterable[list[DirectoryEntry]]]
 """Returns the complete listing of each directory, or raises."""
 
 
-def split_pattern(pattern: str) -> tuple[str, list[str]]:
-    """Return the directory before the first wildcard of `pattern`, and the segments after it."""
+def split_pattern(pattern: str, keeps_empty_segments: bool) -> tuple[str, list[str]]:
+    """Return the directory before the first wildcard of `pattern`, and the segments after it.
+
+    `keeps_empty_segments` is for a bucket, in which `a//b` and `a/b` are different keys.
+    """
     segments = pattern.split("/")
     start = 3 if is_url(pattern) else 1  # The brackets of an IPv6 host are no wildcards.
     wildcard_indices = (n for n in range(start, len(segments)) if glob.has_magic(segments[n]))
     index = next(wildcard_indices, max(len(segments) - 1, start))
+    while keeps_empty_segments and index > start and not segments[index - 1]:
+        index -= 1
+    ignored = (".",) if keeps_empty_segments and segments[-1] else ("", ".")
     root = "/".join(segments[:index])
-    return root or "/", [segment for segment in segments[index:] if segment not in ("", ".")]
+    return root or "/", [segment for segment in segments[index:] if segment not in ignored]
 
 
 def match_segments(

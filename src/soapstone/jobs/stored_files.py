@@ -50,14 +50,11 @@ def select_job_files(
         key: Selection(training_urls.get(key, []), validation_urls.get(key, []), is_stored=True)
         for key in patterns
     }
-    has_same_patterns = previous.data.patterns_hash == hash_patterns(patterns)
-    if not has_same_patterns and (
-        moved := _find_moved_files(patterns, stored, previous, directory)
-    ):
-        stored, has_same_patterns = moved, True
-    is_kept = has_same_patterns or (
+    is_kept = previous.data.patterns_hash == hash_patterns(patterns) or (
         previous.data.patterns_hash is None and _may_have_selected(patterns, stored)
     )
+    if not is_kept and (moved := _find_moved_files(patterns, stored, previous, directory)):
+        stored, is_kept = moved, True
     try:
         selections = select_table_files(patterns)
     except InputError as error:
@@ -91,23 +88,33 @@ def _find_moved_files(
     """Return `stored` at its present location, if only `directory` or one above it has moved."""
     local_urls = [url for url in _collect_urls(stored) if not is_url(url)]
     all_patterns = (item for pair in patterns.values() for item in chain(*pair))
-    if not (previous.data.patterns_hash and local_urls and any(map(glob.has_magic, all_patterns))):
+    if not (local_urls and any(map(glob.has_magic, all_patterns))):
         return None
     directory = Path(get_absolute_url(str(directory)))
     patterns = _map_patterns(patterns, get_absolute_url)
     old_roots = {*Path(min(local_urls)).parents, *Path(max(local_urls)).parents}
     for old_root, new_root in product(sorted(old_roots), (directory, *directory.parents)):
         old_patterns = _map_patterns(patterns, partial(_move_pattern, new_root, old_root))
+        move_url = partial(_replace_root, str(old_root), str(new_root))
         if hash_patterns(old_patterns) == previous.data.patterns_hash:
-            move_url = partial(_replace_root, str(old_root), str(new_root))
-            return {
-                key: item._replace(
-                    training=list(map(move_url, item.training)),
-                    validation=list(map(move_url, item.validation)),
-                )
-                for key, item in stored.items()
-            }
+            return _map_urls(stored, move_url)
+        if previous.data.patterns_hash is None and Path(move_url(min(local_urls))).exists():
+            moved = _map_urls(stored, move_url)
+            if moved != stored and _may_have_selected(patterns, moved):
+                return moved
     return None
+
+
+def _map_urls(
+    selections: Mapping[str, Selection], convert: Callable[[str], str]
+) -> dict[str, Selection]:
+    return {
+        key: item._replace(
+            training=list(map(convert, item.training)),
+            validation=list(map(convert, item.validation)),
+        )
+        for key, item in selections.items()
+    }
 
 
 def _move_pattern(source: Path, target: Path, pattern: str) -> str:
