@@ -20,3 +20,20 @@ the peak, a write of the first step after the pause can still be refused; the jo
 
 **Tests.** `tests/simulation/test_copy_placement.py`: `test_the_only_node_of_a_rack_...`,
 `test_copies_of_a_finished_job_...`, `test_a_paused_job_keeps_the_space_...` and `test_a_paused_job_deletes_...`.
+
+## A run started before the copies were reported
+
+**Found by.** `tests/faults/test_small_disks.py`, in a whole CI under load.
+
+**How it showed.** The lost node returned just after the last copy. The first step failed twice with "No space left on device" on the
+node that had taken the remaining copies, and the job then recovered.
+
+**Cause.** Those copies had taken the space of the next step. The start decides from heartbeats whether to move them, and the last
+heartbeat was older than they were. A copy that was still running did not count either.
+
+**Fix.** A run waits until each such copy to one of its holders has ended, and a heartbeat has followed it. Stores measure their free
+space [after each segment](kept-steps-fill-disk.md#after-a-stall), so that heartbeat counts it.
+
+**Cost and limits.** On such disks, the start waits for the running copies and one heartbeat.
+
+**Tests.** `test_a_run_waits_for_the_report_of_space_that_a_copy_took` in `tests/simulation/test_copy_placement.py`.

@@ -307,3 +307,43 @@ def test_a_paused_job_deletes_its_surplus_copies_from_a_full_disk():
     agent.send = send_message
     step = world.wait_for_status(job_id, "paused").step
     world.wait_for_status(job_id, "running", step + 3)
+
+
+@pytest.mark.parametrize(
+    "delayed_types", [(messages.Heartbeat,), (messages.Heartbeat, messages.CopyFinished)]
+)
+def test_a_run_waits_for_the_report_of_space_that_a_copy_took(delayed_types):
+    world, disk_bytes = World(seed=1, node_count=0), int(1.5 * STATE_BYTES)
+    for index in range(3):
+        world.add_node(replace(build_node(f"node{index}"), disk_bytes=disk_bytes))
+    job_id = start_job(world, last_step=1000, resources=Resources(min_nodes=3))
+    world.agents["node2"].kill()
+    world.wait_for_status(job_id, "paused")
+    key, holders = get_latest_key(world, job_id), ("node0", "node1")
+    delayed_sends, is_delaying = [], True
+
+    def count_stored_chunks(name):
+        return len(world.agents[name].store.disk.list_valid_chunks(job_id, key))
+
+    def send_message(name, send, message):
+        has_copied = count_stored_chunks(name) == CHUNK_COUNT
+        if is_delaying and has_copied and isinstance(message, delayed_types):
+            delayed_sends.append(functools.partial(send, message))
+        else:
+            send(message)
+
+    for name in holders:
+        world.agents[name].send = functools.partial(send_message, name, world.agents[name].send)
+        limit_disk(world, name, job_id, disk_bytes)
+    world.run_until(lambda: min(map(count_stored_chunks, holders)) == CHUNK_COUNT)
+    world.restart_node("node2", is_wiped=True)
+    machine = world.coordinator.jobs[job_id]
+    deadline = world.queue.now + world.timeouts.silence_seconds / 2
+    world.run_until(lambda: machine.run is not None or world.queue.now > deadline)
+    is_delaying = False
+    for send_delayed in delayed_sends:
+        send_delayed()
+    world.run_until(lambda: machine.run is not None)
+    for name in holders:
+        free_fraction = 1.5 - count_stored_chunks(name) / CHUNK_COUNT
+        assert free_fraction >= count_chunks(machine.run.holdings[name]) / CHUNK_COUNT

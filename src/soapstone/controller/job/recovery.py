@@ -151,6 +151,8 @@ class Recovery:
                 return BlockedReason("paused", _describe_unanswered(survey.unanswered))
             return None
         run = Run(self.context, survey.generation, outline, partners)
+        if not self.replicas.repair.is_free_space_known(run.holdings):
+            return BlockedReason("starting", "waiting for copies that take the next step's space")
         if not self.replicas.trimming.free_disk_space(run.placement, outline.state_bytes):
             return BlockedReason("starting", "moving copies to free disk space for the next step")
         return run, self._build_start(outline)

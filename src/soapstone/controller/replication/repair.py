@@ -1,6 +1,6 @@
 """Restores two copies, in two racks, of every chunk of a job's committed and pinned steps."""
 
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Container, Mapping, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -96,6 +96,7 @@ class Repair:
         self._checked_versions: tuple[int, int] | None = None
         self._retry_at = 0.0
         self._copied_keys: set[StateKey] = set()
+        self._reserve_taken_at: dict[str, float] = {}
 
     @property
     def is_idle(self) -> bool:
@@ -107,6 +108,17 @@ class Repair:
             return False
         versions = (self._survey.version, self._context.membership.version)
         return versions == self._checked_versions and not (self._copies or self._full_targets)
+
+    def is_free_space_known(self, names: Container[str]) -> bool:
+        """Return whether the heartbeats of `names` count each copy into reserved space."""
+        members = self._context.membership.members
+        copying = {copy.transfer.target for copy in self._copies.values()}
+        self._reserve_taken_at = {
+            name: taken_at
+            for name, taken_at in self._reserve_taken_at.items()
+            if name in copying or members[name].heartbeat_at <= taken_at
+        }
+        return not any(name in names for name in self._reserve_taken_at)
 
     def advance(self, busy_nodes: set[str]) -> None:
         """Start a round of copies if the last one has ended and the holders have changed.
@@ -136,6 +148,8 @@ class Repair:
         copy = self._copies.get(message.copy_id)
         if copy is None:
             return
+        if name in self._reserve_taken_at:
+            self._reserve_taken_at[name] = self._context.environment.get_time()
         if message.error is None or message.stored_chunks:
             self._copied_keys.add(copy.holding.key)
         if message.error is None:
@@ -156,6 +170,7 @@ class Repair:
 
     def forget_node(self, name: str) -> None:
         """Abandon the copies to node `name`, whose session has ended."""
+        self._reserve_taken_at.pop(name, None)
         self._copies = {
             key: copy for key, copy in self._copies.items() if copy.transfer.target != name
         }
@@ -180,6 +195,7 @@ class Repair:
             candidates = [m for m in targets if m.node.name not in self._exhausted_targets]
             copies = plan_copies(placement, members, candidates)
             self._send_copies(stored, copies, lambda target: 0)
+            self._reserve_taken_at |= dict.fromkeys(copies, self._context.environment.get_time())
         return bool(copies)
 
     def _is_job_running(self) -> bool:
