@@ -1,6 +1,7 @@
 """A store replays its redo logs: to free a full disk, and to check those that stay."""
 
 import errno
+import random
 import shutil
 from contextlib import closing
 
@@ -122,6 +123,27 @@ def test_no_snapshot_is_written_that_frees_less_than_it_takes(
         disk.retain = build_retain(1, StateKey(2, 1), (StateKey(1, 1),))
     disk.run_rounds(2)
     assert disk.count_used_bytes() == disk.initial_bytes
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_no_compaction_loses_a_chunk_of_mixed_segments(open_store, monkeypatch, seed):
+    """After a restart, a segment has both snapshots and gradients."""
+    generator, served = random.Random(seed), open_store("a", 1)
+    training = LoggedTraining(generate_states(dict.fromkeys(range(6), 4000)))
+    keys = [training.write_chains([served], 2)]
+    for _ in range(4):
+        numbers = generator.sample(range(6), 6)
+        groups = [sorted(numbers[:4]), sorted(numbers[4:])]
+        keys.append(training.write_step([served], numbers[:2], groups=groups))
+    retain = build_retain(1, keys[-1], tuple(generator.sample(keys[:-1], seed % 3)))
+    usage = shutil.disk_usage("/")._replace(free=generator.choice([1, 2, 100]) * 13.5 * 4000)
+    monkeypatch.setattr(shutil, "disk_usage", lambda _: usage)
+    for _ in range(6):
+        served.store.apply_retain(retain)
+        compaction.compact_logs(served.store, retain)
+        for key in (keys[-1], *retain.pinned):
+            training.assert_readable([served], key)
+    training.assert_readable([open_store("a")], keys[-1])
 
 
 def test_a_commit_during_a_compaction_is_no_failure(open_store, states, monkeypatch, caplog):

@@ -38,7 +38,12 @@ class _LoggedSegment(NamedTuple):
     chains: list[list[StoredChunk]]
 
     def list_uncompacted(self) -> list[list[StoredChunk]]:
-        return [chain for chain in self.chains if not _is_snapshot(chain)]
+        """Return the chains that are no snapshot outside this segment, which may have some."""
+        return [
+            chain
+            for chain in self.chains
+            if not _is_snapshot(chain) or chain[0].segment_id == self.segment_id
+        ]
 
     def count_links(self) -> int:
         return max(sum(len(chunk.entry.links) for chunk in chain) for chain in self.chains)
@@ -49,9 +54,9 @@ def _is_snapshot(chain: list[StoredChunk]) -> bool:
 
 
 def _delete_compacted_segments(store: ChunkStore, retain: Retain) -> bool:
-    """Delete the logged segments whose chunks have verified snapshots. Return whether any was.
+    """Delete the logged segments whose chunks have verified snapshots elsewhere.
 
-    Their older links go when `retain` is applied again.
+    Return whether any was. Their older links go when `retain` is applied again.
     """
     has_deleted = False
     for logged in _list_logged_segments(store, retain):
