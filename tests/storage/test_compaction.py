@@ -29,9 +29,9 @@ from tests.support.stores import (
 def test_a_full_disk_replaces_chains_by_snapshots(open_store, states):
     served, training = open_store("a", 1), LoggedTraining(states)
     training.write_chains([served], 1)
-    keys = [training.write_step([served], groups=[[0, 1], [2, 7]]) for _ in range(4)]
+    keys = [training.write_step([served], groups=[[0, 1], [2, 7]]) for _ in range(6)]
     with closing(StoreService(served.store, SECRET, TIMEOUT_SECONDS)) as service:
-        service.submit_request(build_retain(1, keys[3], (keys[1],)), lambda reply: None)
+        service.submit_request(build_retain(1, keys[5], (keys[1],)), lambda reply: None)
 
         def is_compacted():
             with pytest.raises(DiskError), served.store.disk.track_write():
@@ -41,8 +41,8 @@ def test_a_full_disk_replaces_chains_by_snapshots(open_store, states):
 
         wait_until(is_compacted)
     served = open_store("a")
-    assert served.get_holdings() == {keys[1]: sorted(states), keys[3]: sorted(states)}
-    for key in (keys[1], keys[3]):
+    assert served.get_holdings() == {keys[1]: sorted(states), keys[5]: sorted(states)}
+    for key in (keys[1], keys[5]):
         training.assert_readable([served], key)
 
 
@@ -92,6 +92,14 @@ def test_a_log_is_compacted_with_room_for_one_chunk(open_store, monkeypatch, pin
             assert_readable([disk.served], key, {number: history[number] for number in numbers})
     assert all(chunk.entry.has_snapshot for chunk in disk.served.store.list_chunks())
     assert disk.served.store.count_valid_bytes() == 4 * 12 * 10_000 * (1 + len(pinned_steps))
+
+
+def test_the_gradients_between_close_pins_stay(open_store, monkeypatch):
+    disk = SmallDisk(open_store("a", 1), monkeypatch, pinned_steps=(2, 3, 5, 7))
+    disk.total_bytes *= 10
+    disk.run_rounds(3)
+    assert disk.count_used_bytes() < disk.initial_bytes
+    disk.assert_readable()
 
 
 def test_no_link_is_freed_for_a_corrupt_snapshot(open_store, monkeypatch):

@@ -112,11 +112,12 @@ def _select_fitting_chains(store: ChunkStore, retain: Retain) -> Iterator[_Logge
     fitting_part, has_whole_segment = None, False
     for logged in sorted(segments, key=_LoggedSegment.count_links, reverse=True):
         chains = logged.list_uncompacted()
-        if chains and _count_fitting_snapshots(store, chains) == len(chains):
+        is_worthwhile = sum(_count_saved_bytes(chain, retain) for chain in chains) > 0
+        if is_worthwhile and _count_fitting_snapshots(store, chains) == len(chains):
             has_whole_segment = True
             yield logged._replace(chains=chains)
         elif fitting_part is None:
-            chains = [chain for chain in chains if _is_snapshot_smaller(chain, retain)]
+            chains = [chain for chain in chains if _count_saved_bytes(chain, retain) > 0]
             if count := _count_fitting_snapshots(store, chains):
                 fitting_part = logged._replace(chains=chains[:count])
     if fitting_part and not has_whole_segment:
@@ -133,11 +134,11 @@ def _count_fitting_snapshots(store: ChunkStore, chains: list[list[StoredChunk]])
     return sum(total_bytes <= max_bytes for total_bytes in totals)
 
 
-def _is_snapshot_smaller(chain: list[StoredChunk], retain: Retain) -> bool:
-    """Compare a snapshot with the links of `chain` that no earlier retained state needs."""
+def _count_saved_bytes(chain: list[StoredChunk], retain: Retain) -> int:
+    """Return the size of the links that no earlier retained state needs, less a snapshot's."""
     earlier = takewhile(lambda chunk: retain.is_obsolete(chunk.segment_id.key), chain[-2::-1])
     freed_bytes = sum(chunk.entry.byte_count for chunk in (chain[-1], *earlier))
-    return chain[0].entry.links[0].byte_count < freed_bytes
+    return freed_bytes - chain[0].entry.links[0].byte_count
 
 
 def _write_snapshots(store: ChunkStore, retain: Retain) -> None:
