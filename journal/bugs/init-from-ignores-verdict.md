@@ -11,6 +11,10 @@ exported as good. `train` and `reference` with `--resume-from DIRECTORY --step N
 `init_from`. Submission copies the list, or that of a backup's `state.json`, into `Model.ancestors`, outside the fingerprint, and verdicts apply
 as to a resumed job. Such a job starts after step 0, so its `wrong_step` is 1. `train` and `reference` read the verdict of the job that they resume.
 
+An independent model tester (core, `train_rerun_ignores_verdict`) then found that a repeated `train` read no verdict, because it no longer
+opens its origin. It now asks for the status at every start, and warns if the cluster does not answer within 30 s. `reference` passes its
+ancestors on too.
+
 **What remains.** `train` and other clusters have no connection to the cluster that holds a verdict, and an export is a copy that it cannot
 find or change. `tests/known_issues/test_verdicts.py` shows it. Model exports of earlier releases, and hub downloads, name no ancestors.
 

@@ -50,8 +50,12 @@ def test_children_of_a_moved_backup_and_of_an_export_fail(tmp_path, monkeypatch)
             for name in ("backup", "export")
         ]
         child_ids = [session.run(*arguments, "--wait").strip() for arguments in submissions]
+        train = ("train", job_path, "--set", "steps=6", "--nodes", 1, "--output", tmp_path / "run")
+        train += ("--resume-from", parent_id, "--step", 4)
+        session.run(*train)
 
         session.run("verify", parent_id, status=1)
+        assert "first wrong step is step 3" in get_refusal(*train, environment=environment)
         assert client.get_status(parent_id).wrong_step == 3
         for child_id, arguments in zip(child_ids, submissions, strict=True):
             export = ("export", child_id, "--output", tmp_path / "model")

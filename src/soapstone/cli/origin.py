@@ -18,6 +18,7 @@ from soapstone.jobs.continuation import starts_within_epoch
 from soapstone.models.export_layout import MANIFEST_NAME
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.export import PinnedStep
+from soapstone.protocol.api import JobStatus
 from soapstone.protocol.identity import JOB_ID_PREFIX
 from soapstone.spec.errors import InputError, SoapstoneError, warn_user
 from soapstone.spec.job import Job
@@ -72,15 +73,36 @@ class OriginOptions:
                 open_job(self.reference, self.address, self.ca_file) as (client, job_id),
                 PinnedStep(client, job_id, self.step, Path(self.reference)) as pinned,
             ):
-                # A cluster checks a submission itself.
-                wrong_step = None if is_submission else client.get_status(job_id).wrong_step
-                if wrong_step is not None and wrong_step <= pinned.step:
-                    raise InputError(
-                        f"--resume-from {self.reference}: the weights of step {pinned.step} are "
-                        f"wrong, because its first wrong step is step {wrong_step}; pass an "
-                        "earlier --step"
-                    )
+                if not is_submission:  # A cluster checks a submission itself.
+                    self._check_step(client.get_status(job_id), pinned.step)
                 yield pinned
+
+    def check_verdict(self, job: Job) -> None:
+        """Refuse to continue `job` if its origin has proved wrong since it was copied.
+
+        The origin may have been deleted, or its directory may hold another job now.
+        """
+        reference, state = self.reference, job.initial_state
+        if reference is None or state is None or self._is_backup(reference):
+            return
+        try:
+            with open_job(reference, self.address, self.ca_file) as (client, job_id):
+                status = client.get_status(job_id)
+        except InputError:
+            return
+        except SoapstoneError as error:
+            warn_user(f"continuing without the verdicts on --resume-from {reference}: {error}")
+            return
+        if all(item.submitted_at == status.submitted_at for item in state.ancestors[-1:]):
+            self._check_step(status, job.start_step)
+
+    def _check_step(self, status: JobStatus, step: int) -> None:
+        if status.wrong_step is not None and status.wrong_step <= step:
+            raise InputError(
+                f"--resume-from {self.reference}: the weights of step {step} are wrong, because "
+                f"its first wrong step is step {status.wrong_step}; pass an earlier --step and a "
+                "new --output"
+            )
 
     def find_submitted_origin(self, idempotency_key: str | None) -> SubmittedOrigin | None:
         """Return the origin of the job that has `idempotency_key`, if these options may name it.

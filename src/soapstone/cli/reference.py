@@ -124,6 +124,7 @@ def _publish_results(
     kill never leaves those of two runs. They return if the model has not been replaced.
     """
     from soapstone.atomic_files import create_directory, sync_path
+    from soapstone.models.ancestor_file import write_ancestors
     from soapstone.models.export import write_small_files, write_tensors
     from soapstone.models.export_layout import check_model_target
     from soapstone.models.publishing import stage_directory
@@ -136,6 +137,7 @@ def _publish_results(
     directory.check_location()
     try:
         with stage_directory(directory.model_path, check_model_target) as staging:
+            write_ancestors((job.initial_state or job.model).ancestors, staging)
             write_small_files(job, staging, None)
             write_tensors(job, trainer.graph, lambda chunk: states[chunk.number].weights, staging)
             for path in earlier_paths:

@@ -59,9 +59,11 @@ class Training:
                     job = self._prepare_new_job(stack, overrides, origin_options)
                 except InputError as error:
                     job = self._prepare_unlogged_job(stack, overrides, origin_options, error)
+                    origin_options.check_verdict(job)
                     new_job_error = error
             else:
                 job = self._resolve_started_job(previous, overrides)
+                origin_options.check_verdict(job)
                 if self.directory.count_steps() < job.last_step - job.start_step:
                     self._check_fit(job)
                 self._lock_directory(stack)
@@ -140,6 +142,7 @@ class Training:
             origin: Backup | PinnedStep | None
             if (interrupted := self._find_interrupted_job(overrides, origin_options)) is not None:
                 job, origin = interrupted
+                origin_options.check_verdict(replace(job, initial_state=origin.state))
             else:
                 origin = origin_stack.enter_context(origin_options.open_origin())
                 job = self._resolve_new_job(overrides, origin_options, origin)
