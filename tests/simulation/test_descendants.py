@@ -497,3 +497,27 @@ def test_a_restore_without_the_holders_of_a_job_keeps_its_verdict(world, monkeyp
     check_export_refusal(world, parent_id)
     with pytest.raises(InputError, match="first wrong step is step 14"):
         world.submit_job(job, "child")
+
+
+@pytest.mark.parametrize("is_archived", [False, True])
+@pytest.mark.parametrize("is_detected", [False, True])
+@pytest.mark.parametrize("is_suspect_in_snapshot", [False, True])
+def test_a_restore_does_not_suspect_a_verified_and_deleted_job_again(
+    world, monkeypatch, is_suspect_in_snapshot, is_detected, is_archived
+):
+    parent_id = train_parent(world, wrong_steps=())
+    child_id = train_child(world, parent_id, 20)
+    if is_archived:
+        archive_jobs(world, monkeypatch)
+    backup = dict(world.store.entries)
+    quarantine_node(world)
+    wait_for_suspicion(world, child_id)
+    world.queue.run_for(1)
+    if is_suspect_in_snapshot:
+        backup = dict(world.store.entries)
+    world.run_until(lambda: world.get_status(child_id).suspect_steps is None, 200)
+    load_job(world, parent_id)
+    delete_job(world, parent_id)
+    restore_metadata(world, backup, is_detected)
+    world.queue.run_for(60)
+    assert world.get_status(child_id).suspect_steps is None
