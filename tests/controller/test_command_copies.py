@@ -1,4 +1,4 @@
-"""While the nodes are away, only commands that release something or repair are acknowledged."""
+"""While the nodes are away, no command that a restore must keep is acknowledged."""
 
 import re
 
@@ -49,10 +49,15 @@ def test_a_command_says_which_nodes_it_waits_for(cluster):
     assert client.get_status(job_id).state != "cancelled"
 
 
-def test_cancel_and_delete_need_no_node(cluster):
+def test_cancel_unpin_and_delete_take_effect_but_are_acknowledged_only_with_copies(cluster):
     controller, job_id = cluster
-    assert controller.client.cancel_job(job_id).state == "cancelled"
-    controller.client.delete_job(job_id)
+    client = controller.client
+    for method, path in (("POST", "/cancel"), ("DELETE", "/pins/best"), ("DELETE", "")):
+        status, response = controller.send_request(method, f"/jobs/{job_id}{path}")
+        assert (status, b"has taken effect" in response) == (503, True)
+        assert [item.state for item in client.list_jobs()] == (["cancelled"] if path else [])
+    client.set_draining(["node0"], True)
+    client.delete_job(job_id)
 
 
 @pytest.fixture

@@ -3,8 +3,8 @@
 import pytest
 
 from soapstone.controller import commands
+from soapstone.controller.queue.reservations import set_drained
 from tests.simulation.test_late_nodes import kill_nodes
-from tests.simulation.test_restore_copies import submit_waiting_job, track_command
 from tests.simulation.test_restore_order import restore_with_join_order
 from tests.simulation.test_scenarios import hold_job, start_job
 from tests.simulation.world import World
@@ -21,17 +21,16 @@ def mark_open(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@mark_open("`cancel` is acknowledged without a copy while no node is connected")
-def test_a_cancellation_that_was_acknowledged_without_nodes_survives_a_restore(world):
-    job_id = submit_waiting_job(world, "job")
-    world.queue.run_for(5)
+@mark_open("`drain` is acknowledged without a copy while no node is connected")
+def test_a_drain_that_was_acknowledged_without_nodes_survives_a_restore(world):
     backup = dict(world.store.entries)
     kill_nodes(world, list(world.agents))
     world.queue.run_for(5)
-    world.run_command(commands.cancel_job, job_id)
-    world.run_until(track_command(world, world.coordinator.jobs[job_id].writer).is_durable)
+    set_drained(world.coordinator, ["node0"], True)
+    sequence = world.coordinator.queue.registry.sequence
+    world.run_until(lambda: world.controllers[-1].mirror.is_stored(sequence))
     restore_with_join_order(world, backup, list(world.agents))
-    assert world.wait_for_status(job_id).state == "cancelled"
+    assert world.coordinator.queue.registry.drained_nodes == ("node0",)
 
 
 @mark_open("the cluster is exactly as it was before the newer step")

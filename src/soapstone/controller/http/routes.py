@@ -106,7 +106,7 @@ async def confirm_and_report(
 ) -> api.JobStatus:
     """Wait until a command is durable, and return the job's status.
 
-    Those that release nodes or disk space, export or recompute work without `needs_two_hosts`.
+    Exports and recomputations, which no restore keeps, work without `needs_two_hosts`.
     """
     await active.confirm_command(machine.writer, needs_two_hosts)
     return status.build_job_status(get_confirmed_record(machine), machine)
@@ -281,7 +281,7 @@ async def run_command(active: ActiveController, request: web.Request) -> api.Job
 
     apply_job_command(active, request, machine, apply_command)
     active.coordinator.membership.may_start_workers |= command == "resume"
-    return await confirm_and_report(active, machine, needs_two_hosts=command != "cancel")
+    return await confirm_and_report(active, machine)
 
 
 async def delete_job(active: ActiveController, request: web.Request) -> None:
@@ -297,7 +297,7 @@ async def delete_job(active: ActiveController, request: web.Request) -> None:
     except commands.BackupPendingError as error:
         await asyncio.sleep(BACKUP_POLL_SECONDS)
         raise InProgressError(f"{error}; repeat the request") from None
-    await active.confirm_command(active.coordinator.deleted[job_id], needs_two_hosts=False)
+    await active.confirm_command(active.coordinator.deleted[job_id])
 
 
 async def pin_step(active: ActiveController, request: web.Request) -> api.PinnedState:
@@ -334,8 +334,9 @@ async def pin_step(active: ActiveController, request: web.Request) -> api.Pinned
 async def unpin_step(active: ActiveController, request: web.Request) -> api.JobStatus:
     machine = await find_served_job(active, request)
     name = request.match_info["name"]
+    has_lifetime = any(pin.name == name and pin.lifetime_seconds for pin in machine.record.pins)
     apply_job_command(active, request, machine, lambda: commands.unpin_step(machine, name))
-    return await confirm_and_report(active, machine, needs_two_hosts=False)
+    return await confirm_and_report(active, machine, needs_two_hosts=not has_lifetime)
 
 
 async def list_nodes(active: ActiveController, request: web.Request) -> object:
