@@ -14,8 +14,12 @@ and leaves the job's steps and nodes unknown.
 The same tester then showed it for a job whose holders were all drained (`core3/restore_erases_verdict_without_holders`), so the first fix was too narrow.
 No record now lifts a known wrong step, and a job whose record lacks one is failed with it.
 
-**Cost.** After a repeated deletion, a later quarantine of any node without a clean check since then makes the job's descendants suspect. Version 3 of the
+Another tester found two more ways (`core4/resubmission_erases_verdict`, `core4/restore_erases_suspect_steps_without_holders`): a new job with the lost one's id replaced
+its verdict, and an accepted older record dropped the suspect steps after its own. Such parts of a verdict now move to a key of their own, which no record overwrites.
+
+**Cost.** Descendants of a job that has trained its lost suspect steps again are suspect too, since an ancestor names only the job and the step. After a repeated deletion, a later quarantine of any node without a clean check since then makes the job's descendants suspect. Version 3 of the
 metadata and the messages has two more fields.
 
-**Test.** `test_the_verdict_on_a_deleted_job_survives_a_restore` and `test_a_restore_of_an_early_snapshot_hides_no_suspect_step_of_a_deleted_job` in
+**Test.** `test_a_new_job_with_the_id_of_a_lost_one_keeps_its_verdict`, `test_only_steps_that_a_restore_has_lost_stay_suspect`,
+`test_the_verdict_on_a_deleted_job_survives_a_restore` and `test_a_restore_of_an_early_snapshot_hides_no_suspect_step_of_a_deleted_job` in
 `tests/simulation/test_descendants.py`. The second case is `test_a_restore_without_the_holders_of_a_job_keeps_its_verdict`. `test_random_restores_undo_no_verdict` finds it in 2 of its 30 seeds.

@@ -17,6 +17,7 @@ from soapstone.protocol.messages import StepWork, WorkerFailed
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import InitialState, InputFile
+from tests.simulation.disk import Disk
 from tests.simulation.test_late_nodes import kill_nodes
 from tests.simulation.test_restore import finish_job, restore_metadata
 from tests.simulation.test_suspect_steps import quarantine_node, start_job
@@ -484,15 +485,7 @@ def test_a_restore_without_the_holders_of_a_job_keeps_its_verdict(world, monkeyp
     backup = dict(world.store.entries)
     start_verification(world, parent_id)
     world.wait_for_status(parent_id, "failed")
-    world.queue.run_for(3)
-    holders = list(world.agents)
-    kill_nodes(world, holders)
-    world.add_node(build_node("other"))
-    world.queue.run_for(3)
-    world.agents["other"].store.disk.manifests.clear()
-    world.agents["other"].store.disk.records.clear()
-    restore_metadata(world, backup, is_detected=True)
-    set_drained(world.coordinator, holders, True)
+    restore_without_holders(world, backup)
     assert world.wait_for_status(parent_id, "failed").wrong_step == 14
     check_export_refusal(world, parent_id)
     with pytest.raises(InputError, match="first wrong step is step 14"):
@@ -521,3 +514,62 @@ def test_a_restore_does_not_suspect_a_verified_and_deleted_job_again(
     restore_metadata(world, backup, is_detected)
     world.queue.run_for(60)
     assert world.get_status(child_id).suspect_steps is None
+
+
+def restore_without_holders(world, backup):
+    """Only a new node, which has the registry, joins. The others are drained."""
+    world.queue.run_for(3)
+    holders = list(world.agents)
+    kill_nodes(world, holders)
+    world.add_node(build_node("other"))
+    world.queue.run_for(3)
+    kill_nodes(world, ["other"])
+    disk = Disk("other-disk")
+    disk.registry = world.agents["other"].store.disk.registry
+    restore_metadata(world, backup, is_detected=True)
+    world.restart_node("other", disk)
+    set_drained(world.coordinator, holders, True)
+    world.run_until(lambda: world.coordinator.restoration.is_complete)
+
+
+def test_a_new_job_with_the_id_of_a_lost_one_keeps_its_verdict(world):
+    world.queue.run_for(3)
+    backup = dict(world.store.entries)
+    parent_id = train_parent(world)
+    job = build_backup_child(list_step_ancestors(world, parent_id, 20))
+    start_verification(world, parent_id)
+    world.wait_for_status(parent_id, "failed")
+    restore_without_holders(world, backup)
+    world.checker.check_status = lambda status: None
+    assert world.submit_job(build_job(30)) == parent_id
+    world.coordinator.restoration.accept_step(parent_id)
+    world.queue.run_for(10)
+    assert world.get_status(parent_id).wrong_step is None
+    with pytest.raises(InputError, match="first wrong step is step 14"):
+        world.submit_job(job, "child")
+
+
+@pytest.mark.parametrize("has_holders", [False, True])
+def test_only_steps_that_a_restore_has_lost_stay_suspect(world, has_holders):
+    parent_id = start_job(world, min_step=5)
+    world.run_command(commands.pause_job, parent_id)
+    world.queue.run_for(3)
+    backup = dict(world.store.entries)
+    world.run_command(commands.resume_job, parent_id)
+    world.wait_for_status(parent_id, min_step=22)
+    world.run_command(commands.cancel_job, parent_id)
+    ancestors = list_step_ancestors(world, parent_id, 20)
+    quarantine_node(world)
+    if has_holders:
+        world.queue.run_for(3)
+        restore_metadata(world, backup, is_detected=True)
+    else:
+        restore_without_holders(world, backup)
+        world.checker.check_status = lambda status: None
+        world.coordinator.restoration.accept_step(parent_id)
+    step = wait_for_suspicion(world, parent_id).step
+    world.coordinator.jobs[parent_id].writer.update(suspect_steps=None)  # As `verify` does.
+    world.queue.run_for(3)
+    verdicts = world.coordinator.verdicts.by_job_id
+    suspicion = ancestry.find_inherited_suspicion(ancestors, verdicts, None)
+    assert (suspicion and suspicion.steps) == (None if has_holders else (step + 1, 20))

@@ -186,17 +186,19 @@ def test_late_holders_are_awaited_while_the_majority_may_be_stale(cause):
     job.check_return("node0")
 
 
-def test_retired_nodes_are_not_awaited_for_an_absent_etcd_member():
+def test_only_a_new_drain_ends_the_wait_for_a_majority_that_may_be_stale():
     world = World(seed=1, node_count=3, stores_registry=True)
     world.queue.run_for(2)
-    set_drained(world.coordinator, HOLDERS, True)
+    set_drained(world.coordinator, HOLDERS, True)  # The lost writes may have undone this.
     world.queue.run_for(3)
     kill_nodes(world, HOLDERS)
     fail_over(world)
     world.coordinator.restoration.await_nodes(RollbackCause.ABSENCE)
     world.coordinator.restoration.evidence.may_be_stale_majority = True
-    world.queue.run_for(4 * world.timeouts.silence_seconds)
-    assert world.coordinator.restoration.is_complete
+    world.queue.run_for(300)
+    assert not world.coordinator.restoration.is_complete
+    set_drained(world.coordinator, HOLDERS, True)
+    world.run_until(lambda: world.coordinator.restoration.is_complete)
 
 
 @pytest.mark.parametrize("is_from_version_1", [False, True])

@@ -16,7 +16,7 @@ from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.job.recomputation import find_verified_pin
 from soapstone.controller.job.suspect_steps import record_suspect_steps
 from soapstone.protocol.api import JobStatus
-from soapstone.protocol.archive import ArchiveEntry
+from soapstone.protocol.archive import ArchiveEntry, format_sort_key
 from soapstone.protocol.record import JobRecord, get_origin_step
 from soapstone.protocol.registry import Registry, Verdict, limit_verdicts
 
@@ -122,7 +122,25 @@ class VerdictTracker:
             is_awaited,
         )
         if verdict != known:
-            self._store_verdicts({record.job_id: verdict})
+            lost = self._select_lost_verdicts(record, known) if known else {}
+            self._store_verdicts({**lost, record.job_id: verdict})
+
+    def _select_lost_verdicts(self, record: JobRecord, known: Verdict) -> dict[str, Verdict]:
+        """Return the part of `known` on steps that `record` lacks after a restore, by sort key.
+
+        Backups and exports may still have those steps, and nothing can verify them.
+        """
+        wrong_step, steps = known.wrong_step, known.suspect_steps
+        if ancestry.is_same_submission(known.submitted_at, record.submitted_at):
+            is_restored = self._coordinator.restoration.evidence.is_strong and not record.is_deleted
+            if not (is_restored and steps and steps[1] > record.step):
+                return {}
+            wrong_step, steps = None, (max(steps[0], record.step + 1), steps[1])
+        key = format_sort_key(known.submitted_at, record.job_id)
+        earlier = self._verdicts.get(key, Verdict(known.submitted_at))
+        bounds = (*(steps or ()), *(earlier.suspect_steps or ()))
+        steps = (min(bounds), max(bounds)) if bounds else None
+        return {key: Verdict(known.submitted_at, wrong_step or earlier.wrong_step, None, steps)}
 
     def _store_verdicts(self, changes: dict[str, Verdict]) -> None:
         self._verdicts = {**self.by_job_id, **changes}

@@ -143,7 +143,8 @@ class Registry(msgspec.Struct, frozen=True, kw_only=True):
     `deleted_jobs` has the last deletions, oldest first. `setting_versions` is like
     `account_versions`, for the keys "drain/NODE", "quarantine/NODE" and "reservation/NAME".
     `lifted_quarantines` has each node's last one, `clean_times` is that of the `CheckLedger`, and
-    `verdicts` are by job id. Those beyond its limit are only in the records and tombstones.
+    `verdicts` are by job id, or by sort key for steps that a restore has lost. Those beyond the
+    limit are only in the records and tombstones.
     `request_count` and `request_ids` are the registry's `RequestLog`. `refused_submissions` has the
     reasons of the last refusals, by a hash of the job id and the request id.
     """

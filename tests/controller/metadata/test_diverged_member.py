@@ -1,5 +1,7 @@
 """An etcd member that has skipped a takeover confirms nothing for the deposed controller."""
 
+import dataclasses
+
 import pytest
 
 from soapstone.controller.metadata.etcd_member import MemberError
@@ -39,6 +41,8 @@ def test_a_key_is_on_all_replicas_only_if_every_member_answers_alike(cluster):
     store = EtcdStore(cluster.options)
     wait_until(lambda: store.is_on_all_replicas("absent"))
     assert not store.is_on_all_replicas("term")
+    subset = dataclasses.replace(cluster.options, endpoints=cluster.options.endpoints[1:])
+    assert not EtcdStore(subset).is_on_all_replicas("term")
     store.members[2].post_request = refuse_request
     assert not store.is_on_all_replicas("absent")
 

@@ -8,6 +8,7 @@ from math import inf
 from typing import TYPE_CHECKING
 
 from soapstone.data.roots import list_backups
+from soapstone.protocol.archive import format_sort_key
 from soapstone.protocol.record import InheritedSuspicion, JobRecord, get_origin_step
 from soapstone.protocol.registry import Verdict
 from soapstone.spec.job import MAX_ANCESTOR_COUNT, Ancestor, Job
@@ -77,8 +78,9 @@ def find_inherited_suspicion(
 def inherit_verdicts(machine: "JobMachine", verdicts: Mapping[str, Verdict]) -> None:
     """Fail the job if it descends from a wrong step, and mark it while a step is suspect."""
     record = machine.record
-    ancestors = list_ancestors(record, machine.job)
-    if not verdicts or not ancestors or record.has_wrong_origin:
+    if not verdicts or record.has_wrong_origin:
+        return
+    if not (ancestors := list_ancestors(record, machine.job)):
         return
     if (reason := describe_wrong_ancestor(ancestors, verdicts)) is None:
         suspicion = find_inherited_suspicion(ancestors, verdicts, record.inherited_suspicion)
@@ -119,16 +121,26 @@ def adopt_own_verdict(machine: "JobMachine", verdicts: Mapping[str, Verdict]) ->
 def _match_verdicts(
     ancestors: Sequence[Ancestor], verdicts: Mapping[str, Verdict]
 ) -> list[tuple[Ancestor, Verdict]]:
-    """A backup of another cluster may name a job with the same id, but not the same time.
-
-    The archive knows the time of a deleted job to a microsecond.
-    """
+    """A backup of another cluster may name a job with the same id, but not the same time."""
     return [
         (ancestor, verdict)
         for ancestor in ancestors
-        if (verdict := verdicts.get(ancestor.job_id)) is not None
+        for key in _list_verdict_keys(ancestor)
+        if (verdict := verdicts.get(key)) is not None
         and (
             ancestor.submitted_at is None
-            or abs(ancestor.submitted_at - verdict.submitted_at) < 1e-6
+            or is_same_submission(ancestor.submitted_at, verdict.submitted_at)
         )
     ]
+
+
+def _list_verdict_keys(ancestor: Ancestor) -> tuple[str, ...]:
+    """The verdict on steps that a restore has lost is stored under the job's sort key."""
+    if ancestor.submitted_at is None:
+        return (ancestor.job_id,)
+    return ancestor.job_id, format_sort_key(ancestor.submitted_at, ancestor.job_id)
+
+
+def is_same_submission(first_time: float, second_time: float) -> bool:
+    """Return whether two `submitted_at` are equal to the microsecond, which the archive keeps."""
+    return abs(first_time - second_time) < 1e-6

@@ -86,9 +86,10 @@ class EtcdStore(ChecksummedStore):
     def is_on_all_replicas(self, key: str) -> bool:
         try:
             first, *others = (member.read_ranges([select_key(key)]) for member in self.members)
+            member_count = len(self.members[0].post_request("/cluster/member/list", {})["members"])
         except MemberError:
             return False
-        return all(
+        return member_count <= len(self.members) and all(
             (other.entries, other.modification_revisions)
             == (first.entries, first.modification_revisions)
             for other in others

@@ -241,7 +241,7 @@ class Restoration:
         """A weak cause delays the jobs for a limited time, because dead nodes never report.
 
         Without a reboot, the nodes are running, and need only the time to find this controller.
-        No limit applies to undrained nodes while an etcd member may have writes that they know too.
+        No limit applies while an etcd member may have writes that they know too.
         """
         coordinator = self._coordinator
         cause = self.evidence.cause
@@ -255,10 +255,8 @@ class Restoration:
         is_reboot = cause is RollbackCause.REBOOT
         wait_seconds = timeouts.startup_seconds if is_reboot else 3 * timeouts.silence_seconds
         self._wait_deadline = min(self._wait_deadline, now + wait_seconds)
-        undrained_names = set(awaited_names) - coordinator.membership.drained
-        if self.evidence.may_be_stale_majority and self.reports.can_hide_change(undrained_names):
-            return False
-        return now >= self._wait_deadline or not awaited_names
+        is_overdue = now >= self._wait_deadline and not self.evidence.may_be_stale_majority
+        return is_overdue or not awaited_names
 
     def _has_missing_hosts(self) -> bool:
         """After an ordinary restart, a drain means that the node is not expected.
