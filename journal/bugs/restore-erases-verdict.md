@@ -16,6 +16,7 @@ No record now lifts a known wrong step, and a job whose record lacks one is fail
 
 Another tester found two more ways (`core4/resubmission_erases_verdict`, `core4/restore_erases_suspect_steps_without_holders`): a new job with the lost one's id replaced
 its verdict, and an accepted older record dropped the suspect steps after its own. Such parts of a verdict now move to a key of their own, which no record overwrites.
+If the holders return, the merge of their manifest keeps its suspect steps, although the record has examined the same quarantine.
 
 **Cost.** Descendants of a job that has trained its lost suspect steps again are suspect too, since an ancestor names only the job and the step. After a repeated deletion, a later quarantine of any node without a clean check since then makes the job's descendants suspect. Version 3 of the
 metadata and the messages has two more fields.

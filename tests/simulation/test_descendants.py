@@ -18,7 +18,7 @@ from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError, SoapstoneError
 from soapstone.spec.job import InitialState, InputFile
 from tests.simulation.disk import Disk
-from tests.simulation.test_late_nodes import kill_nodes
+from tests.simulation.test_late_nodes import kill_nodes, restart_nodes
 from tests.simulation.test_restore import finish_job, restore_metadata
 from tests.simulation.test_suspect_steps import quarantine_node, start_job
 from tests.simulation.training import build_job
@@ -573,3 +573,23 @@ def test_only_steps_that_a_restore_has_lost_stay_suspect(world, has_holders):
     verdicts = world.coordinator.verdicts.by_job_id
     suspicion = ancestry.find_inherited_suspicion(ancestors, verdicts, None)
     assert (suspicion and suspicion.steps) == (None if has_holders else (step + 1, 20))
+
+
+def test_suspect_steps_return_with_their_holders(world):
+    parent_id = start_job(world, min_step=5)
+    world.run_command(commands.pause_job, parent_id)
+    world.queue.run_for(3)
+    backup, holders = dict(world.store.entries), list(world.agents)
+    world.run_command(commands.resume_job, parent_id)
+    world.wait_for_status(parent_id, min_step=22)
+    world.run_command(commands.cancel_job, parent_id)
+    quarantine_node(world)
+    restore_without_holders(world, backup)
+    world.checker.check_status = lambda status: None
+    world.coordinator.restoration.accept_step(parent_id)
+    wait_for_suspicion(world, parent_id)
+    world.coordinator.jobs[parent_id].writer.update(suspect_steps=None)  # As `verify` does.
+    world.queue.run_for(3)
+    restart_nodes(world, holders)
+    assert world.wait_for_status(parent_id, min_step=22).suspect_steps[1] == 22
+    check_export_refusal(world, parent_id)

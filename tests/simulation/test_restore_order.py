@@ -9,7 +9,7 @@ from soapstone.controller.job.writer import RecordWriter
 from soapstone.controller.metadata.layout import Metadata
 from soapstone.controller.queue.reservations import set_drained
 from soapstone.controller.recomputation_commands import rebuild_job, verify_job
-from soapstone.protocol import api
+from soapstone.protocol import api, registry
 from soapstone.protocol.record import Origin
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Checkpoint, Resources
@@ -85,7 +85,12 @@ def test_the_release_of_an_origin_pin_undoes_no_command(world, monkeypatch, resi
     assert list_pins(world, job_id) == expected
 
 
-def test_the_release_of_an_origin_pin_undoes_no_verdict(world):
+@pytest.mark.parametrize("gap_seconds", [0, 10])
+@pytest.mark.parametrize("max_verdict_count", [0, 2000], ids=["manifests", "registry"])
+def test_the_release_of_an_origin_pin_undoes_no_verdict(
+    world, monkeypatch, max_verdict_count, gap_seconds
+):
+    monkeypatch.setattr(registry, "MAX_VERDICT_COUNT", max_verdict_count)
     world.miscompute = lambda name, step: step == 5
     job_id = world.submit_job(build_job(1000))
     world.checker.miscomputed_job_ids.add(job_id)
@@ -99,7 +104,7 @@ def test_the_release_of_an_origin_pin_undoes_no_verdict(world):
     world.wait_for_status(job_id, "failed")
     commands.delete_job(world.coordinator, child_id).flush()
     world.queue.run_for(3)
-    restore_with_join_order(world, backup, list(world.agents))
+    restore_with_join_order(world, backup, list(world.agents), gap_seconds)
     status = world.wait_for_status(job_id)
     assert (status.state, status.wrong_step) == ("failed", 5)
     with pytest.raises(InputError, match="needs an explicit --step"):

@@ -65,7 +65,8 @@ def merge_manifest(writer: RecordWriter, manifest: Manifest) -> None:
     is_descendant = all(contains_version(stored.lineage, last) for _, last in record.lineage)
     own_version, stored_version = record.get_settings_version(), stored.get_settings_version()
     is_later = is_descendant or stored_version > own_version
-    changes = _merge_suspicions(record, stored) if is_later else _merge_suspicions(stored, record)
+    earlier, later = (record, stored) if is_later else (stored, record)
+    changes = _merge_suspicions(earlier, later, has_unknown_steps=not is_later)
     if (stored.wrong_step or inf, not is_later) <= (record.wrong_step or inf, False):
         changes |= _select_state(record, stored)
     if is_later:
@@ -154,11 +155,18 @@ def _end_recomputation(recomputation: Recomputation | None) -> Recomputation | N
     )
 
 
-def _merge_suspicions(earlier: JobRecord, later: JobRecord) -> dict[str, Any]:
-    """Return the suspect steps of `later`, and those of a quarantine that only `earlier` knows."""
+def _merge_suspicions(
+    earlier: JobRecord, later: JobRecord, has_unknown_steps: bool
+) -> dict[str, Any]:
+    """Return the suspect steps of `later`, and those of a quarantine that only `earlier` knows.
+
+    If `earlier` `has_unknown_steps`, `later` has examined even the same quarantine without them.
+    """
     added_ids = [item for item in earlier.quarantine_ids if item not in later.quarantine_ids]
-    steps = [*(later.suspect_steps or ()), *((added_ids and earlier.suspect_steps) or ())]
-    is_pending = later.is_verification_due or later.is_recomputing or bool(added_ids)
+    added_steps = (earlier.suspect_steps if added_ids or has_unknown_steps else None) or ()
+    steps = [*(later.suspect_steps or ()), *added_steps]
+    is_extended = bool(added_ids) or bool(steps and (min(steps), max(steps)) != later.suspect_steps)
+    is_pending = later.is_verification_due or later.is_recomputing or is_extended
     return {
         "suspect_steps": (min(steps), max(steps)) if steps else None,
         "quarantine_ids": (*later.quarantine_ids, *added_ids),
