@@ -4,6 +4,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is part of this repository.
 
 - [The progress of a long rebuild was deleted at once when copies returned](abandoned-progress-expires-early.md)
+- [A job that was submitted after a restore blocked all listings](accepted-steps-not-stored.md)
+- [A renewal with a further DNS name stopped the cluster](added-dns-name-breaks-renewal.md)
 - [A node with a new address kept advertising the old one](address-change.md)
 - [An older step is shown if every machine that knew the newer one is rolled back (open)](all-witnesses-rolled-back.md)
 - [The API dropped unknown keys of a job](api-ignores-unknown-job-keys.md)
@@ -25,6 +27,8 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [The check of two lost hosts never saw a lost step](checker-skips-lost-steps.md)
 - [A cloned controller could take over twice](clone-takes-over-twice.md)
 - [Commands were acknowledged without copies while the nodes were away](command-acknowledged-without-copies.md)
+- [The compaction of a redo log deleted both copies of a chunk](compaction-deletes-only-snapshot.md)
+- [The compaction of a redo log enlarged the store](compaction-fills-disk.md)
 - [Compaction logged missing files on a healthy node](compaction-warns-of-obsolete-files.md)
 - [The comparison of etcd's members took gigabytes of a controller's memory](comparison-of-members-takes-gigabytes.md)
 - [An uplink's rate, and a congestion that most nodes measured, never expired](congested-rates-never-expire.md)
@@ -33,10 +37,12 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A copy without a reserve wrote until the disk was full](copy-fills-disk.md)
 - [One corrupt index kept every earlier step](corrupt-index-blocks-deletion.md)
 - [A corrupt metadata value was taken for an absent one](corrupt-value-read-as-absent.md)
+- [An export credential outlived its token by up to an hour](credential-outlives-token.md)
 - [A delayed or repeated request undid a later one](delayed-requests.md)
 - [No update worked after the backup that a job resumed from was deleted](deleted-backup-blocks-update.md)
 - [Deleted directories were created again only by a fence](deleted-node-directory.md)
 - [Deletions stalled other jobs, and failed ones were forgotten](deletions-block-or-are-dropped.md)
+- [Flushed denormals change the gradient behind a tiny embedding row (open)](denormals-flushed.md)
 - [Weights that descend from a wrong or suspect step exported as good](descendants-of-wrong-steps.md)
 - [A differing copy of a large corpus trained without a message](differing-corpus-copy.md)
 - [A directory with a job's name hid the job](directory-hides-job-id.md)
@@ -51,12 +57,17 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A `drain` during a restore was undone](drain-during-restore-undone.md)
 - [`drain --wait` released a node with the only copy](drain-releases-last-copy.md)
 - [`drain --wait` relied on a deletion that a failover could undo](drain-relies-on-unconfirmed-deletion.md)
+- [A job wrote to a drained node while it avoided a slow disk](drain-waits-for-avoided-disk.md)
+- [A duplicate of an old `cancel` accepted an unconfirmed step](duplicate-cancel-accepts-step.md)
 - [A stored job accepted an edited corpus](edited-corpus-accepted.md)
 - [A busy loop in a worker's set-up was never detected](endless-set-up.md)
 - [Two concurrent updates with the same result applied as one](equal-updates-lose-one-change.md)
 - [A member with an old disk outvoted the current one](etcd-gate-trusts-running-member.md)
+- [An etcd member ended without a log line (open)](etcd-member-ended-silently.md)
 - [An outage of etcd made a job on dead hosts block all listings](etcd-outage-blocks-listings.md)
 - [Running jobs and updates filled etcd, and then nothing worked](etcd-quota.md)
+- [An exported tokenizer added another BOS or EOS in Transformers 4.57](export-bos-differs-in-4-57.md)
+- [A rewritten tokenizer padded on the other side](export-changes-padding-side.md)
 - [Exported configs that Transformers refused](export-config-does-not-load.md)
 - [An export deleted files that appeared beside it, and changed the others' change times](export-deletes-new-files.md)
 - [The export of a wide job ran out of file descriptors](export-exceeds-descriptor-limit.md)
@@ -64,6 +75,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [An export replaced the submitted pre-tokenizer](export-replaces-pre-tokenizer.md)
 - [An exported tokenizer did not load, or gave other ids in Transformers 4.57](exported-tokenizer-class.md)
 - [A job never used a returned node after its background planner had hung](failed-background-search-not-repeated.md)
+- [A failed write of a manifest left its temporary file on the full disk](failed-write-leaves-partial-file.md)
 - [The step of a failing backup filled the disks and stopped training](failing-backup-fills-disk.md)
 - [A confirmed miscomputation was forgotten in a failover](failover-loses-quarantine.md)
 - [A failover restarted a wide job's wait](failover-restarts-wait.md)
@@ -77,7 +89,9 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [One flipped bit in an activation, token, rotary table or initial weight was committed](flips-in-resting-memory.md)
 - [Estimated starts were 20 to 30% early behind a job with validation](forecast-uses-last-step.md)
 - [A node renamed another cluster's directory](foreign-directory-changed.md)
+- [A node stayed foreign to its own cluster after another one had refused it](foreign-refusal-outlasts-its-cause.md)
 - [Gemma 3's checkpoints were refused for their tokenizer](gemma3-checkpoint-refused.md)
+- [A GPT-2 export with another attention scale had other logits in 4.57](gpt2-export-differs-in-4-57.md)
 - [Heads beyond the kernels' limits crashed at step 1](head-limits-not-checked.md)
 - [A restore lost history rows after the disks had been replaced](history-not-copied.md)
 - [An HTTP glob omitted a directory whose listing links elsewhere](http-glob-omits-linked-directory.md)
@@ -91,17 +105,20 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A glob silently omitted files, or matched others than on a local disk](incomplete-globs.md)
 - [An `index.html` hid a directory from an HTTP glob](index-page-hides-directory.md)
 - [`Infinity` in a config's metadata blocked every resume](infinite-config-value.md)
+- [`init_from` and `train` continued from a wrong step](init-from-ignores-verdict.md)
 - [`init_from` trained on a corrupt safetensors file](invalid-safetensors-accepted.md)
 - [Tokens, rotary tables and kept steps exceeded the planned memory](job-memory-not-planned.md)
 - [A job kept returning to a node that reached none of its peers](job-returns-to-isolated-node.md)
 - [Adding a stored step to `keep_steps` did not keep it](keep-steps-ignores-stored-step.md)
 - [`keep_every` filled the disk](kept-steps-fill-disk.md)
+- [The key of a `--new-epoch` job was accepted without that option](key-ignores-new-epoch.md)
 - [A killed export left neither the old model nor the new one](killed-export-destroys-earlier.md)
 - [A controller that had been away served restored metadata](lagging-controller-trusts-rollback.md)
 - [A large specification disconnected every node](large-specification-disconnects-nodes.md)
 - [A late repair replaced the plan of running workers](late-repair-replaces-plan.md)
 - [A saved layer list hid overrides](layer-list-hides-override.md)
 - [Five nodes with a memory leak failed a healthy job](leaking-nodes-fail-job.md)
+- [A lifted quarantine made the descendants of later jobs suspect](lifted-quarantine-suspects-later-jobs.md)
 - [Two symbolic links to an ancestor made `**` hang](link-cycles-hang-glob.md)
 - [Listings lost jobs during a verification](listing-during-verify.md)
 - [Listings kept an archived job's old copy count](listing-keeps-old-copy-count.md)
@@ -114,8 +131,10 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [An etcd member that had missed a restore stopped the cluster](member-that-missed-a-restore.md)
 - [A resume on merged or converted files repeated samples](merged-numpy-repeats-samples.md)
 - [Messages after the handshake were not authenticated](messages-not-authenticated.md)
+- [Admission accepted a `min_nodes` on which the job does not fit](min-nodes-not-checked-at-admission.md)
 - [A finished job kept the old location of its corpus](moved-corpus-not-stored.md)
 - [A moved directory could not be verified or rebuilt](moved-directory-loses-origin.md)
+- [An earlier release's job was refused after a move and a new shard](moved-older-job-refuses-new-shard.md)
 - [A further shard blocked `train` under another path of the job file](moved-project-blocks-resume.md)
 - [A new account was charged for a removed user's job](namesake-charged-for-old-job.md)
 - [A path through many backup directories took quadratic time](nested-backups-take-quadratic-time.md)
@@ -159,11 +178,14 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A long redo log left no room for the recovery](redo-log-blocks-recovery.md)
 - [Exporting the same weights again blocked a job that had them as `init_from`](reexport-blocks-child-resume.md)
 - [`reference` left files of two runs](reference-mixes-outputs.md)
+- [A refinement failed a step that was finite](refinement-fails-finite-step.md)
 - [A refusal showed every user the password in a data root](refusal-shows-root-password.md)
 - [A refused `rebuild` accepted an unconfirmed step](refused-rebuild-accepts-step.md)
 - [A delayed attempt of a refused update or submission applied later](refused-request-applies-later.md)
 - [A node's registry could count as durable before it was](registry-copy-not-synced-at-start.md)
 - [A job paused after a loss although a plan fitted the survivors](repair-misses-fitting-plan.md)
+- [A repeated `submit --resume-from` was refused after the upgrade](repeated-resume-refused-after-upgrade.md)
+- [A repeated submission was refused after the upgrade](repeated-submission-refused-after-upgrade.md)
 - [A `train` whose directory was moved wrote into the next run's directory](replaced-directory-gets-old-job.md)
 - [A job of the first release exported whatever tokenizer was at its source path](replaced-tokenizer-exported.md)
 - [A job that needed all large nodes waited for every later job](required-nodes-starve-wide-job.md)
@@ -173,6 +195,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A restart on a full disk made the node small](restart-on-full-disk-shrinks-capacity.md)
 - [A restore stepped back over a step without samples](restore-drops-empty-step.md)
 - [A second restore went unnoticed, and a late controller reported a finished one again](restore-epochs.md)
+- [A restore erased the verdict on a job that no store could report](restore-erases-verdict.md)
 - [A restore gave a lasting pin its earlier lifetime](restore-expires-lasting-pin.md)
 - [A restore forgot the time of adopted steps](restore-forgets-used-time.md)
 - [A restore lost queued jobs, commands, history rows and deletions](restore-loses-acknowledged-data.md)
@@ -182,6 +205,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [The simulation's restores missed the bugs of restores](restore-simulation.md)
 - [A restore undid commands and verdicts, and deleted kept steps](restore-undoes-commands.md)
 - [A restore undid the `resume` or `pause` of a rebuild](restore-undoes-resume-of-rebuild.md)
+- [A restore failed a job again that had been resumed over its suspect steps](restore-undoes-resume-over-suspect-steps.md)
 - [After a restore the visible step went back, and revoked tokens worked again](restore-wait-ends-early.md)
 - [An export's pin returned from a snapshot without its step](restored-export-pin-has-no-copy.md)
 - [`resume` bypassed the quotas](resume-bypasses-quotas.md)
@@ -193,6 +217,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A resumed job could not be rebuilt once its parent had trained on](resumed-job-cannot-be-rebuilt.md)
 - [Other spellings of a key did not follow an override](rope-alias-override-refused.md)
 - [A killed backup left a multipart upload in S3](s3-backup-leaves-uploads.md)
+- [`web//*.bin` in a bucket selected `web/*.bin`](s3-double-slash-pattern.md)
 - [An S3 glob omitted keys with an empty segment](s3-glob-omits-empty-segment.md)
 - [Another cluster's directory was adopted if the secret was the same](same-secret-directory-adopted.md)
 - [A run on 1,000 emulated nodes did not end](scale-benchmark-never-ends.md)
@@ -201,6 +226,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A second `rebuild` was acknowledged and ignored](second-rebuild-ignored.md)
 - [Commands trusted any `cluster.json`](shared-directory-cluster.md)
 - [A resume on a shuffled corpus repeated samples](shuffled-corpus-repeats-samples.md)
+- [A resume on shuffled DNA repeated samples](shuffled-dna-repeats-samples.md)
 - [The smallest node count was confirmed only at powers of two](sizing-trusts-estimate-between-counts.md)
 - [`submit` accepted a job that then failed with "does not fit"](sizing-trusts-estimate.md)
 - [A failed job stayed failed if it gained `skip_steps` during `verify`](skip-steps-during-verify.md)
@@ -211,10 +237,12 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [A slow etcd member was never abandoned](slow-etcd-member-kept.md)
 - [Slow disks kept a restored cluster unavailable](slow-manifests-delay-restore.md)
 - [A slow etcd member was called corrupt](slow-member-called-corrupt.md)
+- [Slow reads on a partner stopped a job with a redo log](slow-replay-never-commits.md)
 - [Small gradients were rounded to zero](small-gradients-rounded.md)
 - [SQLite's WAL mode on a network file system: no bug](sqlite-wal-on-network-file-systems.md)
 - [`generation_config.json` kept the old EOS](stale-generation-token-ids.md)
 - [A stale inventory hid a corrupt chunk](stale-inventory.md)
+- [A stale etcd majority showed an older step if the holders were late](stale-majority-with-late-nodes.md)
 - [A kill left an earlier command's `summary.json`](stale-summary-after-kill.md)
 - [`steps.jsonl` and `job.json` were never compared with the job](step-log-keeps-other-history.md)
 - [A store's handshake had no deadline](store-handshake-deadline.md)
@@ -222,6 +250,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [`submit --resume-from JOB_ID` refused the documented longer context](submit-refuses-rope-change.md)
 - ["Jobs at risk" omitted jobs without a copy](summary-omits-lost-jobs.md)
 - [A running TensorBoard showed the replaced run](tensorboard-shows-replaced-run.md)
+- [A tiny `epsilon` gave weights of 1e8](tiny-epsilon-explodes-weights.md)
 - [`tokenize` hung after Ctrl-C or a killed process](tokenize-hangs-when-interrupted.md)
 - [`tokenize` wrote a linked file's documents twice](tokenize-repeats-linked-files.md)
 - [`tokenize --output train` replaced the index of `train.bin`](tokenize-replaces-other-index.md)
@@ -232,15 +261,18 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [`submit` and `user token` took effect without giving their result](unacknowledged-command-loses-result.md)
 - [Responses came from an old term, from undurable state, or went to a revoked token](unconfirmed-reads.md)
 - [Peers without the secret could hold any number of a store's threads](unlimited-store-handshakes.md)
+- [One user's credential could hold any number of a store's threads](unlimited-user-connections.md)
 - [One unreadable job stopped a node, and an unreadable record reset its generation](unreadable-job-directory.md)
 - [Replacing every disk lost the manifest of an archived job that never ran](unstarted-job-lost-with-replaced-disks.md)
 - [`update` paused a `--plan` job that had lost a node](update-pauses-given-plan.md)
 - [An upgrade with two retired hosts blocked every job that had never run](upgrade-blocks-unstarted-jobs.md)
+- [After the upgrade, a repeated export blocked the job that starts from it](upgrade-reexport-blocks-child.md)
 - [The guide's upgrade restarted a cancelled job](upgrade-resumes-cancelled-job.md)
 - [A node left its controller while it uploaded a large specification](upload-silences-controller.md)
 - [Every user could read the credentials in every job's URLs](url-credentials-readable.md)
 - [Validation files trained, and training files did not](validation-files-trained.md)
 - [A verdict removed a user's pin named `verified-N`](verdict-removes-users-pin.md)
+- [Verdicts beyond 2,000 were forgotten](verdicts-were-bounded.md)
 - [`verify` claimed steps that it had skipped](verify-claims-skipped-steps.md)
 - [`verify` exited with 0 for steps that it had not compared](verify-passes-unchecked-steps.md)
 - [The guide's `wait_for_cluster` never ended on a warning](wait-for-cluster-never-ends.md)
