@@ -13,4 +13,5 @@ and its tests had only segments of one kind.
 
 **Cost.** Those snapshots need room twice until the segment is deleted.
 
-**Test.** `test_no_compaction_loses_a_chunk_of_mixed_segments` in `tests/storage/test_compaction.py`.
+**Test.** `test_no_compaction_loses_a_chunk_of_mixed_segments` in `tests/storage/test_compaction.py`. `tests/storage/test_compaction_histories.py` compacts
+random histories of steps, copies, pins, generations and restarts. Without the fix, 19 of 20 seeds failed; with it, 171 passed and none failed.

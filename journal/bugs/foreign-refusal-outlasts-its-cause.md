@@ -9,7 +9,7 @@ lost, and `doctor` advised to empty every node's directory.
 
 **Fix.** A refusal lasts for the one session that follows it. That session also ends at once if it has reached the directory's own cluster.
 
-**Cost.** A foreign node needs two joins for each connection. If the cluster that refused it loses its metadata, it treats that node as it
+**Cost.** A foreign node needs two joins for each connection. If the cluster that refused it loses its metadata, or restores a snapshot from before that node's join, it treats that node as it
 treats [a restarted one](same-secret-directory-adopted.md), and may adopt the directory.
 
 **Test.** `test_a_refused_directory_is_offered_again` in `tests/node/test_agent.py`.
