@@ -12,7 +12,8 @@ from tests.support.commands import (
     write_job_file,
 )
 
-# The first node has a core that is wrong in step 7, and that a check finds in step 10.
+# Step 7 is wrong on whichever node claims its micro-batches, until a check blames the first node in
+# step 10. `node` is an index in the plan, which the verifying node has too.
 DEFECTIVE_CORE = """
 from pathlib import Path
 
@@ -25,7 +26,7 @@ is_wrong = False
 
 def begin_step(step, node, **_):
     global is_wrong
-    is_wrong = (step, node) == (7, 0)
+    is_wrong = step == 7 and not marker_path.exists()
     if (step, node) == (10, 0) and not marker_path.exists():
         marker_path.touch()
         raise MiscomputationError("core 0 gave two results")
