@@ -9,6 +9,9 @@
 **Fix.** Such an export has `"_attn_implementation": "eager"`. Version 4.57 obeys it, unlike the key without the underscore, and then gave the
 job's loss. Version 5 ignores it, and is right anyway.
 
+Another tester (`gpt2_reexport_blocks_child`) found that a repeated export then blocked an earlier release's job with that `init_from`.
+A resume now ignores the key if its stored config lacks it (`tests/models/test_export_tokenizer.py`).
+
 **Cost.** 4.57 runs these models with its eager attention.
 
 **Test.** `tests/models/test_export_config.py::test_gpt2_selects_the_attention_that_applies_its_scaling`.

@@ -26,6 +26,9 @@ The same holds for each parent directory. For a bucket, the time of the upload c
 first. A web server's `Last-Modified` was tried too, but it can be absent, and `cp -p` keeps it. So a web server is no source,
 and the warning tells the user to copy the files (`tests/models/test_unrecorded_tokenizer.py`).
 
+`samples` applies the same rules. At first it omitted the earlier export, and so printed ids after a project had moved
+(an independent model tester, `samples_loses_text_after_move`).
+
 Still undetected: a renamed directory whose entries changed afterwards, which overwrites the only trace of the rename, and an
 earlier export that 61a24c2 had already filled from a replaced source. Distrusting every directory with a newer entry would
 exclude all sources, because outputs are written beside them. `tests/known_issues/test_models.py` shows the first.

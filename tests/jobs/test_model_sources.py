@@ -2,6 +2,7 @@
 
 import os
 import shutil
+from contextlib import nullcontext
 from pathlib import Path
 from unittest.mock import Mock
 
@@ -10,6 +11,7 @@ import pytest
 from msgspec.structs import replace
 
 from soapstone.atomic_files import write_json
+from soapstone.cli import samples
 from soapstone.cli.origin import OriginOptions
 from soapstone.data import fingerprints
 from soapstone.data.tokenizer_files import list_tokenizer_files
@@ -274,3 +276,13 @@ def test_the_origin_may_be_the_url_of_a_backup(tmp_path, protocol):
         (file,) = backup.state.second_moment
     assert file.fingerprint == read_backup(directory).state.second_moment[0].fingerprint
     assert file.url.startswith("memory://" if protocol == "memory" else "/")
+
+
+def test_samples_takes_an_unrecorded_tokenizer_from_the_export(base, monkeypatch):
+    job = remove_new_fields(resolve_fine_tuning())
+    client = Mock(**{"get_job.return_value": job, "get_status.return_value.submitted_at": 0})
+    monkeypatch.setattr(samples, "open_job", lambda *_: nullcontext((client, "job")))
+    monkeypatch.setattr(samples, "is_train_directory", lambda _: True)
+    shutil.copytree(base, "run/model")
+    with pytest.warns(InputWarning, match="present files of .*run/model"):
+        samples.run_samples("run", 1)

@@ -177,3 +177,11 @@ def test_the_generation_config_has_the_token_ids_of_the_job(overrides, expected)
     write_tokenizer("listed", eos_token="kite")
     exported = GenerationConfig.from_pretrained(export_model(resolve_fine_tuning(*overrides)))
     assert (exported.bos_token_id, exported.eos_token_id, exported.max_length) == (*expected, 9)
+
+
+@pytest.mark.parametrize("overrides", [[], ["model.overrides.attention_dropout=0.1"]])
+def test_an_export_may_gain_the_attention_key_after_submission(overrides):
+    path = write_checkpoint() / "config.json"
+    stored = resolve_fine_tuning(*overrides)
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"_attn_implementation": "eager"}))
+    assert resolve_fine_tuning(*overrides, previous=stored) == stored

@@ -1,13 +1,14 @@
 """`soapstone samples`: the text and location of the samples of one step."""
 
 from collections.abc import Callable
+from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import typer
 
 from soapstone.cli import options
-from soapstone.cli.connection import open_job
+from soapstone.cli.connection import is_train_directory, open_job
 from soapstone.spec.errors import InputError
 
 
@@ -25,6 +26,7 @@ def run_samples(
     from soapstone.data.schedule import SampleSchedule
     from soapstone.data.tokenizer_files import PIPELINE_NAME
     from soapstone.models.attachments import collect_tokenizer
+    from soapstone.outputs.directory import OutputDirectory
 
     with open_job(reference, address, ca_file) as (client, job_id):
         job = client.get_job(job_id)
@@ -33,7 +35,13 @@ def run_samples(
                 f"--step {step}: {reference} trains steps {job.start_step + 1} to {job.last_step}"
             )
         submitted_at = client.get_status(job_id).submitted_at
-        files = collect_tokenizer(job, client.read_attachment_block, submitted_at=submitted_at)
+        exports = [str(OutputDirectory(Path(reference)).model_path)]
+        files = collect_tokenizer(
+            job,
+            client.read_attachment_block,
+            earlier_exports=exports if is_train_directory(reference) else [],
+            submitted_at=submitted_at,
+        )
     decode_tokens = _build_decoder(files.get(PIPELINE_NAME))
     schedule = SampleSchedule(job)
     reader = JobReader(job, training=True)

@@ -29,6 +29,9 @@ from soapstone.spec.errors import InputError, warn_user
 from soapstone.spec.job import Model
 from soapstone.spec.job_file import JobFile
 
+_ATTENTION_KEY = "_attn_implementation"
+"""A repeated export of an earlier release's job may add this key, which training ignores."""
+
 
 def resolve_model(
     directory: Path,
@@ -116,6 +119,11 @@ def _read_model_again(sources: dict[str, str], file: JobFile, pinned: Model) -> 
             if "config" in sources and exists(sources["config"]):
                 raise
             warn_user(f"continuing from the stored state, although {error}")
+    if _ATTENTION_KEY not in (pinned.base_config or pinned.config):
+        config = dict(model.base_config or model.config)
+        config.pop(_ATTENTION_KEY, None)
+        model = replace(model, config=config, base_config=None)
+        model = override_model(model, file.model.overrides)
     generation_config = find_generation_config(pinned) or model.generation_config
     return replace(model, sources=sources, generation_config=generation_config)
 
