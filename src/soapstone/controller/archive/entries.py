@@ -16,6 +16,7 @@ from soapstone.protocol.encoding import decompress_value
 from soapstone.protocol.lineage import get_version
 from soapstone.protocol.ranges import count_chunks
 from soapstone.protocol.record import FINAL_STATES, JobRecord
+from soapstone.protocol.registry import Deletion
 
 
 def is_archivable(record: JobRecord) -> bool:
@@ -87,4 +88,23 @@ def _group_holders(machine: JobMachine) -> tuple[HolderGroup, ...]:
     return tuple(
         HolderGroup(holders, tuple(counts), counts.total())
         for holders, counts in chunk_counts.items()
+    )
+
+
+def build_deleted_record(source: ArchiveEntry | Deletion, submitted_at: float) -> JobRecord:
+    """Return a record for the deleted job of `source`, whose own record is lost or corrupt."""
+    user, _, account_id = source.owner.partition("#")
+    return JobRecord(
+        job_id=source.job_id,
+        name="",
+        submitted_at=submitted_at,
+        start_step=0,
+        last_step=0,
+        specification_id="",
+        user=user,
+        account_id=int(account_id) if account_id else None,
+        state="cancelled",
+        is_deleted=True,
+        wrong_step=source.wrong_step,
+        suspect_steps=source.suspect_steps,
     )

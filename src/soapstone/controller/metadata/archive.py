@@ -17,7 +17,7 @@ from typing import NamedTuple
 from msgspec.msgpack import decode, encode
 from msgspec.structs import replace
 
-from soapstone.controller.archive.entries import build_tombstone
+from soapstone.controller.archive.entries import build_deleted_record, build_tombstone
 from soapstone.controller.archive.requests import (
     ArchiveJobs,
     ArchiveRequest,
@@ -125,7 +125,11 @@ class ArchiveStore:
     def _plan_restore(self, job_ids: list[str]) -> RestoredJobs:
         records = self._read_records(job_ids)
         orphans = self._find_orphaned_entries(job_ids)
-        records += [_build_deleted_record(entry) for entry in orphans if entry.state is None]
+        records += [
+            build_deleted_record(entry, parse_submission_time(entry.sort_key))
+            for entry in orphans
+            if entry.state is None
+        ]
         if not (records or orphans):
             return RestoredJobs([], self.totals)
         keys = list(map(_get_entry_key, records))
@@ -184,25 +188,6 @@ def _get_index_key(sort_key: str) -> str:
 
 def _get_entry_key(record: JobRecord) -> str:
     return _get_index_key(format_sort_key(record.submitted_at, record.job_id))
-
-
-def _build_deleted_record(entry: ArchiveEntry) -> JobRecord:
-    """Return what is needed of the corrupt record of the deleted job of `entry`."""
-    user, _, account_id = entry.owner.partition("#")
-    return JobRecord(
-        job_id=entry.job_id,
-        name="",
-        submitted_at=parse_submission_time(entry.sort_key),
-        start_step=0,
-        last_step=0,
-        specification_id="",
-        user=user,
-        account_id=int(account_id) if account_id else None,
-        state="cancelled",
-        is_deleted=True,
-        wrong_step=entry.wrong_step,
-        suspect_steps=entry.suspect_steps,
-    )
 
 
 def _build_inward_move(record: JobRecord, entry: ArchiveEntry) -> _Move:

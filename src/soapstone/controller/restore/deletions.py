@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from typing import TYPE_CHECKING
 
+from soapstone.controller.archive.entries import build_deleted_record
 from soapstone.controller.job.machine import JobMachine
 from soapstone.protocol.archive import ArchiveEntry, format_sort_key
 from soapstone.protocol.messages import DeletionsRead, ReadDeletions
@@ -108,7 +109,9 @@ class Deletions:
                 self._repeat_deletion(machine, deletion)
             return True
         if has_all_jobs and job_id not in coordinator.restoration.unknown_job_ids:
-            coordinator.restoration.add_job(_build_tombstone(deletion), {})
+            coordinator.restoration.add_job(
+                build_deleted_record(deletion, deletion.submitted_at), {}
+            )
             coordinator.verdicts.reexamine_tombstones()
         return has_all_jobs
 
@@ -139,22 +142,4 @@ def build_deletion(
         tombstone.owner,
         tombstone.wrong_step,
         tombstone.suspect_steps,
-    )
-
-
-def _build_tombstone(deletion: Deletion) -> JobRecord:
-    user, _, account_id = deletion.owner.partition("#")
-    return JobRecord(
-        job_id=deletion.job_id,
-        name="",
-        submitted_at=deletion.submitted_at,
-        start_step=0,
-        last_step=0,
-        specification_id="",
-        user=user,
-        account_id=int(account_id) if account_id else None,
-        state="cancelled",
-        is_deleted=True,
-        wrong_step=deletion.wrong_step,
-        suspect_steps=deletion.suspect_steps,
     )
