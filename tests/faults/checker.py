@@ -18,6 +18,8 @@ RECOVERY_LIMIT_SECONDS = 600.0
 UNAVAILABILITY_ERRORS = ("ClusterUnavailableError", "ChunksUnavailableError")
 UNAVAILABILITY_LIMIT_SECONDS = 20.0
 """A loaded machine may exceed the recorder's request timeout of 2 s, but not ten times in a row."""
+MAX_REQUEST_GAP_SECONDS = 10.0
+"""An operation that no client tried for this long, such as a submission, did not fail meanwhile."""
 USER_PAUSE_REASON = "paused by a user"
 
 
@@ -160,18 +162,18 @@ def check_record(record, reference, recovery_limit_seconds=RECOVERY_LIMIT_SECOND
     ]
 
 
-def check_availability(record):
+def check_availability(record, limit_seconds=UNAVAILABILITY_LIMIT_SECONDS):
     """Yield a violation for unavailability without a fault. `record` must have every fault.
 
     A fault lasts until the second new step after its end, because the first may be an earlier one.
-    A standby refuses requests, so an operation counts as available if any client's succeeds.
+    A standby refuses requests, so an operation may fail for all clients for `limit_seconds`.
     """
     advances = [item.request for item in record.list_advances()]
     intervals = []
     for fault in record.faults:
         times = [request.received_at for request in advances if request.sent_at > fault.ended_at]
         intervals.append((fault.started_at, times[1] if len(times) > 1 else math.inf))
-    failing_since = {}
+    failing_since, failed_at = {}, {}
     for request in record.requests:
         reply = request.reply
         if not isinstance(reply, history.Failure) or any(
@@ -179,14 +181,20 @@ def check_availability(record):
         ):
             failing_since.pop(request.operation, None)
             continue
+        if request.sent_at - failed_at.get(request.operation, 0.0) > MAX_REQUEST_GAP_SECONDS:
+            failing_since.pop(request.operation, None)
+        failed_at[request.operation] = request.received_at
         seconds = request.received_at - failing_since.setdefault(request.operation, request.sent_at)
-        if reply.error_type == "ChunksUnavailableError" or seconds > UNAVAILABILITY_LIMIT_SECONDS:
+        if reply.error_type == "ChunksUnavailableError" or seconds > limit_seconds:
             message = f"raised {reply.error_type} while no fault was active: {reply.message}"
             yield Violation("unavailable", f"{_describe_request(request)} {message}")
 
 
 def summarize_record(record) -> dict:
-    """Return counts that show how much the check has covered."""
+    """Return counts that show how much the check has covered. Stalls end at the cancellation."""
+    cancellations = (item.sent_at for item in record.requests if item.operation == "cancel")
+    cancelled_at = min(cancellations, default=math.inf)
+    stall_seconds = (min(end, cancelled_at) - start for start, end in record.list_stalls())
     failures = record.list_replies(history.Failure)
     plans = [reply for _, reply in record.list_replies(history.Planned)]
     return {
@@ -203,7 +211,7 @@ def summarize_record(record) -> dict:
             )
         ),
         "faults": dict(Counter(fault.kind for fault in record.faults)),
-        "longest_stall_seconds": max((b - a for a, b in record.list_stalls()), default=0.0),
+        "longest_stall_seconds": max(stall_seconds, default=0.0),
     }
 
 
@@ -386,7 +394,10 @@ def _check_progress(record, limit_seconds):
 
 
 def _check_errors(record):
+    """`FINAL_CLIENT` asks after the last fault, with the recovery limit as its timeout."""
     for request, reply in record.list_replies(history.Failure):
+        message = f"{_describe_request(request)} raised {reply.error_type}: {reply.message}"
         if reply.error_type not in UNAVAILABILITY_ERRORS:
-            message = f"raised {reply.error_type}: {reply.message}"
-            yield Violation("error", f"{_describe_request(request)} {message}")
+            yield Violation("error", message)
+        elif request.client == history.FINAL_CLIENT:
+            yield Violation("unavailable", message)

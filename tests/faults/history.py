@@ -14,6 +14,9 @@ from soapstone.protocol.api import JobStatus
 from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.spec.job import Job
 
+FINAL_CLIENT = "final"
+"""The client whose requests follow the last fault."""
+
 _UNIX_OFFSET_SECONDS = time.time() - time.monotonic()
 
 

@@ -131,20 +131,20 @@ class Recorder:
         before the call, but not polled yet, from counting as progress.
         """
         client = self._create_client(self._address, timeout_seconds=timeout_seconds)
-        self._list_jobs("final", client)
+        self._list_jobs(history.FINAL_CLIENT, client)
         has_progressed = self.wait_for_commits(FINAL_STEP_COUNT, timeout_seconds)
         self._stop_clients()
         for job_id in self.job_ids if has_progressed else ():
             cancel_job = functools.partial(self._cancel_job, client, job_id)
-            self._record_request("final", "cancel", cancel_job)
-            self._read_history("final", client, job_id, 0)
+            self._record_request(history.FINAL_CLIENT, "cancel", cancel_job)
+            self._read_history(history.FINAL_CLIENT, client, job_id, 0)
             list_samples = functools.partial(_list_samples, client, job_id)
-            self._record_request("final", "samples", list_samples)
-            self._export_job("final", client, job_id)
+            self._record_request(history.FINAL_CLIENT, "samples", list_samples)
+            self._export_job(history.FINAL_CLIENT, client, job_id)
             for step in list_kept_steps(self.job, self._steps[job_id]):
                 export_step = functools.partial(_export_state, client, job_id, step)
-                self._record_request("final", "export", export_step)
-        self._list_jobs("final", client)
+                self._record_request(history.FINAL_CLIENT, "export", export_step)
+        self._list_jobs(history.FINAL_CLIENT, client)
         self._writer.write_event(history.End(history.get_time()))
 
     def _start_client(

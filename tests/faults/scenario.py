@@ -147,11 +147,11 @@ class Scenario:
             assert member.is_running, f"{member.name} has ended: {log[-2000:]}"
             assert "Traceback" not in log, f"{member.name}: {log[log.index('Traceback') :][:4000]}"
 
-    def check_availability(self):
+    def check_availability(self, limit_seconds=checker.UNAVAILABILITY_LIMIT_SECONDS):
         """Check that requests were refused only during faults, all of which must be recorded."""
         for recorder in self.recorders:
             record = checker.Record(read_events(recorder.path))
-            violations = list(checker.check_availability(record))
+            violations = list(checker.check_availability(record, limit_seconds))
             assert not violations, violations[:10]
 
     @contextlib.contextmanager

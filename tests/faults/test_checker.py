@@ -10,6 +10,7 @@ from soapstone.spec.job import Checkpoint
 from soapstone.spec.metrics import StepMetrics
 from tests.faults import checker
 from tests.faults.history import (
+    FINAL_CLIENT,
     End,
     Exported,
     Failure,
@@ -203,6 +204,20 @@ def test_other_samples_than_those_of_the_reference_are_rejected(events):
     assert list_broken_promises(events.values()) == {"P3"}
 
 
+def test_the_longest_stall_excludes_the_time_after_the_cancellation(events):
+    cancellation = Request(FINAL_CLIENT, "cancel", 56, 56.1, build_status(4, "finished"))
+    record = checker.Record([*events.values(), cancellation, Fault("kill", "node1", 200, 201)])
+    assert checker.summarize_record(record)["longest_stall_seconds"] == pytest.approx(5.1)
+
+
+def test_unavailability_after_the_last_fault_is_rejected(events):
+    failure = build_request(57, Failure("ClusterUnavailableError", ""))
+    end = events.pop("end")
+    assert list_broken_promises([*events.values(), failure, end]) == set()
+    failure = replace(failure, client=FINAL_CLIENT)
+    assert list_broken_promises([*events.values(), failure, end]) == {"unavailable"}
+
+
 @pytest.mark.parametrize(
     ("error_type", "sent_times", "is_violation"),
     [
@@ -212,6 +227,8 @@ def test_other_samples_than_those_of_the_reference_are_rejected(events):
         ("ClusterUnavailableError", range(10, 50), False),
         ("ClusterUnavailableError", range(60, 65), False),
         ("ClusterUnavailableError", range(60, 85), True),
+        ("ClusterUnavailableError", range(60, 90, 5), True),
+        ("ClusterUnavailableError", [60, 300], False),
     ],
 )
 def test_unavailability_without_a_fault_is_rejected(events, error_type, sent_times, is_violation):
