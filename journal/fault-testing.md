@@ -391,3 +391,19 @@ reference's step, after a pause of 1 s whose reason misleadingly begins with the
 
 The third mutant adds received gradients without the accumulator's lock. It passed all 240 strategies, pinned or not.
 `test_engine.py` now checks that the lock is held, for owners and relays. The test of tile locks fails without them.
+
+## The stalls of 99 and 180 s, again
+
+Seeds 9100 to 9105, and 9200 with `--shared --slow`, injected 130 faults. Four clusters and other jobs shared four cores, with about
+80 runnable threads. `check_record` found no violation in any of them.
+
+The longest stall before a job's cancellation was 38 s, so neither figure was reproduced, and both stay unexplained. One of 36 s had
+8 s without a status, 19 s of planning, 4 s of loading and a step of 5 s. Single steps of the tiny jobs took up to 21 s.
+
+| Seed | Failure after `check_record` | Cause |
+|---|---|---|
+| 9100, 9200 | `check_host_loss` waited 180 s for dozens of steps | Overload: the jobs were running. So the CI's campaign omits that check. |
+| 9103 | `check_availability` | [The checker](bugs/checker-misjudges-availability.md) |
+
+The reported longest stall also counted the time after the recorder had cancelled its job: up to 24 s of final reads, and 77 s
+until the loss of two hosts. The figure of 99 s may include such reads. Its record is not in the repository.

@@ -89,3 +89,18 @@ to a 2 MiB huge page. One allocation for each field removed that waste, instead 
 |---|---|---|---|
 | 512 | 4.62 GiB | 4.03 GiB | 4.26 GiB |
 | 2,048 | 6.15 GiB | 5.57 GiB | 5.80 GiB |
+
+## A recovery that exceeded its prediction by 7%
+
+The journal does not describe that run. Twelve runs of `train`, with random models and strategies on 3 to 6 local nodes, lost one or two nodes
+each. No reported peak exceeded the largest prediction of its job. The least margin was 34 MiB, against about 68 MiB before a loss,
+because an agent's proportional size grew from about 25 to as much as 54 MiB.
+
+Two comparisons do show an excess that is none:
+
+- `summary.json` has the peak over all plans, and `plan.json` the last prediction. One job's three plans were predicted at 526, 642 and
+  561 MiB, so its peak of 580 MiB seemed 3% too high.
+- `plan.json` can change after the new workers have allocated their memory. Samples from outside then seemed up to 5% too high. In
+  a repeat of those two runs that assigned each sample to its worker's plan, they were 37 to 69 MiB below it.
+
+Either could explain the figure, but that is not shown.

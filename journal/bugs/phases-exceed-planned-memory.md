@@ -13,3 +13,7 @@ predicted 310 MiB (one run).
 **Cost and limits.** The prediction allows for phases whose counts are large integers, and is too high for short ones.
 
 **Tests.** `tests/planner/test_phase_memory.py`.
+
+**1,000 phases.** A job of 1,005 steps, with three sources and a new batch size and new weights in each of 1,000 phases, kept the
+reference's digests and samples through a killed node and a killed `train`. The reference ran with its interleaving cached: the step
+log builds it again for each write, which made a step take 0.7 CPU seconds.

@@ -16,3 +16,6 @@ refused before it is lowered.
 **Cost and limits.** A refusal takes as long as a search.
 
 **Tests.** `tests/planner/test_job_memory.py`.
+
+**A later check.** For 11 random small jobs at three memory limits near the least that fits, admission accepted exactly the 13 cases
+that the search planned.
