@@ -24,6 +24,7 @@ K, W, H or R number an entry of the list of known bugs of 61a24c2; neither is pa
 - [`[^v]` in a glob selected the files that it should exclude](caret-glob-selects-opposite-files.md)
 - [A user was charged for nodes that nobody else could use](charged-for-unusable-nodes.md)
 - [A failed listing dropped a tokenizer's chat templates](chat-template-listing.md)
+- [The checker accepted failed final reads, and joined separate timeouts](checker-misjudges-availability.md)
 - [The check of two lost hosts never saw a lost step](checker-skips-lost-steps.md)
 - [A cloned controller could take over twice](clone-takes-over-twice.md)
 - [Commands were acknowledged without copies while the nodes were away](command-acknowledged-without-copies.md)
