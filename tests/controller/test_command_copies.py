@@ -8,10 +8,13 @@ from msgspec.structs import replace
 
 from soapstone import client as client_module
 from soapstone.client import Client, ClusterUnavailableError
+from soapstone.protocol.checkpoint import StateKey
+from soapstone.protocol.record import Pin, StoredCheckpoint
 from soapstone.protocol.registry import Limits
 from tests.simulation.training import build_job
 from tests.simulation.world import build_node
 from tests.support.controllers import TOKEN
+from tests.support.stores import build_retain
 from tests.support.threaded_controller import ThreadedController
 
 # The controller has no planner, and sizes no job for nodes that only store.
@@ -52,10 +55,30 @@ def test_a_command_says_which_nodes_it_waits_for(cluster):
 def test_cancel_unpin_and_delete_take_effect_but_are_acknowledged_only_with_copies(cluster):
     controller, job_id = cluster
     client = controller.client
-    for method, path in (("POST", "/cancel"), ("DELETE", "/pins/best"), ("DELETE", "")):
+
+    def assert_unacknowledged(method, path):
         status, response = controller.send_request(method, f"/jobs/{job_id}{path}")
         assert (status, b"has taken effect" in response) == (503, True)
         assert [item.state for item in client.list_jobs()] == (["cancelled"] if path else [])
+
+    def add_pins(active):
+        writer = active.coordinator.jobs[job_id].writer
+        checkpoint = build_retain(1, StateKey(1, 1)).confirmed
+        stored = StoredCheckpoint(checkpoint, writer.add_blob(msgspec.msgpack.encode(())))
+        writer.update(pins=(Pin("best", stored), Pin("export", stored, 3600), Pin("other", stored)))
+
+    def list_pin_names(active):
+        return [pin.name for pin in active.coordinator.jobs[job_id].writer.confirmed.pins]
+
+    assert_unacknowledged("POST", "/cancel")
+    controller.call_in_loop(add_pins)
+    # A pin with `lifetime_seconds` expires if a restore brings it back, so it needs no copies.
+    assert controller.send_request("DELETE", f"/jobs/{job_id}/pins/export")[0] == 200
+    assert controller.call_in_loop(list_pin_names) == ["best", "other"]
+    for _ in range(2):  # The repeated request finds no pin, and still needs the copies.
+        assert_unacknowledged("DELETE", "/pins/best")
+        assert controller.call_in_loop(list_pin_names) == ["other"]
+    assert_unacknowledged("DELETE", "")
     client.set_draining(["node0"], True)
     client.delete_job(job_id)
 
