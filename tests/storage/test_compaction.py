@@ -1,6 +1,7 @@
 """A store replays its redo logs: to free a full disk, and to check those that stay."""
 
 import errno
+import math
 import random
 import shutil
 from contextlib import closing
@@ -92,6 +93,42 @@ def test_a_log_is_compacted_with_room_for_one_chunk(open_store, monkeypatch, pin
             assert_readable([disk.served], key, {number: history[number] for number in numbers})
     assert all(chunk.entry.has_snapshot for chunk in disk.served.store.list_chunks())
     assert disk.served.store.count_valid_bytes() == 4 * 12 * 10_000 * (1 + len(pinned_steps))
+
+
+def run_service_rounds(disk, monkeypatch, full_states):
+    """Start a service without threads, and run one round for each boolean of `full_states`."""
+    monkeypatch.setattr("soapstone.storage.service.start_daemon", lambda *_: None)
+    service = StoreService(disk.served.store, SECRET, TIMEOUT_SECONDS)
+    service.submit_request(disk.retain, lambda reply: None)
+    for is_full in full_states:
+        service.store.disk.filled_at = math.inf if is_full else -math.inf
+        service._compact_logs()
+        service._requests.put(None)
+        service._apply_requests()
+    return service
+
+
+@pytest.mark.parametrize("pinned_steps", [(), (4,)])
+@pytest.mark.parametrize("free_chunk_count", [2, 100])
+def test_replaced_links_are_freed_after_the_disk_has_recovered(
+    open_store, monkeypatch, pinned_steps, free_chunk_count
+):
+    disk = SmallDisk(open_store("a", 1), monkeypatch, pinned_steps)
+    disk.total_bytes = disk.initial_bytes + free_chunk_count * 12 * 10_000
+    service = run_service_rounds(disk, monkeypatch, [True, False, False, False])
+    assert disk.count_used_bytes() < disk.initial_bytes
+    assert not service._compacting_job_ids and not disk.served.losses
+    disk.assert_readable()
+    disk.served = open_store("a")
+    disk.assert_readable()
+
+
+@pytest.mark.parametrize("full_round_count", [0, 1])
+def test_a_recovered_disk_gets_no_more_snapshots(open_store, monkeypatch, full_round_count):
+    disk = SmallDisk(open_store("a", 1), monkeypatch)
+    initial_paths = set(disk.served.list_files())
+    run_service_rounds(disk, monkeypatch, [True] * full_round_count + [False] * 3)
+    assert len(set(disk.served.list_files()) - initial_paths) == full_round_count
 
 
 def test_the_gradients_between_close_pins_stay(open_store, monkeypatch):

@@ -196,17 +196,19 @@ def _write_segment(
         writer.finish(retain.job_id, key, entries)
 
 
-def compact_logs(store: ChunkStore, retain: Retain) -> bool:
+def compact_logs(store: ChunkStore, retain: Retain, writes_snapshots: bool = True) -> bool:
     """Do one round for the job of `retain`, and return whether `retain` can free more links.
 
     A round deletes what the previous one has replaced, so that running reads can end first.
+    Unless `writes_snapshots`, it does only that.
     """
     has_deleted = False
     try:
         has_deleted = _delete_compacted_segments(store, retain)
         if not has_deleted:
             _free_replaced_links(store, retain)
-            _write_snapshots(store, retain)
+            if writes_snapshots:
+                _write_snapshots(store, retain)
     except (StoreError, OSError) as error:
         logger.warning("the redo log of job %s is not compacted: %s", retain.job_id, error)
     return has_deleted

@@ -124,6 +124,7 @@ class StoreService:
         self._latest_retains: dict[str, Retain] = {}
         self._failed_retains: dict[str, Retain] = {}
         self._stuck_job_ids: set[str] = set()
+        self._compacting_job_ids: set[str] = set()
         self._copy_slots = threading.Semaphore(MAX_CONCURRENT_COPIES)
         self._discard_lock = threading.Lock()
         self._are_copies_cancelled = threading.Event()
@@ -243,11 +244,16 @@ class StoreService:
             self._requests.put((self._failed_retains.popitem()[1], lambda message: None))
 
     def _compact_logs(self) -> None:
+        """Write snapshots only while the disk is full, but free the links they replace after it."""
         disk = self.store.disk
-        if time.monotonic() < disk.filled_at + COMPACTION_SECONDS or disk.lacks_space():
-            for retain in list(self._latest_retains.values()):
-                if compact_logs(self.store, retain):
+        for retain in list(self._latest_retains.values()):
+            is_full = time.monotonic() < disk.filled_at + COMPACTION_SECONDS or disk.lacks_space()
+            if is_full or retain.job_id in self._compacting_job_ids:
+                self._compacting_job_ids.add(retain.job_id)
+                if compact_logs(self.store, retain, writes_snapshots=is_full):
                     self._requests.put((retain, lambda message: None))
+                elif not is_full:
+                    self._compacting_job_ids.remove(retain.job_id)
 
     def _apply_requests(self) -> None:
         for request, reply in iter(self._requests.get, None):

@@ -1,0 +1,21 @@
+# The compaction stopped between writing snapshots and deleting their logs
+
+**Found by.** An independent model tester, storage: `storage5/compaction_stops_before_deletion`.
+
+**Symptom.** 14 paused jobs had redo logs, and another file filled a disk for a second. 40 MB of free space became under 0.1 MB and
+stayed so, and a new job waited for disk space. Nothing was lost.
+
+**Cause.** One round of [the compaction](redo-log-blocks-recovery.md) writes snapshots, and the next deletes their logs. Rounds ran only while
+the disk counted as full, so the last one's snapshots stayed beside their logs. That condition was checked once for all jobs.
+
+**Fix.** The condition is checked before each job. A job that had a round gets further ones without snapshots, until one deletes no segment
+and has therefore punched the holes. The rules for what may be deleted are unchanged.
+
+**Cost.** None measured.
+
+**Still open.** The list of those jobs is in memory, and a round does nothing for an outdated generation. A restart of the node or the job between
+two rounds can thus leave the log until the job trains on or the disk fills again. Deleting on every start would cover that, but it
+would run the deletion on all healthy stores, and has not been tried.
+
+**Test.** `test_replaced_links_are_freed_after_the_disk_has_recovered` and `test_a_recovered_disk_gets_no_more_snapshots` in
+`tests/storage/test_compaction.py`. For the open part, `tests/known_issues/test_storage.py::test_replaced_links_are_freed_after_a_restart`.
