@@ -167,8 +167,23 @@ def test_a_key_may_have_an_empty_segment(tmp_path, s3_server):  # noqa: F811
         fsspec.filesystem("s3").call_s3("put_object", Bucket="corpus", Key=key, Body=b"ab")
     assert expand_pattern("s3://corpus/**/*.bin") == sorted(f"s3://corpus/{key}" for key in keys)
     assert expand_pattern("s3://corpus/a/*") == ["s3://corpus/a/f.bin"]
-    assert expand_pattern("s3://corpus/a//[a-df].bin") == ["s3://corpus/a//a.bin"]
+    assert expand_pattern("s3://corpus/a//*.bin") == ["s3://corpus/a//a.bin"]
     assert expand_pattern("s3://corpus/*//b/*.bin") == ["s3://corpus/a//b/d.bin"]
+
+
+def test_a_bucket_pattern_matches_its_number_of_slashes(s3_server):  # noqa: F811
+    keys = ["a/1.bin", "a//2.bin", "a///3.bin", "a/////4.bin", "a//b/5.bin", "a///b//6.bin"]
+    for key in (*keys, "a//", "a///", "a///b/"):
+        fsspec.filesystem("s3").call_s3("put_object", Bucket="corpus", Key=key, Body=b"ab")
+    urls = sorted(f"s3://corpus/{key}" for key in keys)
+    assert expand_pattern("s3://corpus/**") == urls
+    for url in urls:
+        assert expand_pattern(url.rpartition("/")[0] + "/*.bin") == [url]
+
+
+def test_an_http_pattern_ignores_repeated_slashes(tmp_path, file_server):
+    write_files(tmp_path, "web/a.bin", "web/old/b.bin")
+    assert expand_pattern(f"{file_server.url}/web//*.bin") == [f"{file_server.url}/web/a.bin"]
 
 
 @pytest.mark.parametrize(

@@ -321,8 +321,10 @@ def _list_directory(url: str, may_be_absent: bool) -> list[DirectoryEntry]:
                 return parse_listing(remove_query(url), page)
             if not is_url(url):
                 return _list_local_directory(path)
-            list_members = _list_empty_segment if url.endswith("//") else _list_prefix
-            return list_members(filesystem, path.rstrip("/"))
+            if url.endswith("//"):
+                slashes = url.removeprefix(url.rstrip("/"))
+                return _list_empty_segment(filesystem, path.rstrip("/") + slashes)
+            return _list_prefix(filesystem, path.rstrip("/"))
         except (FileNotFoundError, NotADirectoryError):
             if may_be_absent:
                 return []
@@ -369,13 +371,13 @@ def _list_prefix(filesystem: Any, path: str) -> list[DirectoryEntry]:
     return entries
 
 
-def _list_empty_segment(filesystem: Any, path: str) -> list[DirectoryEntry]:
-    """List the prefix `path//`, which `ls` would take for `path/`."""
+def _list_empty_segment(filesystem: Any, prefix: str) -> list[DirectoryEntry]:
+    """List a `prefix` that ends with several slashes, which `ls` would take for one."""
     entries = {}
-    for key in filesystem.find(path):
-        if key.startswith(f"{path}//") and (relative_key := key[len(path) :].lstrip("/")):
-            name, separator, rest = relative_key.partition("/")
-            url = filesystem.unstrip_protocol(key.removesuffix(separator + rest))
+    for key in filesystem.find(prefix.rstrip("/")):
+        if key.startswith(prefix) and (relative_key := key.removeprefix(prefix)):
+            name, separator, _ = relative_key.partition("/")
+            url = filesystem.unstrip_protocol(prefix + (name or separator))
             entries[url, separator] = DirectoryEntry(
                 name, url, "directory" if separator else "file"
             )
