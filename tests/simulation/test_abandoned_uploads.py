@@ -58,3 +58,22 @@ def test_complete_backups_cause_no_abort():
     finish_job(world, job_id)
     commands.delete_job(world.coordinator, job_id).flush()
     assert world.backups and not aborts
+
+
+def test_a_trailing_slash_interrupts_no_backup():
+    world = World(seed=1, node_count=3)
+    _, request = start_hung_backup(world)
+    sent = record_messages(world, messages.AbortUploads | messages.WriteBackup)
+    update_checkpoint(world, request.job_id, backup_url="s3://hung/")
+    world.queue.run_for(1)
+    assert not sent
+
+
+def test_a_trailing_slash_repeats_no_backup():
+    world = World(seed=1, node_count=3)
+    job_id = start_job(world, checkpoint=Checkpoint(backup_url="s3://b/", backup_every=10))
+    finish_job(world, job_id)
+    writes = record_messages(world, messages.WriteBackup)
+    update_checkpoint(world, job_id, backup_url="s3://b")
+    world.queue.run_for(30)
+    assert world.backups and not writes

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, NamedTuple
 from soapstone.controller.job.machine import JobMachine
 from soapstone.controller.replication.backup_schedule import (
     correct_missing_backups,
+    get_backup_root,
     list_uncertain_steps,
 )
 from soapstone.controller.replication.retention import find_backup_pin
@@ -108,7 +109,7 @@ class BackupAudit:
             source=StateLocation(job_id=job_id, key=StateKey(record.step, 0), shards=(), stores={}),
             job=b"",
             digest="",
-            url=f"{url.rstrip('/')}/{job_id}/step-{record.step}",
+            url=f"{url}/{job_id}/step-{record.step}",
             user=record.user,
             checked_steps=steps,
             timeout_seconds=timeout_seconds,
@@ -136,4 +137,4 @@ def _get_audited_url(machine: JobMachine) -> str | None:
     record = machine.record
     if find_backup_pin(record.pins) or not machine.writer.blobs[record.specification_id]:
         return None
-    return machine.job.checkpoint.backup_url
+    return get_backup_root(machine.job)

@@ -16,6 +16,11 @@ MAX_MISSING_RANGE_COUNT = 250
 MAX_LISTED_STEP_COUNT = 1000
 
 
+def get_backup_root(job: Job) -> str | None:
+    """Return `backup_url` without trailing slashes, which do not change the destination."""
+    return job.checkpoint.backup_url and job.checkpoint.backup_url.rstrip("/")
+
+
 def schedule_backup(writer: RecordWriter, job: Job, has_disk: bool) -> None:
     """Pin the latest step if it is due for a backup, within the limit on waiting steps."""
     record = writer.desired
@@ -52,7 +57,7 @@ def reschedule_backups(writer: RecordWriter, previous: Job, job: Job) -> None:
     settings = job.checkpoint
     if settings.backup_url is None:
         writer.update(missing_backups=MissingBackups())
-    if settings.backup_url in (None, previous.checkpoint.backup_url):
+    if get_backup_root(job) in (None, get_backup_root(previous)):
         return
     last_step = record.step if record.visible_state in FINAL_STATES else None
     due = [s for s in record.list_checkpoints() if _is_due(job, s.step) or s.step == last_step]

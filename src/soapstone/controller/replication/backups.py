@@ -6,6 +6,7 @@ from soapstone.controller.membership import Member
 from soapstone.controller.replication.backup_schedule import (
     abandon_backups,
     correct_missing_backups,
+    get_backup_root,
     list_uncertain_steps,
     list_waiting_pins,
 )
@@ -46,7 +47,7 @@ class Backups:
 
     def advance(self, job: Job, survey: Survey) -> None:
         """Start the oldest pending backup whose step is available, unless one is being written."""
-        context, url = self._context, job.checkpoint.backup_url
+        context, url = self._context, get_backup_root(job)
         self._backup_url = url
         if url != self._attempted_backup_url:  # Attempts at an earlier URL no longer count.
             self._active = self.error = None
@@ -180,7 +181,7 @@ class Backups:
         context.environment.send([target], message)
 
     def _build_step_url(self, backup_url: str, step: int) -> str:
-        return f"{backup_url.rstrip('/')}/{self._context.job_id}/step-{step}"
+        return f"{backup_url}/{self._context.job_id}/step-{step}"
 
     def _list_writers(self) -> list[Member]:
         """Return the nodes to try, idle ones first. A backup to a path needs no local disk."""
