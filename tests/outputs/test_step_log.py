@@ -1,15 +1,21 @@
 """The step log is complete and free of repeats after a crash at any byte."""
 
+from unittest.mock import patch
+
 import pytest
 from tensorboard.backend.event_processing.event_accumulator import EventAccumulator
 
+from soapstone.data import schedule
+from soapstone.jobs.resolve import resolve_job
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.step_log import StepLog, build_step_lines
 from soapstone.outputs.summary import RunTotals, build_summary
 from soapstone.protocol.checkpoint import HistoryRow
+from soapstone.spec.job import Mixture
 from soapstone.spec.metrics import StepMetrics
 from tests.support.commands import read_steps, read_tree
 from tests.support.jobs import build_tiny_job
+from tests.support.recipes import SOURCES, write_recipe
 
 ROWS = [
     HistoryRow(
@@ -66,3 +72,21 @@ def test_every_truncation_is_repaired(tmp_path, job, suffix):
 def test_goodput_includes_recoveries():
     summary = build_summary(RunTotals(ROWS), peak_memory_bytes=5, recovery_count=1)
     assert (summary.tokens_per_second, summary.step_seconds) == (300 / 6, 1.0)
+
+
+def test_a_line_takes_few_passes_over_the_phases(tmp_path):
+    phases = [{"start_step": step, "weights": {"web": step}} for step in range(2, 1002)]
+    job = resolve_job(write_recipe(tmp_path, SOURCES, steps=2000, phases=phases))
+    directory = OutputDirectory(tmp_path / "output")
+    with (
+        patch.object(schedule, "build_interleaving", wraps=schedule.build_interleaving) as builds,
+        patch.object(
+            Mixture, "count_positions", autospec=True, side_effect=Mixture.count_positions
+        ) as passes,
+        directory,
+        StepLog(directory, job) as log,
+    ):
+        for row in ROWS:
+            log.append_rows([row])
+    assert len(read_steps(directory.path)) == len(ROWS)
+    assert builds.call_count == 1 and passes.call_count < 10 * len(ROWS)

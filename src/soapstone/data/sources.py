@@ -188,7 +188,10 @@ def compute_deficits(mixture: Mixture, group_counts: Mapping[str, int]) -> dict[
 
 def _list_weight_periods(mixture: Mixture) -> list[tuple[int, tuple[float, ...]]]:
     """Return the first position of each set of weights. A new batch size keeps the order."""
-    return [
-        (mixture.count_positions(next(phases).start_step), weights)
-        for weights, phases in groupby(mixture.phases, key=lambda phase: phase.weights)
-    ]
+    lengths = (
+        (successor.start_step - phase.start_step) * phase.global_batch_size
+        for phase, successor in pairwise(mixture.phases)
+    )
+    weights = (phase.weights for phase in mixture.phases)
+    periods = zip(accumulate(lengths, initial=0), weights, strict=True)
+    return [next(group) for _, group in groupby(periods, key=lambda period: period[1])]

@@ -10,6 +10,7 @@ import msgspec
 from rich.console import Console
 from rich.progress import BarColumn, Progress, TextColumn
 
+from soapstone.data.schedule import SampleSchedule
 from soapstone.outputs.step_log import build_step_lines, name_validation_losses
 from soapstone.outputs.summary import RunTotals
 from soapstone.protocol.checkpoint import HistoryRow
@@ -112,9 +113,10 @@ class JsonDisplay(ProgressDisplay):
     def __init__(self, job: Job) -> None:
         super().__init__(job, sys.stderr)
         self._is_terminal = False
+        self._schedule = SampleSchedule(job)
 
     def show_rows(self, rows: Sequence[HistoryRow]) -> None:
         """Print one JSON object per row."""
-        for line in build_step_lines(self._job, rows):
+        for line in build_step_lines(self._job, rows, self._schedule):
             print(msgspec.json.encode(line).decode())
         sys.stdout.flush()

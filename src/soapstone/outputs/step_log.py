@@ -54,9 +54,14 @@ def name_validation_losses(job: Job, metrics: StepMetrics) -> dict[str, float]:
     return {part.name: loss for part, loss in losses if part.name}
 
 
-def build_step_lines(job: Job, rows: Sequence[HistoryRow]) -> Iterator[StepLine]:
-    """Yield the lines of the committed `rows`, whose steps may have gaps."""
-    schedule = SampleSchedule(job)
+def build_step_lines(
+    job: Job, rows: Sequence[HistoryRow], schedule: SampleSchedule | None = None
+) -> Iterator[StepLine]:
+    """Yield the lines of the committed `rows`, whose steps may have gaps.
+
+    Repeated calls should pass the job's `schedule`, which is slow to build with many phases.
+    """
+    schedule = schedule or SampleSchedule(job)
     batch_sizes = [phase.global_batch_size for phase in job.mixture.phases] if job.mixture else []
     group_size = max(1, _GROUP_SAMPLES // max(batch_sizes, default=job.global_batch_size))
     for group in (rows[start : start + group_size] for start in range(0, len(rows), group_size)):
@@ -113,6 +118,7 @@ class StepLog:
 
     def __init__(self, directory: OutputDirectory, job: Job) -> None:
         self._job, self._directory = job, directory
+        self._schedule = SampleSchedule(job)
         self.last_step = job.start_step
         self._digest_hashes = array("q")
         self._event_file: IO[bytes] | None = None
@@ -129,7 +135,7 @@ class StepLog:
 
     def append_rows(self, rows: Sequence[HistoryRow]) -> None:
         """Append the consecutive `rows` that follow `last_step`."""
-        for line in build_step_lines(self._job, rows):
+        for line in build_step_lines(self._job, rows, self._schedule):
             self._lines.write(msgspec.json.encode(line) + b"\n")
             self._lines.flush()
             self._record_line(line)
