@@ -18,7 +18,7 @@ Another tester found two more ways (`core4/resubmission_erases_verdict`, `core4/
 its verdict, and an accepted older record dropped the suspect steps after its own. Such parts of a verdict now move to a key of their own, which no record overwrites.
 If the holders return, the merge of their manifest keeps its suspect steps, although the record has examined the same quarantine.
 
-**Cost.** Descendants of a job that has trained its lost suspect steps again are suspect too, since an ancestor names only the job and the step. After a repeated deletion, a later quarantine of any node without a clean check since then makes the job's descendants suspect. Version 3 of the
+**Cost.** See also [lost-steps-stay-suspect.md](lost-steps-stay-suspect.md). After a repeated deletion, a later quarantine of any node without a clean check since then makes the job's descendants suspect. Version 3 of the
 metadata and the messages has two more fields.
 
 **Test.** `test_a_new_job_with_the_id_of_a_lost_one_keeps_its_verdict`, `test_only_steps_that_a_restore_has_lost_stay_suspect`,

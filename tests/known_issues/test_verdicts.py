@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from soapstone.cli.connection import TOKEN_VARIABLE
 from soapstone.cli.origin import OriginOptions
+from soapstone.controller.job import ancestry
 from soapstone.spec.errors import InputError
 from soapstone.spec.job import Ancestor, InitialState
 from tests.simulation import test_descendants as descendants
@@ -56,3 +57,11 @@ def test_a_repeated_train_refuses_a_wrong_source(tmp_path, monkeypatch, is_delet
         assert verdicts[job_id].wrong_step == 3
         with pytest.raises(InputError, match="first wrong step is step 3"):
             OriginOptions(job_id, None, controller.address, None).check_verdict(job)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an ancestor names no digest")
+def test_a_backup_of_a_returned_and_verified_step_is_not_suspect():
+    world = World(seed=1, node_count=3, stores_registry=True)
+    _, ancestors = descendants.verify_returned_steps(world)
+    verdicts = world.coordinator.verdicts.by_job_id
+    assert ancestry.find_inherited_suspicion(ancestors, verdicts, None) is None

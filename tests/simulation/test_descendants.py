@@ -8,7 +8,7 @@ from soapstone.controller.archive import archiver
 from soapstone.controller.check_ledger import CLEAN_RECOMPUTATION_COUNT
 from soapstone.controller.job import ancestry
 from soapstone.controller.queue.reservations import set_drained
-from soapstone.controller.recomputation_commands import verify_job
+from soapstone.controller.recomputation_commands import rebuild_job, verify_job
 from soapstone.controller.restore import deletions
 from soapstone.outputs.follow import check_finished
 from soapstone.protocol import registry
@@ -593,3 +593,136 @@ def test_suspect_steps_return_with_their_holders(world):
     restart_nodes(world, holders)
     assert world.wait_for_status(parent_id, min_step=22).suspect_steps[1] == 22
     check_export_refusal(world, parent_id)
+
+
+def pause_and_snapshot(world, job_id):
+    world.run_command(commands.pause_job, job_id)
+    world.queue.run_for(3)
+    backup = dict(world.store.entries)
+    world.run_command(commands.resume_job, job_id)
+    return backup
+
+
+def accept_restored_step(world, job_id):
+    world.checker.check_status = lambda status: None
+    world.coordinator.restoration.accept_step(job_id)
+    world.run_until(lambda: load_job(world, job_id).replicas.is_verified)
+    world.queue.run_for(1)
+
+
+def clear_suspect_steps(world, job_id):
+    """Change the record as a successful `verify` does."""
+    world.coordinator.jobs[job_id].writer.update(suspect_steps=None)
+    world.queue.run_for(3)
+
+
+@pytest.mark.parametrize("is_lifted", [False, True])
+def test_steps_of_a_holder_that_missed_the_quarantine_are_suspect(world, is_lifted):
+    job_id = start_job(world, min_step=5, wrong_steps=[14])
+    backup = pause_and_snapshot(world, job_id)
+    world.wait_for_status(job_id, min_step=22)
+    world.run_command(commands.cancel_job, job_id)
+    world.queue.run_for(3)
+    kill_nodes(world, ["node1"])
+    quarantine_node(world)
+    restore_without_holders(world, backup)
+    accept_restored_step(world, job_id)
+    world.run_command(commands.cancel_job, job_id)
+    clear_suspect_steps(world, job_id)
+    if is_lifted:
+        quarantine.lift_quarantine(world.coordinator, "node0")
+    restart_nodes(world, ["node1"])
+    world.queue.run_for(10)
+    assert world.wait_for_status(job_id, min_step=22).suspect_steps == (1, 22)
+    check_export_refusal(world, job_id)
+
+
+@pytest.mark.parametrize("verdict", ["wrong", "suspect", "lifted", None])
+def test_a_new_job_adopts_the_steps_of_a_lost_one_with_their_verdict(world, verdict):
+    world.queue.run_for(3)
+    backup = dict(world.store.entries)
+    job_id = train_parent(world)
+    world.queue.run_for(3)
+    kill_nodes(world, ["node1"])
+    if verdict == "wrong":
+        start_verification(world, job_id)
+        world.wait_for_status(job_id, "failed")
+    elif verdict is not None:
+        quarantine_node(world)
+    if verdict == "lifted":
+        quarantine.lift_quarantine(world.coordinator, "node0")
+    restore_without_holders(world, backup)
+    world.checker.records.clear()
+    world.checker.check_status = lambda status: None
+    assert world.submit_job(build_job(30)) == job_id
+    accept_restored_step(world, job_id)
+    restart_nodes(world, ["node1"])
+    world.queue.run_for(10)
+    status = world.wait_for_status(job_id, min_step=30)
+    if verdict is None:
+        assert (status.state, status.wrong_step, status.suspect_steps) == ("finished", None, None)
+    else:  # Suspect steps are verified automatically.
+        assert world.wait_for_status(job_id, "failed").wrong_step == 14
+        check_export_refusal(world, job_id)
+
+
+def verify_returned_steps(world):
+    """Return the id of a job whose lost steps have returned, and its ancestors before the loss."""
+    job_id = start_job(world, min_step=5)
+    backup, holders = pause_and_snapshot(world, job_id), list(world.agents)
+    world.wait_for_status(job_id, min_step=22)
+    world.run_command(commands.cancel_job, job_id)
+    ancestors = list_step_ancestors(world, job_id, 22)
+    quarantine_node(world)
+    restore_without_holders(world, backup)
+    accept_restored_step(world, job_id)
+    world.run_command(commands.cancel_job, job_id)
+    restart_nodes(world, holders)
+    set_drained(world.coordinator, holders, False)
+    world.wait_for_status(job_id, min_step=22)
+    start_verification(world, job_id)
+    world.run_until(lambda: world.get_status(job_id).suspect_steps is None, 300)
+    return job_id, ancestors
+
+
+def test_a_resume_from_a_returned_and_verified_step_is_not_suspect(world):
+    parent_id, _ = verify_returned_steps(world)
+    child_id = train_child(world, parent_id, 22)
+    grandchild_id = train_child(world, child_id, 25)
+    assert world.get_status(child_id).suspect_steps is None
+    assert world.get_status(grandchild_id).suspect_steps is None
+
+
+def test_a_resume_before_a_restore_stays_suspect_for_the_lost_steps(world):
+    parent_id = start_job(world, min_step=5)
+    backup = pause_and_snapshot(world, parent_id)
+    world.wait_for_status(parent_id, min_step=22)
+    world.run_command(commands.cancel_job, parent_id)
+    ancestors = list_step_ancestors(world, train_child(world, parent_id, 22), 25)
+    quarantine_node(world)
+    restore_without_holders(world, backup)
+    accept_restored_step(world, parent_id)
+    clear_suspect_steps(world, parent_id)
+    verdicts = world.coordinator.verdicts.by_job_id
+    assert ancestry.find_inherited_suspicion(ancestors, verdicts, None).job_id == parent_id
+
+
+def test_only_a_backup_of_the_lost_steps_is_suspect_after_they_are_trained_again(world):
+    job_id = start_job(world, min_step=5)
+    backup = pause_and_snapshot(world, job_id)
+    world.wait_for_status(job_id, min_step=22)
+    world.run_command(commands.cancel_job, job_id)
+    lost_ancestors = list_step_ancestors(world, job_id, 20)
+    quarantine_node(world)
+    restore_without_holders(world, backup)
+    accept_restored_step(world, job_id)
+    world.checker.records.clear()
+    world.add_node(build_node("second"))
+    world.queue.run_for(3)
+    rebuild_job(world.coordinator.jobs[job_id])
+    world.run_command(commands.resume_job, job_id)
+    world.wait_for_status(job_id, "finished")
+    verdicts = world.coordinator.verdicts.by_job_id
+    assert ancestry.find_inherited_suspicion(lost_ancestors, verdicts, None) is not None
+    ancestors = list_step_ancestors(world, job_id, 20)
+    assert ancestry.find_inherited_suspicion(ancestors, verdicts, None) is None

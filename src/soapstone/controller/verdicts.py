@@ -72,9 +72,9 @@ class VerdictTracker:
         if not machine.replicas.is_verified:
             return False
         with machine.isolate_errors():
-            record_suspect_steps(
-                machine, self._registry.list_quarantines(machine.record.submitted_at)
-            )
+            rows = ancestry.list_inherited_rows(machine.record)
+            since = min((row.committed_at for row in rows), default=machine.record.submitted_at)
+            record_suspect_steps(machine, self._registry.list_quarantines(since))
             ancestry.inherit_verdicts(machine, self.by_job_id)
             ancestry.adopt_own_verdict(machine, self.by_job_id)
         machine.writer.flush()
@@ -140,7 +140,9 @@ class VerdictTracker:
         earlier = self._verdicts.get(key, Verdict(known.submitted_at))
         bounds = (*(steps or ()), *(earlier.suspect_steps or ()))
         steps = (min(bounds), max(bounds)) if bounds else None
-        return {key: Verdict(known.submitted_at, wrong_step or earlier.wrong_step, None, steps)}
+        wrong_step = wrong_step or earlier.wrong_step
+        lost_at = self._coordinator.environment.get_unix_time()
+        return {key: Verdict(known.submitted_at, wrong_step, None, steps, lost_at=lost_at)}
 
     def _store_verdicts(self, changes: dict[str, Verdict]) -> None:
         self._verdicts = {**self.by_job_id, **changes}

@@ -92,7 +92,8 @@ class Quarantine(msgspec.Struct, frozen=True):
 class Verdict(msgspec.Struct, frozen=True, array_like=True):
     """What a job's record says about its steps, for its descendants. It outlasts the job.
 
-    `verified_step` is the newest stored step before `wrong_step`.
+    `verified_step` is the newest stored step before `wrong_step`. With `lost_at`, the verdict is on
+    steps that a restore had removed from the record by that Unix time.
     """
 
     submitted_at: float
@@ -100,6 +101,7 @@ class Verdict(msgspec.Struct, frozen=True, array_like=True):
     verified_step: int | None = None
     suspect_steps: tuple[int, int] | None = None
     is_awaiting_verification: bool = False
+    lost_at: float | None = None
 
 
 def limit_verdicts(verdicts: dict[str, Verdict]) -> dict[str, Verdict]:

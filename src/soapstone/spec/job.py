@@ -283,11 +283,15 @@ MAX_ANCESTOR_COUNT = 1000
 
 
 class Ancestor(msgspec.Struct, frozen=True, array_like=True):
-    """A `step` of the job `job_id` that a state is or descends from."""
+    """A `step` of the job `job_id` that a state is or descends from.
+
+    `confirmed_at` is a Unix time at which the history of that job had the step's state.
+    """
 
     job_id: Annotated[str, msgspec.Meta(max_length=64)]
     step: int
     submitted_at: float | None = None
+    confirmed_at: float | None = None
 
 
 class Model(msgspec.Struct, frozen=True):

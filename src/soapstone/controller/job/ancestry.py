@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING
 
 from soapstone.data.roots import list_backups
 from soapstone.protocol.archive import format_sort_key
+from soapstone.protocol.checkpoint import HistoryRow
 from soapstone.protocol.record import InheritedSuspicion, JobRecord, get_origin_step
 from soapstone.protocol.registry import Verdict
 from soapstone.spec.job import MAX_ANCESTOR_COUNT, Ancestor, Job
@@ -37,9 +38,19 @@ def list_ancestors(record: JobRecord, job: Job) -> tuple[Ancestor, ...]:
     return list_backup_ancestors(job)
 
 
-def extend_ancestors(record: JobRecord, job: Job, step: int) -> tuple[Ancestor, ...]:
-    """Return the ancestors of a job that starts from `step` of the job of `record`."""
-    parent = Ancestor(record.job_id, step, record.submitted_at)
+def extend_ancestors(
+    record: JobRecord, job: Job, step: int, unix_time: float | None = None
+) -> tuple[Ancestor, ...]:
+    """Return the ancestors of a job that starts from `step` of the job of `record`.
+
+    `record` is current at `unix_time`. That confirms only its latest step: a pin may have been
+    adopted from a lost history.
+    """
+    rows = (item.checkpoint.row for item in record.list_checkpoints() if item.step == step)
+    confirmed_at = min((row.committed_at for row in rows), default=None)
+    if unix_time is not None and step == record.step:
+        confirmed_at = unix_time
+    parent = Ancestor(record.job_id, step, record.submitted_at, confirmed_at)
     return (*list_ancestors(record, job), parent)[-MAX_ANCESTOR_COUNT:]
 
 
@@ -69,6 +80,8 @@ def find_inherited_suspicion(
     if known is not None and known.job_id not in verdicts:
         return known
     for ancestor, verdict in _match_verdicts(ancestors, verdicts):
+        if (ancestor.confirmed_at or 0.0) > (verdict.lost_at or inf):
+            continue  # The job had this state after the loss, so its record's verdict covers it.
         if verdict.suspect_steps is not None and verdict.suspect_steps[0] <= ancestor.step:
             steps = (verdict.suspect_steps[0], min(verdict.suspect_steps[1], ancestor.step))
             return InheritedSuspicion(ancestor.job_id, steps, verdict.is_awaiting_verification)
@@ -105,13 +118,35 @@ def find_own_wrong_step(
     return next((verdict.wrong_step for _, verdict in matches), None)
 
 
+def list_inherited_rows(record: JobRecord) -> list[HistoryRow]:
+    """Return the rows of the states that `record` has adopted from a lost job with the same id."""
+    rows = (item.checkpoint.row for item in record.list_checkpoints())
+    return [row for row in rows if row.committed_at < record.submitted_at]
+
+
+def _find_inherited_wrong_step(record: JobRecord, verdicts: Mapping[str, Verdict]) -> int | None:
+    """Return the first wrong step of a lost job with the same id, if `record` has adopted it."""
+    if not verdicts or not (rows := list_inherited_rows(record)):
+        return None
+    last_step = max(row.metrics.step for row in rows)
+    wrong_steps = (
+        verdict.wrong_step
+        for key, verdict in verdicts.items()
+        if verdict.wrong_step and verdict.wrong_step <= last_step
+        if key in _list_verdict_keys(Ancestor(record.job_id, 0, verdict.submitted_at))
+    )
+    return min(wrong_steps, default=None)
+
+
 def adopt_own_verdict(machine: "JobMachine", verdicts: Mapping[str, Verdict]) -> None:
     """Fail a job whose record a restore has left without its verdict, as have all its manifests.
 
     A recomputation may be about to find the step again, and to pin the one before it.
     """
     record = machine.record
-    wrong_step = find_own_wrong_step(record.job_id, record.submitted_at, verdicts)
+    own_step = find_own_wrong_step(record.job_id, record.submitted_at, verdicts)
+    inherited_step = _find_inherited_wrong_step(record, verdicts)
+    wrong_step = min(filter(None, (own_step, inherited_step)), default=None)
     if wrong_step and wrong_step < (record.wrong_step or inf) and not record.is_recomputing:
         machine.writer.update(wrong_step=wrong_step, is_held=False, is_input_error=False)
         reason = f"the first wrong step is step {wrong_step}, as a lost verification had shown"

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from soapstone.controller.job.commit import commit_step
 from soapstone.controller.job.fault_kinds import Fault
 from soapstone.controller.job.phases import JobPhase, Restart, get_initial_phase
+from soapstone.controller.job.suspect_steps import reopen_quarantines
 from soapstone.controller.replication.backup_schedule import schedule_backup
 from soapstone.controller.restore.evidence import RollbackCause
 from soapstone.controller.restore.manifests import (
@@ -65,6 +66,7 @@ def adopt_inventory(
         return None
     step = machine.record.step
     replicas.adopt_checkpoint(inventory.confirmed)
+    reopen_quarantines(machine, previous, manifest if is_new else None)
     if inventory.confirmed is not None and machine.record.step > step:
         used_seconds = max(machine.record.used_seconds, inventory.confirmed.used_seconds)
         machine.writer.update(used_seconds=used_seconds)
@@ -82,7 +84,9 @@ def adopt_remaining_changes(machine: "JobMachine") -> Restart | None:
     restart = None
     while manifests:
         if _is_adoptable(machine, manifest := manifests.pop()):
+            previous = machine.record
             machine.replicas.adopt_manifest(manifest)
+            reopen_quarantines(machine, previous, manifest)
             restart = _build_restart(machine, "the stores", 0)
     return _adopt_prepared_step(machine) or restart
 
@@ -128,6 +132,7 @@ def _adopt_prepared_step(machine: "JobMachine") -> Restart | None:
             checkpoint = replace(checkpoint, skip_steps=build_ranges(skipped_steps))
             stored = locate_checkpoint(machine.writer, checkpoint)
             commit_step(machine.context, machine.job, stored, has_disk=True)
+            reopen_quarantines(machine, record)
             replicas.is_adopting = True
             if key.step == record.last_step and not record.is_recomputing:
                 return Restart("finished", None)

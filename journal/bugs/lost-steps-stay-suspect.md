@@ -1,0 +1,20 @@
+# Verified steps stayed suspect for descendants after a restore
+
+**Found by.** An independent model tester, core (`core5/verified_steps_stay_suspect_after_restore`).
+
+**Symptom.** A restore lost suspect steps. They returned or were trained again, and `verify` passed. Every job that resumed from them was still
+suspect, and no command changed that. It was a regression of the fix in [restore-erases-verdict.md](restore-erases-verdict.md).
+
+**Cause.** The lost range is stored under the job's sort key, and matched every ancestor with that job and step. Removing it at a `verify` would be
+wrong: after the steps were trained again, an old export may still be wrong.
+
+**Fix.** The range has the time of the loss, `lost_at`. An ancestor has `confirmed_at`: the commit of its state, or the time of a
+resume from the job's latest step. The range does not apply to an ancestor that was confirmed after the loss. The job's own verdict covers that one.
+
+**Open.** Backups, exports and earlier pins of steps that have returned, and the descendants from before the restore, stay suspect after `verify`. The verdict has no digests
+to show that the verified steps are the lost ones. See `tests/known_issues/test_verdicts.py`.
+
+**Cost.** Version 3 of the metadata, the messages and the full-state export has these fields. The comparison uses the controllers' clocks.
+
+**Test.** `test_a_resume_from_a_returned_and_verified_step_is_not_suspect`, `test_a_resume_before_a_restore_stays_suspect_for_the_lost_steps` and
+`test_only_a_backup_of_the_lost_steps_is_suspect_after_they_are_trained_again` in `tests/simulation/test_descendants.py`.
