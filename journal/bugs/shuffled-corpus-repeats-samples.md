@@ -15,12 +15,12 @@ earlier release, the excerpts are read from its files if they are unchanged.
 Refusing every resume that both removes and adds files was rejected: replacing one shard could then never continue the
 epoch, which the manual promises.
 
-**What remains.** Nothing in the token files relates the same text under another tokenizer. Documents much shorter than
-100 tokens, and a small fraction of a file, leave too few excerpts. Shorter excerpts only move that limit, and unrelated corpora
-share more of them. Even the rejected refusal would miss a resume that removes the files, followed by one that adds the new ones.
+**What remains.** Nothing in the token files relates the same text under another tokenizer. [Very short documents](shuffled-short-documents.md),
+and a small fraction of a file, leave too few excerpts. No threshold removes either limit: different corpora share phrases and some
+whole documents, and a shuffle of single tokens keeps only their frequencies. Even the rejected refusal would miss a resume that removes the files, followed by one that adds the new ones.
 `tests/known_issues/test_data.py` shows short documents.
 
-**Cost.** A job stores up to 64 KiB more, and submission makes up to 8,192 small reads. The scan took 5.2 s for 1 GiB on
+**Cost.** A job stores up to 128 KiB more, and submission makes up to 8,192 small reads. The scan took 5.2 s for 1 GiB on
 one core, and 1.3 s on four. It also runs with `full_hash = false`. A resume on a large subset of the begun corpus, as for
 annealing, now needs `--new-epoch`.
 

@@ -107,10 +107,31 @@ def test_other_data_may_share_padding_and_some_documents(corpus, tmp_path):
     corpus.resolve_job({"": "e"}, origin=origin)
 
 
+def draw_short_documents(seed, token_count):
+    return np.random.default_rng(seed).integers(2, 32000, (1001, token_count), np.uint16)
+
+
+def test_shuffled_short_documents_are_recognized(corpus, tmp_path):
+    documents = draw_short_documents(0, 50)
+    write_shards(tmp_path, "a", documents)
+    origin = corpus.resolve_job({"": "a"}), 5
+    (tmp_path / "a.bin").unlink()
+    write_shards(tmp_path, "ef", documents[::-1])
+    check_new_epoch_is_required(corpus, "ef", origin)
+
+
+def test_other_short_documents_may_share_a_template(corpus, tmp_path):
+    template = range(2, 52)
+    write_shards(tmp_path, "abcd", draw_short_documents(0, 5), separator=template)
+    origin = corpus.resolve_job({"": "abcd"}), 5
+    write_shards(tmp_path, "e", draw_short_documents(1, 5), separator=template)
+    corpus.resolve_job({"": "e"}, origin=origin)
+
+
 def test_an_excerpt_is_found_across_the_blocks_of_a_scan(corpus, tmp_path, monkeypatch):
     monkeypatch.setattr(excerpts, "BLOCK_BYTES", 100)
     monkeypatch.setattr(excerpts, "_HASHED_BLOCK_TOKENS", 7)
     files = corpus.resolve_job({"": "ab"}).data.files
     hashes = np.frombuffer(files[1].file.excerpt_hashes, excerpts.HASH_DTYPE)
-    assert excerpts.find_excerpts(hashes, files) == dict.fromkeys(hashes.tolist(), 1)
-    assert (len(hashes), hashes[0]) == (16, 3668881747686879488)  # Stored jobs have these values.
+    assert excerpts.find_excerpts(hashes, files) == dict.fromkeys(hashes.tolist(), (1, 1))
+    assert (len(hashes), hashes[0]) == (32, 3668881747686879488)  # Stored jobs have these values.

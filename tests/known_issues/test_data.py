@@ -20,11 +20,11 @@ from tests.jobs.test_repeated_samples import Corpus
 from tests.support.commands import write_job_file
 
 
-@pytest.mark.xfail(strict=True, reason="the shuffle cuts every excerpt of 64 tokens")
+@pytest.mark.xfail(strict=True, reason="the shuffle cuts every excerpt of 16 tokens")
 def test_a_resume_on_shuffled_short_documents_is_refused(tmp_path):
     corpus = Corpus(tmp_path)
     origin = corpus.resolve_job({"": "a"})
-    np.fromfile(tmp_path / "a.bin", np.uint16).reshape(-1, 40)[::-1].tofile(tmp_path / "e.bin")
+    np.fromfile(tmp_path / "a.bin", np.uint16).reshape(-1, 10)[::-1].tofile(tmp_path / "e.bin")
     (tmp_path / "a.bin").unlink()
     with pytest.raises(InputError, match="--new-epoch"):
         corpus.resolve_job({"": "e"}, origin=(origin, 5))
