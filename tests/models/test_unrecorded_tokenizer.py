@@ -2,6 +2,7 @@
 
 import time
 from email.utils import formatdate
+from pathlib import Path
 
 import fsspec
 import pytest
@@ -68,3 +69,25 @@ def test_a_replaced_parent_directory_is_detected(tmp_path, is_linked):
     else:
         (tmp_path / "other").rename(tmp_path / "project")
     assert collect_from_url(tmp_path, source, submitted_at=submitted_at) == {}
+
+
+@pytest.mark.parametrize("change", ["rename", "new_entry", "new_corpus", "deleted_corpus"])
+def test_an_older_corpus_shows_a_rename_that_a_new_entry_hides(tmp_path, change):
+    job = build_tiny_job(tmp_path / "project")
+    job = replace(job, model=replace(job.model, tokenizer=str(tmp_path / "project/tokenizer")))
+    corpus_path = Path(job.data.files[0].file.url)
+    other_tokens = corpus_path.read_bytes()[::-1]
+    (tmp_path / "other").mkdir()
+    (tmp_path / "other" / corpus_path.name).write_bytes(other_tokens)
+    submitted_at = prepare_projects(tmp_path)
+    if change == "rename":
+        (tmp_path / "project").rename(tmp_path / "old")
+        (tmp_path / "other").rename(tmp_path / "project")
+    elif change == "new_corpus":
+        corpus_path.write_bytes(other_tokens)
+    elif change == "deleted_corpus":
+        corpus_path.unlink()
+    for directory in (tmp_path, tmp_path / "project"):
+        (directory / "notes.txt").touch()
+    expected = {} if change == "rename" else FILES
+    assert collect_tokenizer(job, submitted_at=submitted_at) == expected

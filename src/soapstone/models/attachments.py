@@ -119,7 +119,7 @@ def collect_tokenizer(
     else:
         directories = [*earlier_exports, *_list_origin_backups(job)]
         with suppress(SoapstoneError):
-            if not may_have_changed(model.tokenizer, submitted_at):
+            if not may_have_changed(model.tokenizer, submitted_at, job):
                 # A bucket's clock may differ from the controller's, so its files count least.
                 directories.insert(len(directories) * is_url(model.tokenizer), model.tokenizer)
         found = (_read_unrecorded_tokenizer(job, item, may_convert) for item in directories)

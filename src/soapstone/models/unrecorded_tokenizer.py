@@ -1,5 +1,6 @@
 """Detect a replaced tokenizer of a job of metadata version 1, which stored only its directory."""
 
+from contextlib import suppress
 from pathlib import Path
 
 from soapstone.data.files import (
@@ -8,13 +9,16 @@ from soapstone.data.files import (
     read_modification_time,
     refuse_unreadable_files,
 )
+from soapstone.data.fingerprints import compute_fingerprint, has_full_fingerprint
 from soapstone.data.hub import find_cached_hub_id
 from soapstone.data.roots import is_url
 from soapstone.data.tokenizer_files import list_tokenizer_files
+from soapstone.spec.errors import SoapstoneError
+from soapstone.spec.job import InputFile, Job
 
 
 @refuse_unreadable_files()
-def may_have_changed(directory: str, unix_time: float) -> bool:
+def may_have_changed(directory: str, unix_time: float, job: Job) -> bool:
     """Return whether a tokenizer may have been written, moved or linked there after `unix_time`.
 
     No copy or rename keeps a change time. A snapshot in a hub cache is named by its content. Every
@@ -35,4 +39,27 @@ def may_have_changed(directory: str, unix_time: float) -> bool:
         # A new entry sets both times of a directory, and a rename only its change time.
         if path.is_symlink() or status.st_ctime_ns != status.st_mtime_ns:
             change_times.append(status.st_ctime)
-    return any(change_time > unix_time for change_time in change_times)
+    inputs = [*job.model.weights[:1], *(item.file for item in job.data.files[:1])]
+    return any(change_time > unix_time for change_time in change_times) or any(
+        _shows_renamed_parent(file, Path(directory), unix_time) for file in inputs
+    )
+
+
+def _shows_renamed_parent(file: InputFile, directory: Path, unix_time: float) -> bool:
+    """Return whether `file` was replaced, possibly together with `directory`, after `unix_time`.
+
+    A file with other content and an earlier change time has arrived in a renamed directory.
+    """
+    path = Path(file.url)
+    shared_parents = (parent for parent in path.parents[:-1] if directory.is_relative_to(parent))
+    with suppress(OSError, SoapstoneError):
+        # A rename sets the change times of the directory and of its new parent.
+        times = (min(p.lstat().st_ctime, p.parent.stat().st_ctime) for p in shared_parents)
+        if any(time > unix_time for time in times):
+            status = path.stat()
+            return max(status.st_ctime, path.lstat().st_ctime) <= unix_time and (
+                status.st_size != file.size_bytes
+                or file.fingerprint
+                != compute_fingerprint(file.url, file.size_bytes, has_full_fingerprint(file))
+            )
+    return False
