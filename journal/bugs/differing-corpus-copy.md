@@ -21,6 +21,7 @@ sample, which was not timed. `full_hash = false` restores the old behaviour, and
 **Test.** The `large` cases of `tests/data/test_hidden_edits.py`, which now use the default settings.
 
 **What remains.** With `full_hash = false`, nothing records the bytes between the probes, so no reader can compare them.
-Nor can a job of an earlier release gain hashes that prove anything: they would describe one copy as it is now. Refusing every copy but the
+Nor can a job of an earlier release gain hashes that prove anything: they would describe one copy as it is now. A comparison of the nodes'
+copies, which has not been tried, could show that two differ, but neither which is right nor that all differ from the client's. Refusing every copy but the
 submitted inode would stop running jobs with local copies at the upgrade, and would still accept a cloned disk image. Its only remedy would be
 the user's word that the copies are equal, which `full_hash = false` already is. `tests/known_issues/test_data.py` shows it.
