@@ -31,7 +31,7 @@ from soapstone.protocol.request_order import (
 from soapstone.spec.attachments import list_block_ids
 from soapstone.spec.cluster import Cluster
 from soapstone.spec.errors import InputError, SoapstoneError
-from soapstone.spec.job import Job
+from soapstone.spec.job import Ancestor, Job
 from soapstone.spec.plan import Plan, StrategyName
 
 T = TypeVar("T")
@@ -304,6 +304,10 @@ class Client:
     def cancel_verification(self, job_id: str) -> api.JobStatus:
         """End `verify_job` without a result."""
         return self._call("DELETE", _get_job_path(job_id, "verify"), api.JobStatus)
+
+    def get_verdict(self, ancestors: Sequence[Ancestor]) -> api.AncestorVerdict:
+        """Return what the cluster knows against `ancestors`, whose jobs may have been deleted."""
+        return self._call("POST", "/verdict", api.AncestorVerdict, tuple(ancestors))
 
     def delete_job(self, job_id: str, is_forced: bool = False) -> None:
         """Remove a finished, failed or cancelled job with its history and stored state.

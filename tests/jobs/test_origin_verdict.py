@@ -1,34 +1,94 @@
-"""A repeated `train` reads the verdict on the step that it has started from."""
+"""`train` and `reference` read the verdicts on the steps that their job descends from."""
 
-from contextlib import nullcontext
+import warnings
 from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from soapstone.cli import origin
+from soapstone.cli.connection import TOKEN_VARIABLE
 from soapstone.client import ClusterUnavailableError
 from soapstone.spec.errors import InputError, InputWarning
-from soapstone.spec.job import Ancestor, InitialState
+from soapstone.spec.job import MAX_ANCESTOR_COUNT, Ancestor, InitialState
 from tests.simulation.training import build_job
+from tests.support.controllers import TOKEN
+from tests.support.threaded_controller import ThreadedController
 
 
-def check_verdict(monkeypatch, result):
-    client = Mock(**{"get_status.side_effect": [result]})
-    monkeypatch.setattr(origin, "open_job", lambda *_: nullcontext((client, "job-1")))
-    state = InitialState((), (), (), "0", ancestors=(Ancestor("job-1", 5, 1.0),))
+@pytest.fixture
+def controller(tmp_path, monkeypatch):
+    monkeypatch.setenv(TOKEN_VARIABLE, TOKEN)
+    with ThreadedController(tmp_path) as controller, warnings.catch_warnings():
+        warnings.simplefilter("error", InputWarning)
+        yield controller
+
+
+def create_source(controller, **verdict):
+    """Return step 5 of a cancelled job whose record has the fields `verdict`."""
+    job_id = controller.client.submit_job(build_job())
+    controller.call_in_loop(lambda active: active.coordinator.jobs[job_id].writer.update(**verdict))
+    return Ancestor(job_id, 5, controller.client.cancel_job(job_id).submitted_at)
+
+
+def check_verdict(address, reference, *ancestors):
+    state = InitialState((), (), (), "0", ancestors=ancestors)
     job = replace(build_job(start_step=5), initial_state=state)
-    origin.OriginOptions("job-1", None, None, None).check_verdict(job)
+    origin.OriginOptions(reference, None, address, None).check_verdict(job)
 
 
-def test_only_a_wrong_step_of_the_same_job_is_refused(monkeypatch):
-    with pytest.raises(InputError, match="first wrong step is step 5"):
-        check_verdict(monkeypatch, Mock(wrong_step=5, submitted_at=1.0))
-    check_verdict(monkeypatch, Mock(wrong_step=6, submitted_at=1.0))
-    check_verdict(monkeypatch, Mock(wrong_step=5, submitted_at=2.0))
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_only_a_wrong_step_of_the_same_job_is_refused(controller, is_deleted):
+    source = create_source(controller, wrong_step=5)
+    if is_deleted:
+        controller.client.delete_job(source.job_id)
+    for ancestors in ([source], []):  # An earlier release has recorded none.
+        with pytest.raises(InputError, match="first wrong step is step 5"):
+            check_verdict(controller.address, source.job_id, *ancestors)
+    check_verdict(controller.address, source.job_id, replace(source, step=4))
+    check_verdict(controller.address, source.job_id, replace(source, submitted_at=1.0))
 
 
-def test_a_deleted_or_unreachable_origin_stops_nothing(monkeypatch):
-    check_verdict(monkeypatch, InputError("no such job"))
-    with pytest.warns(InputWarning, match="without the verdicts"):
-        check_verdict(monkeypatch, ClusterUnavailableError("no answer"))
+def test_any_account_gets_the_verdict_on_the_oldest_of_many_ancestors(controller, monkeypatch):
+    source = create_source(controller, wrong_step=3)
+    monkeypatch.setenv(TOKEN_VARIABLE, controller.client.add_user("reader"))
+    others = [
+        Ancestor(f"job-{index:012x}", 10**11, source.submitted_at, source.submitted_at)
+        for index in range(MAX_ANCESTOR_COUNT - 1)
+    ]
+    check_verdict(controller.address, None, *others)
+    with pytest.raises(InputError, match="first wrong step is step 3"):
+        check_verdict(controller.address, None, source, *others)
+
+
+def test_a_deleted_source_without_a_verdict_stops_nothing(controller):
+    source = create_source(controller)
+    controller.client.delete_job(source.job_id)
+    check_verdict(controller.address, source.job_id, source)
+    assert controller.client.get_verdict([source]).error is None
+
+
+def test_a_suspect_step_of_a_deleted_source_gives_a_warning(controller):
+    source = create_source(controller, suspect_steps=(2, 9))
+    controller.client.delete_job(source.job_id)
+    with pytest.warns(InputWarning, match="steps 2 to 5 may be wrong"):
+        check_verdict(controller.address, source.job_id, source)
+
+
+@pytest.mark.parametrize("error", [ClusterUnavailableError("no answer"), InputError("404")])
+def test_a_failed_request_gives_a_warning(monkeypatch, error):
+    client = Mock(**{"get_verdict.side_effect": error})
+    monkeypatch.setattr(origin, "create_client", lambda *_: client)
+    with pytest.warns(InputWarning, match=f"without the verdicts .*: {error}"):
+        check_verdict("cluster", "job-1", Ancestor("job-1", 5))
+
+
+def test_a_job_id_without_an_address_gives_a_warning():
+    with pytest.warns(InputWarning, match=r"without the verdicts .* no cluster given"):
+        check_verdict(None, "job-1", Ancestor("job-1", 5))
+
+
+def test_a_job_without_ancestors_sends_no_request(monkeypatch):
+    monkeypatch.setattr(origin, "create_client", create_client := Mock())
+    origin.OriginOptions(None, None, "cluster", None).check_verdict(build_job())
+    create_client.assert_not_called()

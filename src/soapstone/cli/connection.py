@@ -80,7 +80,7 @@ def connect_job(
         yield JobConnection(create_client(address, ca_file), reference)
         return
     if address and address != os.environ.get("SOAPSTONE_ADDRESS"):
-        warn_user(f"--address {address} is not used: {reference} is a directory of `train`")
+        warn_user(f"--address {address} is not used to open {reference}, a directory of `train`")
     with contextlib.ExitStack() as stack:
         directory = OutputDirectory(Path(reference))
         deadline = time.monotonic() + BUSY_TIMEOUT_SECONDS

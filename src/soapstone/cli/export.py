@@ -6,8 +6,8 @@ from typing import Annotated, Literal
 import typer
 
 from soapstone.cli import options
-from soapstone.cli.connection import open_job
-from soapstone.spec.errors import InputError
+from soapstone.cli.connection import is_train_directory, open_job
+from soapstone.spec.errors import InputError, warn_user
 
 
 def run_export(
@@ -27,6 +27,8 @@ def run_export(
     ca_file: options.CaFile = None,
 ) -> None:
     """Write the Hugging Face model of one committed step, also while the job runs."""
+    from soapstone.cli.origin import OriginOptions
+    from soapstone.outputs.directory import OutputDirectory
     from soapstone.outputs.export import PinnedStep
 
     if full_state and dtype != "float32":
@@ -35,6 +37,14 @@ def run_export(
         open_job(reference, address, ca_file) as (client, job_id),
         PinnedStep(client, job_id, step, Path(reference)) as pinned,
     ):
+        if is_train_directory(reference):  # Its cluster has no verdicts on the job's ancestors.
+            origin_options = OriginOptions(None, None, address, ca_file)
+            try:
+                origin_options.check_verdict(pinned.job, OutputDirectory(Path(reference)))
+            except InputError as error:
+                if step is None:
+                    raise InputError(f"{reference} needs an explicit --step: {error}") from None
+                warn_user(str(error))
         if full_state:
             pinned.write_backup(output)
         else:

@@ -4,13 +4,16 @@ import contextlib
 import functools
 import os
 import re
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from soapstone.atomic_files import write_atomically
 from soapstone.cli.connection import create_client, is_train_directory, open_job
+from soapstone.controller.job.ancestry import list_backup_ancestors
 from soapstone.data.files import get_absolute_url
 from soapstone.data.roots import is_url, list_backups
 from soapstone.jobs.backup import Backup, read_backup, read_manifest
@@ -18,10 +21,10 @@ from soapstone.jobs.continuation import starts_within_epoch
 from soapstone.models.export_layout import MANIFEST_NAME
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.export import PinnedStep
-from soapstone.protocol.api import JobStatus
+from soapstone.protocol.api import AncestorVerdict, JobStatus
 from soapstone.protocol.identity import JOB_ID_PREFIX
 from soapstone.spec.errors import InputError, SoapstoneError, warn_user
-from soapstone.spec.job import Job
+from soapstone.spec.job import Ancestor, Job
 
 _RECORD_NAME = "origin"
 
@@ -37,6 +40,22 @@ class SubmittedOrigin(NamedTuple):
     step: int
     digest: str | None
     is_deleted: bool = False
+
+
+def _apply_verdict(source: str, read_verdict: Callable[[], AncestorVerdict]) -> None:
+    """Only a wrong step is refused: the job has its initial state, and needs no `source`."""
+    try:
+        verdict = read_verdict()
+    except (SoapstoneError, OSError) as error:
+        warn_user(f"continuing without the verdicts of {source}: {error}")
+        return
+    if verdict.error is not None:
+        raise InputError(
+            f"the job has wrong weights according to {source}, because {verdict.error}. "
+            "A new job needs a new --output"
+        )
+    if verdict.warning is not None:
+        warn_user(f"the job's initial weights are not known to be right: {verdict.warning}")
 
 
 @dataclass(frozen=True)
@@ -77,24 +96,46 @@ class OriginOptions:
                     self._check_step(client.get_status(job_id), pinned.step)
                 yield pinned
 
-    def check_verdict(self, job: Job) -> None:
-        """Refuse to continue `job` if its origin has proved wrong since it was copied.
+    def check_new_job(self, job: Job, origin: Backup | PinnedStep | None) -> None:
+        """Like `check_verdict`, without asking the source that `open_origin` has just asked."""
+        if not isinstance(origin, PinnedStep):
+            self.check_verdict(replace(job, initial_state=origin.state) if origin else job)
+        elif not self._is_job_id:
+            self._check_cluster_verdict(origin.ancestors)
 
-        The origin may have been deleted, or its directory may hold another job now.
+    def check_verdict(self, job: Job, directory: OutputDirectory | None = None) -> None:
+        """Refuse to train or export `job` if a step that it descends from has proved wrong.
+
+        This asks the cluster at `address`, and the directory of `train` that `--resume-from` names,
+        or has named for the job's `directory`. Either may be gone, or hold other jobs now.
         """
-        reference, state = self.reference, job.initial_state
-        if reference is None or state is None or self._is_backup(reference):
-            return
-        try:
-            with open_job(reference, self.address, self.ca_file) as (client, job_id):
-                status = client.get_status(job_id)
-        except InputError:
-            return
-        except SoapstoneError as error:
-            warn_user(f"continuing without the verdicts on --resume-from {reference}: {error}")
-            return
-        if all(item.submitted_at == status.submitted_at for item in state.ancestors[-1:]):
-            self._check_step(status, job.start_step)
+        ancestors = list_backup_ancestors(job)
+        reference = self.reference or (self._read_reference(directory) if directory else None)
+        # A state that an earlier release has copied names no ancestors.
+        if reference is not None and is_train_directory(reference) and job.initial_state:
+
+            def read_verdict() -> AncestorVerdict:
+                with open_job(reference, None, None) as (client, job_id):
+                    return client.get_verdict(ancestors or [Ancestor(job_id, job.start_step)])
+
+            _apply_verdict(f"--resume-from {reference}", read_verdict)
+        elif reference is not None and self._is_job_id:
+            ancestors = ancestors or (Ancestor(reference, job.start_step),)
+        self._check_cluster_verdict(ancestors)
+
+    def _check_cluster_verdict(self, ancestors: tuple[Ancestor, ...]) -> None:
+        if ancestors and (self.address or self._is_job_id):
+            _apply_verdict(
+                "the cluster",
+                lambda: create_client(self.address, self.ca_file).get_verdict(ancestors),
+            )
+
+    @staticmethod
+    def _read_reference(directory: OutputDirectory) -> str | None:
+        """Return what `record_origin` has written, unless `directory` has been moved there."""
+        path = directory.state_path / _RECORD_NAME
+        reference = os.fsdecode(path.read_bytes()) if path.exists() else None
+        return None if reference == get_absolute_url(str(directory.path)) else reference
 
     def _check_step(self, status: JobStatus, step: int) -> None:
         if status.wrong_step is not None and status.wrong_step <= step:

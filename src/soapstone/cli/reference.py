@@ -49,7 +49,7 @@ def run_reference(
     with contextlib.ExitStack() as stack:
         origin_options = OriginOptions(resume_from, step, address, ca_file, starts_new_epoch)
         job = _prepare_job(stack, job_path, overrides or (), origin_options)
-        _train_and_export(job, job_path, output, thread_count, memory_bytes)
+        _train_and_export(job, job_path, output, thread_count, memory_bytes, origin_options)
 
 
 def _prepare_job(
@@ -65,13 +65,16 @@ def _prepare_job(
 
     with origin_options.open_origin() as origin:
         if origin is None:
-            return resolve_job(job_path, overrides)
+            job = resolve_job(job_path, overrides)
+            origin_options.check_verdict(job)
+            return job
         job = resolve_job(
             job_path,
             overrides,
             origin=(origin.job, origin.step),
             starts_new_epoch=origin_options.starts_new_epoch,
         )
+        origin_options.check_new_job(job, origin)
         print(describe_resume(job, origin.job), flush=True)
         if isinstance(origin, Backup):
             return replace(job, initial_state=origin.state)
@@ -167,7 +170,12 @@ def _publish_results(
 
 
 def _train_and_export(
-    job: Job, job_path: Path, output: Path, thread_count: int | None, memory_bytes: int | None
+    job: Job,
+    job_path: Path,
+    output: Path,
+    thread_count: int | None,
+    memory_bytes: int | None,
+    origin_options: "OriginOptions",
 ) -> None:
     from soapstone.atomic_files import write_json
     from soapstone.node.memory import read_available_bytes
@@ -210,5 +218,6 @@ def _train_and_export(
                 )
                 log.append_rows([row])
                 display.show_rows([row])
+        origin_options.check_verdict(job)
         _publish_results(job, trainer, directory, log_directory)
     print(f"exported step {job.last_step} to {directory.model_path}")

@@ -59,11 +59,11 @@ class Training:
                     job = self._prepare_new_job(stack, overrides, origin_options)
                 except InputError as error:
                     job = self._prepare_unlogged_job(stack, overrides, origin_options, error)
-                    origin_options.check_verdict(job)
+                    origin_options.check_verdict(job, self.directory)
                     new_job_error = error
             else:
                 job = self._resolve_started_job(previous, overrides)
-                origin_options.check_verdict(job)
+                origin_options.check_verdict(job, self.directory)
                 if self.directory.count_steps() < job.last_step - job.start_step:
                     self._check_fit(job)
                 self._lock_directory(stack)
@@ -80,7 +80,8 @@ class Training:
                     job = self._resolve_unlogged_job(job, started, overrides, origin_options)
                 elif new_job_error is not None:
                     raise new_job_error
-                self._train_and_export(cluster, client, stored, Specification(job, self.planning))
+                specification = Specification(job, self.planning)
+                self._train_and_export(cluster, client, stored, specification, origin_options)
             except KeyboardInterrupt:
                 print("stopping; the same command resumes at the last committed step", flush=True)
                 raise
@@ -146,6 +147,7 @@ class Training:
             else:
                 origin = origin_stack.enter_context(origin_options.open_origin())
                 job = self._resolve_new_job(overrides, origin_options, origin)
+                origin_options.check_new_job(job, origin)
             self._check_output(job)
             self._check_fit(job)
             self._lock_directory(stack)
@@ -244,6 +246,7 @@ class Training:
         client: Client,
         stored: JobStatus | None,
         specification: Specification,
+        origin_options: OriginOptions,
     ) -> None:
         specification = self._keep_gradient_version(client, stored, specification)
         status = self._submit_or_resume(client, stored, specification)
@@ -267,6 +270,7 @@ class Training:
             status = follower.follow(monitor.check_cluster)
         with cluster.serve_readers():
             check_finished(status)
+            origin_options.check_verdict(specification.job, self.directory)
             with PinnedStep(client, status.job_id) as pinned:
                 pinned.write_model(self.directory.model_path)
             print(f"exported step {pinned.step} to {self.directory.model_path}", flush=True)

@@ -19,6 +19,7 @@ from soapstone.protocol.api import JobStatus
 from soapstone.protocol.archive import ArchiveEntry, format_sort_key
 from soapstone.protocol.record import JobRecord, get_origin_step
 from soapstone.protocol.registry import Registry, Verdict, limit_verdicts
+from soapstone.spec.job import Ancestor
 
 if TYPE_CHECKING:
     from soapstone.controller.coordinator import Coordinator
@@ -83,18 +84,23 @@ class VerdictTracker:
 
     def update_with_ancestors(self, machine: JobMachine) -> bool:
         """Return whether the job's record now has the verdicts of all its ancestors."""
+        ancestors = ancestry.list_ancestors(machine.record, machine.job)
+        return self.update_ancestors(ancestors) and self.update_job(machine)
+
+    def update_ancestors(self, ancestors: Iterable[Ancestor]) -> bool:
+        """Return whether `by_job_id` now has the verdicts of all `ancestors`."""
         coordinator = self._coordinator
         is_archive_current = self._unexamined_ids == [] and not self._loading_ids
         is_archive_current &= self._applied == self._get_notices()
         is_current = True
-        for ancestor in ancestry.list_ancestors(machine.record, machine.job):
+        for ancestor in ancestors:
             if (other := coordinator.jobs.get(ancestor.job_id)) is not None:
                 is_current &= self.update_job(other)
             elif not is_archive_current:
                 is_current &= coordinator.archive.load_job(ancestor.job_id)
             if (writer := coordinator.deleted.get(ancestor.job_id)) is not None:
                 self.update_deleted_job(writer.desired)
-        return is_current and self.update_job(machine)
+        return is_current
 
     def update_deleted_job(self, record: JobRecord) -> None:
         """Publish the verdict of the tombstone `record`, with the quarantines that it missed."""

@@ -170,6 +170,7 @@ class PinnedStep:
         pinned = self._client.pin_step(self.job_id, self._pin_name, step)
         self._pinned: PinnedState = pinned
         self.step = pinned.checkpoint.key.step
+        self.ancestors = pinned.ancestors
         self.digest = pinned.checkpoint.row.digest
         self._gradient_exponent = pinned.checkpoint.row.metrics.next_gradient_exponent
         self._chunk_count = pinned.checkpoint.chunk_count

@@ -288,6 +288,13 @@ class PinnedState(msgspec.Struct, frozen=True):
     warning: str | None = None
 
 
+class AncestorVerdict(msgspec.Struct, frozen=True):
+    """Why a state with the ancestors of the request is wrong, or else may be, if either applies."""
+
+    error: str | None = None
+    warning: str | None = None
+
+
 class ControllerStatus(msgspec.Struct, frozen=True):
     """One controller. Nodes join the active one at `channel_port` of the same host.
 

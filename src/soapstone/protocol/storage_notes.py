@@ -41,7 +41,7 @@ def describe_quarantines(status: JobStatus) -> str:
         for name, quarantine in status.quarantines.items()
     ]
     if status.inherited_suspicion is not None:
-        notes.append(_describe_inherited_suspicion(status.inherited_suspicion))
+        notes.append(describe_inherited_suspicion(status.inherited_suspicion))
     elif status.suspect_steps is not None:
         notes.append(describe_suspect_steps(status.suspect_steps, status.is_awaiting_verification))
     elif notes and status.wrong_step is None:
@@ -54,13 +54,13 @@ def describe_doubt(record: JobRecord, step: int) -> str | None:
     if record.wrong_step is not None and record.wrong_step <= step:
         return record.stop_reason or f"the first wrong step is step {record.wrong_step}"
     if record.inherited_suspicion is not None:
-        return _describe_inherited_suspicion(record.inherited_suspicion)
+        return describe_inherited_suspicion(record.inherited_suspicion)
     if record.suspect_steps is not None and record.suspect_steps[0] <= step:
         return describe_suspect_steps(record.suspect_steps, record.is_awaiting_verification)
     return None
 
 
-def _describe_inherited_suspicion(suspicion: InheritedSuspicion) -> str:
+def describe_inherited_suspicion(suspicion: InheritedSuspicion) -> str:
     steps = describe_suspect_steps(
         suspicion.steps, suspicion.is_awaiting_verification, suspicion.job_id
     )

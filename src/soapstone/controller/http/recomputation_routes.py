@@ -1,15 +1,22 @@
-"""The routes for `rebuild`, `verify` and quarantines."""
+"""The routes for `rebuild`, `verify`, verdicts and quarantines."""
 
 from functools import partial
+from typing import Annotated
 
+import msgspec
 from aiohttp import web
 
 from soapstone.controller import quarantine, recomputation_commands
 from soapstone.controller.active import ActiveController
 from soapstone.controller.http.ordering import apply_job_command, apply_registry_command
 from soapstone.controller.http.routes import Handler, confirm_and_report, find_served_job, read_body
+from soapstone.controller.job.ancestry import describe_wrong_ancestor, find_inherited_suspicion
 from soapstone.controller.job.machine import JobMachine
 from soapstone.protocol import api
+from soapstone.protocol.storage_notes import describe_inherited_suspicion
+from soapstone.spec.job import MAX_ANCESTOR_COUNT, Ancestor
+
+_Ancestors = Annotated[list[Ancestor], msgspec.Meta(max_length=MAX_ANCESTOR_COUNT)]
 
 
 async def _find_surveyed_job(active: ActiveController, request: web.Request) -> JobMachine:
@@ -48,6 +55,22 @@ async def cancel_verification(active: ActiveController, request: web.Request) ->
     return await confirm_and_report(active, machine, needs_two_hosts=False)
 
 
+async def get_verdict(active: ActiveController, request: web.Request) -> api.AncestorVerdict:
+    """A wrong step is final, so it is reported without waiting for the other ancestors' stores."""
+    ancestors, verdicts = await read_body(request, _Ancestors), active.coordinator.verdicts
+    await active.wait_until(
+        lambda: (
+            verdicts.update_ancestors(ancestors)
+            or describe_wrong_ancestor(ancestors, verdicts.by_job_id) is not None
+        )
+    )
+    error = describe_wrong_ancestor(ancestors, verdicts.by_job_id)
+    suspicion = None if error else find_inherited_suspicion(ancestors, verdicts.by_job_id, None)
+    await active.confirm_registry()
+    warning = describe_inherited_suspicion(suspicion) if suspicion else None
+    return api.AncestorVerdict(error, warning)
+
+
 async def lift_quarantine(active: ActiveController, request: web.Request) -> None:
     command = partial(quarantine.lift_quarantine, active.coordinator, request.match_info["name"])
     await apply_registry_command(active, request, command)
@@ -57,5 +80,6 @@ RECOMPUTATION_ROUTES: tuple[tuple[str, str, Handler], ...] = (
     ("POST", "/jobs/{job_id}/{command:rebuild}", rebuild_job),
     ("POST", "/jobs/{job_id}/verify", verify_job),
     ("DELETE", "/jobs/{job_id}/verify", cancel_verification),
+    ("POST", "/verdict", get_verdict),
     ("DELETE", "/quarantines/{name}", lift_quarantine),
 )
