@@ -3,7 +3,8 @@
 import pytest
 
 from soapstone.data import files, roots
-from soapstone.spec.errors import InputError
+from soapstone.runtime.failure_kinds import classify_failure
+from soapstone.spec.errors import DataUnavailableError, InputError
 from tests.support.file_server import serve_directory
 
 BACKUP = "root/job-0123456789ab/step-1"
@@ -44,7 +45,8 @@ def add_redirects(server, location):
 )
 def test_a_redirect_out_of_the_roots_is_not_followed(server, name, location):
     paths = add_redirects(server, location.replace("URL", server.url) + "?signature=secret")
-    with pytest.raises(InputError, match="redirects to") as error:
+    error_type = DataUnavailableError if name == "read_ranges" else InputError
+    with pytest.raises(error_type, match="redirects to") as error:
         READS[name](f"{server.url}/root/first")
     assert set(paths) == {"/root/first", "/root/second"}
     assert "secret" not in str(error.value)
@@ -53,3 +55,11 @@ def test_a_redirect_out_of_the_roots_is_not_followed(server, name, location):
 def test_a_redirect_within_the_roots_is_followed(server):
     add_redirects(server, "file")
     assert files.read_file(f"{server.url}/root/first") == b"data"
+
+
+@pytest.mark.parametrize("read", [files.read_status, READS["read_ranges"]])
+def test_a_refused_redirect_pauses_the_job(server, read):
+    add_redirects(server, "/maintenance.html")
+    with pytest.raises(DataUnavailableError, match=r"redirects to .*/maintenance\.html") as error:
+        read(f"{server.url}/root/first")
+    assert classify_failure(error.value) == "data_unavailable"

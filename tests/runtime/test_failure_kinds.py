@@ -31,3 +31,10 @@ def wrap_error(cause, error_type=DataUnavailableError):
 )
 def test_an_exhausted_resource_is_not_blamed_on_the_job(error, expected):
     assert classify_failure(error) == expected
+
+
+@pytest.mark.timeout(20)
+def test_the_causes_may_form_a_cycle():
+    error = wrap_error(cause := OSError())
+    cause.__context__ = error
+    assert classify_failure(error) == "data_unavailable"

@@ -19,7 +19,7 @@ from soapstone.data.globbing import DirectoryEntry, match_segments, split_patter
 from soapstone.data.http_listing import parse_listing
 from soapstone.data.parallel import map_in_threads
 from soapstone.data.roots import check_access, check_descriptor, check_redirect, is_url
-from soapstone.spec.errors import DataChangedError, DataUnavailableError, InputError
+from soapstone.spec.errors import DataChangedError, DataUnavailableError, InputError, SoapstoneError
 from soapstone.spec.job import FileStamp
 from soapstone.spec.units import format_bytes
 
@@ -33,6 +33,10 @@ MAX_SMALL_FILE_BYTES = 1 << 28
 
 _PERCENT_ESCAPE = re.compile(r"(?:%[0-9A-Fa-f]{2})+")
 _INVALID_URL_CHARACTER = re.compile(r'%(?![0-9A-Fa-f]{2})|[^!-~]|["<>]')
+_HTML_START = re.compile(
+    rb"(?:\xef\xbb\xbf)?(?>\s|<!--.*?-->|<\?xml.*?>)*+<(?:!doctype html|html|head|body|title|h1)\b",
+    re.IGNORECASE | re.DOTALL,
+)
 _REMOTE_VERSION_KEYS = ("ETag", "etag", "Last-Modified", "last_modified", "mtime")
 _ABSENT_STATUSES = (400, 404, 410)
 _DENIAL_STATUSES = (400, 403, 405, 410, 501)
@@ -159,8 +163,8 @@ def _open_filesystem(url: str) -> Iterator[tuple[Any, str]]:
         raise
     except Exception as error:  # Each fsspec backend raises the exceptions of its own client.
         cause = error.__cause__ or error
-        if isinstance(cause, InputError):  # The HTTP backend wraps a refused redirect.
-            raise cause from None
+        if isinstance(cause, SoapstoneError):  # The HTTP backend wraps a refused redirect.
+            raise type(cause)(str(cause)) from error
         reason = getattr(cause, "strerror", None) or f"{type(cause).__name__}: {cause}"
         raise DataUnavailableError(f"cannot read {url}: {reason}") from error
 
@@ -384,6 +388,15 @@ def _list_empty_segment(filesystem: Any, prefix: str) -> list[DirectoryEntry]:
     return list(entries.values())
 
 
+def refuse_html_page(url: str, content: bytes, remedy: str = "") -> None:
+    """Raise DataUnavailableError if `content` is from a web server, and starts as HTML does."""
+    if is_http_url(url) and _HTML_START.match(content):
+        raise DataUnavailableError(
+            f"cannot read {url}: the server answers with an HTML page, as it may during "
+            f"maintenance{remedy}"
+        )
+
+
 def read_file(url: str) -> bytes:
     """Return the content of a file of at most `MAX_SMALL_FILE_BYTES`."""
     with refuse_unreadable_files(), _open_filesystem(url) as (filesystem, path):
@@ -395,7 +408,8 @@ def read_file(url: str) -> bytes:
                 content = bytearray()
                 while len(content) <= MAX_SMALL_FILE_BYTES:
                     if not (block := file.read(BLOCK_BYTES)):
-                        return bytes(content)
+                        refuse_html_page(url, result := bytes(content))
+                        return result
                     content += block
     raise InputError(
         f"{url} is larger than {format_bytes(MAX_SMALL_FILE_BYTES)}, the limit for a config, an "

@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import NamedTuple
 from urllib.parse import unquote
 
-from soapstone.spec.errors import InputError
+from soapstone.spec.errors import DataUnavailableError, InputError
 from soapstone.spec.input_files import iterate_input_files
 from soapstone.spec.job import Job
 from soapstone.spec.size_limits import check_size
@@ -113,13 +113,16 @@ def check_descriptor(descriptor: int, url: str) -> None:
 
 
 def check_redirect(url: str, target: str) -> None:
-    """Raise InputError if this process may not follow the redirect from `url` to `target`."""
+    """Raise DataUnavailableError if this process may not follow a redirect of `url` to `target`.
+
+    That fails no job, because `target` may be a temporary maintenance page.
+    """
     if not _process_roots:
         return
     job_ids = {backup.job_id for backup in list_backups(url)}
     enters_backup = any(backup.job_id not in job_ids for backup in list_backups(target))
     if enters_backup or not (is_url(target) and is_under_roots(target, _process_roots)):
-        raise InputError(
+        raise DataUnavailableError(
             f"{url.partition('?')[0]!r} redirects to {target.partition('?')[0]!r}, which is in a "
             f"job's backup or outside the cluster's data_roots ({_format_roots(_process_roots)})"
         )

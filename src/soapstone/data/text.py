@@ -11,10 +11,10 @@ from typing import NamedTuple
 
 import msgspec
 
-from soapstone.data.files import read_range, read_status
-from soapstone.data.text_formats import TextFormat, choose_format, detect_encoding
+from soapstone.data.files import read_range
+from soapstone.data.text_formats import TextFile, TextFormat, choose_format, detect_encoding
 from soapstone.data.text_pieces import BoundaryCheck, Piece, split_piece
-from soapstone.spec.errors import InputError, warn_user
+from soapstone.spec.errors import DataUnavailableError, InputError, warn_user
 
 DEFAULT_TEXT_KEY = "text"
 
@@ -44,32 +44,37 @@ class TextOptions(NamedTuple):
 
 
 def read_text_blocks(
-    url: str, options: TextOptions, is_token_boundary: BoundaryCheck
+    file: TextFile, options: TextOptions, is_token_boundary: BoundaryCheck
 ) -> Iterator[TextBlock]:
-    """Yield the non-empty documents of `url`."""
-    if choose_format(url, options.text_format, options.text_key is not None) == "jsonl":
-        return _read_json_lines(url, options.text_key or DEFAULT_TEXT_KEY, options.skips_invalid)
+    """Yield the non-empty documents of `file`."""
+    if choose_format(file, options.text_format, options.text_key is not None) == "jsonl":
+        return _read_json_lines(file, options.text_key or DEFAULT_TEXT_KEY, options.skips_invalid)
     if options.text_key is not None:
         warn_user(f"--text-key {options.text_key} has no effect on plain text; see --format")
     allows_nul = options.text_format == "text"
     if options.skips_invalid:
         try:  # The file is one document, so it is checked before any of it is written.
-            deque(_decode_blocks(url, "strict", allows_nul), maxlen=0)
+            deque(_decode_blocks(file, "strict", allows_nul), maxlen=0)
         except InputError as error:
-            return iter([TextBlock(read_status(url).size_bytes, partial(_skip_file, str(error)))])
-    return _read_plain_text(url, allows_nul, is_token_boundary)
+            return iter([TextBlock(file.status.size_bytes, partial(_skip_file, str(error)))])
+    return _read_plain_text(file, allows_nul, is_token_boundary)
 
 
-def _decode_blocks(url: str, errors: str, allows_nul: bool) -> Iterator[tuple[str, int, bool]]:
+def _decode_blocks(
+    file: TextFile, errors: str, allows_nul: bool
+) -> Iterator[tuple[str, int, bool]]:
     """Yield (text, its input bytes, whether it is the last), with newlines as LF and no BOM."""
-    size = read_status(url).size_bytes
-    encoding = detect_encoding(read_range(url, 0, min(size, 4)))
+    url, size = file.url, file.status.size_bytes
+    encoding = detect_encoding(file.head)
     bytes_decoder = codecs.getincrementaldecoder(encoding)(errors)
     decoder = io.IncrementalNewlineDecoder(bytes_decoder, translate=True)
     for start in range(0, size, _READ_BYTES):
         stop = min(start + _READ_BYTES, size)
+        content = read_range(url, start, stop)
+        if not content.startswith(file.head[start:stop]):
+            raise DataUnavailableError(f"cannot read {url}: its content changed between two reads")
         try:
-            text = decoder.decode(read_range(url, start, stop), stop == size)
+            text = decoder.decode(content, stop == size)
         except UnicodeDecodeError as error:
             offset = stop - len(error.object) + error.start
             raise InputError(
@@ -84,10 +89,10 @@ def _decode_blocks(url: str, errors: str, allows_nul: bool) -> Iterator[tuple[st
 
 
 def _read_plain_text(
-    url: str, allows_nul: bool, is_token_boundary: BoundaryCheck
+    file: TextFile, allows_nul: bool, is_token_boundary: BoundaryCheck
 ) -> Iterator[TextBlock]:
     remainder = Piece("", "", ends_document=False)
-    for text, input_bytes, is_last in _decode_blocks(url, "strict", allows_nul):
+    for text, input_bytes, is_last in _decode_blocks(file, "strict", allows_nul):
         extended = Piece(remainder.context, remainder.text + text, is_last)
         *pieces, remainder = split_piece(extended, is_token_boundary, len(remainder.text))
         if is_last and remainder.text:
@@ -95,17 +100,17 @@ def _read_plain_text(
         yield TextBlock(input_bytes, partial(ParsedBlock, pieces, []))
 
 
-def _read_json_lines(url: str, text_key: str, skips_invalid: bool) -> Iterator[TextBlock]:
+def _read_json_lines(file: TextFile, text_key: str, skips_invalid: bool) -> Iterator[TextBlock]:
     line_parts: list[str] = []
     line_number = 1
     errors = "surrogateescape" if skips_invalid else "strict"  # The JSON parser refuses the line.
-    for text, input_bytes, is_last in _decode_blocks(url, errors, allows_nul=True):
+    for text, input_bytes, is_last in _decode_blocks(file, errors, allows_nul=True):
         lines, newline, remainder = (text + "\n" if is_last else text).rpartition("\n")
         if newline:
             lines = "".join([*line_parts, lines, newline])
             line_parts = []
         line_parts.append(remainder)
-        parse = partial(_parse_lines, lines, text_key, url, line_number, skips_invalid)
+        parse = partial(_parse_lines, lines, text_key, file.url, line_number, skips_invalid)
         yield TextBlock(input_bytes, parse)
         line_number += lines.count("\n")
 

@@ -3,11 +3,11 @@
 import codecs
 import re
 from pathlib import PurePosixPath
-from typing import Literal
+from typing import Literal, NamedTuple
 
-from soapstone.data.files import read_range, read_status
+from soapstone.data.files import FileStatus, is_http_url, read_range, read_status, refuse_html_page
 from soapstone.data.roots import is_url
-from soapstone.spec.errors import InputError, warn_user
+from soapstone.spec.errors import DataUnavailableError, InputError, warn_user
 
 TextFormat = Literal["text", "jsonl"]
 
@@ -15,6 +15,7 @@ _HEAD_BYTES = 4096
 _JSON_NAME = re.compile(r"\.json(?:$|[-_.](?:part|shard)?[-_.]?\d)|\.(?:jsonl|ndjson)")
 _JSON_START = re.compile(r'\s*(?:\[\s*)?\{\s*"')
 _TEXT_SUFFIXES = (".txt", ".text", ".md")
+_HTML_SUFFIXES = (".html", ".htm", ".shtml", ".xhtml")
 _BINARY_SUFFIXES = (".gz", ".zst", ".bz2", ".xz", ".zip", ".parquet", ".arrow")
 _SIGNATURES = {
     "gzip": rb"\x1f\x8b",
@@ -31,6 +32,31 @@ _SIGNATURES = {
 }
 
 
+class TextFile(NamedTuple):
+    """An input of `tokenize`, which starts with the bytes `head`."""
+
+    url: str
+    status: FileStatus
+    head: bytes
+
+
+def read_head(url: str, initial_status: FileStatus) -> TextFile:
+    """Read the start of `url`. A web server must still report the size of `initial_status`."""
+    status = initial_status if is_http_url(url) else read_status(url)
+    try:
+        return TextFile(url, status, read_range(url, 0, min(status.size_bytes, _HEAD_BYTES)))
+    finally:  # Another size also explains a short read.
+        _check_served_size(url, status)
+
+
+def _check_served_size(url: str, status: FileStatus) -> None:
+    if is_http_url(url) and (size_bytes := read_status(url).size_bytes) != status.size_bytes:
+        raise DataUnavailableError(
+            f"cannot read {url}: the server reported {status.size_bytes} bytes and then "
+            f"{size_bytes}; the file has changed, or one answer was a maintenance page"
+        )
+
+
 def detect_encoding(head: bytes) -> str:
     """Return the codec that the byte-order mark in `head` names, or else UTF-8."""
     if head.startswith((codecs.BOM_UTF32_LE, codecs.BOM_UTF32_BE)):
@@ -38,10 +64,14 @@ def detect_encoding(head: bytes) -> str:
     return "utf-16" if head.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) else "utf-8-sig"
 
 
-def choose_format(url: str, given_format: TextFormat | None, has_text_key: bool) -> TextFormat:
-    """Return the format of `url`. Refuse a compressed or binary file, even with `given_format`."""
+def choose_format(
+    file: TextFile, given_format: TextFormat | None, has_text_key: bool
+) -> TextFormat:
+    """Return the format of `file`. Refuse a compressed or binary one, even with `given_format`."""
+    url, status, head = file
     path = PurePosixPath((url.partition("?")[0] if is_url(url) else url).lower())
-    head = read_range(url, 0, min(read_status(url).size_bytes, _HEAD_BYTES))
+    if status.may_be_error_page and path.suffix not in _HTML_SUFFIXES:
+        refuse_html_page(url, head, "; to tokenize that page, download it first")
     kinds = [kind for kind, signature in _SIGNATURES.items() if re.match(signature, head)]
     if kinds or (given_format is None and path.suffix in _BINARY_SUFFIXES):
         kind = kinds[0] if kinds else path.suffix

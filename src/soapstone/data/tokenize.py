@@ -25,7 +25,7 @@ from soapstone.data.parallel import map_in_processes
 from soapstone.data.roots import is_url
 from soapstone.data.selection import list_distinct_files
 from soapstone.data.text import TextBlock, TextOptions, read_text_blocks
-from soapstone.data.text_formats import TextFormat
+from soapstone.data.text_formats import TextFormat, read_head
 from soapstone.data.text_pieces import split_piece
 from soapstone.data.token_source import Tokens
 from soapstone.data.tokenizer import TextEncoder, load_encoder
@@ -137,7 +137,8 @@ def tokenize_files(
         temporary_directory as temporary,
         ExitStack() as stack,
     ):
-        total_bytes, done_bytes = sum(read_status(url).size_bytes for url in urls), 0
+        statuses = list(map(read_status, urls))
+        total_bytes, done_bytes = sum(status.size_bytes for status in statuses), 0
         spool_names = ("tokens", "index", "lengths", "offsets", "boundaries")
         tokens, index, *spools = (
             stack.enter_context(Path(temporary, n).open("w+b")) for n in spool_names
@@ -145,8 +146,8 @@ def tokenize_files(
         writer = _MegatronWriter(tokens, spools, dtype)
         blocks = (
             block
-            for url in urls
-            for block in read_text_blocks(url, options, encoder.is_token_boundary)
+            for file in map(read_head, urls, statuses)
+            for block in read_text_blocks(file, options, encoder.is_token_boundary)
         )
         results = stack.enter_context(closing(_encode_blocks(blocks, total_bytes, encoder, dtype)))
         for sequences in results:

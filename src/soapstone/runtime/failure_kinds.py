@@ -25,7 +25,9 @@ _RESOURCE_ERRNOS = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.EADDRINUSE)
 def classify_failure(error: Exception) -> FailureKind:
     """Return the kind of `error`. An exhausted resource counts whichever exception wraps it."""
     cause: BaseException | None = error
-    while cause is not None:
+    visited_ids = set()
+    while cause is not None and id(cause) not in visited_ids:
+        visited_ids.add(id(cause))
         if isinstance(cause, OSError) and cause.errno in _RESOURCE_ERRNOS:
             return "system"
         if isinstance(cause, RuntimeError) and str(cause) == "can't start new thread":
