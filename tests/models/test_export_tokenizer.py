@@ -185,3 +185,18 @@ def test_an_export_may_gain_the_attention_key_after_submission(overrides):
     stored = resolve_fine_tuning(*overrides)
     path.write_text(json.dumps(json.loads(path.read_text()) | {"_attn_implementation": "eager"}))
     assert resolve_fine_tuning(*overrides, previous=stored) == stored
+
+
+@pytest.mark.parametrize("overrides", [[], ["model.overrides.attention_dropout=0.1"]])
+def test_an_export_may_gain_rope_keys_after_submission(overrides):
+    path = write_checkpoint() / "config.json"
+    config = json.loads(path.read_text()) | {"rope_scaling": {"type": "linear", "factor": 2.0}}
+    config.pop("rope_parameters", None)
+    path.write_text(json.dumps(config))
+    stored = resolve_fine_tuning(*overrides)
+    config["rope_scaling"]["rope_type"] = "linear"
+    path.write_text(json.dumps(config))
+    assert resolve_fine_tuning(*overrides, previous=stored) == stored
+    for edit in ({"rope_scaling": {"type": "linear", "factor": 4.0}}, {"eos_token_id": 7}):
+        path.write_text(json.dumps(config | edit))
+        assert resolve_fine_tuning(*overrides, previous=stored).model.config.items() >= edit.items()

@@ -4,6 +4,7 @@ import os
 import posixpath
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -24,6 +25,7 @@ from soapstone.models.config import (
     locate_sources,
 )
 from soapstone.models.config_checks import check_new_config, warn_of_unused_window
+from soapstone.models.export import is_exported_alike
 from soapstone.models.overrides import override_model
 from soapstone.spec.errors import InputError, warn_user
 from soapstone.spec.job import Model
@@ -119,13 +121,21 @@ def _read_model_again(sources: dict[str, str], file: JobFile, pinned: Model) -> 
             if "config" in sources and exists(sources["config"]):
                 raise
             warn_user(f"continuing from the stored state, although {error}")
-    if _ATTENTION_KEY not in (pinned.base_config or pinned.config):
-        config = dict(model.base_config or model.config)
-        config.pop(_ATTENTION_KEY, None)
-        model = replace(model, config=config, base_config=None)
-        model = override_model(model, file.model.overrides)
+    model = replace(model, config=_choose_base_config(model, pinned), base_config=None)
+    model = override_model(model, file.model.overrides)
     generation_config = find_generation_config(pinned) or model.generation_config
     return replace(model, sources=sources, generation_config=generation_config)
+
+
+def _choose_base_config(model: Model, pinned: Model) -> dict[str, Any]:
+    """Return the config of `model` before overrides, without the changes of a repeated export."""
+    config = dict(model.base_config or model.config)
+    pinned_config = pinned.base_config or pinned.config
+    if _ATTENTION_KEY not in pinned_config:
+        config.pop(_ATTENTION_KEY, None)
+    if config == pinned_config or not model.weights:
+        return config
+    return pinned_config if is_exported_alike(config, pinned_config) else config
 
 
 def _read_tokenizer_again(model: Model, pinned: Model, is_same_job: bool) -> Model:

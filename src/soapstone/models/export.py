@@ -84,6 +84,11 @@ def write_tensors(
     _write_weights(job, graph, writer, directory, max_shard_bytes)
 
 
+def is_exported_alike(first: dict[str, Any], second: dict[str, Any]) -> bool:
+    """Return whether the configs `first` and `second` give the same config in an export."""
+    return _build_config(first, "float32") == _build_config(second, "float32")
+
+
 def _build_config(config: dict[str, Any], dtype: str) -> dict[str, Any]:
     kept = {k: value for k, value in config.items() if value is not None or k not in _NON_NULL_KEYS}
     kept = {key: value for key, value in kept.items() if has_loadable_type(key, value)}
