@@ -186,3 +186,33 @@ def test_each_new_sequence_length_replaces_the_interrupted_last_epoch(corpus):
         assert sorted(read_targets(job, job.last_step)) == expected
     with pytest.raises(InputError, match="leaves nothing to train"):
         corpus.resolve_job({"": "a"}, "epochs=1", origin=(job, job.last_step))
+
+
+@pytest.mark.parametrize("packing", ["document", "concatenate"])
+@pytest.mark.parametrize("weight", [0, 1])
+@pytest.mark.parametrize("is_removed", [False, True])
+def test_merged_sources_of_two_packings_start_a_new_epoch(corpus, packing, weight, is_removed):
+    settings = "data.eos_token_id=3", "data.packing=document"
+    tables = (
+        '{name = "x", paths = ["a.bin"]}, '
+        f'{{name = "y", paths = ["b.bin"], packing = "concatenate", weight = {weight}}}'
+    )
+    overrides = [*settings, "steps=9", "data.paths=[]", f"data.sources=[{tables}]"]
+    origin = resolve_job(corpus.job_path, overrides)
+    if is_removed:
+        origin = corpus.resolve_job({"x": "a"}, *settings, origin=(origin, 2))
+    arguments = {"": "ab"}, "data.eos_token_id=3", f"data.packing={packing}", "epochs=1"
+    job, new_job = (
+        corpus.resolve_job(*arguments, origin=(origin, 4)),
+        corpus.resolve_job(*arguments),
+    )
+    expected = sorted((1, token) for _, token in read_targets(new_job, new_job.last_step))
+    assert sorted(read_targets(job, job.last_step)) == expected
+
+
+def test_a_renamed_source_with_another_eos_token_id_starts_a_new_epoch(corpus):
+    origin = corpus.resolve_job({"x": "a"}, "data.packing=document", "data.eos_token_id=3"), 3
+    for token_id, expected in ((3, {}), (4, {"y": 1})):
+        settings = "data.packing=document", f"data.eos_token_id={token_id}"
+        job = corpus.resolve_job({"y": "a"}, *settings, origin=origin)
+        assert job.mixture.named_epochs == expected

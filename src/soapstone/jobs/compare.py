@@ -70,21 +70,27 @@ def list_model_changes(old: Job, new: Job) -> list[Change]:
 
 
 def list_layout_changes(old: Dataset, new: Dataset) -> dict[str, list[Change]]:
-    """Return, for each part that both have, the differences that give its files other samples.
+    """Return, for each part that both have, the differences that give its files other samples."""
+    old_parts = {part.name: part for part in old.list_parts()}
+    return {
+        part.name: compare_layouts(old, old_parts[part.name], new, part)
+        for part in new.list_parts()
+        if part.name in old_parts
+    }
+
+
+def compare_layouts(
+    old: Dataset, old_part: DatasetPart, new: Dataset, part: DatasetPart
+) -> list[Change]:
+    """Return the differences by which `part` gives the files of `old_part` other samples.
 
     `eos_token_id` divides only files without an index, so it counts only if one of those is kept.
     """
-    old_parts = {part.name: part for part in old.list_parts()}
-    part_changes = {}
-    for part in new.list_parts():
-        if (old_part := old_parts.get(part.name)) is None:
-            continue
-        layouts = old.apply_layout(old_part), new.apply_layout(part)
-        changes = _compare_values(*map(_get_layout_values, layouts))
-        if _list_unindexed_keys(old, old_part).isdisjoint(_list_unindexed_keys(new, part)):
-            changes = [change for change in changes if change.key != "data.eos_token_id"]
-        part_changes[part.name] = changes
-    return part_changes
+    layouts = old.apply_layout(old_part), new.apply_layout(part)
+    changes = _compare_values(*map(_get_layout_values, layouts))
+    if _list_unindexed_keys(old, old_part).isdisjoint(_list_unindexed_keys(new, part)):
+        return [change for change in changes if change.key != "data.eos_token_id"]
+    return changes
 
 
 def _list_unindexed_keys(data: Dataset, part: DatasetPart) -> set[str]:

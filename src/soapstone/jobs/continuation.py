@@ -21,7 +21,7 @@ from soapstone.data.sources import (
     list_token_files,
     split_groups,
 )
-from soapstone.jobs.compare import list_layout_changes
+from soapstone.jobs.compare import compare_layouts, list_layout_changes
 from soapstone.jobs.file_identity import match_files
 from soapstone.jobs.length import TokenCounter
 from soapstone.jobs.phases import apply_phases
@@ -139,8 +139,16 @@ def _has_new_layout(job: Job, origin: Job, group: Mixture, part: DatasetPart | N
         return True
     if part is None:
         return False
-    old_files = _list_group_files(origin, group)
-    return bool(old_files) and any(f.segments for f in old_files) != (part.packing == "document")
+    indices = {file for source in group.sources for file in source.files if isinstance(file, int)}
+    for old_part in origin.data.list_parts():
+        is_renamed = old_part.start_file in indices and old_part.name != part.name
+        if is_renamed and compare_layouts(origin.data, old_part, job.data, part):
+            return True
+    if part.packing == "concatenate":
+        return any(file.segments for file in _list_group_files(origin, group))
+    # The sources of a merged group may differ in their packing.
+    source_files = (list_token_files(origin.data, s.files) for s in group.sources if s.sample_count)
+    return any(not any(file.segments for file in files) for files in source_files)
 
 
 def _has_started(group: Mixture) -> bool:
