@@ -266,6 +266,6 @@ def _mirror_job(
         display.show_message(f"{status.state}: {status.reason}")
     if directory is not None and status.state == "finished" and status.suspect_steps is None:
         with PinnedStep(client, job_id) as pinned:
-            pinned.write_model(directory.model_path)
+            pinned.write_final_model(directory)
     if follow:
         check_backup(status)

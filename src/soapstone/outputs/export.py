@@ -1,6 +1,8 @@
 """Reads one committed step from the nodes' stores, as a model or as a full-state backup."""
 
 import contextlib
+import filecmp
+import shutil
 import threading
 import time
 import uuid
@@ -19,7 +21,7 @@ from soapstone.jobs.compare import list_changes
 from soapstone.models.attachments import collect_tokenizer
 from soapstone.models.build import build_graph
 from soapstone.models.export import write_model
-from soapstone.models.export_layout import has_weights, is_backup
+from soapstone.models.export_layout import has_weights, is_backup, list_weight_paths
 from soapstone.optimizer.state import sum_digests
 from soapstone.outputs.directory import OutputDirectory
 from soapstone.outputs.protection import check_export_directory, check_initial_weights
@@ -32,6 +34,8 @@ RENEWAL_SECONDS = 60.0
 UNAVAILABLE_TIMEOUT_SECONDS = 60.0
 RETRY_SECONDS = 0.2
 THREAD_COUNT = 6
+
+_COMPARED_MODEL_NAME = ".compared-model"
 
 
 def check_other_jobs(client: Client, job_id: str, directory: Path) -> None:
@@ -46,6 +50,12 @@ def check_other_jobs(client: Client, job_id: str, directory: Path) -> None:
             except InputError:  # The job was deleted after the listing.
                 continue
             check_initial_weights(directory, status.job_id, job)
+
+
+def _has_same_weights(first: Path, second: Path) -> bool:
+    names = {path.name for directory in (first, second) for path in list_weight_paths(directory)}
+    equal_names, _, _ = filecmp.cmpfiles(first, second, names, shallow=False)
+    return set(equal_names) == names
 
 
 class _ThreadReader:
@@ -104,6 +114,26 @@ class PinnedStep:
     def write_model(self, directory: Path, dtype: str = "float32") -> None:
         """Write the weights as a Hugging Face model."""
         self._check_directory(directory, is_full_state=False)
+        self._write_model(directory, dtype, self._collect_tokenizer(directory))
+
+    def write_final_model(self, directory: OutputDirectory) -> None:
+        """Write the locked `directory`'s model. Equal weights that a job starts from stay."""
+        path = directory.model_path
+        check_export_directory(path, self.job, is_full_state=False)
+        try:
+            check_other_jobs(self._client, self.job_id, path)
+        except InputError:
+            copy_path = directory.path / _COMPARED_MODEL_NAME
+            try:
+                self._write_model(copy_path, "float32", {})
+                if not _has_same_weights(path, copy_path):
+                    raise
+            finally:
+                shutil.rmtree(copy_path, ignore_errors=True)
+        else:
+            self._write_model(path, "float32", self._collect_tokenizer(path))
+
+    def _write_model(self, directory: Path, dtype: str, tokenizer_files: Files) -> None:
         self._failure = None
         write_model(
             self.job,
@@ -112,7 +142,7 @@ class PinnedStep:
             directory,
             dtype,
             thread_count=THREAD_COUNT,
-            tokenizer_files=self._collect_tokenizer(directory),
+            tokenizer_files=tokenizer_files,
             ancestors=self._pinned.ancestors,
         )
 
