@@ -8,6 +8,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from soapstone.atomic_files import sync_path
+from soapstone.protocol.checkpoint import StateKey
 from soapstone.storage import segment
 from soapstone.storage.errors import CorruptDataError, ReadError
 from soapstone.storage.ledger import Ledger, SegmentId, StoreRecord
@@ -25,7 +26,8 @@ class JobFiles:
     The indexes of `unopened_segments` met a read error, which may be transient.
     `suspect_chunks` were corrupt before a restart, and stay unlisted until a read has passed.
     Unless it `is_complete`, the directory or its record could not be read, and it is unfenced.
-    `record_lock` is held while the record is written.
+    `record_lock` is held while the record is written. `retained_keys` are the states of the last
+    `Retain` that has been applied, including its deletions.
     """
 
     def __init__(self, directory: Path) -> None:
@@ -44,6 +46,7 @@ class JobFiles:
             logger.warning("job directory %s cannot be read: %s", directory, error)
         self.ledger = Ledger(record)
         self.entries: dict[SegmentId, dict[int, ChunkEntry]] = {}
+        self.retained_keys: set[StateKey] = set()
         self.unopened_segments: list[SegmentId] = []
         self.partial_paths = [path for path in paths if path.suffix == ".partial"]
         for path in paths:

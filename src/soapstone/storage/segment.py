@@ -145,12 +145,15 @@ def _classify_read_errors(path: Path) -> Iterator[None]:
 class SegmentWriter:
     """Writes one segment through the aligned `buffer`. Every disk failure is a DiskError.
 
-    `disk_seconds` is the time that its writes and fsyncs have taken.
+    `disk_seconds` is the time that its writes, each with `before_write`, and its fsyncs have taken.
     """
 
     index: SegmentIndex
 
-    def __init__(self, disk: Disk, path: Path, buffer: memoryview) -> None:
+    def __init__(
+        self, disk: Disk, path: Path, buffer: memoryview, before_write: Callable[[], None]
+    ) -> None:
+        self._before_write = before_write
         self._disk, self._path, self._buffer = disk, path, buffer
         self._partial_path = path.with_suffix(".partial")
         self._flushed_bytes = self.buffered_bytes = self._expected_bytes = 0
@@ -217,6 +220,7 @@ class SegmentWriter:
 
     def _flush_buffer(self) -> None:
         with self._time_write():
+            self._before_write()
             write_all(self._descriptor, self._buffer[: self.buffered_bytes], self._flushed_bytes)
         self._disk.transferred_bytes += self.buffered_bytes
         self._flushed_bytes, self.buffered_bytes = self.offset, 0

@@ -21,6 +21,7 @@ from soapstone.protocol.credentials import (
 from soapstone.storage import messages
 from soapstone.storage.catalog import StoredChunk
 from soapstone.storage.chain import Link, PieceStream, compute_checksum
+from soapstone.storage.deletion_barrier import DeletionBarrier
 from soapstone.storage.errors import StoreError
 from soapstone.storage.replay_check import check_chains
 from soapstone.storage.replayer import ChildFactory, Replayer, start_interpreter
@@ -180,7 +181,8 @@ class StoreServer:
 
     def _receive_segment(self, connection: Connection, request: messages.WriteSegment) -> None:
         job_id, key = request.job_id, request.key
-        with self._store.write_segment(job_id, key.generation, key) as writer:
+        before_write = DeletionBarrier(self._store, job_id, key).wait_for_space
+        with self._store.write_segment(job_id, key.generation, key, before_write) as writer:
             total_bytes = sum(link.byte_count for link in request.links)
             stream = PieceStream(writer.append_bytes(total_bytes, connection.receive_into))
             entries, offset = [], 0

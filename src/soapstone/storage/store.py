@@ -157,6 +157,7 @@ class ChunkStore(Catalog):
             for segment_id in obsolete:
                 del job.entries[segment_id]
         self.deletions.delete_paths(map(job.get_path, obsolete), timeout_seconds)
+        job.retained_keys = {retain.confirmed.key, *retain.pinned}
         return True
 
     def delete_job(self, job_id: str, timeout_seconds: float = math.inf) -> None:
@@ -192,7 +193,13 @@ class ChunkStore(Catalog):
         self.deletions.delete_paths([job.get_path(segment_id)], math.inf)
 
     @contextmanager
-    def write_segment(self, job_id: str, generation: int, key: StateKey) -> Iterator[SegmentWriter]:
+    def write_segment(
+        self,
+        job_id: str,
+        generation: int,
+        key: StateKey,
+        before_write: Callable[[], None] = lambda: None,
+    ) -> Iterator[SegmentWriter]:
         """Yield a writer that the body must finish. After a normal exit it is durable.
 
         Raises StoreError unless the store is fenced at `generation` before and after the write.
@@ -206,7 +213,7 @@ class ChunkStore(Catalog):
             self._write_record(job, None)
         segment_id = SegmentId(key, next(job.sequences))
         with self.disk.borrow_buffer() as buffer:
-            writer = SegmentWriter(self.disk, job.get_path(segment_id), buffer)
+            writer = SegmentWriter(self.disk, job.get_path(segment_id), buffer, before_write)
             is_acknowledged = False
             try:
                 yield writer
